@@ -18,7 +18,7 @@ Refusing restores during an adoption would have been less code, but the loss of 
 The pending state is in the id because released builds reject a new field; they refuse the backup only while it is pending.
 
 **Cost.** Seven more GETs for a run, and one for each unlisted object. An adoption holds both databases until it ends, and without `--keep`
-it ends with a second run that deletes the old one. One damaged tenant of the new source keeps the backup at the old database, with exit status 1.
+it ends with a second run that deletes the old one. One damaged tenant of the new source kept the backup at the old database, until [a later fix](adoption-with-damaged-tenant.md).
 A released build's `restore` still reads the mixture while an adoption is pending.
 
 **Tests.** All in `history/backups/adoption.rs` of the simulated node tests failed before the fix.

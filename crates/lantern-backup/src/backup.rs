@@ -8,11 +8,11 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
-use lantern_api::{Epoch, Position, TenantName};
+use lantern_api::{Position, TenantName, format_time_ms};
 use lantern_bucket::Etag;
 use lantern_cluster::read_database_id;
 use lantern_log::{
@@ -23,7 +23,8 @@ use lantern_tenant::{ErasureScope, TenantContext, format_object_prefix};
 
 use crate::{
     Database, TENANT_CONCURRENCY, TransferSummary,
-    database::{PRIORITY, list_object_keys},
+    adoption::create_empty_tombstone,
+    database::{PRIORITY, list_failed_tenants, list_object_keys},
     generations::raise_manifest_format,
     keys::{format_backup_key, format_source_key},
     record::{ADOPTION_ADVICE, BackupRecord, EMPTY_SOURCE_MESSAGE},
@@ -95,24 +96,33 @@ pub async fn back_up_database(
         record_etag,
     };
     let start_bytes = target.bucket.get_metrics().uploaded_bytes;
-    let mut results;
+    let (mut results, mut source_names) =
+        (Vec::new(), BTreeSet::from_iter(options.tenants.clone()));
     if options.tenants.is_empty() {
         let names = source.list_tenants().await?;
-        results = back_up_tenants(&backup, names.clone(), true, progress).await?;
+        results.extend(back_up_tenants(&backup, names.clone(), true, progress).await?);
         listing_deadline.await;
         let new_names = &source.list_tenants().await? - &names;
         results.extend(back_up_tenants(&backup, new_names, true, progress).await?);
         ensure!(!results.is_empty(), EMPTY_SOURCE_MESSAGE);
-        let source_names = results.iter().map(|(name, _)| name.clone()).collect();
+        source_names = results.iter().map(|(name, _)| name.clone()).collect();
         let other_names = target.list_other_tenants(&source_names).await?;
         results.extend(back_up_tenants(&backup, other_names, false, progress).await?);
     } else {
-        results =
-            back_up_tenants(&backup, options.tenants.iter().cloned().collect(), true, progress)
-                .await?;
+        results.extend(back_up_tenants(&backup, source_names.clone(), true, progress).await?);
     }
+    let failed_names = list_failed_tenants(&results);
     let summary = target.summarize_results(results, start_bytes);
     if backup.record.is_adopting() {
+        if let Err(error) = &summary
+            && !source_names.is_subset(&failed_names)
+        {
+            let time =
+                backup.finish_partial_adoption(failed_names).await.context(error.to_string())?;
+            bail!(
+                "{error}\nthe others are adopted; the replaced database's copy is at --at {time}"
+            );
+        }
         let (summary, has_retention) = (summary?, backup.record.retention_ms > 0);
         backup.record.finish_run(target, &backup.record_etag).await?;
         if !has_retention {
@@ -192,11 +202,32 @@ impl Backup<'_> {
     /// Reads the tails of `manifests`, and then checks that the source is still the same database.
     async fn read_tails(&self, manifests: impl Iterator<Item = &Manifest>) -> Result<Tails> {
         let tails = Tails::read_streams(&self.source.bucket, manifests).await?;
+        self.verify_source_id().await?;
+        Ok(tails)
+    }
+
+    /// Completes an adoption without `failed_names`. Returns the time of the replaced generation.
+    async fn finish_partial_adoption(self, failed_names: BTreeSet<TenantName>) -> Result<String> {
+        let generation =
+            self.record.generations.last().context("the adoption has no generation")?;
+        let time = format_time_ms(generation.time_ms);
+        self.verify_source_id().await?;
+        ensure!(self.is_newest_run().await?, "a later run has continued the adoption");
+        self.target.reset_tenants(failed_names).await?;
+        self.record.finish_run(self.target, &self.record_etag).await?;
+        Ok(time)
+    }
+
+    async fn is_newest_run(&self) -> Result<bool> {
+        Ok(self.target.read_record().await?.1.as_ref() == Some(&self.record_etag))
+    }
+
+    async fn verify_source_id(&self) -> Result<()> {
         ensure!(
             read_database_id(&self.source.bucket).await?.as_deref() == self.record.get_source_id(),
             "the source's database id has changed during the backup"
         );
-        Ok(tails)
+        Ok(())
     }
 
     async fn verify_target_id(&self) -> Result<()> {
@@ -229,19 +260,7 @@ impl Backup<'_> {
             may_be_foreign,
             "the source has no such tenant; if the backup has it, {ADOPTION_ADVICE}"
         );
-        Ok(Manifest {
-            tenant: name.clone(),
-            counter: 0,
-            nonce: 0,
-            epoch: Epoch(0),
-            incarnation: Epoch(0),
-            owner: None,
-            state: ManifestState::Deleted,
-            binding: None,
-            closed_extents: Vec::new(),
-            checkpoint_position: Position(0),
-            checkpoint_state: Bytes::new(),
-        })
+        Ok(create_empty_tombstone(name))
     }
 
     async fn start_tenant(&self, name: &TenantName, requires_source: bool) -> Result<TenantBackup> {
@@ -387,9 +406,7 @@ impl Backup<'_> {
         (tenant.old_manifest, tenant.copied_keys) = (Some(manifest), keys);
         tenant.is_written |= is_changed;
         // If a later run has started, the one after it deletes them.
-        if !unused_keys.is_empty()
-            && self.target.read_record().await?.1.as_ref() == Some(&self.record_etag)
-        {
+        if !unused_keys.is_empty() && self.is_newest_run().await? {
             self.target.bucket.delete_many(&unused_keys, PRIORITY).await?;
         }
         Ok(())

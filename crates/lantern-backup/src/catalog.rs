@@ -65,6 +65,12 @@ impl Database {
             .await
     }
 
+    /// Records that this backup has no copy of `names`.
+    pub(crate) async fn mark_unfinished(&self, names: BTreeSet<TenantName>) -> Result<()> {
+        self.update_catalog(|entries| entries.extend(names.into_iter().map(|name| (name, true))))
+            .await
+    }
+
     async fn update_catalog(&self, update: impl FnOnce(&mut CatalogEntries)) -> Result<()> {
         let object = self.bucket.get(CATALOG_KEY, PRIORITY).await?;
         let old_entries =

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Database, TENANT_CONCURRENCY,
     database::{PRIORITY, list_object_keys},
+    is_empty_tombstone,
 };
 
 pub(crate) const GENERATION_PREFIX: &str = "generations/";
@@ -82,6 +83,11 @@ impl Database {
         let mut objects =
             ManifestObjects(reads.buffer_unordered(TENANT_CONCURRENCY).try_collect().await?);
         objects.0.retain(|name, object| object.is_some() || catalog.contains(name));
+        for name in self.read_unfinished_tenants().await? {
+            if objects.decode_manifest(&name).is_ok_and(|manifest| is_empty_tombstone(&manifest)) {
+                objects.0.insert(name, None);
+            }
+        }
         Ok(objects)
     }
 

@@ -4,6 +4,7 @@
 //! it as it is. Each tenant's manifest is written after its objects, so an interrupted run leaves
 //! every tenant at its old state or at its new one.
 
+mod adoption;
 mod backup;
 mod catalog;
 mod claim;
@@ -17,6 +18,7 @@ mod record;
 mod restore;
 mod tail;
 
+pub use adoption::is_empty_tombstone;
 pub use backup::{BackupOptions, back_up_database};
 pub use catalog::{decode_catalog, decode_unfinished_tenants};
 pub use database::{Database, TransferSummary};

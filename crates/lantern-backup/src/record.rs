@@ -4,7 +4,7 @@
 //! generation, so no run deletes the objects of a generation that it has not seen.
 //!
 //! An adoption replaces the tenants one by one, so it first stores the old state as a generation.
-//! That generation stands for the backup until every tenant has been replaced.
+//! That generation stands for the backup until a run has visited every tenant.
 
 use anyhow::{Context, Result, ensure};
 use lantern_api::format_time_ms;
@@ -78,7 +78,9 @@ impl BackupRecord {
                 "the backup has commits that the source lacks, so it may be of another database; {ADOPTION_ADVICE}"
             ),
         }
-        let replaces_backup = adopts_all && target.contains_key(CATALOG_KEY).await?;
+        let is_same_database = database_id.is_some() && record.database_id == database_id;
+        let replaces_backup =
+            adopts_all && !is_same_database && target.contains_key(CATALOG_KEY).await?;
         if replaces_backup && source.list_tenants().await?.is_empty() {
             tokio::time::sleep(options.listing_lag).await;
             ensure!(!source.list_tenants().await?.is_empty(), EMPTY_SOURCE_MESSAGE);
@@ -93,7 +95,8 @@ impl BackupRecord {
         if let Some(retention) = options.retention {
             record.retention_ms = retention.as_millis().try_into()?;
         }
-        record.remove_expired_generations();
+        let last_copies = target.filter_last_copies(record.remove_expired_generations()).await?;
+        record.generations.splice(..0, last_copies);
         let mut etag = target.write_record(&record, etag.as_ref()).await?;
         if replaces_backup {
             if !record.is_adopting() {
@@ -131,19 +134,35 @@ impl BackupRecord {
         target.write_record(&self, Some(etag)).await.map(drop)
     }
 
-    /// Keeps every generation that has been the newest at some time within the retention.
-    fn remove_expired_generations(&mut self) {
+    fn remove_expired_generations(&mut self) -> Vec<Generation> {
+        self.generations.drain(..self.count_expired_generations()).collect()
+    }
+
+    /// Counts the generations that have not been the newest at any time within the retention.
+    fn count_expired_generations(&self) -> usize {
         let cutoff_ms = self.start_time_ms.saturating_sub(self.retention_ms);
         let expired_count = match self.retention_ms {
             0 => self.generations.len(),
             _ => self.generations.iter().rposition(|old| old.time_ms <= cutoff_ms).unwrap_or(0),
         };
         let max_count = self.generations.len().saturating_sub(self.is_adopting().into());
-        self.generations.drain(..expired_count.min(max_count));
+        expired_count.min(max_count)
     }
 
     /// Returns the generation that was the newest at `time_ms`.
     pub fn find_generation(&self, time_ms: u64) -> Result<&Generation> {
+        // The successors of an expired generation may be gone, so only its own time selects it.
+        let (expired, generations) = self.generations.split_at(self.count_expired_generations());
+        if let Some(generation) = expired.iter().rfind(|old| old.time_ms <= time_ms)
+            && generations.first().is_none_or(|next| time_ms < next.time_ms)
+        {
+            ensure!(
+                generation.time_ms == time_ms,
+                "the backup has no generation for --at; an earlier one is at {}",
+                format_time_ms(generation.time_ms)
+            );
+            return Ok(generation);
+        }
         let oldest = self
             .generations
             .first()

@@ -235,7 +235,10 @@ impl Verifier<'_> {
         });
         let (mut reads, mut manifests) = (reads.buffered(CONCURRENCY), Vec::new());
         while let Some((tenant, mut result)) = reads.try_next().await? {
-            if result.is_none() && self.unfinished_tenants.contains(&tenant) {
+            let has_no_copy = result
+                .as_ref()
+                .is_none_or(|result| result.as_ref().is_ok_and(lantern_backup::is_empty_tombstone));
+            if has_no_copy && self.unfinished_tenants.contains(&tenant) {
                 self.report.unfinished_tenants.push(tenant);
                 self.progress.inc(1);
                 continue;

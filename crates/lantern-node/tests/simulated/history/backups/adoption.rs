@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use lantern_api::TenantOperation::*;
-use lantern_backup::BackupOptions;
+use indicatif::ProgressBar;
+use lantern_api::{TenantOperation::*, parse_time_ms};
+use lantern_backup::{BackupOptions, RestoreOptions};
 use lantern_bucket::{FaultProfile, MemoryBucket};
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -139,6 +140,61 @@ async fn adoption_removes_a_tenant_that_a_truncated_catalog_lacks() {
     first.write_backup(backup).await.unwrap();
     backup.overwrite_object("backup", Some("common\n".into()));
     second.write_backup_with(backup, &create_adoption_options()).await.unwrap();
+    let expected = json!([["second"], "tenant_not_found", ["second"]]);
+    assert_eq!(list_restored_ids(first, backup).await, expected);
+}
+
+const COMMON_MANIFEST_KEY: &str = "tenants/common/manifest";
+
+#[tokio::test(start_paused = true)]
+async fn damaged_tenant_delays_no_other_after_an_adoption_by_the_same_database() {
+    let ([first, _], backup) = (&create_databases().await, &MemoryBucket::default());
+    first.write_backup(backup).await.unwrap();
+    first.cluster.store.overwrite_object(COMMON_MANIFEST_KEY, Some("damaged".into()));
+    first.write_backup_with(backup, &create_adoption_options()).await.unwrap_err();
+    first.cluster.start_nodes([0]).await;
+    first.upsert_row("later", "x").await;
+    first.write_backup(backup).await.unwrap_err();
+    let expected = json!([["first"], ["first", "later"], "tenant_not_found"]);
+    assert_eq!(list_restored_ids(first, backup).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn adoption_ends_without_a_damaged_tenant_and_keeps_its_replaced_copy() {
+    let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
+    first.write_backup(backup).await.unwrap();
+    let manifest = second.cluster.store.inspect_object(COMMON_MANIFEST_KEY);
+    second.cluster.store.overwrite_object(COMMON_MANIFEST_KEY, Some("damaged".into()));
+    let advice = second.write_backup_with(backup, &create_adoption_options()).await.unwrap_err();
+    second.write_backup(backup).await.unwrap_err();
+
+    let mut restored = first.with_name("common");
+    restored.cluster.store = MemoryBucket::default();
+    let message = restored.restore_backup(backup, &[]).await.unwrap_err();
+    assert!(message.contains("common: no backup run has finished"), "{message}");
+    restored.cluster.start_nodes([0]).await;
+    assert_eq!(restored.with_name("second").list_ids(json!({})).await, json!(["second"]));
+    for name in ["common", "first"] {
+        assert_eq!(restored.with_name(name).list_ids(json!({})).await, "tenant_not_found");
+    }
+    let (bucket, progress) = (backup.open_bucket(&first.cluster.runtime), ProgressBar::hidden());
+    let report = lantern_verify::verify_bucket(&bucket, Vec::new(), &progress).await.unwrap();
+    assert!(report.to_string().contains("UNFINISHED common"), "{report}");
+
+    let time_ms = parse_time_ms("--at", advice.rsplit_once("--at ").unwrap().1).unwrap();
+    let tenants = vec!["common".parse().unwrap()];
+    let options = RestoreOptions { tenants, time_ms: Some(time_ms + 1), new_name: None };
+    let message = restored.restore_backup_with(backup, &options).await.unwrap_err();
+    assert!(message.contains("no generation"), "{message}");
+    let options = RestoreOptions { time_ms: Some(time_ms), ..options };
+    restored.restore_backup_with(backup, &options).await.unwrap();
+    assert_eq!(restored.list_ids(json!({})).await, json!(["first"]));
+
+    second.cluster.store.overwrite_object(COMMON_MANIFEST_KEY, manifest);
+    for _ in 0..2 {
+        second.write_backup(backup).await.unwrap();
+    }
+    assert_eq!(backup.inspect_keys("runs/first/"), [""; 0]);
     let expected = json!([["second"], "tenant_not_found", ["second"]]);
     assert_eq!(list_restored_ids(first, backup).await, expected);
 }

@@ -1,0 +1,87 @@
+//! Completes an adoption in which some tenants have failed.
+//!
+//! Their names may still hold the replaced database's tenants, which a restore must not mix with
+//! the new ones. Each gets an empty tombstone, and counts as unfinished until a run copies it. The
+//! replaced database's generation stays until then, since it may have the only intact copy.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use lantern_api::{Epoch, Position, TenantName};
+use lantern_bucket::BucketError;
+use lantern_log::{LogError, Manifest, ManifestState};
+
+use crate::{Database, Generation, TENANT_CONCURRENCY};
+
+/// Returns a tombstone at position 0, above which the source may have any state of `name`.
+pub(crate) fn create_empty_tombstone(name: &TenantName) -> Manifest {
+    Manifest {
+        tenant: name.clone(),
+        counter: 0,
+        nonce: 0,
+        epoch: Epoch(0),
+        incarnation: Epoch(0),
+        owner: None,
+        state: ManifestState::Deleted,
+        binding: None,
+        closed_extents: Vec::new(),
+        checkpoint_position: Position(0),
+        checkpoint_state: Bytes::new(),
+    }
+}
+
+/// Returns whether `manifest`, of a backup, only hides a tenant of a replaced database.
+pub fn is_empty_tombstone(manifest: &Manifest) -> bool {
+    (manifest.state, manifest.incarnation, manifest.checkpoint_position)
+        == (ManifestState::Deleted, Epoch(0), Position(0))
+}
+
+impl Database {
+    /// Makes `names` unfinished tenants of this backup. It deletes none of their objects.
+    pub(crate) async fn reset_tenants(&self, names: BTreeSet<TenantName>) -> Result<()> {
+        self.mark_unfinished(names.clone()).await?;
+        let writes = stream::iter(names).map(async |name| {
+            let old = match self.log.read_manifest(&name).await {
+                // No restore can read it either.
+                Err(LogError::Corruption { .. }) => return Ok(()),
+                result => result?,
+            };
+            self.log.write_unowned_manifest(old.as_ref(), create_empty_tombstone(&name)).await?;
+            anyhow::Ok(())
+        });
+        writes.buffer_unordered(TENANT_CONCURRENCY).try_collect().await
+    }
+
+    /// Returns those of `generations` that have the last copy of an unfinished tenant.
+    pub(crate) async fn filter_last_copies(
+        &self,
+        generations: Vec<Generation>,
+    ) -> Result<Vec<Generation>> {
+        if generations.is_empty() {
+            return Ok(generations);
+        }
+        let mut names = Vec::from_iter(self.read_unfinished_tenants().await?);
+        if !names.is_empty() {
+            let manifests = self.read_manifests(&names).await?;
+            names.retain(|name| manifests.decode_manifest(name).is_err());
+        }
+        let mut last_copies = Vec::new();
+        for generation in generations.into_iter().rev() {
+            let name_count = names.len();
+            if name_count == 0 {
+                break;
+            }
+            match self.read_generation(&generation).await {
+                Ok(manifests) => names.retain(|name| manifests.decode_manifest(name).is_err()),
+                Err(error) if error.is::<BucketError>() => return Err(error),
+                Err(_damage) => {}
+            }
+            if names.len() < name_count {
+                last_copies.insert(0, generation);
+            }
+        }
+        Ok(last_copies)
+    }
+}
