@@ -114,6 +114,17 @@ pub async fn restore_database(
             !tenants.is_empty(),
             "the target holds a database; restore into an empty prefix, or name a tenant with --tenant"
         );
+    } else {
+        if !tenants.is_empty() {
+            offsets.add_manifests(&backup.read_manifests(&[]).await?, backup_time_ms);
+        }
+        // A node starts a name without a manifest at the clock, with no offset.
+        for name in offsets.list_names() {
+            if target.log.read_manifest(name).await?.is_none() {
+                let (position, epoch) = offsets.compute_origin(&target.log, name);
+                target.log.reserve_name(name, None, position, epoch).await?;
+            }
+        }
     }
     let compute_origin = |source: &Manifest| {
         let [origin, new_origin] = [&source.tenant, new_name.as_ref().unwrap_or(&source.tenant)]
@@ -186,13 +197,6 @@ pub async fn restore_database(
                         && !has_history(&other)),
                 "the target has tenant {name}, which the backup lacks; restore into an empty prefix"
             );
-        }
-        // A node starts a name without a manifest at the clock, with no offset.
-        for name in offsets.list_names() {
-            if target.log.read_manifest(name).await?.is_none() {
-                let (position, epoch) = offsets.compute_origin(&target.log, name);
-                target.log.reserve_name(name, None, position, epoch).await?;
-            }
         }
         claim.publish_database(&content_hash).await?;
     } else {

@@ -64,6 +64,24 @@ async fn each_restore_of_a_repaired_tenant_starts_above_all_earlier_positions_an
 }
 
 #[tokio::test(start_paused = true)]
+async fn repaired_name_stays_ahead_in_a_database_restored_from_another_tenant() {
+    let (mut tenant, backup) = (TestTenant::start(0).await, &MemoryBucket::default());
+    tenant.create_with_row("other", "a").await;
+    tenant.repair_damaged_manifest(backup).await;
+    tenant.write_backup(backup).await.unwrap();
+    let [_, mut seen] = tenant.commit_across_takeovers().await;
+    for _ in 0..2 {
+        tenant.cluster.kill_node(0);
+        tenant.cluster.store = MemoryBucket::default();
+        tenant.restore_backup(backup, &["other"]).await.unwrap();
+        tenant.cluster.start_nodes([0]).await;
+        let [first, last] = tenant.commit_across_takeovers().await;
+        assert!(first[0] > seen[0] && first[1] > seen[1], "{first:?} after {seen:?}");
+        seen = last;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: positions fall")]
 async fn restore_starts_above_the_positions_of_a_repair_after_the_last_backup() {
     let (mut tenant, backup) = (TestTenant::start(0).await, &MemoryBucket::default());
