@@ -86,7 +86,7 @@ pub async fn back_up_database(
 ) -> Result<TransferSummary> {
     let listing_deadline = tokio::time::sleep(options.listing_lag);
     let (record, record_etag) = BackupRecord::start_run(source, target, options).await?;
-    let backup = Backup {
+    let mut backup = Backup {
         listed_keys: target.list_keys(RUN_PREFIX).await?,
         retained_keys: target.list_retained_keys(&record.generations).await?,
         adopts_target: options.adopts_target || record.is_adopting(),
@@ -102,13 +102,19 @@ pub async fn back_up_database(
         let names = source.list_tenants().await?;
         results.extend(back_up_tenants(&backup, names.clone(), true, progress).await?);
         listing_deadline.await;
-        let new_names = &source.list_tenants().await? - &names;
+        let incomplete_names =
+            backup.find_lost_objects(&names - &list_failed_tenants(&results)).await?;
+        results.retain(|(name, _)| !incomplete_names.contains(name));
+        let new_names = &(&source.list_tenants().await? - &names) | &incomplete_names;
         results.extend(back_up_tenants(&backup, new_names, true, progress).await?);
         ensure!(!results.is_empty(), EMPTY_SOURCE_MESSAGE);
         source_names = results.iter().map(|(name, _)| name.clone()).collect();
         let other_names = target.list_other_tenants(&source_names).await?;
         results.extend(back_up_tenants(&backup, other_names, false, progress).await?);
     } else {
+        // This run does not wait for the listing lag, so it looks each object up.
+        let keys = source_names.iter().flat_map(|name| backup.iterate_listed_keys(name));
+        backup.listed_keys = target.filter_existing_keys(keys.cloned().collect()).await?;
         results.extend(back_up_tenants(&backup, source_names.clone(), true, progress).await?);
     }
     let failed_names = list_failed_tenants(&results);
@@ -199,6 +205,32 @@ async fn run_step(group: &mut [TenantBackup], step: impl AsyncFn(&mut TenantBack
 }
 
 impl Backup<'_> {
+    fn iterate_listed_keys(&self, name: &TenantName) -> impl Iterator<Item = &String> {
+        let prefix = format_object_prefix(name);
+        self.listed_keys.range(prefix.clone()..).take_while(move |key| key.starts_with(&prefix))
+    }
+
+    /// Removes from `listed_keys` what a new listing lacks, since the first may have been stale.
+    /// Returns those of `names` whose manifests need such an object.
+    async fn find_lost_objects(
+        &mut self,
+        mut names: BTreeSet<TenantName>,
+    ) -> Result<BTreeSet<TenantName>> {
+        let lost_keys = &self.listed_keys - &self.target.list_keys(RUN_PREFIX).await?;
+        names.retain(|name| self.iterate_listed_keys(name).any(|key| lost_keys.contains(key)));
+        self.listed_keys.retain(|key| !lost_keys.contains(key));
+        if !names.is_empty() {
+            let manifests = self.target.read_manifests(&Vec::from_iter(names.clone())).await?;
+            names.retain(|name| {
+                let keys = manifests
+                    .decode_manifest(name)
+                    .and_then(|manifest| list_object_keys(&manifest));
+                !keys.is_ok_and(|keys| keys.is_disjoint(&lost_keys))
+            });
+        }
+        Ok(names)
+    }
+
     /// Reads the tails of `manifests`, and then checks that the source is still the same database.
     async fn read_tails(&self, manifests: impl Iterator<Item = &Manifest>) -> Result<Tails> {
         let tails = Tails::read_streams(&self.source.bucket, manifests).await?;
@@ -390,9 +422,8 @@ impl Backup<'_> {
         let Some(mut manifest) = new_manifest.or(tenant.old_manifest.as_deref().cloned()) else {
             return Ok(());
         };
-        let (keys, prefix) = (list_object_keys(&manifest)?, format_object_prefix(&tenant.name));
-        let listed_keys =
-            self.listed_keys.range(prefix.clone()..).take_while(|key| key.starts_with(&prefix));
+        let (keys, listed_keys) =
+            (list_object_keys(&manifest)?, self.iterate_listed_keys(&tenant.name));
         let stored_keys = BTreeSet::from_iter(listed_keys.chain(&tenant.copied_keys).cloned());
         let unused_keys = Vec::from_iter(&(&stored_keys - &keys) - &self.retained_keys);
         if !is_changed && unused_keys.is_empty() {

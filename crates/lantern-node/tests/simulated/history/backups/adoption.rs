@@ -5,7 +5,7 @@ use std::time::Duration;
 use indicatif::ProgressBar;
 use lantern_api::{TenantOperation::*, parse_time_ms};
 use lantern_backup::{BackupOptions, RestoreOptions};
-use lantern_bucket::{FaultProfile, MemoryBucket};
+use lantern_bucket::{FaultProfile, MemoryBucket, Priority};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -197,4 +197,25 @@ async fn adoption_ends_without_a_damaged_tenant_and_keeps_its_replaced_copy() {
     assert_eq!(backup.inspect_keys("runs/first/"), [""; 0]);
     let expected = json!([["second"], "tenant_not_found", ["second"]]);
     assert_eq!(list_restored_ids(first, backup).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_replaces_a_lost_object_that_is_still_listed() {
+    let tenant = TestTenant::start(0).await;
+    tenant.upsert_row("a", "x").await;
+    tenant.call_operation(Checkpoint, json!({})).await;
+    tenant.cluster.kill_node(0);
+    let profile = FaultProfile { listing_lag_ms: 5000.0, ..FaultProfile::NONE };
+    let backup = &MemoryBucket::new(profile, 1);
+    tenant.write_backup(backup).await.unwrap();
+    for tenants in [Vec::new(), vec![tenant.name.parse().unwrap()]] {
+        sleep_seconds(10).await;
+        let bucket = backup.open_bucket(&tenant.cluster.runtime);
+        bucket.delete_many(&backup.inspect_keys("runs/"), Priority::Log).await.unwrap();
+        let listing_lag = Duration::from_secs(10);
+        let options = BackupOptions { tenants, listing_lag, ..Default::default() };
+        let summary = tenant.write_backup_with(backup, &options).await.unwrap();
+        assert_eq!((summary.written_tenant_count, summary.unchanged_tenant_count), (1, 0));
+        assert_eq!(tenant.list_damaged_keys(backup).await, [""; 0]);
+    }
 }
