@@ -259,6 +259,9 @@ async fn plan_restore(
             return Ok(TenantPlan::Refused);
         }
         restore.position = restore.position.max(current.checkpoint_position);
+    } else if lantern_log::has_tenant_objects(&target.bucket, &restore.name, PRIORITY).await? {
+        // Its manifest is lost, and only a deletion fences its owner.
+        return Ok(TenantPlan::Refused);
     }
     // A generation keeps its objects after a deletion.
     if !reads_generation {

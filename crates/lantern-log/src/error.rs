@@ -48,7 +48,7 @@ impl LogError {
         }
     }
 
-    pub(crate) fn new_corruption(key: impl Into<String>, reason: impl ToString) -> Self {
+    pub fn new_corruption(key: impl Into<String>, reason: impl ToString) -> Self {
         Self::Corruption { key: key.into(), reason: reason.to_string() }
     }
 }

@@ -11,7 +11,8 @@ use lantern_api::{TenantList, TenantName};
 use lantern_bucket::{Bucket, BucketError, ListRequest, MAX_KEYS_PER_REQUEST, Priority};
 
 use crate::{
-    MANIFEST_PREFIX, get_manifest_key, parse_manifest_key, version_record::get_version_record_key,
+    MANIFEST_PREFIX, get_manifest_key, parse_manifest_key,
+    version_record::{VERSION_RECORD_PREFIX, get_version_record_key},
 };
 
 /// Each has a directory for every tenant with such objects.
@@ -60,7 +61,7 @@ pub async fn list_all_tenants(
 }
 
 /// Returns up to `limit` names that start with `prefix` and follow `cursor` in key order: those with
-/// a listed manifest, tombstones included, and those with runs or blobs. Listings lag, so the newest
+/// a listed manifest, tombstones included, and those with other objects. Listings lag, so the newest
 /// may be missing, and after a prefix was emptied a listed manifest may be gone.
 pub async fn list_tenant_page(
     bucket: &Bucket,
@@ -70,9 +71,10 @@ pub async fn list_tenant_page(
     priority: Priority,
 ) -> Result<TenantList, BucketError> {
     let range = NameRange { bucket, prefix, cursor, limit, priority };
+    let roots = OBJECT_ROOTS.into_iter().chain([VERSION_RECORD_PREFIX]);
     let (manifests, directories, name_objects) = futures::try_join!(
         range.list_names(MANIFEST_PREFIX),
-        try_join_all(OBJECT_ROOTS.map(|root| range.list_names(root))),
+        try_join_all(roots.map(|root| range.list_names(root))),
         bucket.list(NAME_PREFIX, priority),
     )?;
     let unlisted_names = Vec::from_iter(name_objects.iter().filter_map(|object| {

@@ -41,9 +41,11 @@ impl ManifestVersion {
     }
 }
 
+pub(crate) const VERSION_RECORD_PREFIX: &str = "versions/";
+
 /// It is outside the manifest's directory, so that deleting the directory does not remove both.
 pub(crate) fn get_version_record_key(tenant: &TenantName) -> String {
-    format!("versions/{tenant}/manifest")
+    format!("{VERSION_RECORD_PREFIX}{tenant}/manifest")
 }
 
 /// Returns whether `manifest` is the stored one although a later version has been used. Only reads.
@@ -54,7 +56,7 @@ pub async fn is_reverted_manifest(
 ) -> Result<bool, BucketError> {
     let (tenant, version) = (&manifest.tenant, ManifestVersion::from_manifest(manifest));
     let record = bucket.get(&get_version_record_key(tenant), priority).await?;
-    let recorded = record.and_then(|object| decode_version_record(&object.bytes).ok());
+    let recorded = record.and_then(|object| decode_version_record(tenant, &object.bytes).ok());
     if !recorded.is_some_and(|recorded| version.is_superseded_by(recorded)) {
         return Ok(false);
     }
@@ -91,7 +93,7 @@ async fn raise_record(
     let version = ManifestVersion::from_manifest(manifest);
     let mut record = bucket.get(&key, priority).await?;
     loop {
-        match record.as_ref().map(|object| decode_version_record(&object.bytes)) {
+        match record.as_ref().map(|object| decode_version_record(&manifest.tenant, &object.bytes)) {
             Some(Ok(recorded)) if recorded == version => return Ok(true),
             Some(Ok(recorded)) if version.is_superseded_by(recorded) => return Ok(false),
             Some(Err(error @ DecodeError::NewerFormat(_))) => {
@@ -100,7 +102,7 @@ async fn raise_record(
             _ => {}
         }
         let expected = record.as_ref().map(|object| &object.etag);
-        let bytes = encode_version_record(version);
+        let bytes = encode_version_record(&manifest.tenant, version);
         record = match bucket.compare_and_swap(&key, expected, bytes, priority).await? {
             CasOutcome::Won(_) => return Ok(true),
             CasOutcome::Lost { current } | CasOutcome::Unknown { current } => current,

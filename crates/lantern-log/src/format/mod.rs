@@ -6,6 +6,7 @@ mod pack;
 mod segment;
 
 use bytes::Bytes;
+use lantern_api::TenantName;
 use lantern_api::{NewerFormat, check_format_version};
 pub(crate) use pack::PACK_HEADER_BYTES;
 pub use pack::{Fragment, PackIndex, PackedTenant, PayloadLocation, encode_pack};
@@ -114,10 +115,7 @@ pub(crate) fn encode_placeholder(nonce: u64) -> Bytes {
 }
 
 /// Decodes the manifest object of `tenant`.
-pub fn decode_manifest(
-    tenant: &lantern_api::TenantName,
-    object: &[u8],
-) -> Result<Manifest, DecodeError> {
+pub fn decode_manifest(tenant: &TenantName, object: &[u8]) -> Result<Manifest, DecodeError> {
     if object.starts_with(PLACEHOLDER_MAGIC) {
         return Err(DecodeError::Placeholder);
     }
@@ -125,12 +123,16 @@ pub fn decode_manifest(
     if manifest.tenant == *tenant { Ok(manifest) } else { Err(DecodeError::Misplaced) }
 }
 
-pub(crate) fn encode_version_record(version: ManifestVersion) -> Bytes {
-    wrap_payload(VERSION_RECORD_FORMAT, &serialize_value(&version)).into()
+pub(crate) fn encode_version_record(tenant: &TenantName, version: ManifestVersion) -> Bytes {
+    wrap_payload(VERSION_RECORD_FORMAT, &serialize_value(&(tenant, version))).into()
 }
 
-pub(crate) fn decode_version_record(object: &[u8]) -> Result<ManifestVersion, DecodeError> {
-    decode_value(VERSION_RECORD_FORMAT, object)
+pub(crate) fn decode_version_record(
+    tenant: &TenantName,
+    object: &[u8],
+) -> Result<ManifestVersion, DecodeError> {
+    let (name, version): (TenantName, _) = decode_value(VERSION_RECORD_FORMAT, object)?;
+    if name == *tenant { Ok(version) } else { Err(DecodeError::Misplaced) }
 }
 
 /// Encodes a trim object. The trim only rises, so its bytes never repeat and need no nonce.

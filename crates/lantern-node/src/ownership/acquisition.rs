@@ -130,12 +130,7 @@ impl Ownership {
         let manifest =
             match self.context.log.read_manifest(tenant).await.map_err(convert_log_error)? {
                 Some(manifest) if manifest.state != ManifestState::Deleted => manifest,
-                None if Box::pin(self.detect_lost_manifest(tenant))
-                    .await
-                    .map_err(convert_log_error)? =>
-                {
-                    return Ok(Acquisition::Changed);
-                }
+                None => return Box::pin(self.check_missing_manifest(tenant)).await,
                 tombstone => {
                     tombstone.as_ref().inspect(|tombstone| self.collect_tombstone(tombstone));
                     return Ok(Acquisition::Absent(tombstone.map(Arc::new)));

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use lantern_api::{ApiError, Epoch, Position, TenantName};
 use lantern_bucket::Priority;
 use lantern_cluster::MEMBERSHIP_LEASE_WAIT;
-use lantern_log::{Log, LogError, ManifestState, StreamId, has_tenant_objects};
+use lantern_log::{Log, LogError, ManifestState, StreamId, get_manifest_key, has_tenant_objects};
 use lantern_tenant::{ErasureScope, TenantError, is_retaining_tombstone, report_required_purge};
 use tokio::time::{sleep, timeout};
 
@@ -57,6 +57,10 @@ impl Ownership {
                     .encode_damaged_tenant_state(tenant, Some(&manifest), scope)
                     .await?;
                 self.context.log.erase_tenant(manifest, state).await
+            }
+            Ok(None) if self.has_objects(tenant).await? => {
+                self.context.log.mark_lost_manifest(tenant).await.map_err(convert_log_error)?;
+                return Ok(Acquisition::Changed);
             }
             Ok(_) => return Ok(Acquisition::Changed),
             // Only the manifest could show that the tenant has no history.
@@ -136,14 +140,27 @@ impl Ownership {
         }
     }
 
-    /// Returns whether `tenant`, which had no manifest, has one now, because it has other objects.
-    pub async fn detect_lost_manifest(&self, tenant: &TenantName) -> Result<bool, LogError> {
-        let bucket = self.context.cache.get_bucket();
-        let has_objects = has_tenant_objects(bucket, tenant, Priority::Query).await?;
-        if has_objects {
-            self.context.log.mark_lost_manifest(tenant).await?;
+    async fn has_objects(&self, tenant: &TenantName) -> Result<bool, ApiError> {
+        let lookup = has_tenant_objects(self.context.cache.get_bucket(), tenant, Priority::Query);
+        lookup.await.map_err(|error| convert_log_error(error.into()))
+    }
+
+    /// Decides about `tenant`, which had no manifest. Fails with `corruption` if that is lost. It
+    /// writes nothing, since on some stores the owner's next write recreates the manifest.
+    pub(super) async fn check_missing_manifest(
+        &self,
+        tenant: &TenantName,
+    ) -> Result<Acquisition, ApiError> {
+        if !self.has_objects(tenant).await? {
+            return Ok(Acquisition::Absent(None));
         }
-        Ok(has_objects)
+        match self.context.log.read_manifest(tenant).await.map_err(convert_log_error)? {
+            Some(_) => Ok(Acquisition::Changed),
+            None => Err(convert_log_error(LogError::new_corruption(
+                get_manifest_key(tenant),
+                "the manifest was lost",
+            ))),
+        }
     }
 
     /// Returns whether `tenant`, which had no manifest, has one now, because it may have existed

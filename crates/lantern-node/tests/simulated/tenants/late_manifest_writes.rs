@@ -109,6 +109,47 @@ async fn damaged_or_lost_version_record_is_replaced() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn version_record_of_another_tenant_is_replaced() {
+    let (cluster, _) = write_database(LENIENT_PROFILE).await;
+    cluster.start_nodes([0]).await;
+    cluster.create_tenant(0, "new").await;
+    cluster.drain_and_stop_node(0).await;
+    let record = cluster.store.inspect_object("versions/lab/manifest");
+    cluster.store.overwrite_object("versions/new/manifest", record);
+    assert_eq!(verify_tenants(&cluster, &[]).await.damaged_objects.len(), 0);
+    cluster.start_nodes([0]).await;
+    assert_eq!(cluster.commit_row(0, "new", "first").await.status, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tools_report_a_lost_manifest_of_which_only_the_version_record_remains() {
+    let (cluster, _) = write_database(LENIENT_PROFILE).await;
+    for prefix in ["runs/", "streams/", "tenants/"] {
+        for key in cluster.store.inspect_keys(prefix) {
+            cluster.store.overwrite_object(&key, None);
+        }
+    }
+    assert_tools_report_manifest(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_rewrites_its_lost_manifest_after_a_read_on_another_node() {
+    let (cluster, _) = write_database(LENIENT_PROFILE).await;
+    cluster.start_nodes([0]).await;
+    assert_eq!(cluster.commit_row(0, "lab", "third").await.status, 200);
+    cluster.start_nodes(1..4).await;
+    cluster.store.overwrite_object(MANIFEST_KEY, None);
+    let mut statuses = Vec::new();
+    for index in 1..4 {
+        statuses.push(cluster.call_operation(index, "lab", Describe).await.status);
+    }
+    assert!(statuses.contains(&500) && !statuses.contains(&404), "{statuses:?}");
+    cluster.drain_and_stop_node(0).await;
+    let reply = cluster.call_operation(1, "lab", Describe).await;
+    assert_eq!(reply.body["row_count"], 3, "{reply:?}");
+}
+
 /// `If-None-Match` holds for a lost key on every store, and a strict store has no version records.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a late creation replaces a lost manifest")]

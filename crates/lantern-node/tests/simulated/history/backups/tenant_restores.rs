@@ -92,6 +92,22 @@ async fn rerun_keeps_the_tenants_that_a_killed_restore_has_finished() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn restore_refuses_a_tenant_whose_manifest_is_lost_until_it_is_purged() {
+    let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    tenant.upsert_row("a", "x").await;
+    tenant.call_operation(Checkpoint, json!({})).await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.cluster.store.overwrite_object("tenants/tenant/manifest", None);
+    let message = tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    assert!(message.contains("delete it with purge"), "{message}");
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    tenant.upsert_row("b", "x").await;
+    tenant.crash_node().await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn rerun_refuses_a_tenant_that_a_client_has_created_meanwhile() {
     let (tenant, backup) = back_up_and_purge().await;
     let options = create_options(&["tenant"], None);
