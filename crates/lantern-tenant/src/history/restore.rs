@@ -76,7 +76,7 @@ impl PreparedRestore {
         let position = match request.parse_time()? {
             Some(time_ms) => {
                 timeline.check_past_time(time_ms, start_time_ms)?;
-                timeline.find_position(time_ms).await?
+                timeline.select_position(time_ms).await?
             }
             None => request.position.unwrap_or(timeline.get_last_position()),
         };

@@ -125,7 +125,8 @@ impl Retention {
     pub async fn find_position(&self, time_ms: u64) -> Result<Position> {
         // An unconfirmed record may have an earlier timestamp, and would change the answer later.
         self.log.wait_confirmed(self.log.get_last_position()).await?;
-        self.detect_expiry(async { self.get_timeline().await?.find_position(time_ms).await }).await
+        self.detect_expiry(async { self.get_timeline().await?.select_position(time_ms).await })
+            .await
     }
 
     /// Returns the view at `position`, and keeps it like that of a cursor for the next read.

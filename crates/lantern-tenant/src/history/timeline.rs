@@ -18,6 +18,9 @@ use crate::{error::Result, scope::TenantScope, view::View};
 /// Decoded effects are applied once they take this much memory, which frees all but their rows.
 const REPLAY_BATCH_BYTES: Threshold = Threshold::new(32 << 20, 256..=4096);
 
+/// A record's timestamp counts as wrong if it is further ahead of this node's clock.
+const MAX_TIMESTAMP_SKEW_MS: u64 = 2000;
+
 pub(super) fn report_missing_history() -> ApiError {
     let message =
         "no snapshot is pinned there, and the tenant has no history; see retention_seconds";
@@ -83,7 +86,32 @@ impl<'a> Timeline<'a> {
         Ok(())
     }
 
-    /// Returns the position that the tenant had at `time_ms`.
+    /// Like [`Self::find_position`], but fails if `time_ms` is past and the next record is dated in
+    /// the future. Timestamps never descend, so after a clock was ahead, that record and any number
+    /// of later ones may have been committed before `time_ms`.
+    pub async fn select_position(&self, time_ms: u64) -> Result<Position> {
+        let position = self.find_position(time_ms).await?;
+        let History { tail, last_time_ms, .. } = &self.history;
+        let record_time_ms = tail.records.last().map_or(0, |record| get_record_time_ms(record));
+        let max_time_ms = self.scope.get_unix_time_ms() + MAX_TIMESTAMP_SKEW_MS;
+        if time_ms > max_time_ms || record_time_ms.max(*last_time_ms) <= max_time_ms {
+            return Ok(position);
+        }
+        let (archives, _reservation) = self.read_archives(position, position.next()).await?;
+        match archives[0].records.first().map(|record| get_record_time_ms(record)) {
+            Some(next_time_ms) if next_time_ms > max_time_ms => {
+                let [time, next_time] = [time_ms, next_time_ms].map(format_time_ms);
+                let message = format!(
+                    "time {time} is ambiguous: the records after position {position} are dated \
+                     {next_time} or later, which is ahead of the node's clock; give a position"
+                );
+                Err(ApiError::invalid_request(message).into())
+            }
+            _ => Ok(position),
+        }
+    }
+
+    /// Returns the position of the last record whose timestamp is at most `time_ms`.
     pub async fn find_position(&self, time_ms: u64) -> Result<Position> {
         if time_ms < self.get_earliest_time_ms() {
             let [time, earliest_time] = [time_ms, self.get_earliest_time_ms()].map(format_time_ms);
