@@ -147,7 +147,7 @@ impl DiskTier {
         } else {
             read_from_page_cache(&descriptor, &mut buffer, range.start)?;
         }
-        Ok(Some(buffer.into()))
+        Ok(Some(object.apply_disk_mask(range.start, buffer.into())))
     }
 
     /// Stores `chunks` at `offset`. They must cover whole pages, or end where the object ends.
@@ -162,7 +162,7 @@ impl DiskTier {
         let Some((file, descriptor)) = self.reserve_space(object, &range)? else { return Ok(()) };
         let mut position = offset;
         for chunk in chunks {
-            descriptor.write_all_at(chunk, position)?;
+            descriptor.write_all_at(&object.apply_disk_mask(position, chunk.clone()), position)?;
             position += chunk.len() as u64;
         }
         file.mark_written(&range);

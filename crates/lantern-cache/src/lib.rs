@@ -9,6 +9,7 @@ mod cache;
 mod disk;
 mod fetch;
 mod homes;
+mod mask;
 mod memory;
 mod object;
 mod read;

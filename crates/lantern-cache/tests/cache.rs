@@ -177,6 +177,36 @@ async fn file_with_the_content_of_another_object_is_not_adopted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn intact_blocks_of_another_file_or_offset_are_fetched_again() {
+    const BLOCK_SIZE: usize = PAYLOAD_SIZE + 4;
+    type Damage = fn(&mut [u8], &[u8]);
+    let damages: [Damage; 3] = [
+        |content, other| content.copy_from_slice(other),
+        |content, other| content[..BLOCK_SIZE].copy_from_slice(&other[..BLOCK_SIZE]),
+        |content, _| content.copy_within(2 * BLOCK_SIZE..3 * BLOCK_SIZE, 0),
+    ];
+    for (damage, restarts) in damages.iter().flat_map(|damage| [(damage, false), (damage, true)]) {
+        let fixture = Fixture::new();
+        let objects = ["first", "second"].map(|key| fixture.store_object(key, 10));
+        let mut cache = fixture.open_cache(1 << 30);
+        for object in &objects {
+            cache.insert_object(&object.handle, object.content.clone()).await;
+        }
+        let paths = fixture.list_files();
+        let mut content = fs::read(&paths[0]).unwrap();
+        damage(&mut content, &fs::read(&paths[1]).unwrap());
+        fs::write(&paths[0], content).unwrap();
+        if restarts {
+            cache = fixture.open_cache(1 << 30);
+        }
+        for object in &objects {
+            object.assert_blocks(&cache, &[0, 9], TRANSIENT).await;
+        }
+        assert_eq!(fixture.count_downloads(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn damaged_bucket_object_is_reported() {
     let fixture = Fixture::new();
     let TestObject { handle, content, ranges } = fixture.store_object("key", 10);
