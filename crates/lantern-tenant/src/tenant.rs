@@ -73,7 +73,8 @@ pub struct Tenant {
 impl Tenant {
     /// Starts serving on `log`, which must end with the records of `recovery`. This reads nothing.
     pub fn start(log: TenantLog, recovery: Recovery) -> Result<Self, ApiError> {
-        let is_new = log.get_epoch().0 <= 1;
+        // A copy's reservation takes a position but no epoch, and its objects may be left.
+        let is_new = log.get_epoch().0 <= 1 && log.get_checkpoint_position().0 == 0;
         let (engine, guard) = recovery.finish(log)?;
         let has_records = engine.head.lock_state().get_record_count() > 0;
         engine.pins.start_expiry();

@@ -7,6 +7,7 @@ mod copies;
 mod copy_cleaning;
 mod deletions;
 mod erasure;
+mod failed_copies;
 mod feed;
 mod forwarded_purges;
 mod indexing;

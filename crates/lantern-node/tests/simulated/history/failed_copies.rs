@@ -1,0 +1,53 @@
+//! The objects of a failed copy are erased although a new tenant has taken the target's name.
+
+use bytes::Bytes;
+use lantern_api::TenantOperation::*;
+use serde_json::json;
+
+use super::TestTenant;
+use crate::harness::sleep_seconds;
+
+impl TestTenant {
+    /// Returns a tenant whose creation has made a copy fail, and the objects of that copy.
+    pub(super) async fn create_during_copy() -> (Self, Vec<(String, Option<Bytes>)>) {
+        let source = Self::start(0).await;
+        source.upsert_row("row", "text").await;
+        let (target, store) = (source.with_name("target"), &source.cluster.store);
+        let request = json!({"request_id": "copy", "target": target.name});
+        let copy =
+            target.get_error_code(CopyFrom { source: source.name.parse().unwrap() }, request);
+        let create = async {
+            while store.inspect_object("tenants/target/manifest").is_none() {
+                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            }
+            target.call_operation(PutSchema, json!({})).await
+        };
+        assert_eq!(tokio::join!(copy, create).0, "tenant_exists");
+        let keys = store.inspect_keys("runs/target/");
+        assert!(!keys.is_empty());
+        (target, keys.iter().map(|key| (key.clone(), store.inspect_object(key))).collect())
+    }
+
+    /// Commits every 10 s for `seconds`, so that no new epoch starts a collection.
+    pub(super) async fn commit_periodically(&self, seconds: u64) {
+        for _ in 0..seconds / 10 {
+            let commit = self.commit_operations([json!({"op": "upsert", "id": "periodic"})]);
+            tokio::join!(commit, sleep_seconds(10));
+        }
+    }
+
+    pub(super) fn has_any_object(&self, objects: &[(String, Option<Bytes>)]) -> bool {
+        objects.iter().any(|(key, _)| self.cluster.store.inspect_object(key).is_some())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_tenant_of_a_name_erases_the_objects_of_a_failed_copy() {
+    let (target, objects) = TestTenant::create_during_copy().await;
+    target.upsert_row("kept", "text").await;
+    target.call_operation(Checkpoint, json!({})).await;
+    target.commit_periodically(900).await;
+    assert!(!target.has_any_object(&objects));
+    target.crash_node().await;
+    assert_eq!(target.list_ids(json!({})).await, json!(["kept", "periodic"]));
+}
