@@ -145,22 +145,50 @@ impl Bucket {
         keys: &[String],
         priority: Priority,
     ) -> Result<(), BucketError> {
+        self.delete_pending_keys(&mut keys.to_vec(), priority).await
+    }
+
+    /// Like [`Self::delete_many`], but leaves in `keys` only those that may still exist. It stops at
+    /// a batch of which no key is deleted. The failed keys come last, so they block no other key in
+    /// the next call.
+    pub async fn delete_pending_keys(
+        &self,
+        keys: &mut Vec<String>,
+        priority: Priority,
+    ) -> Result<(), BucketError> {
+        let (mut result, mut failed_keys, mut attempted_count) = (Ok(()), Vec::new(), 0);
         for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
             let mut remaining_keys = batch.to_vec();
-            while let Some(key) = remaining_keys.first() {
-                // An attempt that deletes some of the keys is progress and needs no backoff.
-                let start_attempt = || async {
-                    let request = self.0.backend.delete_many(&remaining_keys);
-                    match self.send(RequestKind::Delete, request).await? {
-                        failed_keys if failed_keys.len() < remaining_keys.len() => Ok(failed_keys),
-                        _ => Err(BackendError::new(ErrorKind::Unavailable, "no key was deleted")),
-                    }
-                };
-                let service_time = DELETE_TIME_PER_KEY * remaining_keys.len() as u32;
-                let demand =
-                    Demand { kind: RequestKind::Delete, priority, size: Some(0), service_time };
-                remaining_keys = self.run_with_retries(key, demand, start_attempt).await?;
+            result = result.and(self.delete_batch(&mut remaining_keys, priority).await);
+            let has_progress = remaining_keys.len() < batch.len();
+            attempted_count += batch.len();
+            failed_keys.extend(remaining_keys);
+            if !has_progress {
+                break;
             }
+        }
+        *keys = keys.drain(attempted_count..).chain(failed_keys).collect();
+        result
+    }
+
+    /// Deletes the keys of one request, and removes the deleted ones from `keys`.
+    async fn delete_batch(
+        &self,
+        keys: &mut Vec<String>,
+        priority: Priority,
+    ) -> Result<(), BucketError> {
+        while let Some(key) = keys.first() {
+            // An attempt that deletes some of the keys is progress and needs no backoff.
+            let start_attempt = || async {
+                match self.send(RequestKind::Delete, self.0.backend.delete_many(keys)).await? {
+                    failed_keys if failed_keys.len() < keys.len() => Ok(failed_keys),
+                    _ => Err(BackendError::new(ErrorKind::Unavailable, "no key was deleted")),
+                }
+            };
+            let service_time = DELETE_TIME_PER_KEY * keys.len() as u32;
+            let demand =
+                Demand { kind: RequestKind::Delete, priority, size: Some(0), service_time };
+            *keys = self.run_with_retries(key, demand, start_attempt).await?;
         }
         Ok(())
     }

@@ -25,8 +25,8 @@ pub(crate) type DeletionQueue = mpsc::UnboundedSender<DeletionRequest>;
 
 pub(crate) enum DeletionRequest {
     Key(String),
-    /// Is dropped once all earlier keys have been deleted.
-    Barrier(oneshot::Sender<()>),
+    /// Is dropped once all earlier keys with this prefix have been deleted.
+    Barrier(String, oneshot::Sender<()>),
 }
 
 /// Deletes queued keys in bulk, `interval` after the first of them arrives, until the queue closes.
@@ -51,21 +51,24 @@ pub(crate) async fn delete_queued_objects(
             Some(request) = flush_requests.recv() => Some(request),
             is_open = wait_for_keys => if is_open { None } else { return },
         };
+        let mut failed_keys = std::mem::take(&mut keys);
         for request in requests.into_iter().chain(std::iter::from_fn(|| queue.try_recv().ok())) {
             match request {
                 DeletionRequest::Key(key) => keys.push(key),
-                DeletionRequest::Barrier(barrier) => barriers.push(barrier),
+                DeletionRequest::Barrier(prefix, sender) => barriers.push((prefix, sender)),
             }
         }
+        // The store may refuse some keys permanently, so new keys precede them.
+        keys.append(&mut failed_keys);
         for key in &keys {
             cache.remove_object(key).await;
         }
-        match cache.get_bucket().delete_many(&keys, Priority::Background).await {
-            Ok(()) => {
-                counters.deleted_object_count.fetch_add(keys.len() as u64, Relaxed);
-                keys = Vec::new();
-                barriers.clear();
-            }
+        let key_count = keys.len();
+        let result = cache.get_bucket().delete_pending_keys(&mut keys, Priority::Background).await;
+        counters.deleted_object_count.fetch_add((key_count - keys.len()) as u64, Relaxed);
+        barriers.retain(|(prefix, _)| keys.iter().any(|key| key.starts_with(prefix)));
+        match result {
+            Ok(()) => {}
             Err(_) if queue.is_closed() => return,
             Err(error) => {
                 tracing::warn!(%error, key_count = keys.len(), "deletion will be retried")
@@ -122,10 +125,10 @@ impl ObjectRegistry {
         Self { objects: Mutex::default(), deletion_queue }
     }
 
-    /// Completes once the objects that are queued now have been deleted.
-    pub async fn wait_for_deletions(&self) {
+    /// Completes once the objects under `prefix` that are queued now have been deleted.
+    pub async fn wait_for_deletions(&self, prefix: String) {
         let (barrier, completion) = oneshot::channel();
-        drop(self.deletion_queue.send(DeletionRequest::Barrier(barrier)));
+        drop(self.deletion_queue.send(DeletionRequest::Barrier(prefix, barrier)));
         let _ = completion.await;
     }
 

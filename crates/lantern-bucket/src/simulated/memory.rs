@@ -23,6 +23,7 @@ impl Persistence for Volatile {
 }
 
 type ListingFault = fn(&ListRequest, &mut ListPage);
+type DeletionFilter = fn(&str) -> bool;
 
 /// One client's handle to an in-memory store with seeded faults. Clones are the same client.
 #[derive(Clone)]
@@ -30,6 +31,7 @@ pub struct MemoryBucket {
     store: Arc<SimulatedStore<Volatile>>,
     client: Arc<str>,
     listing_fault: Arc<Mutex<ListingFault>>,
+    deletion_filter: Arc<Mutex<DeletionFilter>>,
 }
 
 impl Default for MemoryBucket {
@@ -43,7 +45,12 @@ impl MemoryBucket {
     /// Creates an empty store.
     pub fn new(profile: FaultProfile, seed: u64) -> Self {
         let store = SimulatedStore::new(Volatile, BTreeMap::new(), profile, seed);
-        Self { store, client: "".into(), listing_fault: Arc::new(Mutex::new(|_, _| {})) }
+        Self {
+            store,
+            client: "".into(),
+            listing_fault: Arc::new(Mutex::new(|_, _| {})),
+            deletion_filter: Arc::new(Mutex::new(|_| true)),
+        }
     }
 
     /// Returns a handle to the same store for the client `name`, which can have its own faults.
@@ -69,6 +76,11 @@ impl MemoryBucket {
     /// Lets `fault` change every later page of a listing, for all clients.
     pub fn set_listing_fault(&self, fault: ListingFault) {
         *self.listing_fault.lock() = fault;
+    }
+
+    /// Makes the deletion of each key fail unless `filter` accepts it, for all clients.
+    pub fn set_deletion_filter(&self, filter: DeletionFilter) {
+        *self.deletion_filter.lock() = filter;
     }
 
     /// Partitions this client from the store, or heals its partition.
@@ -164,7 +176,12 @@ impl Backend for MemoryBucket {
     }
 
     async fn delete_many(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {
-        Ok(self.store.delete(self.admit(RequestKind::Delete, 0).await?, keys.to_vec()).await?)
+        let filter = *self.deletion_filter.lock();
+        let (keys, mut failed_keys): (Vec<_>, _) =
+            keys.iter().cloned().partition(|key| filter(key));
+        failed_keys
+            .extend(self.store.delete(self.admit(RequestKind::Delete, 0).await?, keys).await?);
+        Ok(failed_keys)
     }
 }
 

@@ -13,7 +13,8 @@ use crate::{
     checkpoint::Checkpoint,
     checkpoint_state::CheckpointState,
     collection::{
-        collect_orphaned_blobs, get_object_name, list_orphan_candidates, list_retained_names,
+        collect_orphaned_blobs, format_object_prefix, get_object_name, list_orphan_candidates,
+        list_retained_names,
     },
     error::Result,
     history::{
@@ -226,7 +227,7 @@ impl Checkpointer {
                     let objects = self.scope.get_objects();
                     objects.hold_objects(keys).unlink_except(&ObjectSet::default());
                     // A crash loses the queue, and a release stores a reminder only while this runs.
-                    objects.wait_for_deletions().await;
+                    objects.wait_for_deletions(format_object_prefix(self.scope.get_tenant())).await;
                 }
                 // Only another pass deletes an object of the expired history that a reader still holds.
                 candidates = held_keys.into_iter().filter(is_orphan).collect();

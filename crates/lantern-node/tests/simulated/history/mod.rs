@@ -15,6 +15,7 @@ mod inherited;
 mod known_issues_history;
 mod leaks;
 mod long_requests;
+mod refused_deletions;
 mod replay;
 mod restores;
 mod reused_names;
