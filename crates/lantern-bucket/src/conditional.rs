@@ -80,6 +80,23 @@ impl Bucket {
         self.create(key, payload, priority).await.map(drop)
     }
 
+    /// Like [`Self::create_unique`], but returns the number of attempts. All but one of them may
+    /// still take effect, and would then recreate an object that has been deleted.
+    pub async fn create_and_count_attempts(
+        &self,
+        key: &str,
+        payload: impl Into<Payload>,
+        priority: Priority,
+    ) -> Result<u32, BucketError> {
+        let (payload, attempt_count) = (payload.into(), AtomicU32::new(0));
+        let start_attempt = || {
+            attempt_count.fetch_add(1, Relaxed);
+            self.send_create(key, &payload)
+        };
+        self.run_with_retries(key, describe_put(&payload, priority), start_attempt).await?;
+        Ok(attempt_count.into_inner())
+    }
+
     /// Replaces the version `expected` of an object, or creates the object if that is `None`.
     ///
     /// `bytes` must contain a nonce, and the key must never be deleted: the outcome is determined

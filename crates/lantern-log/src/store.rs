@@ -276,8 +276,9 @@ impl Store {
         }
     }
 
-    pub(crate) async fn create_blob(&self, key: &str, body: &[Bytes]) -> Result<(), LogError> {
-        Ok(self.bucket.create_unique(key, body.to_vec(), Priority::Blob).await?)
+    /// Returns the number of PUTs that were sent.
+    pub(crate) async fn create_blob(&self, key: &str, body: &[Bytes]) -> Result<u32, LogError> {
+        Ok(self.bucket.create_and_count_attempts(key, body.to_vec(), Priority::Blob).await?)
     }
 
     pub(crate) async fn read_blob(

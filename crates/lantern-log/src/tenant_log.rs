@@ -26,6 +26,10 @@ use crate::{
     stream::StreamWriter,
 };
 
+/// The first sweep is within the 15 minutes of an erasure that follows the upload at once. The second
+/// is after the 15 minutes for which S3 accepts a signed PUT, and the lag of listings.
+const LATE_BLOB_SWEEP_DELAYS: [Duration; 2] = [Duration::from_secs(840), Duration::from_secs(180)];
+
 /// The only value that can append to a tenant's log. It comes from a won open or create.
 #[derive(Clone)]
 pub struct TenantLog(Arc<OpenEpoch>);
@@ -196,14 +200,35 @@ impl TenantLog {
         let key_hash = (writer.log.0.options.hash_key)(&record);
         let (body, reference) = encode_blob(record);
         let mut backoff = Backoff::new(&writer.log.0.runtime);
-        while let Err(error) = writer.log.0.store.create_blob(&key, &body).await {
+        let mut result = writer.log.0.store.create_blob(&key, &body).await;
+        let has_abandoned_put = !matches!(result, Ok(1));
+        while let Err(error) = result {
             tracing::warn!(key, %error, "uploading a blob failed; retrying");
             backoff.wait_before_retry().await;
+            result = writer.log.0.store.create_blob(&key, &body).await;
+        }
+        if has_abandoned_put {
+            self.schedule_late_blob_sweeps();
         }
         writer.log.0.counters.lock().blob_count += 1;
         let record = StoredRecord::Blob(reference);
         writer.state.lock().queue.resolve_blob(self.0.queue_id, position, record, key_hash);
         writer.wakeup.notify_one();
+    }
+
+    /// An abandoned PUT may recreate a blob after its deletion, also after the end of this epoch.
+    fn schedule_late_blob_sweeps(&self) {
+        let (log, tenant) = (self.get_writer().log.clone(), self.get_tenant().clone());
+        self.get_writer().log.0.runtime.spawn(async move {
+            for delay in LATE_BLOB_SWEEP_DELAYS {
+                tokio::time::sleep(delay).await;
+                let tenant = tenant.clone();
+                log.run_in_background(Duration::ZERO, move |log| {
+                    let tenant = tenant.clone();
+                    async move { log.sweep_blobs(&tenant, Duration::ZERO).await }
+                });
+            }
+        });
     }
 
     /// Waits until the record at `position` and all earlier ones are durable. After `Deposed`

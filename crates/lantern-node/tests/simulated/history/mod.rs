@@ -13,6 +13,7 @@ mod forwarded_purges;
 mod indexing;
 mod inherited;
 mod known_issues_history;
+mod late_blobs;
 mod leaks;
 mod long_requests;
 mod refused_deletions;
