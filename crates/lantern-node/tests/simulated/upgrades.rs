@@ -26,12 +26,12 @@ fn create_options_of_version_2() -> NodeOptions {
 }
 
 /// Returns the fields after the nonce of a list with one member.
-fn encode_list_of_version_1(member_id: u8, address: &str, evicted_ids: &[u8]) -> Vec<u8> {
+pub fn encode_list_of_version_1(member_id: u8, address: &str, evicted_ids: &[u8]) -> Vec<u8> {
     let member = [&[member_id, address.len() as u8], address.as_bytes(), &[0, 0]].concat();
     [&[1], &member[..], &[0, evicted_ids.len() as u8], evicted_ids].concat()
 }
 
-fn store_member_list(cluster: &TestCluster, format_version: u8, fields: &[u8]) {
+pub fn store_member_list(cluster: &TestCluster, format_version: u8, fields: &[u8]) {
     let mut bytes = [&b"LNML"[..], &[format_version, 1, 1], fields].concat();
     bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
     cluster.store.overwrite_object(MEMBER_LIST_KEY, Some(bytes.into()));

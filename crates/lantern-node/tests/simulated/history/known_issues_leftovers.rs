@@ -1,0 +1,132 @@
+//! Objects and nodes that are left over. Each test is expected to fail at its last assertion.
+
+use bytes::Bytes;
+use lantern_api::TenantOperation::*;
+use lantern_cluster::MEMBER_LIST_KEY;
+use lantern_node::Layout;
+use serde_json::{Value, json};
+
+use super::TestTenant;
+use crate::{
+    harness::{TestCluster, create_options, get_address, sleep_seconds},
+    upgrades::{encode_list_of_version_1, store_member_list},
+};
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a damaged batch keeps the later segments of its stream")]
+async fn damaged_batch_keeps_no_segment_of_another_tenant() {
+    const DAMAGED_ID: &str = "h3Jd8Np5Cs1Yf6Ue";
+    const ERASED_ID: &str = "q7Zk2Vx9Lm4Rt8Wb";
+    let is_erased = async |is_damaged: bool| {
+        let tenant = TestTenant::start(0).await;
+        let (neighbour, store) = (tenant.with_name("neighbour"), &tenant.cluster.store);
+        neighbour.call_operation(PutSchema, json!({})).await;
+        for id in ["first", DAMAGED_ID, "last"] {
+            neighbour.upsert_row(id, "text").await;
+        }
+        tenant.upsert_row(ERASED_ID, "text").await;
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        tenant.cluster.kill_node(0);
+        for key in store.inspect_keys("streams/") {
+            let mut object = store.inspect_object(&key).unwrap().to_vec();
+            let mut windows = object.windows(DAMAGED_ID.len());
+            if let Some(offset) = windows.position(|window| window == DAMAGED_ID.as_bytes()) {
+                object[offset] ^= u8::from(is_damaged);
+                store.overwrite_object(&key, Some(object.into()));
+            }
+        }
+        tenant.cluster.start_nodes([0]).await;
+        assert_eq!(neighbour.get_error_code(Describe, json!({})).await == "corruption", is_damaged);
+        sleep_seconds(900).await;
+        !tenant.is_stored(ERASED_ID)
+    };
+    assert!(is_erased(false).await);
+    assert!(
+        is_erased(true).await,
+        "known issue: a damaged batch keeps the later segments of its stream"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a late object of a failed copy stays under an open tenant")]
+async fn late_object_of_a_failed_copy_is_erased_under_an_open_tenant() {
+    let is_erased = async |delay_seconds| {
+        let (target, objects) = TestTenant::create_during_copy().await;
+        target.replace_objects("runs/target/", None);
+        target.commit_periodically(delay_seconds).await;
+        target.write_objects(objects.clone());
+        target.commit_periodically(900).await;
+        target.cluster.kill_node(0);
+        !target.has_any_object(&objects)
+    };
+    assert!(is_erased(10).await);
+    assert!(
+        is_erased(300).await,
+        "known issue: a late object of a failed copy stays under an open tenant"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a restart cancels the sweeps for a late blob")]
+async fn late_blob_of_a_stopped_node_is_erased() {
+    let is_erased = async |delay_seconds| {
+        let tenant = TestTenant::start(0).await;
+        let objects = tenant.erase_resent_blob().await;
+        tenant.crash_node().await;
+        tenant.commit_periodically(delay_seconds).await;
+        tenant.write_objects(objects.clone());
+        tenant.commit_periodically(900 - delay_seconds).await;
+        tenant.cluster.kill_node(0);
+        !tenant.has_any_object(&objects)
+    };
+    assert!(is_erased(10).await);
+    assert!(is_erased(420).await, "known issue: a restart cancels the sweeps for a late blob");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a run of an earlier database counts as a lost manifest")]
+async fn late_run_of_an_emptied_prefix_leaves_its_name_usable() {
+    let get_creation_error = async |is_run_late| {
+        let tenant = TestTenant::start(0).await;
+        tenant.upsert_row("row", "text").await;
+        tenant.call_operation(Checkpoint, json!({})).await;
+        tenant.cluster.kill_node(0);
+        sleep_seconds(10).await;
+        let runs = tenant.replace_objects("runs/", None);
+        tenant.replace_objects("", None);
+        tenant.cluster.start_nodes([0]).await;
+        if is_run_late {
+            tenant.write_objects(runs);
+        }
+        tenant.get_error_code(PutSchema, json!({})).await
+    };
+    assert_eq!(get_creation_error(false).await, Value::Null);
+    assert_eq!(
+        get_creation_error(true).await,
+        Value::Null,
+        "known issue: a run of an earlier database counts as a lost manifest"
+    );
+}
+
+/// A node of 0.1 fails `/readyz` only after it has read a member list of format 1 without itself.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a resumed node of 0.1 gets no eviction notice")]
+async fn node_of_version_1_that_was_evicted_before_the_upgrade_gets_a_notice() {
+    let is_notified = async |peer_address: &str| {
+        let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
+        store_member_list(&cluster, 1, &encode_list_of_version_1(7, peer_address, &[8]));
+        cluster.start_nodes([0]).await;
+        sleep_seconds(10).await;
+        // Node 8 resumes: it answers messages, probes its former peer and polls the list.
+        cluster.network.add_listener("evicted", cluster.runtime.clone(), async |_| Bytes::new());
+        let (transport, mut has_notice) = (cluster.network.get_transport("evicted"), false);
+        for _ in 0..10 {
+            let _ = transport.send(peer_address, Bytes::from_static(&[0, 8, 1])).await;
+            sleep_seconds(1).await;
+            has_notice |= cluster.store.inspect_object(MEMBER_LIST_KEY).unwrap()[4] == 1;
+        }
+        has_notice
+    };
+    assert!(is_notified(&get_address(0)).await);
+    assert!(is_notified("old").await, "known issue: a resumed node of 0.1 gets no eviction notice");
+}
