@@ -9,4 +9,5 @@
 
 **Tests.** `resolve_counts_as_a_commit_if_it_writes_a_record` and `description_of_a_past_position_counts_as_a_query` failed before the fix.
 
-**Cost.** Under a quota of 0 commits a second, an id that was never seen cannot be aborted.
+**Regression.** A model tester of this fix found that under a quota of 0, a client could never decide an unknown outcome. Aborts now get at least one a second:
+`resolve_aborts_one_id_a_second_under_a_commit_quota_of_zero`.

@@ -230,8 +230,13 @@ impl<'a> PartMetadata<'a> {
     /// Estimates the sum of `measure_row` over the rows in memory, dead or not, from a sample.
     pub fn estimate_memory_rows(self, measure_row: impl Fn(&Row) -> usize) -> u64 {
         let PartData::Memory(part) = &self.0.data else { return 0 };
-        let strata = part.get_rows().chunks(part.get_rows().len() / SAMPLE_ROW_COUNT + 1);
-        strata.map(|rows| (rows.len() * measure_row(&rows[0])) as u64).sum()
+        let rows = part.get_rows();
+        let sample = rows.iter().step_by(rows.len() / SAMPLE_ROW_COUNT + 1);
+        // Rows differ in size, so the sample is scaled by bytes.
+        let get_size = |row: &Row| (size_of::<Row>() + row.fields.len()) as u64;
+        let sample_bytes: u64 = sample.clone().map(get_size).sum();
+        let total_bytes: u64 = rows.iter().map(get_size).sum();
+        sample.map(measure_row).sum::<usize>() as u64 * total_bytes / sample_bytes.max(1)
     }
 
     pub fn add_memory_usage(self, usage: &mut MemoryUsage) {

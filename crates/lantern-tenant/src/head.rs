@@ -163,6 +163,10 @@ impl HeadState {
         self.meter.charge_rate_quota(class, &self.schema, runtime)
     }
 
+    pub fn charge_abort(&mut self, runtime: &Runtime) -> Result<(), ApiError> {
+        self.meter.charge_abort(&self.schema, runtime)
+    }
+
     pub fn add_answered_queries(&mut self, query_count: u64) {
         self.meter.answered_query_count += query_count;
     }

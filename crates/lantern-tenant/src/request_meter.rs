@@ -62,4 +62,14 @@ impl RequestMeter {
         let Some(quota) = schema.get_setting(key) else { return Ok(()) };
         limiter.admit_request(name, quota, runtime.now())
     }
+
+    /// Counts an abort as a commit. Even under a quota of 0, a client must be able to decide an outcome.
+    pub fn charge_abort(
+        &mut self,
+        schema: &TenantSchema,
+        runtime: &Runtime,
+    ) -> Result<(), ApiError> {
+        let Some(quota) = schema.get_setting(SettingKey::CommitsPerSecond) else { return Ok(()) };
+        self.commit_limiter.admit_request("commits_per_second", quota.max(1), runtime.now())
+    }
 }

@@ -330,9 +330,7 @@ impl Sequencer {
                     (record, outcome, Some((request, reads)))
                 }
                 None => {
-                    self.head
-                        .lock_state()
-                        .charge_rate_quota(Class::Commit, self.scope.get_runtime())?;
+                    self.head.lock_state().charge_abort(self.scope.get_runtime())?;
                     let writer = RecordWriter::new(request_id, &Fingerprint::default());
                     (writer.finish(&RequestOutcome::Resolved), RequestOutcome::Resolved, None)
                 }

@@ -1,7 +1,9 @@
 //! Open bugs in the bounds on a node's memory. Each test asserts the promised behaviour.
 
 use futures::future::join_all;
+use lantern_api::TenantOperation::{Commit, PutSchema};
 use lantern_node::{Layout, NodeOptions};
+use serde_json::json;
 
 use crate::{
     admission::{SMALL_MEMORY_LIMIT, commit_text, start_with_damaged_tenants},
@@ -50,4 +52,55 @@ async fn several_damaged_tenants_leave_space_for_a_large_commit_of_a_neighbour()
     }
     assert!(statuses.iter().all(|status| [200, 429].contains(status)), "{statuses:?}");
     assert!(statuses.contains(&200), "known issue: damaged tenants refuse a large commit");
+}
+
+/// The checkpoints that a refused commit requests keep no space for its retry.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: busy neighbours starve a large commit")]
+async fn large_commit_of_a_quiet_tenant_passes_beside_busy_ones() {
+    for neighbour_count in [0, 8] {
+        let options =
+            NodeOptions { memory_limit: SMALL_MEMORY_LIMIT, ..create_options(Layout::Shared) };
+        let cluster = TestCluster::start(1, options).await;
+        cluster.create_tenant(0, "quiet").await;
+        let neighbours = join_all((0..neighbour_count).map(async |index| {
+            let tenant = format!("busy{index}");
+            cluster.create_tenant(0, &tenant).await;
+            for _ in 0..120 {
+                commit_text(&cluster, &tenant, 1).await;
+                tokio::time::sleep(std::time::Duration::from_millis(150)).await;
+            }
+        }));
+        let retry_commit = async {
+            let mut statuses = Vec::new();
+            while statuses.len() < 8 && !statuses.contains(&200) {
+                sleep_seconds(2).await;
+                statuses.push(commit_text(&cluster, "quiet", 125).await.status);
+            }
+            statuses
+        };
+        let (_, statuses) = tokio::join!(neighbours, retry_commit);
+        assert!(statuses.iter().all(|status| [200, 429].contains(status)), "{statuses:?}");
+        assert!(statuses.contains(&200) || neighbour_count > 0);
+        assert!(statuses.contains(&200), "known issue: busy neighbours starve a large commit");
+    }
+}
+
+/// The estimate counts the terms of every string, because a field may be declared later.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: terms are charged without a text field")]
+async fn large_commit_without_a_text_field_is_not_charged_for_terms() {
+    let options =
+        NodeOptions { memory_limit: SMALL_MEMORY_LIMIT, ..create_options(Layout::Shared) };
+    let cluster = TestCluster::start(1, options).await;
+    let mut statuses = Vec::new();
+    for (tenant, characters) in [("letters", "xx"), ("words", "x ")] {
+        assert_eq!(cluster.call_operation(0, tenant, PutSchema).await.status, 201);
+        let create_upsert = |index: usize| json!({"op": "upsert", "id": index.to_string(), "fields": {"body": characters.repeat(5000)}});
+        let commit =
+            json!({"request_id": "a", "operations": Vec::from_iter((0..150).map(create_upsert))});
+        statuses.push(cluster.send_request(0, tenant, Commit, &commit).await.unwrap().status);
+    }
+    assert!(matches!(statuses[..], [200, 200 | 413]), "{statuses:?}");
+    assert_eq!(statuses[1], 200, "known issue: terms are charged without a text field");
 }

@@ -247,3 +247,12 @@ async fn description_of_a_past_position_counts_as_a_query() {
         async |_| send_request(&cluster, DescribeAt { position }, json!({})).await.status;
     assert_eq!(join_all((0..20).map(describe)).await, [vec![200; 5], vec![429; 15]].concat());
 }
+
+#[tokio::test(start_paused = true)]
+async fn resolve_aborts_one_id_a_second_under_a_commit_quota_of_zero() {
+    let cluster = start_cluster().await;
+    set_quotas(&cluster, json!({"commits_per_second": 0})).await;
+    let resolve =
+        async |id| send_request(&cluster, Resolve, json!({"request_id": id})).await.status;
+    assert_eq!(join_all(["a", "b"].map(resolve)).await, [200, 429]);
+}

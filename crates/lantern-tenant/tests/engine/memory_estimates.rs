@@ -60,3 +60,14 @@ async fn charge_of_a_past_snapshot_covers_its_rows() {
     }
     assert!(ratios.iter().all(|ratio| (0.25..1.15).contains(ratio)), "{ratios:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_large_row_does_not_inflate_the_charge_of_a_cursor() {
+    let owner = Owner::create().await;
+    let mut rows = vec![upsert("paper", json!({"body": "word ".repeat(100_000)}))];
+    rows.extend((0..3000).map(|index| upsert(&format!("paper:{index}"), json!({"body": "x"}))));
+    owner.commit(rows.into()).await;
+    owner.query_one(json!({"type": "scan", "limit": 2, "select": []})).await;
+    let cursor_bytes = owner.context.get_metrics().cursor_bytes;
+    assert!((500_000..16_000_000).contains(&cursor_bytes), "{cursor_bytes}");
+}

@@ -142,3 +142,24 @@ async fn connection_beyond_the_memory_share_is_closed_if_its_request_head_stalls
     let result = tokio::time::timeout(std::time::Duration::from_secs(60), first_closure).await;
     assert!(result.is_ok(), "every stalled connection is still open");
 }
+
+/// Hyper has buffered the start of the second head, so no read starts its timer.
+#[tokio::test]
+#[should_panic(expected = "known issue: a pipelined head has no timeout")]
+async fn stalled_head_behind_a_complete_request_times_out() {
+    let cluster = TestCluster::start_in(tempfile::tempdir().unwrap(), 1, Vec::new()).await;
+    let address = cluster.processes.get_node_url(0).replace("http://", "");
+    let is_closed_after = async |text: String| {
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        socket.write_all(text.as_bytes()).await.unwrap();
+        let timeout = std::time::Duration::from_secs(60);
+        tokio::time::timeout(timeout, socket.read_to_end(&mut Vec::new())).await.is_ok()
+    };
+    let head = "GET /healthz HTTP/1.1\r\nhost: localhost\r\n";
+    let (is_plain_closed, is_pipelined_closed) = tokio::join!(
+        is_closed_after(head.to_owned()),
+        is_closed_after(format!("{head}\r\n{head}"))
+    );
+    assert!(is_plain_closed);
+    assert!(is_pipelined_closed, "known issue: a pipelined head has no timeout");
+}
