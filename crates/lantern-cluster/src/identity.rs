@@ -48,7 +48,7 @@ pub fn refuse_incomplete_restore(database_id: &str) -> Result<(), ClusterError> 
 /// Fails if `bucket` has objects of tenants, but no database. A node writes such objects between the
 /// deletion of its database and its next poll, and a new database must not take them for its own.
 pub async fn refuse_leftover_objects(bucket: &Bucket) -> Result<(), ClusterError> {
-    let searches = ["tenants/", "runs/", "blobs/", "versions/"]
+    let searches = ["tenants/", "runs/", "blobs/", "versions/", "streams/"]
         .map(|prefix| bucket.find_first_object(prefix, Priority::Log));
     let Some(key) = try_join_all(searches).await?.into_iter().flatten().next() else {
         return Ok(());

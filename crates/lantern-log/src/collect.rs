@@ -123,9 +123,26 @@ impl Log {
         let old_trim = version.slot;
         stream.record_trim(old_trim);
         let tail = Tail::read(&stream, end).await?;
-        let manifests = self.read_manifests(tail.sum_tenant_bytes().into_keys().collect()).await?;
+        let mut manifests =
+            self.read_stored_manifests(tail.sum_tenant_bytes().into_keys().collect()).await?;
 
         let mut trim = tail.damage.as_ref().map_or(end, |(slot, _)| *slot);
+        // A stream without a trim and a first segment may be the last writes of a deleted database.
+        let is_own_stream = trim > Slot(0)
+            || manifests
+                .values()
+                .flatten()
+                .flat_map(Manifest::list_streams)
+                .any(|other| other == id);
+        if !is_own_stream && let Some((_, error)) = tail.damage {
+            return Err(error);
+        }
+        for entry in &tail.entries {
+            if !manifests.contains_key(&entry.tenant) {
+                self.mark_lost_manifest(&entry.tenant).await?;
+                manifests.insert(entry.tenant.clone(), None);
+            }
+        }
         let mut pinning_tenants = Vec::new();
         for entry in &tail.entries {
             let manifest = manifests.get(&entry.tenant).and_then(Option::as_ref);
@@ -169,23 +186,35 @@ impl Log {
         Ok(streams.collect())
     }
 
-    /// `tenants` are known to exist. A lost or unreadable manifest is `None`, which covers nothing.
+    /// A missing or unreadable manifest is `None`, which covers nothing.
     pub(crate) async fn read_manifests(
+        &self,
+        tenants: Vec<TenantName>,
+    ) -> Result<BTreeMap<TenantName, Option<Manifest>>, LogError> {
+        let mut manifests = BTreeMap::from_iter(tenants.iter().map(|name| (name.clone(), None)));
+        manifests.extend(self.read_stored_manifests(tenants).await?);
+        Ok(manifests)
+    }
+
+    /// An unreadable manifest is `None`, and a missing one has no entry.
+    async fn read_stored_manifests(
         &self,
         tenants: Vec<TenantName>,
     ) -> Result<BTreeMap<TenantName, Option<Manifest>>, LogError> {
         let read_manifest = |tenant: TenantName| async move {
             match self.0.store.read_manifest(&tenant, Priority::Background).await {
-                Ok(Some(stored)) => Ok((tenant, Some(stored.manifest))),
-                Ok(None) => self.mark_lost_manifest(&tenant).await.map(|()| (tenant, None)),
+                Ok(Some(stored)) => Ok(Some((tenant, Some(stored.manifest)))),
+                Ok(None) => Ok(None),
                 Err(LogError::Corruption { .. } | LogError::NewerFormat { .. }) => {
-                    Ok((tenant, None))
+                    Ok(Some((tenant, None)))
                 }
                 Err(error) => Err(error),
             }
         };
         let reads = futures::stream::iter(tenants).map(read_manifest);
-        reads.buffer_unordered(MAX_MANIFEST_READ_COUNT).boxed().try_collect().await
+        let manifests: Vec<_> =
+            reads.buffer_unordered(MAX_MANIFEST_READ_COUNT).boxed().try_collect().await?;
+        Ok(manifests.into_iter().flatten().collect())
     }
 
     /// Later deletes what the abandoned PUTs of a stream's own writer have created. If a dedicated

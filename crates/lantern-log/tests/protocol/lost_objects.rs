@@ -221,3 +221,20 @@ async fn damaged_stream_is_kept_for_a_tenant_whose_manifest_is_not_listed() {
     let third = TestNode::start(&bucket, 3, LogOptions::default());
     assert_eq!(recover_records(&third, "t").await, Some(expected));
 }
+
+#[tokio::test(start_paused = true)]
+async fn last_segment_of_a_deleted_database_damages_no_name() {
+    let bucket = MemoryBucket::default();
+    let [old, new] = start_nodes(&bucket);
+    let log = old.create_tenant("t").await;
+    commit_records(&log, 40).await;
+    bucket.inspect_keys("").iter().for_each(|key| bucket.overwrite_object(key, None));
+    commit_records(&log, 1).await;
+    old.process.kill();
+    let _other_log = new.create_tenant("other").await;
+    collect_stream(&new, &old).await;
+    assert_eq!(bucket.inspect_keys("tenants/"), ["tenants/other/manifest"]);
+    let _new_log = new.create_tenant("t").await;
+    collect_stream(&new, &old).await;
+    assert_eq!(bucket.inspect_object(&old.get_slot_key(40)), None);
+}

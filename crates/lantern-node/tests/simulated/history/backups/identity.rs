@@ -159,3 +159,17 @@ async fn write_version_does_not_fall_when_a_lost_member_list_is_repaired() {
         assert_eq!(cluster.get_node(0).node.get_cluster_status().await.write_version, expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn last_segment_of_a_deleted_database_counts_as_a_leftover() {
+    let tenant = TestTenant::start(0).await;
+    let cluster = &tenant.cluster;
+    tenant.upsert_row("a", "x").await;
+    delete_objects(&cluster.store, "");
+    tenant.upsert_row("b", "x").await;
+    cluster.kill_node(0);
+    sleep_seconds(60).await;
+    let bucket = cluster.store.open_bucket(&cluster.runtime);
+    let error = lantern_cluster::refuse_leftover_objects(&bucket).await.unwrap_err();
+    assert!(error.to_string().contains("streams/"), "{error}");
+}
