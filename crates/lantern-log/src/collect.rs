@@ -118,7 +118,7 @@ impl Log {
 
     async fn trim_covered_segments(&self, id: StreamId) -> Result<Collection, LogError> {
         let (store, stream) = (&self.0.store, self.0.tails.get_stream(id));
-        let end = stream.seal(Slot(0)).await?.slot;
+        let end = stream.seal_with_listing(Slot(0)).await?.slot;
         let mut version = store.read_trim(id).await?;
         let old_trim = version.slot;
         stream.record_trim(old_trim);
@@ -164,7 +164,11 @@ impl Log {
         pinning_tenants.dedup();
         match tail.damage {
             Some((_, error)) if pinning_tenants.is_empty() => Err(error),
-            _ => Ok(Collection::Pinned(pinning_tenants)),
+            Some((_, error)) => {
+                tracing::error!(stream = %id, %error, "a sealed stream is damaged");
+                Ok(Collection::Pinned(pinning_tenants))
+            }
+            None => Ok(Collection::Pinned(pinning_tenants)),
         }
     }
 

@@ -164,6 +164,12 @@ impl<'a> Frontier<'a> {
         Ok(())
     }
 
+    /// Stands in for a listing that is unavailable: reads each header within one pipeline of `min_end`.
+    pub(crate) async fn probe_pipeline(&mut self) -> Result<(), LogError> {
+        let slots = Vec::from_iter((1..=MAX_PIPELINE_DEPTH).map(|offset| self.min_end + offset));
+        self.probe_slots(&slots).await
+    }
+
     /// Searches for the newest segments, beginning near `estimated_end`. Holes can make it stop
     /// early, so the result needs a verification.
     pub(crate) async fn locate(&mut self, estimated_end: Slot) -> Result<(), LogError> {

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
 use lantern_bucket::Priority;
+use tokio::time::sleep;
 
 use crate::{
     LogError, Slot,
@@ -24,6 +25,13 @@ const MAX_SEAL_WINDOW: u64 = 256;
 /// An older end is verified again before it is used, since lost objects may have been put back.
 const MAX_VERIFICATION_AGE: Duration = Duration::from_secs(2);
 
+/// What is wrong with a seal in the slot of a lost segment.
+pub(crate) const FALSE_END_PROBLEM: &str =
+    "its slot was taken for the end, but the stream continues after it";
+
+/// How long a takeover waits for a listing while the bucket answers other reads.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The verified end of a stream.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StreamEnd {
@@ -32,12 +40,15 @@ pub(crate) struct StreamEnd {
     /// When every earlier slot was known to be occupied. The writer issued no proof after it.
     pub(crate) known_time: Duration,
     verification_time: Duration,
+    /// Whether the verification had a listing. Nothing is deleted without one.
+    has_listing: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum SearchMode {
     /// Writes nothing, so a live writer may pass the result.
     ReadOnly,
+    /// Goes on without a listing that fails or is slow.
     Seal,
     /// Also passes a damaged header, and a damaged or missing trim.
     SealDespiteDamage,
@@ -62,13 +73,32 @@ impl SealedStream {
         }
     }
 
+    /// Like [`Self::seal`], but requires a listing, and reports a loss that only it reveals.
+    pub(crate) async fn seal_with_listing(
+        self: &Arc<Self>,
+        min_end: Slot,
+    ) -> Result<StreamEnd, LogError> {
+        let end = self.seal(min_end).await?;
+        if !end.has_listing {
+            let (mut frontier, listing) =
+                (self.create_frontier(end.slot), self.list_objects(end.slot).await?);
+            frontier.add_listing(&listing).await?;
+            self.record_min_end(frontier.min_end);
+            if frontier.min_end > end.slot {
+                let key = self.id.get_slot_key(end.slot);
+                return Err(LogError::new_corruption(key, FALSE_END_PROBLEM));
+            }
+        }
+        Ok(end)
+    }
+
     /// Like [`Self::seal`], but passes a damaged header or trim. The result fences the writer, but
     /// need not be the end that a recovery would find after a repair, so nothing is replayed to it.
     pub(crate) async fn seal_despite_damage(
         self: &Arc<Self>,
         min_end: Slot,
     ) -> Result<StreamEnd, LogError> {
-        match self.seal(min_end).await {
+        match self.seal_with_listing(min_end).await {
             Err(LogError::Corruption { .. }) => {
                 self.find_verified_end(SearchMode::SealDespiteDamage).await
             }
@@ -110,13 +140,14 @@ impl SealedStream {
             let mut frontier = self.create_frontier(end.slot);
             let (header, listing, trim) = futures::try_join!(
                 self.store.read_header(self.id, end.slot),
-                self.list_objects(end.slot),
+                self.try_list_objects(end.slot, SearchMode::Seal),
                 self.read_trim(),
             )?;
-            frontier.add_listing(&listing).await?;
+            let has_listing = listing.is_some();
+            frontier.add_listing(&listing.unwrap_or_default()).await?;
             let min_end = frontier.min_end.max(trim).max(self.get_known_min_end());
             if matches!(header, Some(SlotHeader::Seal { .. })) && min_end == end.slot {
-                return Ok(StreamEnd { verification_time: self.runtime.now(), ..end });
+                return Ok(StreamEnd { verification_time: self.runtime.now(), has_listing, ..end });
             }
         }
         self.find_verified_end(SearchMode::Seal).await
@@ -131,6 +162,32 @@ impl SealedStream {
             return Ok(StreamListing::default());
         }
         StreamListing::list_objects(&self.store, self.id, first_slot, Priority::Log).await
+    }
+
+    /// Returns `None` if the listing is unavailable, and `mode` goes on without it.
+    async fn try_list_objects(
+        &self,
+        first_slot: Slot,
+        mode: SearchMode,
+    ) -> Result<Option<StreamListing>, LogError> {
+        if mode != SearchMode::Seal {
+            return self.list_objects(first_slot).await.map(Some);
+        }
+        // The read extends the timeout by any delay that all requests have, such as a queue.
+        let timeout = async {
+            sleep(LISTING_TIMEOUT / 2).await;
+            self.read_trim().await?;
+            sleep(LISTING_TIMEOUT / 2).await;
+            Ok(None)
+        };
+        tokio::select! {
+            biased;
+            result = self.list_objects(first_slot) => match result {
+                Err(LogError::Bucket(_)) => Ok(None),
+                result => result.map(Some),
+            },
+            result = timeout => result,
+        }
     }
 
     /// Returns the trim. If that is damaged and `mode` passes damage, a listing stands in for it.
@@ -149,16 +206,18 @@ impl SealedStream {
 
     async fn find_verified_end(&self, mode: SearchMode) -> Result<StreamEnd, LogError> {
         let mut start = self.find_search_start(mode).await?.max(self.get_known_min_end());
-        let (mut is_first_attempt, mut max_initial_end) = (true, None);
+        let (mut is_first_attempt, mut has_listing, mut max_initial_end) = (true, true, None);
         loop {
             let (mut frontier, estimated_end) =
                 (self.create_frontier(start), *self.estimated_end.lock());
             frontier.locate(estimated_end).await?;
             // During a slow listing, a live writer can collect the slots that were just located.
             let listing = match std::mem::take(&mut is_first_attempt) {
-                true => self.list_objects(frontier.next_slot).await?,
-                false => StreamListing::default(),
+                true => self.try_list_objects(frontier.next_slot, mode).await?,
+                false => Some(StreamListing::default()),
             };
+            has_listing &= listing.is_some();
+            let listing = listing.unwrap_or_default();
             self.skip_lost_segments(&mut frontier, &listing).await?;
             if frontier.occupied_slots.is_empty() && mode != SearchMode::SealDespiteDamage {
                 self.check_trim_exists(frontier.min_end, listing.has_trim).await?;
@@ -168,8 +227,9 @@ impl SealedStream {
             if Mutation::DeleteAfterUnverifiedSeal.is_active() && mode != SearchMode::ReadOnly {
                 self.store.delete_slots(self.id, slot + 1..slot + MAX_SEAL_WINDOW).await?;
             }
-            start = self.verify_end(slot, mode).await?;
-            let end = StreamEnd { slot, known_time, verification_time: self.runtime.now() };
+            start = self.verify_end(slot, mode, &mut has_listing).await?;
+            let end =
+                StreamEnd { slot, known_time, verification_time: self.runtime.now(), has_listing };
             if start == slot || Mutation::SkipVerify.is_active() {
                 return Ok(end);
             }
@@ -191,7 +251,7 @@ impl SealedStream {
         let mut distance = MAX_PIPELINE_DEPTH;
         loop {
             let slot = start + distance;
-            start = self.read_later_objects(slot, SearchMode::ReadOnly).await?.next_slot;
+            start = self.read_later_objects(slot, SearchMode::ReadOnly, &mut true).await?.next_slot;
             if start == slot {
                 return Ok(slot + 1);
             }
@@ -245,24 +305,37 @@ impl SealedStream {
 
     /// Returns `slot`, which was found without a segment, if it is the end. Otherwise it once held
     /// a segment, a seal there fences nobody, and the result is where the search continues.
-    async fn verify_end(&self, slot: Slot, mode: SearchMode) -> Result<Slot, LogError> {
+    async fn verify_end(
+        &self,
+        slot: Slot,
+        mode: SearchMode,
+        has_listing: &mut bool,
+    ) -> Result<Slot, LogError> {
         if mode == SearchMode::ReadOnly && self.has_writer_filled(slot).await? {
             return Ok(slot);
         }
-        Ok(self.read_later_objects(slot, mode).await?.min_end)
+        Ok(self.read_later_objects(slot, mode, has_listing).await?.min_end)
     }
 
-    /// Returns what the objects after `slot`, and the trim, prove.
+    /// Returns what the objects after `slot`, and the trim, prove. It lists them only if
+    /// `has_listing`, which it clears if that fails, so a search waits for one timeout at most.
     async fn read_later_objects(
         &self,
         slot: Slot,
         mode: SearchMode,
+        has_listing: &mut bool,
     ) -> Result<Frontier<'_>, LogError> {
         let mut frontier = self.create_frontier(slot);
         if !Mutation::IgnoreLaterObjects.is_active() {
-            let (listing, ()) =
-                futures::try_join!(self.list_objects(slot), frontier.probe_later_objects())?;
-            frontier.add_listing(&listing).await?;
+            let listing = async {
+                if *has_listing { self.try_list_objects(slot, mode).await } else { Ok(None) }
+            };
+            let (listing, ()) = futures::try_join!(listing, frontier.probe_later_objects())?;
+            *has_listing = listing.is_some();
+            match listing {
+                Some(listing) => frontier.add_listing(&listing).await?,
+                None => frontier.probe_pipeline().await?,
+            }
         }
         // The trim is read last, so that it stands in for any evidence that was just collected.
         frontier.raise_min_end(self.find_search_start(mode).await?);

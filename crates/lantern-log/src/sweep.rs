@@ -13,6 +13,7 @@ use crate::{
     frontier::{Frontier, StreamListing},
     get_manifest_key,
     mutation::Mutation,
+    seal::FALSE_END_PROBLEM,
 };
 
 const MAX_SEGMENT_READ_COUNT: usize = 16;
@@ -88,10 +89,7 @@ impl Log {
         self.0.tails.get_stream(id).record_min_end(frontier.min_end);
         match self.0.store.read_header(id, end).await? {
             Some(SlotHeader::Seal { .. }) if frontier.min_end == end => Ok(()),
-            _ => {
-                let reason = "its slot was taken for the end, but the stream continues after it";
-                Err(LogError::new_corruption(id.get_slot_key(end), reason))
-            }
+            _ => Err(LogError::new_corruption(id.get_slot_key(end), FALSE_END_PROBLEM)),
         }
     }
 

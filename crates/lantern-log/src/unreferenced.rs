@@ -4,14 +4,23 @@
 //! `corruption` of such a tenant into a silent loss, so every manifest is read first: those
 //! in a listing, and by name those of the tenants in the readable segments.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use lantern_bucket::Priority;
 use tokio::time::sleep;
 
 use crate::{
-    Log, LogError, Manifest, Slot, StreamId, collect::SWEEP_DELAY, frontier::StreamListing,
-    list_all_tenants, mutation::Mutation,
+    Log, LogError, Manifest, ManifestState, Slot, StreamId,
+    collect::SWEEP_DELAY,
+    format::{SlotHeader, SlotObject},
+    frontier::StreamListing,
+    list_all_tenants,
+    mutation::Mutation,
+    seal::FALSE_END_PROBLEM,
 };
 
 impl Log {
@@ -43,9 +52,48 @@ impl Log {
                 return Ok(());
             }
             let mut version = store.read_trim_despite_damage(id).await?;
+            log.check_skipped_segments(id, &listing, version.slot..end).await?;
             store.trim_stream(id, &mut version, end..end).await?;
             log.delete_listed_objects(id, &listing, version.slot, version.slot == end).await
         });
+    }
+
+    /// Fails if a seal in `slots`, the tail of stream `id`, precedes a batch of a tenant that still
+    /// exists. A takeover without a listing may have ended there, and then no checkpoint has that batch.
+    async fn check_skipped_segments(
+        &self,
+        id: StreamId,
+        listing: &StreamListing,
+        slots: Range<Slot>,
+    ) -> Result<(), LogError> {
+        let store = &self.0.store;
+        for &seal in listing.seals.iter().filter(|slot| slots.contains(slot)) {
+            match store.read_header(id, seal).await {
+                Ok(Some(SlotHeader::Seal { .. })) => {}
+                Ok(_) | Err(LogError::Corruption { .. }) => continue,
+                Err(error) => return Err(error),
+            }
+            let mut epochs = BTreeMap::new();
+            for &slot in listing.segments.iter().filter(|slot| (seal..slots.end).contains(slot)) {
+                match store.read_slot(id, slot, Priority::Background).await {
+                    Ok(Some(SlotObject::Segment(segment))) => epochs.extend(
+                        segment.batches.into_iter().map(|batch| (batch.tenant, batch.epoch)),
+                    ),
+                    Ok(_) | Err(LogError::Corruption { .. }) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            let manifests = self.read_manifests(epochs.keys().cloned().collect()).await?;
+            let is_deleted = |manifest: Manifest| {
+                manifest.state == ManifestState::Deleted
+                    || manifest.incarnation > epochs[&manifest.tenant]
+            };
+            return match manifests.into_values().all(|manifest| manifest.is_some_and(is_deleted)) {
+                true => Ok(()),
+                false => Err(LogError::new_corruption(id.get_slot_key(seal), FALSE_END_PROBLEM)),
+            };
+        }
+        Ok(())
     }
 
     /// Returns whether a tenant may still need stream `id`, whose listed `segments` are given. A

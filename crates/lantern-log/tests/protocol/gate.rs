@@ -51,6 +51,8 @@ pub struct GatedBackend {
     gates: Arc<Mutex<Vec<Gate>>>,
     /// While set, every download of a whole slot fails at once and is not retried.
     pub rejects_slot_reads: Arc<AtomicBool>,
+    /// While set, every listing fails at once and is not retried.
+    pub rejects_listings: Arc<AtomicBool>,
     /// While set, every PUT takes effect, and then fails and is not retried.
     pub fails_applied_writes: Arc<AtomicBool>,
 }
@@ -62,6 +64,7 @@ impl GatedBackend {
             network: Runtime::new_simulated(0),
             gates: Arc::default(),
             rejects_slot_reads: Arc::default(),
+            rejects_listings: Arc::default(),
             fails_applied_writes: Arc::default(),
         }
     }
@@ -136,6 +139,10 @@ impl Backend for GatedBackend {
     }
 
     async fn list_page(&self, request: &ListRequest) -> Result<ListPage, BackendError> {
+        if self.rejects_listings.load(Relaxed) {
+            return Err(ErrorKind::Rejected.into());
+        }
+        self.pass_gates(RequestKind::List, &request.prefix, Stage::BeforeEffect).await;
         self.bucket.list_page(request).await
     }
 

@@ -1,5 +1,7 @@
 //! The losses of objects that still lose records. Each test asserts the promised behaviour.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use lantern_bucket::{Priority, simulated::MemoryBucket};
 
 use crate::{harness::*, lost_objects::*};
@@ -65,4 +67,16 @@ async fn erasure_without_a_manifest_fences_a_fully_trimmed_dedicated_stream() {
         commit_text(&log, "stale").await.is_err(),
         "known issue: an erasure seals no dedicated stream without segments"
     );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a long gap ends the stream while listings fail")]
+async fn long_gap_is_found_while_listings_fail() {
+    let bucket = MemoryBucket::default();
+    let [old, new] = start_nodes(&bucket);
+    commit_records(&old.create_tenant("t").await, 100).await;
+    (8..90).for_each(|slot| bucket.overwrite_object(&old.get_slot_key(slot), None));
+    new.backend.rejects_listings.store(true, Relaxed);
+    let is_reported = new.claim("t").await.recover().await.is_err();
+    assert!(is_reported, "known issue: a long gap ends the stream while listings fail");
 }

@@ -28,7 +28,7 @@ pub async fn write_and_trim_slots(log: &TenantLog, slot_count: u64) {
     wait_until_settled().await;
 }
 
-async fn collect_stream(collector: &TestNode, writer: &TestNode) {
+pub async fn collect_stream(collector: &TestNode, writer: &TestNode) {
     for _ in 0..2 {
         drop(collector.log.collect_stream(writer.stream.get_id()).await);
         sleep(COLLECTION_TIME).await;

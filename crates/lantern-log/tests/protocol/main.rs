@@ -15,3 +15,4 @@ mod packs;
 mod random_faults;
 mod reads;
 mod takeover;
+mod unavailable_listings;
