@@ -19,6 +19,10 @@ use crate::{
     upload::{UploadOutcome, upload_segment},
 };
 
+/// How long a writer is idle before it stores its confirmations in an empty segment. Under load the
+/// next segment comes sooner, and stores them at no cost.
+const IDLE_SEGMENT_DELAY: Duration = Duration::from_millis(500);
+
 /// A handle to a stream that this process writes. The writer stops when it finds a seal, or when
 /// the last handle, including those inside [`crate::TenantLog`], is dropped.
 #[derive(Clone)]
@@ -42,6 +46,7 @@ impl Stream {
             schedule: FlushSchedule::new(policy.clone()),
             demand: ProofDemand::default(),
             is_upload_queued: false,
+            idle_segment_time: None,
             idle_trimmer: Some(Trimmer::default()),
             next_sweep_time: Duration::ZERO,
         };
@@ -94,6 +99,9 @@ pub(crate) struct WriterState {
     pub(crate) demand: ProofDemand,
     /// The newest segment waits for the bucket scheduler, so later records stay in `queue`.
     is_upload_queued: bool,
+    /// When an empty segment is due, if the newest header counts an earlier slot as unconfirmed.
+    /// Until a later header exists, the loss of that slot would look like the end of the stream.
+    idle_segment_time: Option<Duration>,
     /// `None` while a task is trimming.
     idle_trimmer: Option<Trimmer>,
     next_sweep_time: Duration,
@@ -158,24 +166,31 @@ impl StreamWriter {
     /// Starts a segment if one is due. Returns when to check again, or `None` to await a wakeup.
     fn flush_if_due(self: &Arc<Self>) -> Option<Duration> {
         let mut state = self.state.lock();
-        let WriterState { queue, schedule, demand, is_upload_queued, .. } = &mut *state;
+        let WriterState { queue, schedule, demand, is_upload_queued, idle_segment_time, .. } =
+            &mut *state;
         let (slot, first_unconfirmed_slot) = (queue.get_next_slot(), queue.first_unconfirmed_slot);
         schedule.observe_bucket(&self.log.0.store.bucket);
         schedule.max_request_rate = *self.log.0.max_request_rate.lock();
         let max_bytes = schedule.get_max_segment_bytes();
         let has_work = queue.ready_bytes > 0 || demand.needs_segment;
-        if !has_work
-            || *is_upload_queued
-            || slot >= first_unconfirmed_slot + schedule.get_max_pipeline_depth()
-        {
+        let now = self.log.0.runtime.now();
+        if !has_work {
+            let has_confirmed_tail =
+                slot == first_unconfirmed_slot && queue.first_needed_slot < slot;
+            let due_time = idle_segment_time.filter(|_| has_confirmed_tail)?;
+            if now < due_time {
+                return Some(due_time - now);
+            }
+        }
+        if *is_upload_queued || slot >= first_unconfirmed_slot + schedule.get_max_pipeline_depth() {
             return None;
         }
-        let now = self.log.0.runtime.now();
         let delay = schedule.get_next_flush_time().saturating_sub(now);
         if !delay.is_zero() && queue.ready_bytes < max_bytes {
             return Some(delay);
         }
         *is_upload_queued = true;
+        *idle_segment_time = (first_unconfirmed_slot < slot).then_some(now + IDLE_SEGMENT_DELAY);
         let batches = queue.start_segment(now, max_bytes);
         let record_count = batches.iter().map(|batch| batch.records.len() as u64).sum();
         demand.record_segment(now, record_count);

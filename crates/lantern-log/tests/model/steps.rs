@@ -65,8 +65,9 @@ impl Successors<'_> {
         let (state, stream) = (self.state, &self.state.streams[node]);
         let is_serving =
             |tenant: usize| state.tenants[tenant].sessions[node].phase == Phase::Serving;
-        // An empty segment serves as a barrier or renews the lease.
-        for tenant_mask in usize::from(!self.protocol.has_reads)..1 << TENANT_COUNT {
+        // An empty segment serves as a barrier, renews the lease, or stores an idle writer's confirmations.
+        let has_empty_segments = self.protocol.has_reads || self.protocol.budget.losses > 0;
+        for tenant_mask in usize::from(!has_empty_segments)..1 << TENANT_COUNT {
             let tenants = (0..TENANT_COUNT).filter(move |tenant| tenant_mask >> tenant & 1 == 1);
             if state.budget.segments[node] > 0
                 && tenants.clone().all(is_serving)

@@ -80,3 +80,22 @@ async fn long_gap_is_found_while_listings_fail() {
     let is_reported = new.claim("t").await.recover().await.is_err();
     assert!(is_reported, "known issue: a long gap ends the stream while listings fail");
 }
+
+/// The bucket then equals one in which the slow segment has never landed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a lost segment that no header confirms ends the stream")]
+async fn loss_of_a_slow_segment_is_found_if_its_writer_crashed_at_once() {
+    let bucket = MemoryBucket::default();
+    let [old, new] = start_nodes(&bucket);
+    let log = old.create_tenant("t").await;
+    old.hold_slot(3);
+    commit_with_slow_first_segment(&old, &log).await;
+    old.process.kill();
+    wait_until_settled().await;
+    bucket.overwrite_object(&old.get_slot_key(0), None);
+    let records = recover_records(&new, "t").await;
+    assert_eq!(
+        records, None,
+        "known issue: a lost segment that no header confirms ends the stream"
+    );
+}

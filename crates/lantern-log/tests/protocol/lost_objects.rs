@@ -22,6 +22,16 @@ pub async fn commit_records(log: &TenantLog, count: u64) -> Vec<String> {
     texts
 }
 
+/// Commits three records to a new stream, whose first segment is stored after the others.
+pub async fn commit_with_slow_first_segment(node: &TestNode, log: &TenantLog) {
+    let gates = node.hold_slot(0);
+    for text in ["a", "b", "c"] {
+        assert!(is_blocked(commit_text(log, text)).await);
+    }
+    gates.iter().for_each(|gate| gate.open());
+    log.wait_confirmed(log.get_last_position()).await.unwrap();
+}
+
 pub async fn write_and_trim_slots(log: &TenantLog, slot_count: u64) {
     commit_records(log, slot_count).await;
     checkpoint_all(log).await;
@@ -168,12 +178,8 @@ async fn segments_that_only_a_closed_extent_confirms_are_kept() {
     let bucket = MemoryBucket::default();
     let [old, second, third] = start_nodes(&bucket);
     let log = old.create_tenant("t").await;
-    let gates = old.hold_slot(0);
-    for text in ["a", "b", "c"] {
-        assert!(is_blocked(commit_text(&log, text)).await);
-    }
-    gates.iter().for_each(|gate| gate.open());
-    log.wait_confirmed(log.get_last_position()).await.unwrap();
+    old.hold_slot(3);
+    commit_with_slow_first_segment(&old, &log).await;
     let _second_log = second.take_over("t").await;
     let segment = bucket.inspect_object(&old.get_slot_key(0));
     for slot in [0, 3] {
@@ -237,4 +243,21 @@ async fn last_segment_of_a_deleted_database_damages_no_name() {
     let _new_log = new.create_tenant("t").await;
     collect_stream(&new, &old).await;
     assert_eq!(bucket.inspect_object(&old.get_slot_key(40)), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_idle_segment_reveals_the_loss_of_a_slow_segment() {
+    let bucket = MemoryBucket::default();
+    let [old, new] = start_nodes(&bucket);
+    let log = old.create_tenant("t").await;
+    commit_with_slow_first_segment(&old, &log).await;
+    wait_until_settled().await;
+    old.process.kill();
+    let segment = bucket.inspect_object(&old.get_slot_key(0));
+    bucket.overwrite_object(&old.get_slot_key(0), None);
+    assert_eq!(recover_records(&new, "t").await, None);
+    collect_stream(&new, &old).await;
+    bucket.overwrite_object(&old.get_slot_key(0), segment);
+    assert_eq!(recover_records(&new, "t").await.unwrap(), ["a", "b", "c"]);
+    assert_eq!(old.log.get_counters().segment_count, 4);
 }
