@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use lantern_bucket::{Priority, simulated::MemoryBucket};
+use lantern_log::{Slot, format::encode_seal};
 
 use crate::{harness::*, lost_objects::*};
 
@@ -98,4 +99,18 @@ async fn loss_of_a_slow_segment_is_found_if_its_writer_crashed_at_once() {
         records, None,
         "known issue: a lost segment that no header confirms ends the stream"
     );
+}
+
+/// Such a seal may also be a surplus one, which landed before the seal in the slot below it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a seal of an earlier release reveals no loss")]
+async fn seal_of_an_earlier_release_reveals_the_loss_of_the_last_segment() {
+    let bucket = MemoryBucket::default();
+    let [old, new] = start_nodes(&bucket);
+    commit_records(&old.create_tenant("t").await, 10).await;
+    let seal = encode_seal(old.stream.get_id(), Slot(10), Slot(0));
+    bucket.overwrite_object(&old.get_slot_key(10), Some(seal));
+    bucket.overwrite_object(&old.get_slot_key(9), None);
+    let records = recover_records(&new, "t").await;
+    assert_eq!(records, None, "known issue: a seal of an earlier release reveals no loss");
 }
