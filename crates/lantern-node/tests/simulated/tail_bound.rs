@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lantern_api::TenantOperation::Compact;
+use lantern_threshold::{Shrinking, ShrunkThresholds};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -58,6 +59,36 @@ async fn tail_is_short_enough_for_a_restart_of_all_nodes() {
     let fixture = SlowLinkCluster::start(20, 0).await;
     fixture.limit_links(6).await;
     overwrite_row(&fixture, 340_000).await;
+    (0..6).for_each(|index| fixture.cluster.kill_node(index));
+    let start_time = tokio::time::Instant::now();
+    fixture.cluster.start_nodes(0..6).await;
+    let outage = start_time.elapsed() + fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
+}
+
+/// The size up to which a cache downloads a run whole is not divided by 25 like the link and the
+/// data, so with its production value a successor would download every run.
+fn shrink_thresholds() -> ShrunkThresholds {
+    ShrunkThresholds::new(Shrinking::All)
+}
+
+#[tokio::test(start_paused = true)]
+async fn tail_of_distinct_rows_is_short_enough_for_a_single_successor() {
+    let fixture = SlowLinkCluster::start(1, 0).await;
+    fixture.limit_links(6).await;
+    fixture.write_tail(6_800_000).await;
+    let _thresholds = shrink_thresholds();
+    fixture.cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn tail_of_distinct_rows_is_short_enough_for_a_restart_of_all_nodes() {
+    let fixture = SlowLinkCluster::start(20, 0).await;
+    fixture.limit_links(6).await;
+    fixture.write_tail(340_000).await;
+    let _thresholds = shrink_thresholds();
     (0..6).for_each(|index| fixture.cluster.kill_node(index));
     let start_time = tokio::time::Instant::now();
     fixture.cluster.start_nodes(0..6).await;
