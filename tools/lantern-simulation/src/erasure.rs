@@ -6,7 +6,7 @@ use futures::future::join_all;
 use lantern_api::{PositionResponse, TenantName, TenantOperation};
 use lantern_log::{
     MANIFEST_PREFIX,
-    format::{HEADER_BYTES, SlotObject},
+    format::{HEADER_BYTES, SlotObject, decode_manifest},
     parse_manifest_key, parse_pack_key,
 };
 use lantern_node::NodeRequest;
@@ -23,8 +23,12 @@ use crate::{
 const DELETION_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl SimulatedCluster {
-    /// Deletes `tenant`, with `purge` only once an error has asked for that.
-    async fn delete_damaged_tenant(&self, tenant: &TenantName) {
+    /// Deletes `tenant`, with `purge` only once an error has asked for that. It may ask only if the
+    /// tenant `may_have_retention`, or if its manifest is damaged.
+    async fn delete_damaged_tenant(&self, tenant: &TenantName, may_have_retention: bool) {
+        let object = self.store.inspect_object(&format!("{MANIFEST_PREFIX}{tenant}/manifest"));
+        let may_need_purge =
+            may_have_retention || decode_manifest(tenant, &object.unwrap_or_default()).is_err();
         let (operation, mut body) = (TenantOperation::Delete, &b""[..]);
         loop {
             match self
@@ -38,7 +42,14 @@ impl SimulatedCluster {
                 .await
             {
                 Ok(reply) if reply.status < 429 => return,
-                Err(SendError::PurgeRequired) => body = br#"{"purge": true}"#,
+                Err(SendError::PurgeRequired) => {
+                    if !may_need_purge {
+                        self.recorder.record_failure(format!(
+                            "erasure: {tenant} needs purge with an intact manifest and no retention"
+                        ));
+                    }
+                    body = br#"{"purge": true}"#;
+                }
                 _ => {}
             }
             sleep(RETRY_DELAY).await;
@@ -67,9 +78,12 @@ impl Simulation {
         sleep(self.get_max_hold().max(MAX_SWEPT_HOLD)).await;
         let keys = cluster.store.inspect_keys(MANIFEST_PREFIX);
         let tenants: Vec<_> = keys.iter().filter_map(|key| parse_manifest_key(key)).collect();
+        let tenants_without_retention = self.list_tenants();
         let erase_tenant = async |tenant: &TenantName| {
             let old_position = cluster.reported_positions.lock().get(tenant).copied();
-            cluster.delete_damaged_tenant(tenant).await;
+            cluster
+                .delete_damaged_tenant(tenant, !tenants_without_retention.contains(tenant))
+                .await;
             let reply = cluster.repeat_request(tenant, &TenantOperation::PutSchema, b"{}").await;
             let response = serde_json::from_slice::<PositionResponse>(&reply.body).ok();
             if response.map(|response| response.position) <= old_position {
