@@ -176,6 +176,19 @@ impl ModelCluster {
         sizes.values().map(|bytes| *bytes as f64 / CACHE_BYTES as f64).collect()
     }
 
+    fn list_cache_fills_with_standbys(&self) -> Vec<f64> {
+        let mut fills = self.list_cache_fills();
+        assert_eq!(fills.len(), self.nodes.len());
+        for (index, (load, _)) in self.tenants.iter().enumerate() {
+            let Assignment { standby, readers, .. } = self.get_assignment(index);
+            if let Some(host) = standby.filter(|standby| !readers.contains(standby)) {
+                let node_index = self.nodes.keys().position(|id| *id == host).unwrap();
+                fills[node_index] += load.index_bytes as f64 / CACHE_BYTES as f64;
+            }
+        }
+        fills
+    }
+
     fn assert_within_capacity(&self, max_utilization: f64) {
         assert!(self.list_utilizations().iter().all(|value| *value < max_utilization));
         assert!(self.list_cache_fills().iter().all(|fill| *fill < 0.92));
@@ -207,6 +220,11 @@ fn zipf_tenants_fit_the_nodes_and_noise_causes_no_oscillation() {
 
 #[test]
 fn failed_node_leaves_its_tenants_to_all_others() {
+    run_node_failure();
+}
+
+/// Fails the largest tenant's owner, and checks the plans before and after that.
+fn run_node_failure() -> ModelCluster {
     let mut cluster = ModelCluster::new(1.0);
     cluster.run_until_stable();
     let mut counts = BTreeMap::<_, BTreeMap<_, usize>>::new();
@@ -231,6 +249,7 @@ fn failed_node_leaves_its_tenants_to_all_others() {
     }
     assert!(cluster.run_until_stable().move_count < 200);
     cluster.assert_within_capacity(0.7);
+    cluster
 }
 
 #[test]
@@ -416,6 +435,7 @@ fn tenant_of_three_caches_fits_six_nodes() {
     (load.index_bytes, load.payload_bytes) = (CACHE_BYTES / 10 * 7, CACHE_BYTES / 10 * 23);
     cluster.run_until_stable();
     cluster.assert_within_capacity(1.0);
+    assert!(cluster.list_cache_fills_with_standbys().iter().all(|fill| *fill < 0.92));
     assert!(cluster.get_assignment(0).standby.is_some());
 }
 
@@ -424,9 +444,10 @@ fn data_beyond_all_caches_is_spread_evenly() {
     let mut cluster = ModelCluster::new(1.0);
     cluster.tenants.iter_mut().for_each(|(load, _)| load.payload_bytes *= 4);
     cluster.run_until_stable();
-    let fills = cluster.list_cache_fills();
-    let mean_fill = fills.iter().sum::<f64>() / 15.0;
-    assert!(fills.iter().all(|fill| *fill < 1.2 * mean_fill));
+    for fills in [cluster.list_cache_fills(), cluster.list_cache_fills_with_standbys()] {
+        let mean_fill = fills.iter().sum::<f64>() / 15.0;
+        assert!(fills.iter().all(|fill| *fill < 1.2 * mean_fill), "{fills:.2?}");
+    }
     assert_eq!(cluster.get_assignment(0).cache_homes.len(), 15);
 }
 

@@ -48,12 +48,26 @@ fn indexes_of_standbys_fit_the_caches() {
     let mut cluster = ModelCluster::new(1.0);
     cluster.run_until_stable();
     cluster.assert_within_capacity(0.65);
-    let mut fills = cluster.list_cache_fills();
-    for (index, (load, _)) in cluster.tenants.iter().enumerate() {
-        let Assignment { standby, readers, .. } = cluster.get_assignment(index);
-        if let Some(HostId(host)) = standby.filter(|standby| !readers.contains(standby)) {
-            fills[host as usize] += load.index_bytes as f64 / CACHE_BYTES as f64;
-        }
-    }
+    assert_standbys_fit(&cluster);
+}
+
+#[test]
+#[should_panic(expected = "known issue: ")]
+fn indexes_of_standbys_fit_the_caches_after_a_failure() {
+    assert_standbys_fit(&run_node_failure());
+}
+
+#[test]
+#[should_panic(expected = "known issue: ")]
+fn indexes_of_standbys_fit_the_caches_with_a_slow_node() {
+    let mut cluster = ModelCluster::new(1.0);
+    cluster.nodes.insert(cluster.tenants[1].1, 0.3);
+    cluster.run_until_stable();
+    cluster.assert_within_capacity(0.7);
+    assert_standbys_fit(&cluster);
+}
+
+fn assert_standbys_fit(cluster: &ModelCluster) {
+    let fills = cluster.list_cache_fills_with_standbys();
     assert!(fills.iter().all(|fill| *fill < 0.92), "known issue: the fills are {fills:.2?}");
 }
