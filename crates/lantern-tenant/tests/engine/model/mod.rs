@@ -190,6 +190,22 @@ impl Comparison {
         self.compare_description().await;
     }
 
+    /// Declares the text fields of write version 2 again. The model has no analyzer versions, so it
+    /// only follows the positions of the update, which must change no row and no declaration.
+    async fn update_analyzers(&mut self) {
+        let schema = json!({"text": self.model.get_schema().text});
+        self.owner.tenant.update_schema(parse(schema)).await.unwrap();
+        tokio::time::sleep(4 * indexing::ACTIVATION_DELAY).await;
+        let position = self.owner.tenant.describe("").await.unwrap().position;
+        // One record declares the fields, and at most one activates each.
+        let max_record_count = 1 + self.model.get_schema().text.len() as u64;
+        assert!(position.0 <= self.model.get_position().0 + max_record_count, "seed {}", self.seed);
+        while self.model.get_position() < position {
+            self.model.restore_position(self.model.get_position());
+        }
+        self.compare_description().await;
+    }
+
     async fn compare_description(&self) {
         let description = self.owner.tenant.describe("").await.unwrap();
         let pending = self.model.get_pending_schema();
@@ -330,13 +346,15 @@ fn tenant_matches_the_reference_model_before_and_after_an_upgrade() {
             comparison.owner.write_version = write_version;
             let successor = comparison.owner.take_over().await;
             std::mem::replace(&mut comparison.owner, successor).tenant.stop();
-            // A repeated declaration would now update the analyzer, whose version the model lacks.
+            // The text fields keep their analyzer until they are declared again.
             for _ in 0..8 {
                 comparison.compare_random_commit().await;
                 comparison.run_maintenance().await;
             }
             comparison.compare_all_query_types().await;
         }
+        comparison.update_analyzers().await;
+        comparison.run_steps(40).await;
     });
 }
 
