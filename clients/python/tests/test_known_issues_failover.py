@@ -9,7 +9,11 @@ from lantern_client import Client, Transaction, UnknownOutcomeError
 from local_cluster import TIMEOUT_SECONDS
 
 
-@pytest.mark.xfail(strict=True, raises=UnknownOutcomeError, reason="the probe takes another path than the request")
+class BlockedCallError(Exception):
+    """A call timed out while the proxy blocked its first attempt."""
+
+
+@pytest.mark.xfail(strict=True, raises=BlockedCallError, reason="the probe takes another path than the request")
 @pytest.mark.parametrize("route", ["commit", "checkpoint"])
 def test_call_leaves_a_paused_node_behind_a_load_balancer_within_seconds(cluster, tenant, route):
     tenant.put_schema()
@@ -28,5 +32,8 @@ def test_call_leaves_a_paused_node_behind_a_load_balancer_within_seconds(cluster
         client.timeout = client.maintenance_timeout = 6
         try:
             proxied_tenant.commit(Transaction().delete("a")) if route == "commit" else proxied_tenant.checkpoint()
+        except UnknownOutcomeError as error:
+            assert proxy.forward_request is forward_request, "no attempt reached the proxy"
+            raise BlockedCallError from error
         finally:
             call_ended.set()
