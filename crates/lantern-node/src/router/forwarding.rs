@@ -7,7 +7,7 @@ use lantern_cluster::{Peer, TransportError};
 use lantern_scheduler::MemoryAccount;
 use tokio::time::timeout;
 
-use super::{Router, unscoped_purges::erases_history};
+use super::{Router, unscoped_purges::depends_on_operator};
 use crate::{
     NodeRequest,
     message::{AttemptResult, ForwardedRequest, Message, RoutingContext},
@@ -44,7 +44,8 @@ impl Router {
         };
         let (is_operator, idempotency_key) =
             (request.conditions.is_operator, request.conditions.idempotency_key.clone());
-        let needs_extension = is_operator || idempotency_key.is_some() || erases_history(request);
+        let needs_extension =
+            is_operator || idempotency_key.is_some() || depends_on_operator(request);
         let message = match needs_extension && supports_version_3() {
             true => Message::ServeExtended { header, is_operator, idempotency_key },
             false => Message::Serve(header),

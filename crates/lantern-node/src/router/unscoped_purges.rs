@@ -1,9 +1,11 @@
 //! A node of protocol version 2 forwards a purge without saying whether an operator has sent it. For a
 //! reused name, either guess is wrong: one keeps purged data, and the other erases another tenant's.
+//! The same holds for a copy of a past state, which may read earlier tenants only for an operator.
 
 use bytes::Bytes;
-use lantern_api::{ApiError, TenantOperation};
-use lantern_tenant::ErasureScope;
+use lantern_api::{ApiError, CopyRequest, TenantOperation};
+use lantern_log::ManifestState;
+use lantern_tenant::{ErasureScope, has_history};
 
 use super::Router;
 use crate::{
@@ -13,7 +15,12 @@ use crate::{
     message::ForwardedRequest,
 };
 
-pub(super) fn erases_history(request: &NodeRequest) -> bool {
+/// Returns whether the result of `request` can depend on `is_operator`.
+pub(super) fn depends_on_operator(request: &NodeRequest) -> bool {
+    erases_history(request) || matches!(request.operation, TenantOperation::CopyFrom { .. })
+}
+
+fn erases_history(request: &NodeRequest) -> bool {
     matches!(request.operation, TenantOperation::Purge | TenantOperation::Delete)
         && get_erasure_scope(request) != ErasureScope::Expired
 }
@@ -39,6 +46,18 @@ impl Router {
         {
             let reason = "its name was reused, so a purge must be sent to an upgraded node";
             return Err(create_unavailable_error(&request.tenant, reason));
+        }
+        if let TenantOperation::CopyFrom { source } = &request.operation
+            && serde_json::from_slice::<CopyRequest>(body)
+                .is_ok_and(|copy| copy.position.is_some() || copy.time.is_some())
+            && let Some(manifest) =
+                Box::pin(self.context.log.read_manifest(source)).await.map_err(convert_log_error)?
+            && ((manifest.state == ManifestState::Deleted && has_history(&manifest))
+                || Box::pin(context.has_earlier_tenants(&manifest)).await?)
+        {
+            let reason = "it was deleted or its name was reused, so a copy with a position or time \
+                          must be sent to an upgraded node";
+            return Err(create_unavailable_error(source, reason));
         }
         Ok(())
     }
