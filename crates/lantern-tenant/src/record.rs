@@ -304,6 +304,22 @@ pub(crate) fn encode_schema_record(schema: &TenantSchema) -> Bytes {
     record.expect("postcard can encode a schema").into()
 }
 
+/// Wraps an extended schema in a [`CONDITIONAL_RECORD`] with empty arrays, if `write_version` allows.
+/// It then needs [`add_timestamp`]. A reader of format 2 checks only the outer type for a newer
+/// format, and reports an unknown type inside a [`TIMESTAMPED_RECORD`] as corruption.
+pub(crate) fn wrap_extended_schema(record: Bytes, write_version: u8) -> Bytes {
+    if !record.starts_with(&[EXTENDED_SCHEMA_RECORD]) || write_version < PRECONDITIONS_WRITE_VERSION
+    {
+        return record;
+    }
+    let mut output = vec![CONDITIONAL_RECORD];
+    output.resize(TIMESTAMP_END_OFFSET, 0);
+    write_bytes(&mut output, b"[]");
+    write_bytes(&mut output, b"[]");
+    output.extend_from_slice(&record);
+    output.into()
+}
+
 pub(crate) fn add_timestamp(record: &[u8], time_ms: u64) -> Bytes {
     let (record_type, rest) = match record {
         [RESOLVED_RECORD | CONDITIONAL_RECORD, ..] => (record[0], &record[TIMESTAMP_END_OFFSET..]),

@@ -48,7 +48,7 @@ use crate::{
     recent::RetentionGuard,
     record::{
         RecordWriter, RequestOutcome, add_timestamp, complete_error, decode_record,
-        report_corrupt_record,
+        report_corrupt_record, wrap_extended_schema,
     },
     replica::Replica,
     scope::TenantScope,
@@ -535,7 +535,8 @@ impl Sequencer {
         if state.get_schema().get_retention_ms() > 0 {
             let time_ms =
                 state.get_unarchived_records().advance_time(self.scope.get_unix_time_ms());
-            record = add_timestamp(&record, time_ms);
+            let write_version = self.scope.get_context().get_write_version();
+            record = add_timestamp(&wrap_extended_schema(record, write_version), time_ms);
         }
         let (size, budget) = (
             measure_record(&record, state.get_schema()),

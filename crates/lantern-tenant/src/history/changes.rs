@@ -80,7 +80,7 @@ impl Timeline<'_> {
                         .filter(|request| RequestOutcome::is_commit(&request.outcome));
                     let mut contents = ChangeContents {
                         request_id: commit.map(|request| request.id.as_str()),
-                        request: split_resolutions(record).map(|(request, _)| request),
+                        request: commit.and(split_resolutions(record)).map(|(request, _)| request),
                         schema_operations: Vec::new(),
                         effects: &change.effects,
                     };

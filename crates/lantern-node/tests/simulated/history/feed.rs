@@ -320,3 +320,29 @@ async fn restore_between_two_attempts_of_a_purge_gives_the_feed_a_resume_positio
     assert_eq!(tenant.list_ids(json!({"at_position": last_position})).await, json!(["a", "b"]));
     tenant.call_operation(GetChanges, json!({"after": last_position})).await;
 }
+
+/// A reader of format 2 knows the record types up to 4, and checks only the outer one for a newer format.
+#[tokio::test(start_paused = true)]
+async fn timestamped_extended_schema_has_an_outer_type_above_format_2_and_the_same_change() {
+    let mut changes = Vec::new();
+    for (write_version, expected_type, infix) in [(3, 4, &b""[..]), (4, 7, b"\x02[]\x02[]")] {
+        let tenant = TestTenant::start_at_version(write_version).await;
+        tenant.call_operation(PutSchema, json!({})).await;
+        let position = tenant.upsert_row("row", "text").await;
+        let runtime = tenant.cluster.get_node(0).process.get_runtime();
+        let start_time_ms = runtime.get_unix_time().as_millis() as u64;
+        tenant.call_operation(PutSchema, json!({"text": {"body": {"language": "english"}}})).await;
+        let has_record = (start_time_ms..=runtime.get_unix_time().as_millis() as u64).any(|time| {
+            let prefix = [&[expected_type][..], &time.to_le_bytes(), infix, &[6]].concat();
+            let store = &tenant.cluster.store;
+            (store.inspect_keys("streams/").iter().filter_map(|key| store.inspect_object(key)))
+                .any(|segment| segment.windows(prefix.len()).any(|window| window == prefix))
+        });
+        assert!(has_record, "write version {write_version} stored no type {expected_type}");
+        tenant.crash_node().await;
+        let mut page = tenant.call_operation(GetChanges, json!({"after": position})).await;
+        assert!(page["changes"][0]["time"].take().is_string(), "{page}");
+        changes.push(page["changes"][0].take());
+    }
+    assert_eq!(changes[0], changes[1]);
+}
