@@ -365,4 +365,6 @@ fn allow_missing_key<T>(
 #[cfg(test)]
 mod foreign_response_tests;
 #[cfg(test)]
+mod known_issues_gateway;
+#[cfg(test)]
 mod tests;

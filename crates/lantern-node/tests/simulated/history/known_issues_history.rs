@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use lantern_api::{TenantOperation::*, format_time_ms};
+use lantern_api::{TenantGeneration, TenantOperation::*, format_time_ms};
+use lantern_bucket::FaultProfile;
 use serde_json::json;
 
 use super::{
@@ -67,5 +68,94 @@ async fn copy_by_time_is_exact_on_a_node_whose_clock_is_ahead() {
     assert!(
         copies.iter().all(|ids| *ids == expected),
         "known issue: a copy compares its time with the target's clock"
+    );
+}
+
+/// Commits a row after the runnable tasks, without an advance of the virtual clock.
+async fn upsert_after_runnable_tasks(tenant: &TestTenant) {
+    for _ in 0..5000 {
+        tokio::task::yield_now().await;
+    }
+    tenant.upsert_row("last", "text").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a copy omits a commit of its millisecond")]
+async fn copy_by_time_has_every_commit_of_its_millisecond() {
+    // One of these offsets is the time at which the copy pins its source.
+    for offset_ms in 0..5 {
+        let tenant = TestTenant::start(DAY_SECONDS).await;
+        tenant.cluster.store.set_profile(FaultProfile::default());
+        sleep_seconds(1).await;
+        let now = tenant.cluster.get_node(0).process.get_runtime().get_unix_time();
+        let time = format_time_ms(now.as_millis() as u64 + offset_ms);
+        let commit_rows = async {
+            tokio::time::sleep(Duration::from_millis(offset_ms)).await;
+            upsert_after_runnable_tasks(&tenant).await;
+        };
+        let (ids, ()) =
+            tokio::join!(tenant.list_copied_ids(false, json!({"time": time})), commit_rows);
+        let expected = tenant.list_ids(json!({"at_time": time})).await;
+        assert_eq!(expected, json!(["last"]));
+        if ids != "invalid_request" {
+            assert!(ids.is_array(), "{ids}");
+            assert_eq!(ids, expected, "known issue: a copy omits a commit of its millisecond");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a restore omits a commit of its millisecond")]
+async fn restore_by_time_has_every_commit_of_its_millisecond() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    tenant.upsert_row("first", "text").await;
+    sleep_seconds(1).await;
+    // The restore's read barrier ends before the concurrent commit is confirmed.
+    let mut profile = FaultProfile { throttle_probability: 0.0, ..FaultProfile::STANDARD };
+    let latency = &mut profile.write_latency;
+    [latency.min_ms, latency.median_ms, latency.max_ms] = [500.0; 3];
+    tenant.cluster.store.set_profile(profile);
+    // With these conditions the restore needs no lookup, and starts at `time`.
+    let generation: TenantGeneration =
+        serde_json::from_value(tenant.call_operation(GetGeneration, json!({})).await).unwrap();
+    let time = tenant.format_present_time();
+    let body = json!({"request_id": "restore", "time": time});
+    let restore =
+        tenant.cluster.send_conditional_request(0, tenant.name, Restore, &body, generation.into());
+    let (reply, ()) = tokio::join!(restore, upsert_after_runnable_tasks(&tenant));
+    assert_eq!(reply.unwrap().status, 200);
+    let expected = tenant.list_ids(json!({"at_time": time})).await;
+    assert_eq!(expected, json!(["first", "last"]));
+    let ids = tenant.list_ids(json!({})).await;
+    assert_eq!(ids, expected, "known issue: a restore omits a commit of its millisecond");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a pin created during a purge keeps the purged run")]
+async fn purge_erases_a_row_although_a_pin_is_created_during_its_merge() {
+    let tenant = TestTenant::start(0).await;
+    tenant.commit_operations([json!({"op": "upsert", "id": OLD_ID})]).await;
+    for index in 0..100 {
+        let words = (0..500).map(|_| format!("{:x}", tenant.cluster.runtime.random_u128()));
+        tenant.upsert_row(&index.to_string(), &words.collect::<String>()).await;
+    }
+    tenant.call_operation(Checkpoint, json!({})).await;
+    tenant.commit_operations([json!({"op": "delete", "id": OLD_ID})]).await;
+    assert!(tenant.is_stored(OLD_ID));
+    // A merge of these rows now takes several seconds.
+    let profile = FaultProfile { bytes_per_second: 300e3, ..FaultProfile::STANDARD };
+    tenant.cluster.store.set_profile(profile);
+    let create_pin = async |id: &str| {
+        sleep_seconds(1).await;
+        tenant
+            .call_operation(CreatePin { id: id.into() }, json!({"ttl_seconds": DAY_SECONDS}))
+            .await
+    };
+    tokio::join!(tenant.call_operation(Purge, json!({})), create_pin("concurrent"));
+    create_pin("later").await;
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert!(
+        !tenant.is_stored(OLD_ID),
+        "known issue: a pin created during a purge keeps the purged run"
     );
 }
