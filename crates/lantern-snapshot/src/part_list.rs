@@ -233,10 +233,10 @@ impl<'a> PartMetadata<'a> {
         let rows = part.get_rows();
         let sample = rows.iter().step_by(rows.len() / SAMPLE_ROW_COUNT + 1);
         // Rows differ in size, so the sample is scaled by bytes.
-        let get_size = |row: &Row| (size_of::<Row>() + row.fields.len()) as u64;
+        let get_size = |row: &Arc<Row>| (size_of::<Row>() + row.fields.len()) as u64;
         let sample_bytes: u64 = sample.clone().map(get_size).sum();
         let total_bytes: u64 = rows.iter().map(get_size).sum();
-        sample.map(measure_row).sum::<usize>() as u64 * total_bytes / sample_bytes.max(1)
+        sample.map(|row| measure_row(row) as u64).sum::<u64>() * total_bytes / sample_bytes.max(1)
     }
 
     pub fn add_memory_usage(self, usage: &mut MemoryUsage) {
