@@ -403,9 +403,12 @@ impl Backup<'_> {
             {
                 return Ok(None);
             }
-            if is_deleted && old.state != ManifestState::Deleted {
-                self.source.refuse_pending_restore(source).await?;
-            }
+        }
+        if let Some(old) = &tenant.old_manifest
+            && old.state != ManifestState::Deleted
+            && (is_deleted || source.incarnation != old.incarnation)
+        {
+            self.source.refuse_pending_restore(source, old).await?;
         }
         let checkpoint_state = match tombstone_state {
             Some(state) => state,

@@ -6,7 +6,7 @@
 use anyhow::{Context, Result, ensure};
 use lantern_api::{Position, TenantName};
 use lantern_bucket::{CasOutcome, Etag};
-use lantern_log::Manifest;
+use lantern_log::{Manifest, ManifestState};
 use serde::{Deserialize, Serialize};
 
 use crate::{Database, database::PRIORITY};
@@ -20,7 +20,7 @@ pub(crate) struct PendingRestore {
     /// The name in the database, and the position of the tombstone that reserves it.
     pub name: TenantName,
     pub position: Position,
-    /// The name in the backup, and the positions of its tombstones that a backup must not copy.
+    /// The name in the backup, and the positions of its tombstones. With any, a backup keeps its copy.
     pub source_name: TenantName,
     pub tombstone_positions: Vec<Position>,
 }
@@ -71,16 +71,30 @@ impl Database {
         }
     }
 
-    /// Fails if a restore needs the backup's copy of the tenant that `tombstone` has deleted.
-    pub(crate) async fn refuse_pending_restore(&self, tombstone: &Manifest) -> Result<()> {
+    /// Fails if a restore needs the backup's `copy`, which `manifest` of this database would replace.
+    pub(crate) async fn refuse_pending_restore(
+        &self,
+        manifest: &Manifest,
+        copy: &Manifest,
+    ) -> Result<()> {
+        let is_deleted = manifest.state == ManifestState::Deleted;
         let needs_tenant = |restore: &PendingRestore| {
-            restore.source_name == tombstone.tenant
-                && restore.tombstone_positions.contains(&tombstone.checkpoint_position)
+            restore.source_name == manifest.tenant
+                && !restore.tombstone_positions.is_empty()
+                && copy.checkpoint_position <= restore.position
+                && (is_deleted || !self.context.is_recovered_after(manifest, restore.position))
         };
         ensure!(
             !self.read_pending_restores().await?.0.iter().any(needs_tenant),
             "its restore is incomplete, so the backup keeps it; let `lantern restore` finish, repeat it, or delete the source's object {PENDING_RESTORES_KEY} to abandon it"
         );
+        // A restore may have finished, and removed its entry, since `manifest` was read.
+        let current = self.log.read_manifest(&manifest.tenant).await?;
+        let is_unchanged = current.is_none_or(|current| {
+            (current.incarnation, current.state == ManifestState::Deleted)
+                == (manifest.incarnation, is_deleted)
+        });
+        ensure!(is_unchanged, "it was deleted or restored during the backup");
         Ok(())
     }
 }

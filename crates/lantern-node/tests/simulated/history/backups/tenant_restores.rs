@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use indicatif::ProgressBar;
 use lantern_api::TenantOperation::*;
-use lantern_backup::{RestoreOptions, restore_database};
+use lantern_backup::{BackupOptions, RestoreOptions, back_up_database, restore_database};
 use lantern_bucket::MemoryBucket;
 use serde_json::json;
 use tokio::time::timeout;
@@ -116,6 +116,49 @@ async fn rerun_refuses_a_tenant_that_a_client_has_created_meanwhile() {
     let message = tenant.restore_backup_with(&backup, &options).await.unwrap_err();
     assert!(message.contains("the target has this tenant"), "{message}");
     tenant.call_operation(Delete, json!({})).await;
+    tenant.cluster.store.overwrite_object("cluster/restores", None);
     tenant.write_backup(&backup).await.unwrap();
     assert_eq!(backup.inspect_keys("runs/"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_keeps_a_tenant_that_a_client_creates_during_its_restore() {
+    let (tenant, backup) = back_up_and_purge().await;
+    let options = create_options(&["tenant"], None);
+    timeout(KILL_DELAY, restore_with_delay(&tenant, &backup, &options)).await.unwrap_err();
+    for operation in [PutSchema, Delete] {
+        tenant.call_operation(operation, json!({})).await;
+        let message = tenant.write_backup(&backup).await.unwrap_err();
+        assert!(message.contains("tenant: its restore is incomplete"), "{message}");
+    }
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+    tenant.write_backup(&backup).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn adoption_keeps_a_tenant_whose_restore_is_incomplete() {
+    let (tenant, backup) = back_up_and_purge().await;
+    let options = create_options(&["tenant"], None);
+    timeout(KILL_DELAY, restore_with_delay(&tenant, &backup, &options)).await.unwrap_err();
+    let adoption = BackupOptions { adopts_target: true, ..Default::default() };
+    tenant.write_backup_with(&backup, &adoption).await.unwrap_err();
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_copies_a_tenant_whose_restore_ends_after_its_tombstone_was_read() {
+    let (mut tenant, backup) = back_up_and_purge().await;
+    let fault = ReadFault::delay_prefix("cluster/restores", 20);
+    let source = tenant.open_with_fault(&tenant.cluster.store, fault);
+    let ([_, target], progress) = (tenant.open_databases(&backup), ProgressBar::hidden());
+    let (backup_options, options) = (BackupOptions::default(), create_options(&["tenant"], None));
+    let (result, is_restored) = tokio::join!(
+        back_up_database(&source, &target, &backup_options, &progress),
+        restore_with_delay(&tenant, &backup, &options),
+    );
+    assert!(result.is_ok() && is_restored);
+    tenant.lose_bucket(&backup).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
