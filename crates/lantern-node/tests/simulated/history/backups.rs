@@ -5,6 +5,7 @@ mod completeness;
 mod generations;
 mod identity;
 mod indexing;
+mod known_issues_generations;
 mod known_issues_restore;
 mod positions;
 mod read_faults;
