@@ -134,7 +134,12 @@ pub async fn restore_database(
     };
     let mut plans = BTreeMap::new();
     if claim.is_none() {
-        let (old_restores, _) = target.read_pending_restores().await?;
+        let (mut old_restores, _) = target.read_pending_restores().await?;
+        // Once the backup has later commits of a restored tenant, the same command asks for another state.
+        old_restores.retain(|old| {
+            let source = manifests.decode_manifest(&old.source_name);
+            source.is_ok_and(|source| source.checkpoint_position <= old.position.next())
+        });
         let reads = stream::iter(names.clone()).map(async |name| {
             let restore = PendingRestore {
                 command_hash: command_hash.clone(),

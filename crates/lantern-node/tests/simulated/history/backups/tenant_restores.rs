@@ -162,3 +162,16 @@ async fn backup_copies_a_tenant_whose_restore_ends_after_its_tombstone_was_read(
     tenant.lose_bucket(&backup).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn rerun_refuses_a_finished_tenant_of_which_the_backup_has_a_newer_state() {
+    let (tenant, backup) = back_up_and_purge().await;
+    let other = tenant.with_name("other");
+    other.call_operation(PutSchema, json!({})).await;
+    tenant.restore_backup(&backup, &NAMES).await.unwrap_err();
+    tenant.upsert_row("b", "x").await;
+    tenant.write_backup(&backup).await.unwrap();
+    other.call_operation(Delete, json!({"purge": true})).await;
+    let message = tenant.restore_backup(&backup, &NAMES).await.unwrap_err();
+    assert!(message.contains("1 of 2 tenants failed:\ntenant: the target has"), "{message}");
+}
