@@ -12,3 +12,4 @@ its first segment, or if the manifest of one of its tenants refers to it. The tw
 If a tenant loses both its manifest and the start of its stream, only its runs and blobs reveal it.
 
 **Tests.** `last_segment_of_a_deleted_database_damages_no_name` and `last_segment_of_a_deleted_database_counts_as_a_leftover` failed before the fix.
+The tester's scenario now ends with the node's refusal, so an adapted copy lets build `4e462dd` create the second database. It passes in both layouts.
