@@ -1,5 +1,7 @@
 //! A tenant of three times one node's cache, whose payload is spread over cache homes.
 
+mod known_issues_eviction;
+
 use std::{cell::Cell, path::PathBuf, time::Duration};
 
 use bytes::Bytes;
@@ -12,7 +14,9 @@ use serde_json::json;
 use tempfile::TempDir;
 use twox_hash::XxHash3_128;
 
-use crate::harness::{TestCluster, TestNode, create_options, get_address, sleep_seconds};
+use crate::harness::{
+    TestCluster, TestNode, create_options, get_address, read_seed, sleep_seconds,
+};
 
 const TENANT: &str = "large";
 const HOST_COUNT: usize = 8;
@@ -38,6 +42,10 @@ struct LargeTenant {
 impl LargeTenant {
     /// Returns when the homes are warm. Only `Compact` merges the runs.
     async fn start(run_count: usize, cache_limit: u64) -> Self {
+        Self::start_with_seed(run_count, cache_limit, read_seed()).await
+    }
+
+    async fn start_with_seed(run_count: usize, cache_limit: u64, seed: u64) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let mut options = NodeOptions {
             cache_directory: Some(directory.path().into()),
@@ -46,7 +54,7 @@ impl LargeTenant {
             ..create_options(Layout::Shared)
         };
         options.tenant.compaction.max_run_bytes = 1 << 20;
-        let cluster = TestCluster::start(1, options).await;
+        let cluster = TestCluster::start_with_seed(1, options, seed).await;
         cluster.create_tenant(OWNER, TENANT).await;
         let create_upsert = |id: usize| json!({"op": "upsert", "id": id.to_string(), "fields": {"padding": create_padding(id)}});
         let row_count = run_count * ROWS_PER_RUN;
