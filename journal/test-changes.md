@@ -543,3 +543,57 @@ These replace the lists of open and unrestored checks [above](#lost-checks-resto
 | Admission of a tenant that is not marked as cold | `queries_beyond_the_read_limit…` | Passes |
 | The model test below write version 3 | `tenant_matches_the_reference_model_before_and_after_an_upgrade` | Passes at version 2, with the former seeds and steps. Its new steps after the upgrade declare no field: in seed 30, a repeated declaration updated the analyzer and took a position, which the model does not know |
 | No segment remains after PUTs that were held for over 60 s | The simulation's three checks of collection | Pass. They advance the wall clocks by a day if such an object remains, since the promise is the daily sweep |
+
+## A second reading of the changes after `4e462dd`
+
+A model reviewer who wrote none of these changes compared both versions of every changed test, harness, reference model and simulation check.
+It wrote the restorations in the first table, which no further reader has checked.
+
+### Weakened, and restored
+
+| Test | Change and reason | Now |
+|---|---|---|
+| `tail_is_short_enough_for_a_single_successor`, `…_a_restart_of_all_nodes` | One overwritten row instead of distinct rows, which still failed after the fix | The guessed cause holds: the tests do not scale the size thresholds with the link. Distinct rows take 16 and 18 s, but 8.4 and 8.3 s with all thresholds shrunk during the takeover. They run that way in `tail_of_distinct_rows_…` |
+| `merge_reads_from_the_homes…` | A checkpoint and 2 s before the compaction, which had one cache miss | The miss is the product's. The former workload is the expected failure `compaction_keeps_its_own_checkpoint_cached`; seeds 1, 4 and 39 showed it |
+| The simulation's `check_erasure` | It sends `purge` whenever a node asks, since a plain deletion must keep a history | That request now fails the run if the tenant has an intact manifest and no retention. 689 seeds pass, and a node that always asks fails seed 8 |
+| The planner's fills with standbys | Restored for one of five scenarios | All five. Two more are expected failures: 115% after a failure, and 99% with a slow node |
+| `tenant_matches_the_reference_model_before_and_after_an_upgrade` | No declarations after the upgrade, because seed 30 failed on an analyzer's update | It then updates the analyzers and runs 40 steps of every kind. All seeds pass |
+| `congested_link_fails_no_commit_with_any_seed` | Any error satisfied it, and it ended at the first failing seed | Only a 503 or 504 before the crash does. The other seeds, up to 60 at least, must meet the 10 s |
+| `test_call_leaves_a_paused_node_behind_a_load_balancer…` | An unknown outcome in its set-up satisfied the expected failure | Only that of the blocked call does |
+
+### Accepted
+
+| Test | Reason | Verdict |
+|---|---|---|
+| SDKs: a retryable refusal, then 401 or 403, is unknown | A proxy may have sent the first attempt twice | As strict: one exact outcome, and a new case keeps a lone 401 or 403 refused |
+| SDKs: an unpin by a client without a pin; `late_creation_does_not_recreate…` without the removal by position | They asserted the bug | As strict: the pin must now stay |
+| The reference model's fuzzy distance | It shared the bug. The manual's edits define the Damerau-Levenshtein distance | As strict: exact, and from another library than the product's automaton |
+| The reference model's `increment` | It shared the rounding | As strict |
+| Deletions of damaged tenants send `purge` | They asserted that a plain deletion erases a possible history | As strict: only with an unreadable manifest or a history, and the refusal has its own test |
+| S3 responses with error documents instead of bare bodies | A foreign response no longer counts | As strict |
+| Two TSV cases; `trailing_zeros_need_a_column_type` | They asserted a guess | Stricter: an error, and exact values with the flag |
+| The bytes that `verify` reads | It reads the catalog twice | As strict: still an equality |
+| `cursors_beyond_the_memory_limit…`: 150 kB instead of 100 | Rows are charged more | As strict: the number is the test's own option, and the same cursors must expire and survive |
+| `history_expires_although_a_node_with_a_fast_clock…` first waits 5 s | A forward jump counts as a pause, as documented, which refused the set-up | As strict: the same deadline |
+| `segments_that_only_a_closed_extent_confirms…` holds a slot | An idle writer's new segment would confirm them too | As strict: it keeps the situation |
+| `rerun_refuses_a_tenant…` deletes the record of restores | It asserted that a backup erases the only copy | As strict: a new test requires the refusal |
+| The protocol model restores lost objects, and allows `corruption` after a loss | Losses are a new fault | As strict without losses, with two more mutations |
+| The snapshot model's bulk patches; the fixtures of format 3; new faults of the simulated store | New cases | Stricter. The new faults are off by default, and then draw no random number |
+| Restored: cold queries, the query surge, admission without the cold mark, the read after a 404 | | The former assertions. The cold gate's unit test is gone with its type, so a node's test asserts that no query times out |
+| Restored: standbys | Both clusters now crash at the same time | As strict: the same 500 ms, at three times |
+| Restored: merges keep up with the log | The input for CPU starvation no longer exists | **Narrower**: the same lower bound, but no starvation and no upper bound |
+| Restored: erasure under held PUTs | The promise is the daily sweep | Stricter than at `4e462dd`, but **weaker** than before `e5d16bd`, which allowed an empty segment 15 minutes. The clocks were advanced 7 times in 420 seeds |
+
+The other changes move a test, or follow a signature.
+
+### Tests run with their fix undone
+
+| Test | Without the fix |
+|---|---|
+| `small_records_with_many_writes_are_bounded_by_their_replay_cost` | Fails: the commit is accepted |
+| `drain_with_many_memtables_fails_no_commit` | Fails with `unavailable` |
+| The two `tail_is_short_enough_for_a_…`; the two `tail_of_distinct_rows_…` | Fail: 15.3 and 16.1 s; 15.6 and 17.7 s |
+| `merge_buffers_vector_codes_only_up_to_a_share_of_the_ledger` | Fails on the reservation, and on the run's size if only the flush is undone |
+| `history_expires_although_a_node_with_a_fast_clock_handles_its_reminder` | Fails, but only in the last of its six cases |
+
+The expected failures were read, apart from those of the last commits. Those in Rust use no real time.
