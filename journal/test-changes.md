@@ -578,6 +578,7 @@ It wrote the restorations in the first table, which no further reader has checke
 | `segments_that_only_a_closed_extent_confirms…` holds a slot | An idle writer's new segment would confirm them too | As strict: it keeps the situation |
 | `rerun_refuses_a_tenant…` deletes the record of restores | It asserted that a backup erases the only copy | As strict: a new test requires the refusal |
 | The protocol model restores lost objects, and allows `corruption` after a loss | Losses are a new fault | As strict without losses, with two more mutations |
+| The protocol model also writes empty segments when objects can be lost; the gated store can hold or fail listings | An idle writer now stores its confirmations; a new fault | Stricter: more states, and no other scenario changes |
 | The snapshot model's bulk patches; the fixtures of format 3; new faults of the simulated store | New cases | Stricter. The new faults are off by default, and then draw no random number |
 | Restored: cold queries, the query surge, admission without the cold mark, the read after a 404 | | The former assertions. The cold gate's unit test is gone with its type, so a node's test asserts that no query times out |
 | Restored: standbys | Both clusters now crash at the same time | As strict: the same 500 ms, at three times |
