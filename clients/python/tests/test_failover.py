@@ -243,3 +243,21 @@ async def test_tasks_commit_exactly_once_through_a_takeover(private_cluster):
         replies = await asyncio.gather(*map(insert_row, range(1000)))
         replies.append(await insert_row(1000))
         check_insertions(replies, (await tenant.describe())["row_count"])
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_reply_timeout_includes_concurrent_uploads(is_async, monkeypatch):
+    monkeypatch.setattr("lantern_client._calls.NODE_TIMEOUT_SECONDS", 0)
+    transactions = [Transaction().upsert("a", {"text": "x" * length}) for length in (500_000, 1)]
+
+    async def send_commits(url):
+        if is_async:
+            async with AsyncClient(url, timeout=TIMEOUT_SECONDS) as client:
+                await asyncio.gather(*map(client.get_tenant("notes").commit, transactions))
+        else:
+            with Client(url, timeout=TIMEOUT_SECONDS) as client, ThreadPoolExecutor(2) as executor:
+                list(executor.map(client.get_tenant("notes").commit, transactions))
+
+    with serve_replies(*[lambda path, body: time.sleep(5) or COMMITTED] * 2, COMMITTED) as (url, request_bodies):
+        asyncio.run(send_commits(url))
+    assert len(request_bodies) == 2

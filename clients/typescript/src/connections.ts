@@ -21,6 +21,8 @@ export interface Request {
   body?: Buffer;
   /** The time from getting a connection to the head of the reply. */
   replyTimeoutMs?: number;
+  /** Returns the time that is added once `replyTimeoutMs` has passed. */
+  getUploadMs?: () => number;
 }
 
 export interface Reply {
@@ -86,7 +88,7 @@ export class ConnectionPool {
 
 function exchangeMessages(
   url: string,
-  { method, path, headers, body, replyTimeoutMs = Infinity }: Request,
+  { method, path, headers, body, replyTimeoutMs = Infinity, getUploadMs }: Request,
   options: https.RequestOptions,
   timeoutMs: number,
   probeNode?: () => Promise<boolean>,
@@ -121,7 +123,12 @@ function exchangeMessages(
     }
     request.on("socket", (socket) => {
       if (!isSettled && replyTimeoutMs < timeoutMs) {
-        replyTimer = setTimeout(failWithMessage, replyTimeoutMs, "the node has not replied within its own timeout");
+        replyTimer = setTimeout(() => {
+          const uploadMs = getUploadMs?.() ?? 0;
+          if (replyTimeoutMs + uploadMs >= timeoutMs) return;
+          replyTimer = setTimeout(failWithMessage, uploadMs, "the node has not replied within its own timeout");
+          timers.push(replyTimer);
+        }, replyTimeoutMs);
         timers.push(replyTimer);
       }
       // A connection that passes directly from one request to a queued one does not set `reusedSocket`.

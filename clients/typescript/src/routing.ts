@@ -112,6 +112,8 @@ export class Router {
   readonly #exclusionEnds = new Map<string, number>();
   readonly #urls: string[];
   #urlIndex: number;
+  /** The size of the request bodies of all running attempts, which share the uplink. */
+  #inFlightBytes = 0;
 
   constructor(
     readonly pool: ConnectionPool,
@@ -148,8 +150,7 @@ export class Router {
       const url = owner?.url ?? (this.#urls[this.#urlIndex] as string);
       const sendTime = performance.now();
       const timeoutMs = Math.max(1, deadline - sendTime);
-      const uploadMs = attemptBody.length / MIN_UPLOAD_BYTES_PER_MS;
-      const replyTimeoutMs = Math.max((call.nodeTimeoutMs ?? Infinity) + REPLY_MARGIN_MS + uploadMs, 2 * durationMs);
+      const replyTimeoutMs = Math.max((call.nodeTimeoutMs ?? Infinity) + REPLY_MARGIN_MS, 2 * durationMs);
       const attempt = await this.#sendAttempt(call, attemptBody, url, timeoutMs, replyTimeoutMs, owner?.databaseId);
       if ("result" in attempt) return attempt.result as T;
 
@@ -203,7 +204,15 @@ export class Router {
     try {
       const [headers, sendTime] = [{ ...this.headers, ...getHeaders?.() }, performance.now()];
       if (expectedDatabaseId) headers["lantern-database"] = expectedDatabaseId;
-      const reply = await this.pool.sendRequest(url, { method, path, body, headers, replyTimeoutMs }, timeoutMs);
+      const getUploadMs = (): number => this.#inFlightBytes / MIN_UPLOAD_BYTES_PER_MS;
+      this.#inFlightBytes += body.length;
+      let reply: Reply;
+      try {
+        const request = { method, path, body, headers, replyTimeoutMs, getUploadMs };
+        reply = await this.pool.sendRequest(url, request, timeoutMs);
+      } finally {
+        this.#inFlightBytes -= body.length;
+      }
       const databaseId = reply.headers["lantern-database"]?.toString();
       if (expectedDatabaseId && databaseId !== expectedDatabaseId) {
         throw new TransportError(new Error(`the server is not a node of database ${expectedDatabaseId}`), true);

@@ -166,3 +166,12 @@ test("the request id of a copy is resolved in its target", async (context) => {
   assert.equal((await tenant.resolve("copy")).outcome, "committed");
   assert.equal((await tenant.getRequestStatus("copy")).outcome, "committed");
 });
+
+test("the reply timeout includes concurrent uploads", async (context) => {
+  const slowReply = new Promise((resolve) => setTimeout(resolve, 5000, COMMITTED));
+  const { url } = await serveReplies(context, [slowReply, slowReply, [200, { position: 6 }]]);
+  const tenant = new Client(url, { timeoutMs }).getTenant("notes");
+  const commit = tenant.commit(new Transaction().upsert("a", { text: "x".repeat(500_000) }));
+  const replies = await Promise.all([commit, tenant.query([], { timeout_ms: 1 })]);
+  assert.deepEqual(replies.map((reply) => reply.position), [5, 5]);
+});

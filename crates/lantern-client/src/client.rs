@@ -19,14 +19,14 @@ use reqwest::{Certificate, Method, StatusCode, Url, header};
 use serde::de::DeserializeOwned;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, timeout_at},
 };
 
 use crate::{
     Error, TenantClient,
     changes::CallKind,
     connections::{ConnectionPools, MAX_CONCURRENT_REQUEST_COUNT},
-    probes::{Probes, get_reply_timeout},
+    probes::{InFlightUploads, Probes},
     session::{ClockSamples, FollowedOwner, TenantSession},
 };
 
@@ -80,6 +80,7 @@ struct ClientState {
     headers: Mutex<header::HeaderMap>,
     request_permits: Semaphore,
     probes: Probes,
+    uploads: InFlightUploads,
     options: ClientOptions,
     urls: Vec<Url>,
     url_index: AtomicUsize,
@@ -140,6 +141,7 @@ impl Client {
                 .map_err(|error| Error::Configuration(error.to_string()))?,
             headers: Mutex::default(),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
+            uploads: InFlightUploads::default(),
             probes: Probes::default(),
             url_index: AtomicUsize::new(rand::random_range(0..urls.len())),
             exclusion_ends: Mutex::default(),
@@ -346,7 +348,8 @@ impl Client {
             .body(call.body.clone())
             .timeout(deadline.saturating_duration_since(Instant::now()))
             .send();
-        let response = timeout(get_reply_timeout(call.node_timeout, call.body.len()), response)
+        let response = (self.0.uploads)
+            .wait_for_reply(call.node_timeout, call.body.len() as u64, response)
             .await
             .map_err(|error| create_failure(Outcome::Unknown, error.into()))?
             .map_err(convert_error)?;

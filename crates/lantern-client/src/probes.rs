@@ -1,11 +1,18 @@
 //! Detects a paused or partitioned node, which does not answer `/healthz`. Probing it while a reply
 //! is outstanding fails the request over without limiting how long a healthy node may take.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use reqwest::Url;
-use tokio::time::Instant;
+use tokio::time::{Instant, error::Elapsed, timeout};
 
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -14,10 +21,41 @@ pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(20);
 const REPLY_MARGIN: Duration = Duration::from_secs(3);
 const MIN_UPLOAD_BYTES_PER_MS: u64 = 16;
 
-/// Returns the time after which an attempt is lost, even if probes on other connections are answered.
-pub(crate) fn get_reply_timeout(node_timeout: Duration, body_bytes: usize) -> Duration {
-    let upload_time = Duration::from_millis(body_bytes as u64 / MIN_UPLOAD_BYTES_PER_MS);
-    node_timeout.saturating_add(REPLY_MARGIN + upload_time)
+/// The size of the request bodies of a client's running attempts, which share its uplink.
+#[derive(Default)]
+pub(crate) struct InFlightUploads {
+    byte_count: AtomicU64,
+}
+
+/// Subtracts `body_bytes` from `uploads` when the attempt ends or is cancelled.
+struct UploadGuard<'a> {
+    uploads: &'a InFlightUploads,
+    body_bytes: u64,
+}
+
+impl Drop for UploadGuard<'_> {
+    fn drop(&mut self) {
+        self.uploads.byte_count.fetch_sub(self.body_bytes, Relaxed);
+    }
+}
+
+impl InFlightUploads {
+    /// Fails once the attempt is lost, even if probes on other connections are answered.
+    pub(crate) async fn wait_for_reply<T>(
+        &self,
+        node_timeout: Duration,
+        body_bytes: u64,
+        reply: impl Future<Output = T>,
+    ) -> Result<T, Elapsed> {
+        self.byte_count.fetch_add(body_bytes, Relaxed);
+        let _guard = UploadGuard { uploads: self, body_bytes };
+        tokio::pin!(reply);
+        if let Ok(reply) = timeout(node_timeout.saturating_add(REPLY_MARGIN), &mut reply).await {
+            return Ok(reply);
+        }
+        let upload_ms = self.byte_count.load(Relaxed) / MIN_UPLOAD_BYTES_PER_MS;
+        timeout(Duration::from_millis(upload_ms), reply).await
+    }
 }
 
 #[derive(Clone, Copy)]

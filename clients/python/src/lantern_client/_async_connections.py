@@ -1,11 +1,12 @@
 """HTTP/1.1 connections for asyncio that detect an unresponsive node."""
 
 import asyncio
+import contextlib
 import io
 import ssl
 import time
 from collections import defaultdict
-from collections.abc import AsyncGenerator, Mapping
+from collections.abc import AsyncGenerator, Callable, Mapping
 from contextvars import ContextVar
 from typing import Any
 
@@ -17,6 +18,7 @@ from ._routing import (
     PROBE_INTERVAL_SECONDS,
     PROBE_TIMEOUT_SECONDS,
     Call,
+    InFlightUploads,
     Reply,
     TransportError,
 )
@@ -74,6 +76,7 @@ class EventLoopPool:
         self._session: aiohttp.ClientSession | None = None
         self._semaphore = asyncio.Semaphore(MAX_CONNECTION_COUNT)
         self._attempts: defaultdict[str, set[asyncio.Timeout]] = defaultdict(set)
+        self._uploads = InFlightUploads()
         self._monitors: dict[str, asyncio.Task[None]] = {}
 
     async def send_request(
@@ -89,13 +92,12 @@ class EventLoopPool:
                 self._attempts[url].add(timeout)
                 async with (
                     self._semaphore,
-                    asyncio.timeout(reply_timeout if reply_timeout < call.timeout else None) as head_timeout,
+                    self._limit_reply_time(call, reply_timeout) as cancel_reply_timeout,
                     self._get_session().request(
                         call.method, url + call.path, data=body, headers=headers, allow_redirects=False
                     ) as response,
                 ):
-                    if not head_timeout.expired():
-                        head_timeout.reschedule(None)
+                    cancel_reply_timeout()
                     return Reply(response.status, response.headers, await response.read())
         except (aiohttp.ClientError, OSError) as error:
             raise TransportError(error, was_sent=not _is_connecting.get()) from error
@@ -117,6 +119,27 @@ class EventLoopPool:
         if self._session:
             await self._session.close()
             self._session = None
+
+    @contextlib.asynccontextmanager
+    async def _limit_reply_time(
+        self, call: Call[Any], reply_timeout: float
+    ) -> AsyncGenerator[Callable[[], None], None]:
+        """Expires after `reply_timeout` plus the upload time of the requests that are in flight at that time."""
+        loop = asyncio.get_running_loop()
+        async with asyncio.timeout(None) as timeout:
+
+            def schedule_expiry() -> None:
+                timeout.reschedule(loop.time() + self._uploads.get_upload_seconds())
+
+            def cancel_timeout() -> None:
+                timer_cleanup.close()
+                if not timeout.expired():
+                    timeout.reschedule(None)
+
+            with self._uploads.track_body(call.body), contextlib.ExitStack() as timer_cleanup:
+                if reply_timeout < call.timeout:
+                    timer_cleanup.callback(loop.call_later(reply_timeout, schedule_expiry).cancel)
+                yield cancel_timeout
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:

@@ -19,6 +19,7 @@ from ._routing import (
     PROBE_INTERVAL_SECONDS,
     PROBE_TIMEOUT_SECONDS,
     Call,
+    InFlightUploads,
     Reply,
     TransportError,
 )
@@ -33,6 +34,8 @@ class MonitoredSocket(io.RawIOBase):
     def __init__(self, connection: socket.socket, deadline: float, probe_node: Callable[[], None]) -> None:
         self._connection = connection
         self.deadline = deadline
+        # Replaces `deadline` once, when it has passed.
+        self.get_extended_deadline: Callable[[], float] | None = None
         self._probe_node = probe_node
 
     def sendall(self, data: bytes) -> None:
@@ -49,8 +52,14 @@ class MonitoredSocket(io.RawIOBase):
     def makefile(self, mode: str) -> io.BufferedReader:
         return io.BufferedReader(self)
 
+    def _get_remaining_seconds(self) -> float:
+        now = time.monotonic()
+        if now >= self.deadline and self.get_extended_deadline:
+            self.deadline, self.get_extended_deadline = self.get_extended_deadline(), None
+        return self.deadline - now
+
     def _transfer_bytes(self, operation: Callable[[Any], int], buffer: Any) -> int:
-        while (remaining_seconds := self.deadline - time.monotonic()) > 0:
+        while (remaining_seconds := self._get_remaining_seconds()) > 0:
             self._connection.settimeout(min(PROBE_INTERVAL_SECONDS, remaining_seconds))
             try:
                 return operation(buffer)
@@ -65,6 +74,7 @@ class ConnectionPool:
 
     def __init__(self, tls_context: ssl.SSLContext | None) -> None:
         self._tls_context = tls_context
+        self._uploads = InFlightUploads()
         # Each has the time at which it became idle.
         self._idle_connections: defaultdict[tuple[int, str], list[tuple[socket.socket, float]]] = defaultdict(list)
 
@@ -72,9 +82,10 @@ class ConnectionPool:
         self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float, reply_timeout: float
     ) -> Reply:
         """Makes one attempt. Raises `TransportError` if it gets no reply."""
-        return self._exchange_messages(
-            url, call, headers, deadline, reply_timeout, lambda: self._probe_node(url, deadline)
-        )
+        with self._uploads.track_body(call.body):
+            return self._exchange_messages(
+                url, call, headers, deadline, reply_timeout, lambda: self._probe_node(url, deadline)
+            )
 
     def close(self) -> None:
         while self._idle_connections:
@@ -109,6 +120,9 @@ class ConnectionPool:
             parts = urlsplit(url)
             protocol = http.client.HTTPConnection(parts.netloc)
             protocol.sock = MonitoredSocket(connection, min(deadline, time.monotonic() + reply_timeout), probe_node)
+            protocol.sock.get_extended_deadline = lambda: min(
+                deadline, time.monotonic() + self._uploads.get_upload_seconds()
+            )
             was_fully_sent = False
             # A node can refuse a large request and close the connection before it has read the body.
             with contextlib.suppress(ConnectionError, ssl.SSLEOFError):

@@ -1,9 +1,10 @@
 """Routing, retries and error classification, without I/O. The blocking and the asyncio client both run this code."""
 
+import contextlib
 import math
 import random
 import time
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, Self, TypeVar, cast
 from urllib.parse import urlsplit
@@ -99,6 +100,25 @@ def is_valid_url(url: str) -> bool:
     except ValueError:
         return False
     return has_address and parts.scheme in ("http", "https") and not (parts.query or parts.fragment or parts.username)
+
+
+class InFlightUploads:
+    """The request bodies of a client's running attempts, which share its uplink."""
+
+    def __init__(self) -> None:
+        self._byte_counts: dict[object, int] = {}
+
+    @contextlib.contextmanager
+    def track_body(self, body: bytes) -> Iterator[None]:
+        key = object()
+        self._byte_counts[key] = len(body)
+        try:
+            yield
+        finally:
+            del self._byte_counts[key]
+
+    def get_upload_seconds(self) -> float:
+        return sum(self._byte_counts.copy().values()) / MIN_UPLOAD_BYTES_PER_SECOND
 
 
 class Router:
@@ -223,9 +243,8 @@ class RetryState(Generic[T]):
         return self._url, headers
 
     def get_reply_timeout(self) -> float:
-        """Returns the seconds for which the next attempt waits for the head of its reply."""
-        upload_seconds = len(self._call.body) / MIN_UPLOAD_BYTES_PER_SECOND
-        return max(self._call.node_timeout + REPLY_MARGIN_SECONDS + upload_seconds, 2 * self._attempt_seconds)
+        """Returns the seconds for which the next attempt waits for the head of its reply, without upload time."""
+        return max(self._call.node_timeout + REPLY_MARGIN_SECONDS, 2 * self._attempt_seconds)
 
     def decode_reply(self, reply: Reply) -> T:
         """Returns the body of a successful reply. Raises `AttemptError` for any other."""

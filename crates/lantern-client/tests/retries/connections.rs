@@ -58,3 +58,32 @@ async fn attempt_is_repeated_once_a_healthy_node_would_have_answered() {
     let request = QueryRequest { timeout_ms: Some(1), ..Default::default() };
     create_tenant(ClientOptions::new([url])).query(request).await.unwrap();
 }
+
+#[tokio::test]
+async fn reply_timeout_includes_concurrent_uploads() {
+    let (url, socket) = reserve_closed_port();
+    let attempt_count = Arc::new(AtomicUsize::new(0));
+    let received_count = attempt_count.clone();
+    let answer_query = axum::routing::post(async move |_body: String| {
+        received_count.fetch_add(1, Relaxed);
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        json!({"position": 9, "results": []}).to_string()
+    });
+    let block_commit =
+        axum::routing::post(async |_body: String| std::future::pending::<()>().await);
+    let router = create_router()
+        .route("/v1/tenants/a/query", answer_query)
+        .route("/v1/tenants/a/commit", block_commit);
+    tokio::spawn(axum::serve(socket.listen(16).unwrap(), router).into_future());
+    let tenant = create_tenant(ClientOptions::new([url]));
+    let transaction = (0..2000).fold(Transaction::new(), |transaction, index| {
+        transaction.delete(format!("{index:0100}").as_str())
+    });
+    let commit = transaction.into();
+    let request = QueryRequest { timeout_ms: Some(1), ..Default::default() };
+    tokio::select! {
+        result = tenant.commit(&commit) => panic!("the commit ended: {result:?}"),
+        result = tenant.query(request) => result.unwrap(),
+    };
+    assert_eq!(attempt_count.load(Relaxed), 1);
+}
