@@ -360,3 +360,9 @@ def test_request_id_of_a_copy_is_resolved_in_its_target(proxy, tenant):
     proxy.refuses = False
     for get_status in (tenant.get_request_status, tenant.resolve, tenant.resolve):
         assert get_status(failure.value.request_id)["outcome"] == "committed"
+
+
+def test_unpin_keeps_the_pin_that_expires_last(other):
+    long_pin = other.pin_snapshot(3600)
+    other.unpin_snapshot(other.pin_snapshot(600)["position"])
+    assert other.list_snapshots()["snapshots"] == [long_pin]

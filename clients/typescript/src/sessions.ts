@@ -31,8 +31,13 @@ export interface TenantSession {
   pendingRequests: PendingRequests;
   /** By request id, the names of the targets of this tenant's copies. */
   copyTargets?: Map<string, string>;
-  /** By position, the ids of the pins of `pinSnapshot` that no `unpinSnapshot` has taken. An empty list stays. */
-  snapshotPinIds?: Map<number, string[]>;
+  /** By position, the remaining pins of `pinSnapshot`. An empty list stays. */
+  snapshotPinIds?: Map<number, SnapshotPin[]>;
+}
+
+interface SnapshotPin {
+  id: string;
+  expiresAt: number;
 }
 
 /** Sets `key`, and removes the oldest entry if `map` then has more than `maxSize`. */
@@ -49,10 +54,10 @@ export function addCopyTarget(session: TenantSession, requestId: string, target:
   insertBounded((session.copyTargets ??= new Map<string, string>()), requestId, target, MAX_PENDING_REQUEST_COUNT);
 }
 
-export function addSnapshotPin(session: TenantSession, position: number, pinId: string): void {
-  const pins = (session.snapshotPinIds ??= new Map<number, string[]>());
+export function addSnapshotPin(session: TenantSession, position: number, pin: SnapshotPin): void {
+  const pins = (session.snapshotPinIds ??= new Map<number, SnapshotPin[]>());
   const pinIds = pins.get(position) ?? [];
-  pinIds.push(pinId);
+  pinIds.push(pin);
   const unpinnedEntry = pins.size >= MAX_PINNED_POSITION_COUNT && [...pins].find(([, ids]) => ids.length === 0);
   if (unpinnedEntry) pins.delete(unpinnedEntry[0]);
   insertBounded(pins, position, pinIds, MAX_PINNED_POSITION_COUNT);

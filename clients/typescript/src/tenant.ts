@@ -234,7 +234,7 @@ export class Tenant {
   /** Like `createPin`, but `unpinSnapshot` finds the pin by its position. */
   async pinSnapshot(ttlSeconds = 3600): Promise<api.PinnedSnapshot> {
     const pin = await this.createPin(ttlSeconds, `_snapshot_${generateRequestId()}`);
-    addSnapshotPin(this.#session, pin.position, pin.id);
+    addSnapshotPin(this.#session, pin.position, { id: pin.id, expiresAt: Number(pin.expires_at) });
     return pin;
   }
 
@@ -243,14 +243,14 @@ export class Tenant {
     return this.#sendCall("GET", "/snapshots");
   }
 
-  /** Undoes this client's oldest remaining `pinSnapshot` at `position`, which it must have pinned. */
+  /** Undoes this client's earliest-expiring `pinSnapshot` at `position`, which it must have pinned. */
   async unpinSnapshot(position: number): Promise<api.PositionResponse> {
     const pinIds = this.#session.snapshotPinIds?.get(position);
     if (!pinIds) throw new RangeError(`this client has not pinned position ${position}; pass the pin's id to deletePin`);
-    const pinId = pinIds.shift();
-    if (pinId === undefined) return { position };
-    await this.deletePin(pinId).catch((error: unknown) => {
-      pinIds.unshift(pinId);
+    const pin = pinIds.sort((left, right) => left.expiresAt - right.expiresAt).shift();
+    if (pin === undefined) return { position };
+    await this.deletePin(pin.id).catch((error: unknown) => {
+      pinIds.unshift(pin);
       throw error;
     });
     return { position };

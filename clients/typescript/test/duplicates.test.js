@@ -308,3 +308,10 @@ test("a commit during another change does not use the vector fields of an earlie
   await tenant.putSettings({});
   assert.deepEqual((await readRows(other)).a, { point: [1, 2] });
 });
+
+test("an unpin keeps the pin that expires last", async (context) => {
+  const { other } = await createHandles(context);
+  const longPin = await other.pinSnapshot(3600);
+  await other.unpinSnapshot((await other.pinSnapshot(600)).position);
+  assert.deepEqual((await other.listSnapshots()).snapshots, [longPin]);
+});

@@ -1,6 +1,6 @@
 //! What a client has learned about tenants and about the nodes' clocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_api::{ClockEcho, ClockSample, Epoch, Position, TenantName};
 use parking_lot::Mutex;
@@ -32,13 +32,13 @@ pub(crate) struct TenantSession {
     pub(crate) pending_requests: BTreeMap<String, Epoch>,
     /// The targets of this tenant's copies, by request id.
     pub(crate) copy_targets: BTreeMap<String, TenantName>,
-    /// The ids of the pins of `pin_snapshot` that no `unpin_snapshot` has taken. An empty list stays.
-    pub(crate) snapshot_pin_ids: BTreeMap<Position, Vec<String>>,
+    /// `expires_at` and id of each remaining pin of `pin_snapshot`. An empty set stays.
+    pub(crate) snapshot_pin_ids: BTreeMap<Position, BTreeSet<(u64, String)>>,
 }
 
 impl TenantSession {
-    pub(crate) fn add_snapshot_pin(&mut self, position: Position, pin_id: String) {
-        self.snapshot_pin_ids.entry(position).or_default().push(pin_id);
+    pub(crate) fn add_snapshot_pin(&mut self, position: Position, pin: (u64, String)) {
+        self.snapshot_pin_ids.entry(position).or_default().insert(pin);
         if self.snapshot_pin_ids.len() > MAX_PINNED_POSITION_COUNT {
             let entry = self.snapshot_pin_ids.iter().min_by_key(|(_, ids)| !ids.is_empty());
             let evicted_position = *entry.expect("the map is not empty").0;
@@ -66,11 +66,11 @@ impl TenantSession {
 pub(crate) struct PinRemoval<'a> {
     session: &'a Mutex<TenantSession>,
     position: Position,
-    pub(crate) pin_id: Option<String>,
+    pub(crate) pin: Option<(u64, String)>,
 }
 
 impl<'a> PinRemoval<'a> {
-    pub(crate) fn take_oldest_pin(
+    pub(crate) fn take_earliest_expiring_pin(
         session: &'a Mutex<TenantSession>,
         position: Position,
     ) -> Result<Self, Error> {
@@ -80,19 +80,14 @@ impl<'a> PinRemoval<'a> {
                 "this client has not pinned position {position}; pass the pin's id to delete_pin"
             ))
         })?;
-        Ok(Self { session, position, pin_id: (!ids.is_empty()).then(|| ids.remove(0)) })
+        Ok(Self { session, position, pin: ids.pop_first() })
     }
 }
 
 impl Drop for PinRemoval<'_> {
     fn drop(&mut self) {
-        if let Some(pin_id) = self.pin_id.take() {
-            self.session
-                .lock()
-                .snapshot_pin_ids
-                .entry(self.position)
-                .or_default()
-                .insert(0, pin_id);
+        if let Some(pin) = self.pin.take() {
+            self.session.lock().snapshot_pin_ids.entry(self.position).or_default().insert(pin);
         }
     }
 }

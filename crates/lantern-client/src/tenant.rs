@@ -275,7 +275,7 @@ impl TenantClient {
     pub async fn pin_snapshot(&self, ttl_seconds: u64) -> Result<PinnedSnapshot, Error> {
         let pin_id = format!("{SNAPSHOT_PIN_PREFIX}{}", generate_request_id());
         let pin = self.create_pin(&pin_id, ttl_seconds).await?;
-        self.session.lock().add_snapshot_pin(pin.position, pin_id);
+        self.session.lock().add_snapshot_pin(pin.position, (pin.expires_at, pin_id));
         Ok(pin)
     }
 
@@ -284,14 +284,14 @@ impl TenantClient {
         Ok(self.send::<SnapshotList>(Method::GET, &["snapshots"]).await?.snapshots)
     }
 
-    /// Undoes this client's oldest remaining [`Self::pin_snapshot`] at `position`, which it must have
-    /// pinned.
+    /// Undoes this client's earliest-expiring [`Self::pin_snapshot`] at `position`, which it must
+    /// have pinned.
     pub async fn unpin_snapshot(&self, position: Position) -> Result<(), Error> {
-        let mut removal = PinRemoval::take_oldest_pin(&self.session, position)?;
-        if let Some(pin_id) = &removal.pin_id {
+        let mut removal = PinRemoval::take_earliest_expiring_pin(&self.session, position)?;
+        if let Some((_, pin_id)) = &removal.pin {
             self.delete_pin(pin_id).await?;
         }
-        removal.pin_id = None;
+        removal.pin = None;
         Ok(())
     }
 

@@ -342,7 +342,7 @@ class BaseTenant:
         """Like `create_pin`, but `unpin_snapshot` finds the pin by its position."""
         pin_id = f"_snapshot_{generate_request_id()}"
         call = self._create_pin_call(pin_id, ttl_seconds)
-        call.record_reply = lambda pin: self._session.add_snapshot_pin(pin["position"], pin_id)
+        call.record_reply = lambda pin: self._session.add_snapshot_pin(pin["position"], (pin["expires_at"], pin_id))
         return call
 
     @define_method
@@ -352,18 +352,18 @@ class BaseTenant:
 
     @define_method
     def unpin_snapshot(self, position: int) -> Call[PositionResponse]:
-        """Undoes this client's oldest remaining `pin_snapshot` at `position`, which it must have pinned."""
-        pin_id = self._session.take_snapshot_pin(position)
+        """Undoes this client's earliest-expiring `pin_snapshot` at `position`, which it must have pinned."""
+        pin = self._session.take_snapshot_pin(position)
 
         def record_reply(reply: dict[str, Any]) -> None:
             del reply["id"]
             reply["position"] = position
 
         # A repeated unpin names a new id, which no pin has.
-        call = self._create_call("DELETE", format_pin_path(pin_id or generate_request_id()))
+        call = self._create_call("DELETE", format_pin_path(pin[1] if pin else generate_request_id()))
         call.record_reply = record_reply
-        if pin_id:
-            call.record_failure = lambda: self._session.restore_snapshot_pin(position, pin_id)
+        if pin:
+            call.record_failure = lambda: self._session.restore_snapshot_pin(position, pin)
         return call
 
     @define_method

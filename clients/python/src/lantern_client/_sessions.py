@@ -1,5 +1,6 @@
 """What a client has learned about tenants and about the nodes' clocks."""
 
+import bisect
 import math
 import threading
 import time
@@ -48,8 +49,8 @@ class TenantSession:
         self.pending_requests = PendingRequests()
         # By request id, the names of the targets of this tenant's copies.
         self.copy_targets: OrderedDict[str, str] = OrderedDict()
-        # By position, the ids of the pins of `pin_snapshot` that no `unpin_snapshot` has taken. An empty list stays.
-        self.snapshot_pin_ids: dict[int, list[str]] = {}
+        # By position, `expires_at` and id of each remaining pin of `pin_snapshot`, sorted. An empty list stays.
+        self.snapshot_pin_ids: dict[int, list[tuple[int, str]]] = {}
         self._lock = threading.Lock()
 
     def observe_position(self, position: int) -> None:
@@ -64,23 +65,23 @@ class TenantSession:
         if len(self.copy_targets) > MAX_PENDING_REQUEST_COUNT:
             self.copy_targets.popitem(last=False)
 
-    def add_snapshot_pin(self, position: int, pin_id: str) -> None:
+    def add_snapshot_pin(self, position: int, pin: tuple[int, str]) -> None:
         with self._lock:
-            self.snapshot_pin_ids.setdefault(position, []).append(pin_id)
+            bisect.insort(self.snapshot_pin_ids.setdefault(position, []), pin)
             if len(self.snapshot_pin_ids) > MAX_PINNED_POSITION_COUNT:
                 _, evicted_position = min((bool(ids), other) for other, ids in self.snapshot_pin_ids.items())
                 del self.snapshot_pin_ids[evicted_position]
 
-    def take_snapshot_pin(self, position: int) -> str | None:
-        """Returns the oldest id at `position`, or `None` if all have been taken."""
+    def take_snapshot_pin(self, position: int) -> tuple[int, str] | None:
+        """Returns the pin at `position` that expires first, or `None` if all have been taken."""
         with self._lock:
             if (pin_ids := self.snapshot_pin_ids.get(position)) is None:
                 raise ValueError(f"this client has not pinned position {position}; pass the pin's id to delete_pin")
             return pin_ids.pop(0) if pin_ids else None
 
-    def restore_snapshot_pin(self, position: int, pin_id: str) -> None:
+    def restore_snapshot_pin(self, position: int, pin: tuple[int, str]) -> None:
         with self._lock:
-            self.snapshot_pin_ids.setdefault(position, []).insert(0, pin_id)
+            bisect.insort(self.snapshot_pin_ids.setdefault(position, []), pin)
 
 
 class ClockSamples:

@@ -361,3 +361,19 @@ async fn each_unpin_at_one_position_names_its_own_pin() {
     let error = tenant.unpin_snapshot(lantern_api::Position(8)).await.unwrap_err();
     assert!(error.to_string().contains("delete_pin"), "{error}");
 }
+
+#[tokio::test]
+async fn unpin_keeps_the_pin_that_expires_last() {
+    let lookup = create_json_reply(json!({"incarnation": 1, "drop_generation": 0}));
+    let replies = [3600, 60, 60].map(|expires_at| {
+        [
+            lookup.clone(),
+            create_json_reply(json!({"id": "", "position": 7, "expires_at": expires_at})),
+        ]
+    });
+    let (tenant, requests) = start_recording_server(replies.concat()).await;
+    tenant.pin_snapshot(3600).await.unwrap();
+    tenant.unpin_snapshot(tenant.pin_snapshot(60).await.unwrap().position).await.unwrap();
+    let requests = requests.lock();
+    assert_eq!(requests[5], requests[3]);
+}
