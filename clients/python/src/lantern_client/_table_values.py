@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 # The key under which `lantern export` describes its columns, in Arrow's metadata and in `DataFrame.attrs`.
@@ -18,6 +18,14 @@ class RecordConverter:
         self._json_types = {name: value for name, value in types.items() if JSON_EXTENSION_NAME in str(value)}
         self._exported_contents: dict[str, str] = layout.get("field_columns", {})
         self._overflow_column: str | None = layout.get("overflow_column")
+
+    def check_column(self, name: str, cells: Iterable[Any]) -> None:
+        """Raises `ValueError` if the strings among the non-missing `cells` may be JSON text or decoded values."""
+        if self._exported_contents.get(name) == "json" and len({isinstance(cell, str) for cell in cells}) > 1:
+            raise ValueError(
+                f"column {name!r} was exported as JSON text, but has both strings and decoded values; "
+                "encode all its cells with json.dumps, or decode all JSON columns and call DataFrame.attrs.clear()"
+            )
 
     def convert_record(self, record: dict[str, Any]) -> dict[str, Any]:
         if self._overflow_column in record:

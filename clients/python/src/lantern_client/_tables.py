@@ -44,6 +44,8 @@ def _iterate_data_frame(pandas: Any, frame: Any, vector_fields: Collection[str])
     names = _check_column_names([str(name) for name in frame.columns])
     types = {name: getattr(dtype, "pyarrow_dtype", None) for name, dtype in zip(names, frame.dtypes, strict=True)}
     converter = RecordConverter(types, frame.attrs.get(EXPORT_METADATA_KEY))
+    for name, (_, column) in zip(names, frame.items(), strict=True):
+        converter.check_column(name, _iterate_present_cells(column))
     for cells in frame.itertuples(index=False, name=None):
         record = {
             name: cell.tolist() if is_float_vector(cell) and name not in vector_fields else cell
@@ -51,6 +53,10 @@ def _iterate_data_frame(pandas: Any, frame: Any, vector_fields: Collection[str])
             if not (pandas.api.types.is_scalar(cell) and pandas.isna(cell))
         }
         yield converter.convert_record(record)
+
+
+def _iterate_present_cells(column: Any) -> Iterator[Any]:
+    yield from column.dropna()
 
 
 def _iterate_arrow_stream(stream: ArrowStream, vector_fields: Collection[str]) -> Iterator[dict[str, Any]]:
