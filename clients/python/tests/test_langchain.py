@@ -1,4 +1,5 @@
 import asyncio
+import urllib.request
 
 import pytest
 from langchain_core.documents import Document
@@ -217,3 +218,34 @@ def test_documents_without_ids_are_stored_once_if_they_are_added_again_after_an_
         assert tenant.describe()["row_count"] == 4
         store.add_texts(texts[2:])
         assert tenant.describe()["row_count"] == 6
+
+
+def test_omitted_metric_is_that_of_a_pending_declaration(tenant):
+    tenant.put_schema()
+    tenant.commit(Transaction().upsert("invalid", {"embedding": [1]}))
+    tenant.put_schema({"vectors": {"embedding": {"dimensions": 2, "metric": "dot"}}})
+    LanternVectorStore(tenant, TableEmbeddings(), dimensions=2)
+    assert tenant.describe()["indexing"]["embedding"]["vector"]["metric"] == "dot"
+
+
+@pytest.mark.parametrize(("first_count", "batch_size", "failed_index"), [(2, 4, 0), (4, 2, 0), (4, 1, 1)])
+def test_documents_are_stored_once_if_the_repetition_fails_too(cluster, tenant, first_count, batch_size, failed_index):
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        store, texts = LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings()), list(VECTORS)
+        failing_text = texts[0]
+
+        def commit_without_reply(body):
+            if b'"operations"' not in body or f'"{failing_text}"'.encode() not in body:
+                return False
+            urllib.request.urlopen(f"{cluster.urls[0]}/v1/tenants/{tenant.name}/commit", body).close()
+            return True
+
+        proxy.is_delayed = commit_without_reply
+        with pytest.raises(UnknownOutcomeError):
+            store.add_texts(texts[:first_count])
+        failing_text = texts[failed_index]
+        with pytest.raises(UnknownOutcomeError, match=f"at index {failed_index}"):
+            store.add_texts(texts, batch_size=batch_size)
+        proxy.is_delayed = lambda body: False
+        store.add_texts(texts[failed_index:])
+        assert tenant.describe()["row_count"] == len(texts)

@@ -146,8 +146,10 @@ class LanternVectorStore(VectorStore):
         commits = LoadCommits(self._tenant, self._tenant._look_up_incarnation())
         resolve_failed_loads(self._tenant, commits)
         documents = list(zip(ids, rows, strict=True))
+        repeated_count = 0
         if repeated_batch := self._find_unknown_batch(documents):
-            row_ids[: len(repeated_batch[1])] = repeated_batch[1]
+            repeated_count = len(repeated_batch[1])
+            row_ids[:repeated_count] = repeated_batch[1]
         for start in range(0, len(texts), batch_size):
             batch = slice(start, start + batch_size)
             vectors = self._embedding.embed_documents(texts[batch])
@@ -157,17 +159,19 @@ class LanternVectorStore(VectorStore):
             try:
                 self._tenant.commit(commits.bind_transaction(transaction))
             except LanternError as error:
-                if error.outcome == "unknown" and not all(ids[batch]) and not (repeated_batch and start == 0):
-                    self._unknown_batches.append(([*map(encode_json, documents[batch])], row_ids[batch]))
+                # This commit or an earlier call may have saved these documents.
+                unknown = slice(start, max(repeated_count, batch.stop if error.outcome == "unknown" else start))
+                if not all(ids[unknown]):
+                    self._remove_unknown_batch(repeated_batch)
+                    self._unknown_batches.append(([*map(encode_json, documents[unknown])], row_ids[unknown]))
                     error.add_note("add them again from that index with this store object, or first resolve request_id")
                 status = "may have been removed" if is_generation_error(error) else "are saved"
                 error.add_note(f"operations[0] is the document at index {start}; those before it {status}")
                 raise
             finally:
                 commits.record_unknown_outcomes()
-            if repeated_batch:
-                with contextlib.suppress(ValueError):
-                    self._unknown_batches.remove(repeated_batch)
+            if batch.stop >= repeated_count:
+                self._remove_unknown_batch(repeated_batch)
         return row_ids
 
     def delete(self, ids: Iterable[str] | None = None, **kwargs: Any) -> bool:
@@ -283,6 +287,11 @@ class LanternVectorStore(VectorStore):
                 return encodings, row_ids
         return None
 
+    def _remove_unknown_batch(self, batch: tuple[list[bytes], list[str]] | None) -> None:
+        if batch:
+            with contextlib.suppress(ValueError):
+                self._unknown_batches.remove(batch)
+
     def _read_declarations(self) -> dict[str, Any]:
         """Returns the settings of both fields, also from a declaration that is still being indexed."""
         try:
@@ -292,10 +301,13 @@ class LanternVectorStore(VectorStore):
                 return {}
             error.add_note("unless metric and language are passed, the constructor reads them from the schema")
             raise
-        schema, progress = description["schema"], description.get("indexing", {}).get(self._text_field)
-        pending_text = progress.get("text", {}) if progress else {}
+        schema, indexing = description["schema"], description.get("indexing", {})
         vector, text = schema["vectors"].get(self._vector_field), schema["text"].get(self._text_field)
-        return {**(vector or {}), **(text or {}), **pending_text}
+        if progress := indexing.get(self._vector_field):
+            vector = progress.get("vector", vector)
+        if progress := indexing.get(self._text_field):
+            text = progress.get("text", text)
+        return {**(vector or {}), **(text or {})}
 
     def _load_schema(self) -> Schema:
         """Returns the tenant's schema. The first call checks the constructor's arguments against it."""
