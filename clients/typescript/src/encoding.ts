@@ -25,6 +25,9 @@ export function isFloatArray(value: unknown): value is FloatArray {
   return value instanceof Float32Array || value instanceof Float64Array;
 }
 
+/** The paths of the options of a request, an operation or a query, whose integers cannot have an exponent. */
+const OPTION_PATH_PATTERN = /^(quotas\.|queries\.)?\w+$/;
+
 /** An array that `encodeJson` writes as base64, and not as a list. */
 export class Base64Vector {
   constructor(readonly values: FloatArray) {}
@@ -84,7 +87,10 @@ export function encodeJson(value: unknown, isInFilter = false, path = ""): strin
     throw createError(path, `the integer ${value} exceeds 64 bits`);
   }
   // `String` pads the shortest digits with zeros, which a node would read as another integer.
-  if (Number.isInteger(value) && !Number.isSafeInteger(value)) return (value as number).toExponential();
+  if (typeof value === "number" && Number.isInteger(value) && !Number.isSafeInteger(value)) {
+    const isOption = value > 0 && value < 2 ** 64 && OPTION_PATH_PATTERN.test(path);
+    return isOption ? String(BigInt(value)) : value.toExponential();
+  }
   if (typeof value === "bigint" || Number.isFinite(value)) return String(value);
   if (typeof value !== "object") {
     throw createError(path, `JSON cannot represent ${String(value)}${isInFilter ? " in a filter" : ""}`);

@@ -260,3 +260,10 @@ test("a vector field that another client has dropped gets a list", async () => {
   await tenant.commit(new Transaction().upsert("a", { embedding: Float64Array.of(0.1, 0.1, 0.1) }));
   assert.deepEqual(await readRows(tenant), { a: { embedding: [0.1, 0.1, 0.1] } });
 });
+
+test("an integer option can exceed 2 ** 53", async () => {
+  const tenant = new Client(cluster.urls, { timeoutMs }).getTenant("large-quota");
+  await tenant.putSchema({});
+  const { quotas } = await tenant.putSettings({ quotas: { logical_bytes: 1e16 } });
+  assert.equal(Number(quotas.logical_bytes), 1e16);
+});
