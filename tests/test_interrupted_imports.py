@@ -123,15 +123,33 @@ def test_late_commit_has_no_effect_after_a_restart(importer, tenant):
     assert importer.count_rows(revision=1) == ROW_COUNT - 1
 
 
+@pytest.mark.parametrize("path", ["rows.jsonl", "-"])
+def test_import_is_not_resumed_after_a_later_import(importer, path):
+    importer.interrupt_import("--concurrency=1", path)
+    importer.write_rows("other.jsonl", revision=2)
+    importer.run_import("other.jsonl")
+    importer.proxy.deliver_commits()
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match=r"a later import.*--restart"):
+            importer.run_import(path)
+    assert importer.count_rows(revision=2) == ROW_COUNT
+    importer.run_import("--restart", path)
+    assert importer.count_rows(revision=1) == ROW_COUNT
+
+
 def test_import_is_resumed_after_other_imports_have_aborted_its_commits(importer, tenant):
-    for revision in (2, 3):
+    importer.write_rows("other.jsonl", revision=2)
+    importer.interrupt_import("--concurrency=1", "other.jsonl")
+    for _ in range(2):
         importer.interrupt_import("--concurrency=1", "rows.jsonl")
-        importer.write_rows("other.jsonl", revision)
-        importer.run_import("other.jsonl")
+        # This run aborts the outstanding commit of rows.jsonl before it is refused.
+        with pytest.raises(RuntimeError, match="a later import"):
+            importer.run_import("other.jsonl")
         importer.proxy.deliver_commits()
-        assert importer.count_rows(revision=revision) == ROW_COUNT
+        assert importer.count_rows(revision=1) == BATCH_SIZE
+    tenant.commit(Transaction().delete("0"))
     importer.run_import("--concurrency=1", "rows.jsonl")
-    assert importer.count_rows(revision=1) == ROW_COUNT - BATCH_SIZE
+    assert importer.count_rows(revision=1) == ROW_COUNT - 1
 
 
 def test_import_into_another_database_leaves_the_interrupted_one_resumable(importer, tenant, private_cluster):

@@ -45,6 +45,7 @@ impl ImportIdentity {
             urls: tenant.list_urls(),
             concurrency: dataset.arguments.concurrency.get(),
             resolved_urls: Vec::new(),
+            is_superseded: false,
         };
         let mut directory = match StateDirectory::open_directory(tenant.get_name()) {
             Ok(directory) => directory,
@@ -72,10 +73,11 @@ impl ImportIdentity {
             tenant.get_name()
         );
 
-        let mut resumed_file = None;
+        let (mut resumed_file, mut other_files) = (None, Vec::new());
         for mut file in std::mem::take(&mut directory.interrupted_imports) {
             let state = &mut file.state;
             if !has_same_input(state) && shares_url(&state.resolved_urls) {
+                other_files.push(file);
                 continue;
             }
             let may_resume =
@@ -95,12 +97,17 @@ impl ImportIdentity {
                 resumed_file = Some(file);
             } else if is_same_database && !is_resumable_later {
                 file.remove_file()?;
+            } else {
+                other_files.push(file);
             }
         }
 
         let is_resumed = resumed_file.is_some();
         let file = match resumed_file {
-            None => directory.create_file(new_state)?,
+            None => {
+                supersede_imports(other_files, tenant).await?;
+                directory.create_file(new_state)?
+            }
             Some(mut file) => {
                 let state = &mut file.state;
                 check_resumption(state, &new_state, dataset, tenant).await?;
@@ -165,6 +172,17 @@ impl BatchRequest {
     }
 }
 
+/// Records in `files` that a new import may overwrite the batches that they committed to `tenant`.
+async fn supersede_imports(files: Vec<StateFile>, tenant: &TenantClient) -> Result<()> {
+    for mut file in files {
+        if !file.state.is_superseded && has_committed_batch(tenant, &file.state).await? {
+            file.state.is_superseded = true;
+            file.save_state()?;
+        }
+    }
+    Ok(())
+}
+
 /// A later batch is sent only after one of the first `concurrency` has committed.
 async fn has_committed_batch(tenant: &TenantClient, state: &ImportState) -> Result<bool> {
     let find_commit =
@@ -201,6 +219,8 @@ async fn check_resumption(
 ) -> Result<()> {
     let cause = if state.version != new_state.version {
         format!("version {} started it", state.version)
+    } else if state.is_superseded {
+        "a later import may have overwritten its rows".into()
     } else if state.generation.incarnation != new_state.generation.incarnation {
         "the tenant was deleted and restored".into()
     } else if state.generation != new_state.generation

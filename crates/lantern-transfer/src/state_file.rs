@@ -29,6 +29,9 @@ pub(crate) struct ImportState {
     pub(crate) concurrency: usize,
     /// The URLs through which the commits of the last run have been resolved.
     pub(crate) resolved_urls: Vec<String>,
+    /// Whether a new import into the tenant has started since the interruption.
+    #[serde(default)]
+    pub(crate) is_superseded: bool,
 }
 
 /// A locked file whose last complete line is the state of an import.
