@@ -56,3 +56,17 @@ def test_expiry_during_the_search_omits_no_retained_change(cluster, notes):
 
         proxy.forward_request = report_stale_history
         assert get_deleted_row_counts(proxy.url, notes, "--deletions") == {position: 1}
+
+
+def test_filter_that_only_an_earlier_version_accepted_is_listed(cluster, notes):
+    row_filter = {"$not": {"tags": {"$elemMatch": {"placeholder": {"$in": ["draft"]}}}}}
+    position = notes.commit(Transaction().delete_where(row_filter))["position"]
+    with start_commit_proxy(cluster.urls[0]) as proxy:
+        forward_request = proxy.forward_request
+
+        def misspell_operator(*arguments):
+            status, body = forward_request(*arguments)
+            return status, body.replace(b'"placeholder"', b'"not"')
+
+        proxy.forward_request = misspell_operator
+        assert get_deleted_row_counts(proxy.url, notes, "--deletions") == {position: 4}

@@ -16,8 +16,10 @@ class DepthError(Exception):
 KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=DepthError, reason="normalization triples a filter's depth")
 
 
-@pytest.mark.parametrize("depth", [10, pytest.param(50, marks=KNOWN_ISSUE)])
-@pytest.mark.parametrize("command", ["query", "changes"])
+@pytest.mark.parametrize(
+    ("command", "depth"),
+    [("query", 10), pytest.param("query", 50, marks=KNOWN_ISSUE), ("changes", 10), ("changes", 50)],
+)
 def test_command_accepts_a_deeply_nested_filter(cluster, tenant, command, depth):
     tenant.put_schema()
     tenant.put_settings({"retention_seconds": 3600})

@@ -10,12 +10,11 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
 use lantern_api::{
-    ChangeOperation, ChangesRequest, CommittedChange, Condition, CountQuery, ErrorCode, Filter,
-    ID_FIELD, Operation, Position, Query, QueryRequest, SchemaOperation, VectorEncoding,
-    format_time_ms, parse_time_ms,
+    ChangeOperation, ChangesRequest, Condition, CountQuery, ErrorCode, Filter, ID_FIELD, Operation,
+    Position, Query, QueryRequest, SchemaOperation, VectorEncoding, format_time_ms, parse_time_ms,
 };
 use lantern_client::{Error, TenantClient};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::output::{print_json, print_table};
 
@@ -53,6 +52,35 @@ fn parse_time_or_age(text: &str) -> Result<u64> {
     }
 }
 
+/// The parts of [`lantern_api::ChangePage`] that a summary needs. It omits the filters, since the
+/// parser may reject one that an earlier version accepted.
+#[derive(Deserialize)]
+struct PartialChangePage {
+    changes: Vec<PartialChange>,
+    position: Position,
+}
+
+#[derive(Deserialize)]
+struct PartialChange {
+    position: Position,
+    time: String,
+    request_id: Option<String>,
+    operations: Vec<ChangeOperation>,
+    resolutions: Option<Vec<PartialResolution>>,
+}
+
+#[derive(Deserialize)]
+struct PartialResolution {
+    operation: OperationTag,
+    start: usize,
+    end: usize,
+}
+
+#[derive(Deserialize)]
+struct OperationTag {
+    op: String,
+}
+
 #[derive(Default, Serialize)]
 struct ChangeSummary {
     position: u64,
@@ -81,7 +109,7 @@ fn iterate_deleted_ids(operations: &[ChangeOperation]) -> impl Iterator<Item = &
 
 impl ChangeSummary {
     fn new(
-        CommittedChange { position, time, request_id, operations, resolutions, .. }: CommittedChange,
+        PartialChange { position, time, request_id, operations, resolutions }: PartialChange,
     ) -> Self {
         use ChangeOperation::{Data, Schema};
         let mut summary =
@@ -89,7 +117,7 @@ impl ChangeSummary {
         let mut ids = BTreeSet::from_iter(iterate_deleted_ids(&operations));
         summary.deleted_row_count = ids.len();
         let matched_ranges = (resolutions.iter().flatten())
-            .filter(|resolution| matches!(resolution.operation, Operation::DeleteWhere(_)))
+            .filter(|resolution| resolution.operation.op == "delete_where")
             .filter_map(|resolution| operations.get(resolution.start..resolution.end));
         for id in matched_ranges.flat_map(iterate_deleted_ids) {
             ids.remove(id);
@@ -178,7 +206,7 @@ async fn read_window(
             vector_encoding: VectorEncoding::Base64,
             ..Default::default()
         };
-        match tenant.get_changes(request).await {
+        match tenant.get_changes_as::<PartialChangePage>(request).await {
             Ok(page) => {
                 after = if page.changes.is_empty() { end } else { page.position.0 };
                 changes.extend(page.changes.into_iter().map(ChangeSummary::new));

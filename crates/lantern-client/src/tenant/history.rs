@@ -24,6 +24,14 @@ impl TenantClient {
 
     /// Returns a page of the change feed.
     pub async fn get_changes(&self, request: ChangesRequest) -> Result<ChangePage, Error> {
+        self.get_changes_as(request).await
+    }
+
+    /// Like [`Self::get_changes`], but deserializes the page as `T`.
+    pub async fn get_changes_as<T: serde::de::DeserializeOwned>(
+        &self,
+        request: ChangesRequest,
+    ) -> Result<T, Error> {
         let mut call = self.create_call(Method::GET, &["changes"]);
         call.parameters = vec![
             ("after", request.after.to_string()),

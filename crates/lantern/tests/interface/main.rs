@@ -6,6 +6,7 @@ mod access;
 mod commands;
 mod documentation;
 mod harness;
+mod known_issues_changes;
 mod limits;
 mod pins;
 mod recovery;
