@@ -1,4 +1,4 @@
-"""The fixtures that put nginx in front of a node."""
+"""The fixtures that run a command, or put nginx in front of a node."""
 
 import contextlib
 import getpass
@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from local_cluster import EXECUTABLE
 from programs import find_program
 
 # Only `proxy_pass` affects requests. The rest keeps nginx in the foreground and its files in the test's directory.
@@ -49,3 +50,15 @@ def create_nginx(tmp_path):
 @pytest.fixture
 def proxy_url(cluster, create_nginx):
     return f"http://{create_nginx(cluster.urls[0])}"
+
+
+@pytest.fixture
+def run_command(cluster, tenant, tmp_path):
+    """A function that runs a subcommand for `tenant` in `tmp_path`, and returns its standard output."""
+
+    def run_subcommand(name, *arguments, stdout=subprocess.PIPE):
+        command = [EXECUTABLE, name, "--url", cluster.urls[0], "--tenant", tenant.name, *arguments]
+        options = {"cwd": tmp_path, "env": {"XDG_STATE_HOME": tmp_path}, "text": True}
+        return subprocess.run(command, stdout=stdout, stderr=subprocess.PIPE, check=True, **options).stdout
+
+    return run_subcommand

@@ -41,18 +41,33 @@ pub async fn export_tenant(tenant: TenantClient, arguments: ExportArguments) -> 
     };
     let describe_failure = || format!("cannot write {}", path.display());
     let format = select_format(&path).with_context(describe_failure)?;
-    if path.exists() && !path.is_file() {
-        let device = File::create(&path).with_context(describe_failure)?;
-        return write_file(&tenant, position, format, &device, &std::env::temp_dir()).await;
-    }
-    // A symbolic link stays, and its target is replaced.
-    let absolute_path =
-        if path.exists() { path.canonicalize() } else { std::path::absolute(&path) }?;
+    let Some(absolute_path) = resolve_output_path(&path).with_context(describe_failure)? else {
+        let stream = File::options().append(true).open(&path).with_context(describe_failure)?;
+        return write_file(&tenant, position, format, &stream, &std::env::temp_dir()).await;
+    };
     let directory = absolute_path.parent().unwrap_or(&path);
     let file = tempfile::NamedTempFile::new_in(directory).with_context(describe_failure)?;
     write_file(&tenant, position, format, file.as_file(), directory).await?;
     file.as_file().sync_all().with_context(describe_failure)?;
     file.persist(&absolute_path).map(drop).with_context(describe_failure)
+}
+
+/// Follows symbolic links to the regular file to create or replace. Returns `None` for a stream:
+/// a device, a pipe, or an open file descriptor such as `/dev/stdout`.
+fn resolve_output_path(path: &Path) -> Result<Option<PathBuf>> {
+    // `try_exists` fails for a cycle of links, which bounds the recursion.
+    if path.try_exists()? && !path.is_file() {
+        return Ok(None);
+    }
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().unwrap_or(&path).canonicalize()?;
+    if directory.starts_with("/proc") || directory.starts_with("/dev/fd") {
+        Ok(None)
+    } else if path.is_symlink() {
+        resolve_output_path(&directory.join(path.read_link()?))
+    } else {
+        Ok(Some(path))
+    }
 }
 
 fn select_format(path: &Path) -> Result<ExportFormat> {

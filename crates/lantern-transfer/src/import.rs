@@ -77,7 +77,12 @@ async fn prepare_import(
         result => Some(result?),
     };
     let existing_schema = description.as_ref().map(add_pending_text_fields).unwrap_or_default();
-    let declared_schema = arguments.read_schema(&existing_schema)?;
+    let mut default_schema = existing_schema.clone();
+    default_schema.vectors.extend(
+        (description.iter().flat_map(|description| &description.indexing))
+            .filter_map(|(name, progress)| Some((name.clone(), progress.vector?))),
+    );
+    let declared_schema = arguments.read_schema(&default_schema)?;
     let mut required_schema = declared_schema.clone();
     for file in &files {
         if let Some(schema) = read_export_schema(file).context(file.name.clone())? {

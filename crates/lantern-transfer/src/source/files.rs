@@ -58,10 +58,8 @@ pub(crate) fn list_files(arguments: &ImportArguments) -> Result<Vec<InputFile>> 
         }
         ensure!(files.len() > earlier_file_count, "{} has no data files", path.display());
     }
-    let is_empty =
-        |file: &InputFile| file.path.metadata().is_ok_and(|metadata| metadata.len() == 0);
     ensure!(
-        !files.iter().all(is_empty),
+        !files.iter().all(InputFile::is_empty),
         "the input has 0 bytes; the program that wrote it may have failed"
     );
     Ok(files)
@@ -98,6 +96,13 @@ impl InputFile {
             compression,
             encoding: arguments.encoding,
         })
+    }
+
+    /// Returns whether the file has 0 bytes, before or after decompression.
+    fn is_empty(&self) -> bool {
+        let has_no_text = || anyhow::Ok(self.open_text()?.0.fill_buf()?.is_empty());
+        self.path.metadata().is_ok_and(|metadata| metadata.len() == 0)
+            || (self.compression.is_some() && has_no_text().unwrap_or(false))
     }
 
     /// Opens the file as UTF-8 without a byte-order mark. The second handle shares its offset.

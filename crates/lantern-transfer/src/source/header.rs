@@ -76,15 +76,19 @@ fn find_key_row<'a>(rows: &'a [Row], id_key: &str) -> Option<&'a Row> {
     };
     // In a table without an id column, "id" may be a value, such as the code of Indonesian.
     let is_record = rows[..index].last().is_some_and(|previous| {
-        let is_adjacent = previous.line + 1 == row.line || previous.bytes.contains(&b'\n');
         // Notes above a table often have two cells, a name and a value.
-        let continues_table = (is_adjacent && is_full_width(previous, 2))
+        let continues_table = (is_adjacent(previous, row) && is_full_width(previous, 2))
             || rows[..index].iter().filter(|earlier| is_full_width(earlier, 3)).count() > 1;
         let valid_count =
             later_rows.iter().filter(|later| later.fits_columns(row.count_cells())).count();
         continues_table || 2 * valid_count < later_rows.len()
     });
     (!is_record).then_some(row)
+}
+
+/// Returns whether `row` may follow `previous` without an empty row between them.
+fn is_adjacent(previous: &Row, row: &Row) -> bool {
+    previous.line + 1 == row.line || previous.bytes.contains(&b'\n')
 }
 
 /// Finds the first row that has several cells and is as wide as the median row.
@@ -108,12 +112,21 @@ fn find_earlier_header(
     if !has_header_delimiter && header.count_cells() == 1 {
         return None;
     }
+    let adjacent_count =
+        rows[..=index].windows(2).rev().take_while(|pair| is_adjacent(&pair[0], &pair[1])).count();
+    let first_adjacent_line = rows[index - adjacent_count].line;
     rows[..index].iter().find(|row| {
         let is_wide = 2 * row.count_used_cells() > header.count_used_cells();
         let fits_columns = row.fits_columns(header.count_cells());
+        // A single cell above an empty row is a title, also in a table of two columns.
+        let may_have_unnamed_columns = fits_columns
+            && (row.line >= first_adjacent_line
+                || 2 * row.count_used_cells() >= header.count_used_cells().max(4));
         // With `--generate-ids` any row can be a header, also that of a single column.
-        let is_unkeyed_header =
-            generates_ids && (is_wide || (!fits_columns && row.line + 1 == header_line));
+        let is_unkeyed_header = generates_ids
+            && (is_wide
+                || may_have_unnamed_columns
+                || (!fits_columns && row.line + 1 == header_line));
         (is_wide && fits_columns)
             || (has_header_delimiter && (is_unkeyed_header || index + 1 == rows.len()))
     })

@@ -5,13 +5,16 @@ use serde_json::{Number, Value};
 
 /// Parses a list, tuple, set or dict of Python, or an array of NumPy, which has no commas.
 pub(super) fn parse_python_literal(text: &str) -> Option<Value> {
-    // Without a comma and a space, "(1,234)" is a negative amount.
-    let is_tuple = text.starts_with('(') && (text.contains(", ") || text.ends_with(",)"));
-    if !(is_tuple || text.starts_with(['[', '{']) || matches!(text, "()" | "set()")) {
+    if !(is_tuple(text) || text.starts_with(['[', '{']) || matches!(text, "()" | "set()")) {
         return None;
     }
     let mut parser = Parser { remainder: text };
     parser.parse_python_value(0).filter(|_| parser.remainder.is_empty())
+}
+
+/// Without a comma and a space, "(1,234)" is a negative amount.
+pub(super) fn is_tuple(text: &str) -> bool {
+    text.starts_with('(') && (text.contains(", ") || text.ends_with(",)"))
 }
 
 /// Parses PostgreSQL's `{a,"b c"}` or DuckDB's `[a, 'b,c']`. `parse_element` receives the text of

@@ -1,7 +1,7 @@
 //! Codes that are spelled like numbers or dates, such as the arXiv id 2301.10000, the versions 1.10
 //! and 2024.1.5, and the address 10.100.200.101. A conversion would lose their text.
 
-use super::ColumnType;
+use super::{ColumnType, literal::is_tuple};
 
 /// What the spellings of a column's cells say about their meaning. A field named `*_cell` describes
 /// the first such cell.
@@ -21,6 +21,8 @@ pub(super) struct NumberSpellings {
     has_quantity: bool,
     has_point: bool,
     has_comma: bool,
+    /// Whether a cell has a tuple, which `string-array` cannot parse.
+    has_tuple: bool,
 }
 
 impl NumberSpellings {
@@ -34,16 +36,23 @@ impl NumberSpellings {
             text.bytes().all(|byte| byte == separator || byte.is_ascii_digit())
         };
         let mut separators: &[char] = &[];
-        if text.starts_with(['[', '{']) {
-            separators = &['[', ']', '{', '}', ',', ' '];
+        if text.starts_with(['[', '{']) || is_tuple(text) {
+            separators = &['[', ']', '{', '}', '(', ')', ',', ' '];
+            self.has_tuple |= text.contains('(');
             let elements = text.trim_matches(['[', ']']);
             record_cell(
                 &mut self.spaced_list_cell,
                 has_only_digits(elements, b' ') && elements.trim().contains(' '),
             );
+            // Without a key or a comma, nested lists are a matrix of NumPy.
+            let has_nested_spaced_list = text.contains([':', ','])
+                && (text.split(['\'', '"']).step_by(2))
+                    .flat_map(|unquoted_text| unquoted_text.split('[').skip(1))
+                    .filter_map(|list| Some(list.split_once(']')?.0.trim()))
+                    .any(|elements| has_only_digits(elements, b' ') && elements.contains(' '));
             record_cell(
                 &mut self.lossy_struct_cell,
-                text.split("': ").skip(1).any(starts_with_code),
+                has_nested_spaced_list || text.split("': ").skip(1).any(starts_with_code),
             );
         } else {
             self.has_point |= text.contains('.');
@@ -90,6 +99,7 @@ impl NumberSpellings {
                 (&self.lossy_struct_cell, ColumnType::String)
             }
             Python if self.spaced_list_cell.is_some() => (&self.spaced_list_cell, StringArray),
+            Python if self.has_tuple => (&self.lossy_cell, ColumnType::String),
             Json | Python | NumberArray => (&self.lossy_cell, StringArray),
             _ => return None,
         };
@@ -103,9 +113,14 @@ fn is_unsigned_number(text: &str) -> bool {
 
 /// Returns whether the value at the start of `text` is a numeric code, or a list with one.
 fn starts_with_code(text: &str) -> bool {
-    let terminators: &[char] = if text.starts_with('[') { &['\'', '}'] } else { &[',', '}'] };
-    let mut elements =
-        text.split(terminators).next().unwrap_or_default().split(['[', ']', ',']).map(str::trim);
+    let terminators: &[char] =
+        if text.starts_with(['[', '(']) { &['\'', '}'] } else { &[',', '}'] };
+    let mut elements = text
+        .split(terminators)
+        .next()
+        .unwrap_or_default()
+        .split(['[', ']', '(', ')', ','])
+        .map(str::trim);
     elements.any(|element| {
         is_unsigned_number(element)
             && is_numeric_code(element)

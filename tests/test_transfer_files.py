@@ -1,0 +1,90 @@
+"""Output paths of `lantern export`, and ambiguous inputs of `lantern import`."""
+
+import gzip
+import json
+import subprocess
+
+import pytest
+
+from lantern_client import Transaction
+
+
+@pytest.mark.parametrize("path", ["/dev/fd/1", "/proc/self/fd/1", "link"])
+def test_export_appends_to_a_file_descriptor(run_command, tenant, tmp_path, path):
+    tenant.put_schema()
+    (tmp_path / "link").symlink_to("/dev/fd/1")
+    output_path = tmp_path / "all.jsonl"
+    output_path.write_text("earlier\n")
+    with output_path.open("a") as output:
+        run_command("export", path, stdout=output)
+    first_line, _, trailer = output_path.read_text().splitlines()
+    assert (first_line, json.loads(trailer)) == ("earlier", {"lantern_export_end": 0})
+
+
+def test_export_creates_the_target_of_a_dangling_link(run_command, tenant, tmp_path):
+    tenant.put_schema()
+    (tmp_path / "links").mkdir()
+    (tmp_path / "links/link.jsonl").symlink_to("../target.jsonl")
+    run_command("export", "links/link.jsonl")
+    assert (tmp_path / "links/link.jsonl").is_symlink()
+    assert "lantern_export_end" in (tmp_path / "target.jsonl").read_text()
+
+
+def get_error(run_command, *arguments):
+    with pytest.raises(subprocess.CalledProcessError) as error:
+        run_command(*arguments)
+    return error.value.stderr
+
+
+def test_export_refuses_a_cycle_of_links(run_command, tenant, tmp_path):
+    tenant.put_schema()
+    (tmp_path / "link.jsonl").symlink_to("link.jsonl")
+    assert "cannot write link.jsonl" in get_error(run_command, "export", "link.jsonl")
+
+
+def test_import_refuses_an_empty_compressed_file(run_command, tmp_path):
+    (tmp_path / "export.jsonl.gz").write_bytes(gzip.compress(b""))
+    assert "0 bytes" in get_error(run_command, "import", "export.jsonl.gz")
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "name,team,,\na,b,1,2\nc,d,3,4\ne,f,5,6\n",
+        "name,team,,\n\na,b,1,2\nc,d,3,4\ne,f,5,6\n",
+        "name,,,\na,b,1,2\nc,d,3,4\ne,f,5,6\n",
+        "town,\nElko,\nNampa,ID\nWaco,TX\n",
+    ],
+)
+def test_header_with_unnamed_columns_is_not_skipped(run_command, tenant, tmp_path, content):
+    (tmp_path / "rows.csv").write_text(content)
+    assert "--header-line 1 " in get_error(run_command, "import", "--generate-ids", "rows.csv")
+    run_command("import", "--generate-ids", "--header-line=1", "rows.csv")
+    assert tenant.describe()["row_count"] == 3
+
+
+@pytest.mark.parametrize(
+    "cell", ["(3.10, 3.11)", "[(3.10, 3.11)]", "{'p': (3.9, 3.10)}", "{'p': [555 1234]}", "[[555 1234], [555 9876]]"]
+)
+def test_nested_numeric_code_needs_a_column_type(run_command, tmp_path, cell):
+    (tmp_path / "rows.csv").write_text(f'id,code\na,"{cell}"\n')
+    assert '--column-type "code=string"' in get_error(run_command, "import", "rows.csv")
+    run_command("import", "--column-type=code=string", "rows.csv")
+    assert json.loads(run_command("export").splitlines()[1])["fields"] == {"code": cell}
+
+
+@pytest.mark.parametrize(("cell", "expected"), [("(3.5, 2.0)", [3.5, 2]), ("{'p': '[1 2]'}", {"p": "[1 2]"})])
+def test_unambiguous_nested_value_needs_no_column_type(run_command, tmp_path, cell, expected):
+    (tmp_path / "rows.csv").write_text(f'id,code\na,"{cell}"\n')
+    run_command("import", "rows.csv")
+    assert json.loads(run_command("export").splitlines()[1])["fields"] == {"code": expected}
+
+
+def test_vector_flag_keeps_the_metric_of_a_pending_field(run_command, tenant, tmp_path):
+    tenant.put_schema()
+    # A value with the wrong dimension count keeps the declaration pending.
+    tenant.commit(Transaction().upsert("invalid", {"v": [1]}))
+    tenant.put_schema({"vectors": {"v": {"dimensions": 2, "metric": "dot"}}})
+    (tmp_path / "rows.jsonl").write_text('{"id": "a", "v": [1, 2]}')
+    assert "still being indexed" in get_error(run_command, "import", "--vector=v:2", "rows.jsonl")
+    assert tenant.describe()["indexing"]["v"]["vector"]["metric"] == "dot"
