@@ -57,3 +57,10 @@ async fn blind_write_passes_retained_blobs_with_large_patches() {
     let outage = fixture.measure_outage(create_blind_write()).await;
     assert!(outage < MAX_OUTAGE, "known issue: the outage was {outage:?}");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a restore under steady writes")]
+async fn restore_under_steady_writes_fails_no_commit() {
+    let (duration, failure_count) = crate::handovers::restore_under_steady_writes().await;
+    assert_eq!(failure_count, 0, "known issue: a restore under steady writes, in {duration:?}");
+}

@@ -11,8 +11,9 @@ use crate::{
     checkpointer::group_parts, collection::create_object_key, engine::Engine, error::Result,
 };
 
-/// A tenant whose checkpoints stay slow for this long is restored all the same.
-const RELEASE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// A tenant whose checkpoints stay slow for this long is restored all the same. Its commits may outpace
+/// them, and a longer wait would then only add to the final upload.
+const RELEASE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Engine {
     /// Stores the replayed records of `restore` as runs, and checkpoints the tenant.

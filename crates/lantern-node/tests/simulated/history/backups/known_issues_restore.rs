@@ -28,3 +28,20 @@ async fn tenant_that_is_purged_for_its_restore_survives_a_scheduled_backup() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: verify does not check cluster/restores")]
+async fn verify_reports_a_damaged_record_of_pending_restores() {
+    let mut damaged_counts = Vec::new();
+    for key in ["cluster/members", "cluster/restores"] {
+        let cluster = TestTenant::start(0).await.cluster;
+        cluster.drain_and_stop_node(0).await;
+        cluster.store.overwrite_object(key, Some("{".into()));
+        let (bucket, progress) =
+            (cluster.store.open_bucket(&cluster.runtime), indicatif::ProgressBar::hidden());
+        let report = lantern_verify::verify_bucket(&bucket, Vec::new(), &progress).await.unwrap();
+        damaged_counts.push(report.damaged_objects.len());
+    }
+    assert_eq!(damaged_counts[0], 1);
+    assert_eq!(damaged_counts[1], 1, "known issue: verify does not check cluster/restores");
+}

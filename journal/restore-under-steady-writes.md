@@ -1,0 +1,11 @@
+# A restore under steady writes took over 80 s
+
+A model tester of the [fix that uploads before admission closes](admission-closed-before-uploads.md) restored a tenant that wrote at 30% of a 100 Mbit/s link.
+It took 82 to 88 s, with 17 to 19 s without a commit. Before that fix it took 10 to 12 s, with a gap of 8 to 10 s.
+
+The restore repeated checkpoints until one was short, for up to 60 s. At that rate they never get short, because each byte is uploaded as log, run and archive.
+
+The first attempt stopped once a checkpoint was no shorter than the one before, and had no timeout. That was worse: the restore ended only after the writes
+did, at 125 s. The timeout is now 10 s, which took the simulated restore from 85 to 36 s. Test: `restore_under_steady_writes_ends_within_a_minute`.
+
+**Open.** As many commits fail as before, 143 against 136: `restore_under_steady_writes_fails_no_commit`. Throttling the tenant during the preparation was not tried.
