@@ -8,3 +8,5 @@ replaces those rows or writes them for the first time. Ids derived from the cont
 documents that a caller adds on purpose. Another process has no such state; the note tells it to resolve the request id first.
 
 Test: `test_documents_without_ids_are_stored_once_if_they_are_added_again_after_an_unknown_outcome`. Cost: the memory of up to 256 failed batches, without their vectors.
+
+A new store object still stores such a batch twice. That has no expected-failure test, since the manual promises the reuse of ids only for the same object.

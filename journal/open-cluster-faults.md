@@ -19,9 +19,9 @@ the promise, and is expected to fail. It first checks the same cluster without t
 
 Clients that wait for each reply did not show the first fault. It needs commits that keep arriving.
 
-Three results of benchmarks have no test:
+One result of a benchmark has no test:
 
 - Commits that are refused for lagging checkpoints after a restart on empty disks. Nine simulated workloads with 30 to 120 tenants were tried. Those above 10 s
   were so without queries too, which the test above shows.
-- The goodput of 145 commits a second. It needs saturated I/O threads, which the simulated runtime lacks.
-- The failures of `reader-growth`, whose cause is unknown.
+
+The tests of [the goodput of 145 commits a second](admission.md) and of [`reader-growth`](overload-scenarios.md) are described with those results.

@@ -9,3 +9,4 @@ counterparts in TypeScript and Rust. It costs no request.
 
 Recording the id in the source too would cover other processes. It was not built: a copy needs only `read` on its source, and would
 then advance that tenant's position. Request ids stay local to a tenant, and the manual says to which one a copy's belongs.
+So `aborted` from the source in a new client is the documented behaviour, and has no expected-failure test.

@@ -13,6 +13,7 @@ mod known_issues_membership;
 mod known_issues_memory;
 mod known_issues_saturation;
 mod known_issues_status;
+mod known_issues_surge;
 mod known_issues_takeover;
 mod late_requests;
 mod orphaned_blobs;
