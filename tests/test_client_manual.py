@@ -9,7 +9,7 @@ import time
 from datetime import UTC, datetime
 
 from lantern_client import Transaction
-from local_cluster import REPOSITORY
+from local_cluster import REPOSITORY, TIMEOUT_SECONDS
 
 MANUAL = (REPOSITORY / "docs/clients.md").read_text()
 RECOVERY_GUIDE = (REPOSITORY / "docs/recovery.md").read_text()
@@ -71,6 +71,23 @@ def start_bad_deploy(tenant, schema):
 
 def read_rows(tenant):
     return {row["id"]: row["fields"] for row in tenant.query({"type": "scan"})["results"][0]["rows"]}
+
+
+def test_recipe_for_a_bad_deploy_waits_for_indexing(tenant):
+    schema = {"text": {"body": {"language": "english"}}}
+    tenant.put_schema(schema)
+    tenant.load({"id": index, "body": "Die Häuser"} for index in range(500))
+    undo_positions = start_bad_deploy(tenant, schema)
+    bad_position = tenant.commit(Transaction().upsert("bad", {}))["position"]
+    tenant.put_schema({"text": {"body": {"language": "german"}}})
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while tenant.describe().get("indexing"):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+    tenant.commit(Transaction().delete_where({"body": {"$match": "Haus"}}))
+
+    assert undo_positions([bad_position]) == []
+    assert list(read_rows(tenant)) == ["account"]
 
 
 def test_recipe_for_a_bad_deploy_repeats_only_the_good_declarations(tenant):
