@@ -597,4 +597,7 @@ The other changes move a test, or follow a signature.
 | `merge_buffers_vector_codes_only_up_to_a_share_of_the_ledger` | Fails on the reservation, and on the run's size if only the flush is undone |
 | `history_expires_although_a_node_with_a_fast_clock_handles_its_reminder` | Fails, but only in the last of its six cases |
 
-The expected failures were read, apart from those of the last commits. Those in Rust use no real time.
+The expected failures were read, apart from those of the last commits. The Rust ones among them use no real time.
+
+A model tester of the import fixes, who wrote none of them, read the last two changes. `test_import_is_resumed_after_other_imports_have_aborted_its_commits` had asserted that a
+resumed import keeps another import's rows, and its replacement is as strict. One case of `test_command_accepts_a_deeply_nested_filter` must now pass.
