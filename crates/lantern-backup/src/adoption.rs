@@ -13,7 +13,7 @@ use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::BucketError;
 use lantern_log::{LogError, Manifest, ManifestState};
 
-use crate::{Database, Generation, TENANT_CONCURRENCY};
+use crate::{Database, Generation, TENANT_CONCURRENCY, generations::raise_manifest_format};
 
 /// Returns a tombstone at position 0, above which the source may have any state of `name`.
 pub(crate) fn create_empty_tombstone(name: &TenantName) -> Manifest {
@@ -38,16 +38,41 @@ pub fn is_empty_tombstone(manifest: &Manifest) -> bool {
         == (ManifestState::Deleted, Epoch(0), Position(0))
 }
 
+/// Returns what identifies the state of `manifest`, also after a rewrite that raised its format.
+fn get_content(manifest: &Manifest) -> (ManifestState, Position, Bytes) {
+    let manifest =
+        raise_manifest_format(manifest.clone()).unwrap_or_else(|_damage| manifest.clone());
+    (manifest.state, manifest.checkpoint_position, manifest.checkpoint_state)
+}
+
 impl Database {
-    /// Makes `names` unfinished tenants of this backup. It deletes none of their objects.
-    pub(crate) async fn reset_tenants(&self, names: BTreeSet<TenantName>) -> Result<()> {
-        self.mark_unfinished(names.clone()).await?;
-        let writes = stream::iter(names).map(async |name| {
-            let old = match self.log.read_manifest(&name).await {
+    /// Makes `names` unfinished tenants of this backup, unless another run has replaced their state
+    /// of `generation`. It deletes none of their objects.
+    pub(crate) async fn reset_tenants(
+        &self,
+        names: BTreeSet<TenantName>,
+        generation: &Generation,
+    ) -> Result<()> {
+        let (replaced, mut resets) = (self.read_generation(generation).await?, Vec::new());
+        for name in names {
+            let current = match self.log.read_manifest(&name).await {
                 // No restore can read it either.
-                Err(LogError::Corruption { .. }) => return Ok(()),
+                Err(LogError::Corruption { .. }) => {
+                    self.mark_unfinished([name].into()).await?;
+                    continue;
+                }
                 result => result?,
             };
+            let replaced_content =
+                replaced.decode_manifest(&name).ok().map(|old| get_content(&old));
+            if current.as_ref().is_none_or(|current| {
+                is_empty_tombstone(current) || Some(get_content(current)) == replaced_content
+            }) {
+                resets.push((name, current));
+            }
+        }
+        self.mark_unfinished(resets.iter().map(|(name, _)| name.clone()).collect()).await?;
+        let writes = stream::iter(resets).map(async |(name, old)| {
             self.log.write_unowned_manifest(old.as_ref(), create_empty_tombstone(&name)).await?;
             anyhow::Ok(())
         });

@@ -245,7 +245,7 @@ impl Backup<'_> {
         let time = format_time_ms(generation.time_ms);
         self.verify_source_id().await?;
         ensure!(self.is_newest_run().await?, "a later run has continued the adoption");
-        self.target.reset_tenants(failed_names).await?;
+        self.target.reset_tenants(failed_names, generation).await?;
         self.record.finish_run(self.target, &self.record_etag).await?;
         Ok(time)
     }

@@ -23,6 +23,8 @@ pub(crate) struct PendingRestore {
     /// The name in the backup, and the positions of its tombstones. With any, a backup keeps its copy.
     pub source_name: TenantName,
     pub tombstone_positions: Vec<Position>,
+    /// The position of the state that is restored.
+    pub source_position: Position,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -138,13 +138,17 @@ pub async fn restore_database(
         // Once the backup has later commits of a restored tenant, the same command asks for another state.
         old_restores.retain(|old| {
             let source = manifests.decode_manifest(&old.source_name);
-            source.is_ok_and(|source| source.checkpoint_position <= old.position.next())
+            source.is_ok_and(|source| {
+                [old.source_position, old.position.next()].contains(&source.checkpoint_position)
+            })
         });
         let reads = stream::iter(names.clone()).map(async |name| {
+            let source = manifests.decode_manifest(&name)?;
             let restore = PendingRestore {
                 command_hash: command_hash.clone(),
                 name: new_name.as_ref().unwrap_or(&name).clone(),
-                position: compute_origin(&manifests.decode_manifest(&name)?).0,
+                position: compute_origin(&source).0,
+                source_position: source.checkpoint_position,
                 source_name: name.clone(),
                 tombstone_positions: Vec::new(),
             };
@@ -184,6 +188,15 @@ pub async fn restore_database(
     let failed_names = list_failed_tenants(&results);
     let summary = target.summarize_results(results, 0);
     if !failed_names.is_empty() {
+        // A rerun needs the entries of the finished tenants, but a backup need not keep their copies.
+        let finished = Vec::from_iter(plans.iter().filter_map(|(name, plan)| match plan {
+            TenantPlan::Pending(restore) if !failed_names.contains(name) => {
+                Some(PendingRestore { tombstone_positions: Vec::new(), ..restore.clone() })
+            }
+            _ => None,
+        }));
+        let is_replaced = |old: &PendingRestore| finished.iter().any(|new| new.name == old.name);
+        target.replace_pending_restores(is_replaced, &finished).await?;
         // No rerun can restore a tenant that the backup has never had, so nodes need not wait for it.
         let unfinished_names = backup.read_unfinished_tenants().await?;
         let is_unfinished = |name: &TenantName| {

@@ -136,3 +136,16 @@ async fn empty_page_does_not_make_a_used_prefix_look_empty() {
     let error = back_up_database(&source, &target, &options, &progress).await.unwrap_err();
     assert!(error.to_string().contains("neither empty nor a backup"), "{error}");
 }
+
+/// Only a listing tells an unused name from one whose manifest is lost.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a lookup needs a listing")]
+async fn unused_name_is_not_found_while_listings_never_end() {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    assert_eq!(cluster.call_operation(0, "first", Describe).await.status, 404);
+    cluster
+        .store
+        .set_listing_fault(|request, page| page.next_page_token = Some(request.prefix.clone()));
+    let status = cluster.call_operation(0, "second", Describe).await.status;
+    assert_eq!(status, 404, "known issue: a lookup needs a listing");
+}

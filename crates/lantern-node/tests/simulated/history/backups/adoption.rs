@@ -219,3 +219,36 @@ async fn backup_replaces_a_lost_object_that_is_still_listed() {
         assert_eq!(tenant.list_damaged_keys(backup).await, [""; 0]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn adoption_keeps_the_copy_that_another_run_made_of_a_failed_tenant() {
+    let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
+    first.write_backup(backup).await.unwrap();
+    // This run copies every tenant, and is killed while it waits for its second listing.
+    let options =
+        BackupOptions { listing_lag: Duration::from_secs(30), ..create_adoption_options() };
+    timeout(Duration::from_secs(20), second.write_backup_with(backup, &options)).await.unwrap_err();
+    second.cluster.store.overwrite_object(COMMON_MANIFEST_KEY, Some("damaged".into()));
+    second.write_backup(backup).await.unwrap_err();
+    let expected = json!([["second"], "tenant_not_found", ["second"]]);
+    assert_eq!(list_restored_ids(first, backup).await, expected);
+}
+
+/// Build `4e462dd` refuses a record only for another id or an unknown field.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an earlier release accepts a partial adoption")]
+async fn record_with_a_last_copy_is_refused_by_earlier_releases() {
+    let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
+    first.write_backup(backup).await.unwrap();
+    second.cluster.store.overwrite_object(COMMON_MANIFEST_KEY, Some("damaged".into()));
+    second.write_backup_with(backup, &create_adoption_options()).await.unwrap_err();
+    let record: Value =
+        lantern_api::parse_json(&backup.inspect_object("backup.json").unwrap()).unwrap();
+    assert!(record["generations"][0].is_object() && record["retention_ms"] == 0, "{record}");
+    let source_id = second.cluster.store.inspect_object("cluster/id").unwrap();
+    assert!(
+        record["database_id"].as_str().unwrap().as_bytes() != source_id
+            || record.as_object().unwrap().len() > 5,
+        "known issue: an earlier release accepts a partial adoption"
+    );
+}

@@ -175,3 +175,28 @@ async fn rerun_refuses_a_finished_tenant_of_which_the_backup_has_a_newer_state()
     let message = tenant.restore_backup(&backup, &NAMES).await.unwrap_err();
     assert!(message.contains("1 of 2 tenants failed:\ntenant: the target has"), "{message}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn rerun_into_another_database_refuses_a_tenant_whose_backup_has_changed() {
+    let (source, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    source.create_with_row("other", "a").await;
+    source.write_backup(&backup).await.unwrap();
+    let target = TestTenant::start(0).await;
+    assert!(target.restore_backup(&backup, &NAMES).await.unwrap_err().contains("1 of 2 tenants"));
+    source.with_name("other").upsert_row("b", "x").await;
+    source.write_backup(&backup).await.unwrap();
+    target.call_operation(Delete, json!({"purge": true})).await;
+    let message = target.restore_backup(&backup, &NAMES).await.unwrap_err();
+    assert!(message.contains("other: the target has this tenant"), "{message}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_copies_the_deletion_of_a_tenant_that_a_failed_command_has_restored() {
+    let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    tenant.create_with_row("other", "a").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    assert!(tenant.restore_backup(&backup, &NAMES).await.unwrap_err().contains("1 of 2 tenants"));
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.write_backup(&backup).await.unwrap();
+}
