@@ -1,0 +1,78 @@
+"""Open bugs of `lantern import`. Each test asserts the expected behavior."""
+
+import subprocess
+
+import pytest
+
+from commit_proxy import start_commit_proxy
+from local_cluster import EXECUTABLE
+
+BATCH_SIZE = 4000
+
+
+@pytest.fixture
+def commit_proxy(cluster):
+    with start_commit_proxy(cluster.urls[0]) as proxy:
+        yield proxy
+
+
+@pytest.fixture
+def run_import(commit_proxy, tenant, tmp_path):
+    """A function that imports a file of `tmp_path` through `commit_proxy`, and returns the completed process."""
+    tenant.put_schema()
+
+    def import_file(file_name):
+        command = [EXECUTABLE, "import", "--url", commit_proxy.url, "--tenant", tenant.name, "--concurrency=1"]
+        options = {"cwd": tmp_path, "env": {"XDG_STATE_HOME": tmp_path}}
+        return subprocess.run([*command, file_name], capture_output=True, text=True, **options)
+
+    return import_file
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a comma hides the spaced codes of a list")
+def test_duckdb_list_of_spaced_codes_is_not_split_into_integers(run_import, tenant, tmp_path):
+    # DuckDB's CSV output for ['555 1234', '555 9876'].
+    cell = "[555 1234, 555 9876]"
+    (tmp_path / "rows.csv").write_text(f'id,phones\na,"{cell}"\n')
+    result = run_import("rows.csv")
+    if result.returncode:
+        assert "--column-type" in result.stderr
+        return
+    [row] = tenant.query({"type": "scan"}, linearizable=True)["results"][0]["rows"]
+    if row["fields"]["phones"] not in (cell, ["555 1234", "555 9876"]):
+        pytest.fail(f"the cell {cell} is stored as {row['fields']['phones']}")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the ambiguity checks match valid files")
+@pytest.mark.parametrize(
+    ("content", "suggested_flag"),
+    [
+        ('"Sales\n2026",,,\n,,,\nname,team,units,price\nx,y,1,2\nz,w,3,4\n', "--header-line"),
+        ('name,point\nx,"(40.7120, -74.0060)"\nz,"(34.0522, -118.2437)"\n', "--column-type"),
+    ],
+    ids=["multiline_title", "signed_coordinates"],
+)
+def test_unambiguous_csv_file_needs_no_format_flag(run_command, tenant, tmp_path, content, suggested_flag):
+    (tmp_path / "rows.csv").write_text(content)
+    try:
+        run_command("import", "--generate-ids", "rows.csv")
+    except subprocess.CalledProcessError as error:
+        if suggested_flag not in error.stderr:
+            raise
+        pytest.fail(error.stderr)
+    assert tenant.query({"type": "count"}, linearizable=True)["results"][0]["count"] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="any new import supersedes the interrupted ones")
+def test_import_is_resumed_after_an_import_of_other_ids(run_import, commit_proxy, tenant, tmp_path):
+    (tmp_path / "rows.jsonl").write_text("".join(f'{{"id": {index}}}\n' for index in range(2 * BATCH_SIZE)))
+    (tmp_path / "other.jsonl").write_text('{"id": "other"}\n')
+    commit_proxy.is_delayed = lambda body: b'"id":"%d"' % BATCH_SIZE in body
+    assert "run the same command again" in run_import("rows.jsonl").stderr
+    commit_proxy.is_delayed = lambda body: False
+    run_import("other.jsonl").check_returncode()
+    result = run_import("rows.jsonl")
+    if "cannot be resumed: a later import" in result.stderr:
+        pytest.fail(result.stderr)
+    result.check_returncode()
+    assert tenant.query({"type": "count"}, linearizable=True)["results"][0]["count"] == 2 * BATCH_SIZE + 1
