@@ -6,4 +6,4 @@
 
 **Not fixed.** Untried proposal: retry on `overloaded` in `resolve_batch`.
 
-**Test.** None yet. The failure depends on the wall-clock rate of the quota relative to the request timeout.
+**Test.** `test_import_follows_an_interrupted_one_under_a_low_commit_quota` is expected to fail.

@@ -21,8 +21,9 @@ def run_import(commit_proxy, tenant, tmp_path):
     """A function that imports a file of `tmp_path` through `commit_proxy`, and returns the completed process."""
     tenant.put_schema()
 
-    def import_file(file_name):
-        command = [EXECUTABLE, "import", "--url", commit_proxy.url, "--tenant", tenant.name, "--concurrency=1"]
+    def import_file(file_name, concurrency=1):
+        command = [EXECUTABLE, "import", "--url", commit_proxy.url, "--tenant", tenant.name]
+        command.append(f"--concurrency={concurrency}")
         options = {"cwd": tmp_path, "env": {"XDG_STATE_HOME": tmp_path}}
         return subprocess.run([*command, file_name], capture_output=True, text=True, **options)
 
@@ -76,3 +77,17 @@ def test_import_is_resumed_after_an_import_of_other_ids(run_import, commit_proxy
         pytest.fail(result.stderr)
     result.check_returncode()
     assert tenant.query({"type": "count"}, linearizable=True)["results"][0]["count"] == 2 * BATCH_SIZE + 1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="64 aborts must pass the quota within one timeout")
+def test_import_follows_an_interrupted_one_under_a_low_commit_quota(run_import, commit_proxy, tenant, tmp_path):
+    (tmp_path / "rows.jsonl").write_text("".join(f'{{"id": {index}}}\n' for index in range(2 * BATCH_SIZE)))
+    (tmp_path / "other.jsonl").write_text('{"id": "other"}\n')
+    commit_proxy.is_delayed = lambda body: b'"id":"%d"' % BATCH_SIZE in body
+    assert "run the same command again" in run_import("rows.jsonl", concurrency=64).stderr
+    commit_proxy.is_delayed = lambda body: False
+    tenant.put_settings({"quotas": {"commits_per_second": 1}})
+    result = run_import("other.jsonl")
+    if "cannot resolve the commits of an interrupted import" in result.stderr:
+        pytest.fail(result.stderr)
+    result.check_returncode()
