@@ -3,7 +3,7 @@ import urllib.request
 
 import pytest
 from langchain_core.documents import Document
-from langchain_core.embeddings import Embeddings
+from langchain_core.embeddings import DeterministicFakeEmbedding, Embeddings
 from langchain_tests.integration_tests import VectorStoreIntegrationTests
 
 from commit_proxy import start_commit_proxy
@@ -249,3 +249,39 @@ def test_documents_are_stored_once_if_the_repetition_fails_too(cluster, tenant, 
         proxy.is_delayed = lambda body: False
         store.add_texts(texts[failed_index:])
         assert tenant.describe()["row_count"] == len(texts)
+
+
+def test_documents_are_stored_once_if_the_retry_is_shorter_than_the_failed_batch(cluster, tenant):
+    texts = [f"text {index}" for index in range(10)]
+
+    def commit_without_reply(body):
+        if b'"text 0"' not in body:
+            return False
+        urllib.request.urlopen(f"{cluster.urls[0]}/v1/tenants/{tenant.name}/commit", body).close()
+        return True
+
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        store = LanternVectorStore(client.get_tenant(tenant.name), DeterministicFakeEmbedding(size=2))
+        proxy.is_delayed = commit_without_reply
+        for text_count in (5, 10):
+            try:
+                store.add_texts(texts[:text_count])
+            except UnknownOutcomeError:
+                continue
+            raise AssertionError(f"add_texts of {text_count} texts did not raise UnknownOutcomeError")
+        proxy.is_delayed = lambda body: False
+        store.add_texts(texts[:5])
+        store.add_texts(texts[5:])
+    assert tenant.query({"type": "count"}, linearizable=True)["results"][0]["count"] == len(texts)
+
+
+def test_equal_documents_keep_their_count_if_the_retry_has_another_order(cluster, tenant):
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        store = LanternVectorStore(client.get_tenant(tenant.name), DeterministicFakeEmbedding(size=2))
+        proxy.is_delayed = lambda body: True
+        with pytest.raises(UnknownOutcomeError):
+            store.add_texts(["a", "a", "b"])
+        proxy.deliver_commits()
+        proxy.is_delayed = lambda body: False
+        row_ids = store.add_texts(["b", "a"]) + store.add_texts(["c", "a"])
+    assert len(set(row_ids)) == tenant.describe()["row_count"] == 4

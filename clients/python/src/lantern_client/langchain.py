@@ -1,7 +1,5 @@
 """A LangChain vector store. It needs the extra `lantern-client[langchain]`."""
 
-import contextlib
-from collections import deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, Self, TypeVar
 
@@ -13,6 +11,7 @@ from langchain_core.vectorstores import VectorStore
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
 from ._blocking import Tenant
+from ._document_ids import UnconfirmedIds
 from ._encoding import decode_vector, describe_operation, encode_json, encode_vector, reject_missing_restrictions
 from ._load_commits import LoadCommits, is_generation_error, resolve_failed_loads
 from ._transaction import Transaction, generate_request_id
@@ -23,7 +22,7 @@ T = TypeVar("T")
 
 MAX_ID_COUNT = 10_000
 DEFAULT_BATCH_SIZE = 500
-MAX_UNKNOWN_BATCH_COUNT = 256
+RETRY_ADVICE = "add them again from that index with this store object, or first resolve request_id"
 # The reciprocal rank fusion of a row that is first on both sides.
 MAX_FUSED_SCORE = 2 / 61
 
@@ -68,8 +67,7 @@ class LanternVectorStore(VectorStore):
         self._metadata_field = metadata_field
         self._expected_settings = {"dimensions": dimensions, "metric": metric, "language": language}
         self._schema: Schema | None = None
-        # The encoded documents and the row ids of each batch whose commit had an unknown outcome.
-        self._unknown_batches: deque[tuple[list[bytes], list[str]]] = deque(maxlen=MAX_UNKNOWN_BATCH_COUNT)
+        self._unconfirmed_ids = UnconfirmedIds()
         if create_schema:
             dimensions = dimensions or len(embedding.embed_query("dimensions"))
             if metric is None or language is None:
@@ -145,33 +143,37 @@ class LanternVectorStore(VectorStore):
                 raise type(error)(f"the document at index {index} is invalid: {error}{suffix}") from None
         commits = LoadCommits(self._tenant, self._tenant._look_up_incarnation())
         resolve_failed_loads(self._tenant, commits)
-        documents = list(zip(ids, rows, strict=True))
-        repeated_count = 0
-        if repeated_batch := self._find_unknown_batch(documents):
-            repeated_count = len(repeated_batch[1])
-            row_ids[:repeated_count] = repeated_batch[1]
-        for start in range(0, len(texts), batch_size):
-            batch = slice(start, start + batch_size)
-            vectors = self._embedding.embed_documents(texts[batch])
-            transaction = Transaction()
-            for row_id, fields, vector in zip(row_ids[batch], rows[batch], vectors, strict=True):
-                transaction.upsert(row_id, {**fields, self._vector_field: np.asarray(vector, dtype=float)})
-            try:
-                self._tenant.commit(commits.bind_transaction(transaction))
-            except LanternError as error:
-                # This commit or an earlier call may have saved these documents.
-                unknown = slice(start, max(repeated_count, batch.stop if error.outcome == "unknown" else start))
-                if not all(ids[unknown]):
-                    self._remove_unknown_batch(repeated_batch)
-                    self._unknown_batches.append(([*map(encode_json, documents[unknown])], row_ids[unknown]))
-                    error.add_note("add them again from that index with this store object, or first resolve request_id")
-                status = "may have been removed" if is_generation_error(error) else "are saved"
-                error.add_note(f"operations[0] is the document at index {start}; those before it {status}")
-                raise
-            finally:
-                commits.record_unknown_outcomes()
-            if batch.stop >= repeated_count:
-                self._remove_unknown_batch(repeated_batch)
+        # The documents whose generated id is in a commit with an unknown outcome, of this call or an earlier one.
+        unconfirmed_indexes: set[int] = set()
+        try:
+            for index, fields in enumerate(rows):
+                if not ids[index] and (earlier_id := self._unconfirmed_ids.take_id(fields)):
+                    row_ids[index] = earlier_id
+                    unconfirmed_indexes.add(index)
+            for start in range(0, len(texts), batch_size):
+                indexes = range(start, min(start + batch_size, len(texts)))
+                vectors = self._embedding.embed_documents(texts[start : indexes.stop])
+                transaction = Transaction()
+                for index, vector in zip(indexes, vectors, strict=True):
+                    fields = {**rows[index], self._vector_field: np.asarray(vector, dtype=float)}
+                    transaction.upsert(row_ids[index], fields)
+                new_indexes = {index for index in indexes if not ids[index]} - unconfirmed_indexes
+                unconfirmed_indexes |= new_indexes
+                try:
+                    self._tenant.commit(commits.bind_transaction(transaction))
+                except LanternError as error:
+                    if error.outcome != "unknown":
+                        unconfirmed_indexes -= new_indexes
+                    if unconfirmed_indexes:
+                        error.add_note(RETRY_ADVICE)
+                    status = "may have been removed" if is_generation_error(error) else "are saved"
+                    error.add_note(f"operations[0] is the document at index {start}; those before it {status}")
+                    raise
+                unconfirmed_indexes.difference_update(indexes)
+        finally:
+            commits.record_unknown_outcomes()
+            for index in sorted(unconfirmed_indexes, reverse=True):
+                self._unconfirmed_ids.add_id(rows[index], row_ids[index])
         return row_ids
 
     def delete(self, ids: Iterable[str] | None = None, **kwargs: Any) -> bool:
@@ -278,19 +280,6 @@ class LanternVectorStore(VectorStore):
         vectors: list[Any] = [decode_vector(row["fields"][self._vector_field]) for row in rows]
         indexes = maximal_marginal_relevance(np.asarray(vector), vectors, lambda_mult, k)
         return [self._create_document(rows[index]) for index in indexes]
-
-    def _find_unknown_batch(self, documents: Sequence[object]) -> tuple[list[bytes], list[str]] | None:
-        """Returns the batch with which `documents` start. It may be saved, so new row ids would duplicate it."""
-        for encodings, row_ids in list(self._unknown_batches):
-            pairs = zip(encodings, map(encode_json, documents), strict=False)
-            if len(documents) >= len(encodings) and all(expected == actual for expected, actual in pairs):
-                return encodings, row_ids
-        return None
-
-    def _remove_unknown_batch(self, batch: tuple[list[bytes], list[str]] | None) -> None:
-        if batch:
-            with contextlib.suppress(ValueError):
-                self._unknown_batches.remove(batch)
 
     def _read_declarations(self) -> dict[str, Any]:
         """Returns the settings of both fields, also from a declaration that is still being indexed."""
