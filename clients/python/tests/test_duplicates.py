@@ -366,3 +366,12 @@ def test_unpin_keeps_the_pin_that_expires_last(other):
     long_pin = other.pin_snapshot(3600)
     other.unpin_snapshot(other.pin_snapshot(600)["position"])
     assert other.list_snapshots()["snapshots"] == [long_pin]
+
+
+@pytest.mark.parametrize("method_name", ["renew_pin", "create_pin"])
+def test_unpin_keeps_the_renewed_pin_of_another_caller(other, method_name):
+    first_pin, second_pin = other.pin_snapshot(3600), other.pin_snapshot(600)
+    assert first_pin["position"] == second_pin["position"]
+    renewed_pin = getattr(other, method_name)(pin_id=second_pin["id"], ttl_seconds=7200)
+    other.unpin_snapshot(first_pin["position"])
+    assert other.list_snapshots()["snapshots"] == [renewed_pin]

@@ -44,15 +44,3 @@ def test_decoded_json_column_with_only_strings_is_not_decoded_again(tenant):
     tenant.put_schema()
     tenant.load(frame)
     assert tenant.query({"type": "scan"})["results"][0]["rows"][0]["fields"] == {"version": "3.10"}
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the session orders pins by their initial expiry")
-def test_unpin_keeps_the_renewed_pin_of_another_caller(tenant):
-    tenant.put_schema()
-    first_pin, second_pin = tenant.pin_snapshot(3600), tenant.pin_snapshot(600)
-    assert first_pin["position"] == second_pin["position"]
-    tenant.renew_pin(second_pin["id"], 7200)
-    tenant.unpin_snapshot(first_pin["position"])
-    [remaining_pin] = tenant.list_snapshots()["snapshots"]
-    if remaining_pin["id"] != second_pin["id"]:
-        pytest.fail("unpin_snapshot removed the pin that was renewed with ttl_seconds=7200")

@@ -1,5 +1,7 @@
 /** What a client has learned about tenants and about the nodes' clocks. */
 
+import type { Pin } from "./types.js";
+
 export const MAX_PENDING_REQUEST_COUNT = 100_000;
 const MAX_CLOCK_SAMPLE_COUNT = 32;
 const MAX_PINNED_POSITION_COUNT = 1024;
@@ -61,6 +63,13 @@ export function addSnapshotPin(session: TenantSession, position: number, pin: Sn
   const unpinnedEntry = pins.size >= MAX_PINNED_POSITION_COUNT && [...pins].find(([, ids]) => ids.length === 0);
   if (unpinnedEntry) pins.delete(unpinnedEntry[0]);
   insertBounded(pins, position, pinIds, MAX_PINNED_POSITION_COUNT);
+}
+
+/** Updates the expiry of `renewedPin`, if that is a remaining pin of `pinSnapshot`. Returns `renewedPin`. */
+export function recordPinRenewal(session: TenantSession, renewedPin: Pin): Pin {
+  const pin = session.snapshotPinIds?.get(renewedPin.position)?.find(({ id }) => id === renewedPin.id);
+  if (pin) pin.expiresAt = Math.max(pin.expiresAt, Number(renewedPin.expires_at));
+  return renewedPin;
 }
 
 /** Readings of the nodes' clocks. A query echoes them, so that an owner notices if its own clock has stopped. */

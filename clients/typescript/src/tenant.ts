@@ -6,7 +6,7 @@ import { encodeJson, encodeQueryVector, rejectMissingRestrictions } from "./enco
 import { LoadCommits } from "./load-commits.js";
 import { type LoadOptions, type LoadProgress, type Records, runLoad } from "./loading.js";
 import { type Call, NODE_TIMEOUT_MS, type Router } from "./routing.js";
-import { addCopyTarget, addSnapshotPin } from "./sessions.js";
+import { addCopyTarget, addSnapshotPin, recordPinRenewal } from "./sessions.js";
 import type { PendingRequests, TenantGeneration, TenantSession } from "./sessions.js";
 import { generateRequestId, type Transaction } from "./transaction.js";
 import type * as api from "./types.js";
@@ -218,12 +218,14 @@ export class Tenant {
   /** Pins the current position for `at_position` reads. */
   async createPin(ttlSeconds = 3600, pinId: string = generateRequestId()): Promise<api.Pin> {
     const body = encodeJson({ ttl_seconds: ttlSeconds });
-    return this.#sendChange("PUT", formatPinPath(pinId), { body, timeoutMs: this.#client.maintenanceTimeoutMs });
+    const timeoutMs = this.#client.maintenanceTimeoutMs;
+    return recordPinRenewal(this.#session, await this.#sendChange("PUT", formatPinPath(pinId), { body, timeoutMs }));
   }
 
   /** Makes a pin last at least `ttlSeconds` from now. Fails with `snapshot_expired` if it is gone. */
   async renewPin(pinId: string, ttlSeconds = 3600): Promise<api.Pin> {
-    return this.#sendChange("POST", `${formatPinPath(pinId)}/renew`, { body: encodeJson({ ttl_seconds: ttlSeconds }) });
+    const body = encodeJson({ ttl_seconds: ttlSeconds });
+    return recordPinRenewal(this.#session, await this.#sendChange("POST", `${formatPinPath(pinId)}/renew`, { body }));
   }
 
   /** Removes a pin, if it exists. */

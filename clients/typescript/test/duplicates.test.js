@@ -315,3 +315,14 @@ test("an unpin keeps the pin that expires last", async (context) => {
   await other.unpinSnapshot((await other.pinSnapshot(600)).position);
   assert.deepEqual((await other.listSnapshots()).snapshots, [longPin]);
 });
+
+for (const methodName of ["renewPin", "createPin"]) {
+  test(`an unpin keeps the pin that another caller has renewed with ${methodName}`, async (context) => {
+    const { other } = await createHandles(context);
+    const { position } = await other.pinSnapshot(3600);
+    const { id } = await other.pinSnapshot(600);
+    const renewedPin = await (methodName === "renewPin" ? other.renewPin(id, 7200) : other.createPin(7200, id));
+    await other.unpinSnapshot(position);
+    assert.deepEqual((await other.listSnapshots()).snapshots, [renewedPin]);
+  });
+}

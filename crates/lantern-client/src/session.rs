@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lantern_api::{ClockEcho, ClockSample, Epoch, Position, TenantName};
+use lantern_api::{ClockEcho, ClockSample, Epoch, PinnedSnapshot, Position, TenantName};
 use parking_lot::Mutex;
 use reqwest::Url;
 use tokio::time::Instant;
@@ -43,6 +43,16 @@ impl TenantSession {
             let entry = self.snapshot_pin_ids.iter().min_by_key(|(_, ids)| !ids.is_empty());
             let evicted_position = *entry.expect("the map is not empty").0;
             self.snapshot_pin_ids.remove(&evicted_position);
+        }
+    }
+
+    /// Updates `expires_at` of `pin_id`, if that is a remaining pin of `pin_snapshot`.
+    pub(crate) fn record_pin_renewal(&mut self, pin_id: &str, reply: &PinnedSnapshot) {
+        if let Some(pins) = self.snapshot_pin_ids.get_mut(&reply.position)
+            && let Some(pin) = pins.iter().find(|(_, id)| id == pin_id).cloned()
+        {
+            pins.remove(&pin);
+            pins.insert((pin.0.max(reply.expires_at), pin.1));
         }
     }
 

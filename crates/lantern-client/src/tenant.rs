@@ -255,14 +255,21 @@ impl TenantClient {
         call.body = encode_body(&PinRequest { ttl_seconds });
         call.timeout = self.client.get_options().maintenance_timeout;
         call.node_timeout = Duration::MAX;
-        self.client.send(call).await
+        self.send_pin_call(pin_id, call).await
     }
 
     /// Makes a pin last at least `ttl_seconds` from now. Fails with `snapshot_expired` if it is gone.
     pub async fn renew_pin(&self, pin_id: &str, ttl_seconds: u64) -> Result<PinnedSnapshot, Error> {
         check_path_segment("pin_id", pin_id)?;
         let call = self.create_call(Method::POST, &["pins", pin_id, "renew"]);
-        self.client.send(Call { body: encode_body(&PinRequest { ttl_seconds }), ..call }).await
+        let body = encode_body(&PinRequest { ttl_seconds });
+        self.send_pin_call(pin_id, Call { body, ..call }).await
+    }
+
+    async fn send_pin_call(&self, pin_id: &str, call: Call<'_>) -> Result<PinnedSnapshot, Error> {
+        let pin = self.client.send(call).await?;
+        self.session.lock().record_pin_renewal(pin_id, &pin);
+        Ok(pin)
     }
 
     /// Removes a pin, if it exists.

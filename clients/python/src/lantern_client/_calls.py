@@ -330,7 +330,9 @@ class BaseTenant:
     @define_method
     def renew_pin(self, pin_id: str, ttl_seconds: int = 3600) -> Call[Pin]:
         """Makes a pin last at least `ttl_seconds` from now. Fails with `snapshot_expired` if it is gone."""
-        return self._create_call("POST", f"{format_pin_path(pin_id)}/renew", encode_json({"ttl_seconds": ttl_seconds}))
+        call = self._create_call("POST", f"{format_pin_path(pin_id)}/renew", encode_json({"ttl_seconds": ttl_seconds}))
+        call.record_reply = self._session.record_pin_renewal
+        return call
 
     @define_method
     def delete_pin(self, pin_id: str) -> Call[DeletedPin]:
@@ -389,6 +391,7 @@ class BaseTenant:
     def _create_pin_call(self, pin_id: str, ttl_seconds: int) -> Call[Any]:
         call = self._create_call("PUT", format_pin_path(pin_id), encode_json({"ttl_seconds": ttl_seconds}))
         call.timeout, call.node_timeout = self._client.maintenance_timeout, math.inf
+        call.record_reply = self._session.record_pin_renewal
         return call
 
     def _create_maintenance_call(self, path: str, body: bytes = b"", kind: CallKind = "maintenance") -> Call[Any]:

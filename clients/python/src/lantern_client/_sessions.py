@@ -5,7 +5,8 @@ import math
 import threading
 import time
 from collections import OrderedDict
-from typing import NamedTuple
+from collections.abc import Mapping
+from typing import Any, NamedTuple
 
 MAX_PENDING_REQUEST_COUNT = 100_000
 MAX_CLOCK_SAMPLE_COUNT = 32
@@ -71,6 +72,15 @@ class TenantSession:
             if len(self.snapshot_pin_ids) > MAX_PINNED_POSITION_COUNT:
                 _, evicted_position = min((bool(ids), other) for other, ids in self.snapshot_pin_ids.items())
                 del self.snapshot_pin_ids[evicted_position]
+
+    def record_pin_renewal(self, reply: Mapping[str, Any]) -> None:
+        """Updates `expires_at` of the pin in `reply`, if that is a remaining pin of `pin_snapshot`."""
+        with self._lock:
+            pins = self.snapshot_pin_ids.get(reply["position"], [])
+            pins[:] = sorted(
+                (max(expires_at, reply["expires_at"]) if pin_id == reply["id"] else expires_at, pin_id)
+                for expires_at, pin_id in pins
+            )
 
     def take_snapshot_pin(self, position: int) -> tuple[int, str] | None:
         """Returns the pin at `position` that expires first, or `None` if all have been taken."""

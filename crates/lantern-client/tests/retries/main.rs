@@ -377,3 +377,21 @@ async fn unpin_keeps_the_pin_that_expires_last() {
     let requests = requests.lock();
     assert_eq!(requests[5], requests[3]);
 }
+
+#[tokio::test]
+async fn unpin_keeps_the_renewed_pin_of_another_caller() {
+    let lookup = create_json_reply(json!({"incarnation": 1, "drop_generation": 0}));
+    let replies = [3600, 60, 7200, 0].map(|expires_at| {
+        let pin = json!({"id": "", "position": 7, "expires_at": expires_at});
+        [lookup.clone(), create_json_reply(pin)]
+    });
+    let (tenant, requests) = start_recording_server(replies.concat()).await;
+    let position = tenant.pin_snapshot(3600).await.unwrap().position;
+    tenant.pin_snapshot(60).await.unwrap();
+    let second_request = requests.lock()[3].clone();
+    let second_id = second_request.split(['/', ' ']).find(|part| part.starts_with("_snapshot_"));
+    tenant.renew_pin(second_id.unwrap(), 7200).await.unwrap();
+    tenant.unpin_snapshot(position).await.unwrap();
+    let requests = requests.lock();
+    assert_eq!(requests[7], requests[1]);
+}
