@@ -30,20 +30,6 @@ def run_import(commit_proxy, tenant, tmp_path):
     return import_file
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a comma hides the spaced codes of a list")
-def test_duckdb_list_of_spaced_codes_is_not_split_into_integers(run_import, tenant, tmp_path):
-    # DuckDB's CSV output for ['555 1234', '555 9876'].
-    cell = "[555 1234, 555 9876]"
-    (tmp_path / "rows.csv").write_text(f'id,phones\na,"{cell}"\n')
-    result = run_import("rows.csv")
-    if result.returncode:
-        assert "--column-type" in result.stderr
-        return
-    [row] = tenant.query({"type": "scan"}, linearizable=True)["results"][0]["rows"]
-    if row["fields"]["phones"] not in (cell, ["555 1234", "555 9876"]):
-        pytest.fail(f"the cell {cell} is stored as {row['fields']['phones']}")
-
-
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the ambiguity checks match valid files")
 @pytest.mark.parametrize(
     ("content", "suggested_flag"),

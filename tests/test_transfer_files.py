@@ -64,7 +64,16 @@ def test_header_with_unnamed_columns_is_not_skipped(run_command, tenant, tmp_pat
 
 
 @pytest.mark.parametrize(
-    "cell", ["(3.10, 3.11)", "[(3.10, 3.11)]", "{'p': (3.9, 3.10)}", "{'p': [555 1234]}", "[[555 1234], [555 9876]]"]
+    "cell",
+    [
+        "(3.10, 3.11)",
+        "[(3.10, 3.11)]",
+        "{'p': (3.9, 3.10)}",
+        "{'p': [555 1234]}",
+        "[[555 1234], [555 9876]]",
+        "{'p': [555 1234, 555 9876]}",
+        r"{'name': 'O\'Neil', 'p': [555 1234]}",
+    ],
 )
 def test_nested_numeric_code_needs_a_column_type(run_command, tmp_path, cell):
     (tmp_path / "rows.csv").write_text(f'id,code\na,"{cell}"\n')
@@ -78,6 +87,13 @@ def test_unambiguous_nested_value_needs_no_column_type(run_command, tmp_path, ce
     (tmp_path / "rows.csv").write_text(f'id,code\na,"{cell}"\n')
     run_command("import", "rows.csv")
     assert json.loads(run_command("export").splitlines()[1])["fields"] == {"code": expected}
+
+
+@pytest.mark.parametrize("codes", [["555 1234", "555 9876"], ["555 123", "555 987"], ["112", "555 1234"]])
+def test_duckdb_list_of_spaced_codes_is_not_split_into_integers(run_command, tmp_path, codes):
+    (tmp_path / "rows.csv").write_text(f'id,phones\na,"[{", ".join(codes)}]"\n')
+    run_command("import", "rows.csv")
+    assert json.loads(run_command("export").splitlines()[1])["fields"] == {"phones": codes}
 
 
 def test_vector_flag_keeps_the_metric_of_a_pending_field(run_command, tenant, tmp_path):

@@ -33,6 +33,18 @@ pub(crate) fn parse_vector(text: &str) -> Option<Value> {
         .or_else(|| parse_python_literal(text))
 }
 
+/// Returns the parts of a Python literal that are outside its strings.
+pub(super) fn split_at_strings(text: &str) -> impl Iterator<Item = &str> {
+    let mut parser = Parser { remainder: text };
+    std::iter::from_fn(move || {
+        if let Some(quote) = ["'", "\""].into_iter().find(|quote| parser.consume_token(quote)) {
+            parser.parse_string(quote)?;
+        }
+        (!parser.remainder.is_empty())
+            .then(|| parser.consume_until(|character| matches!(character, '\'' | '"')))
+    })
+}
+
 type ElementParser = fn(&str, bool) -> Option<Value>;
 
 struct Parser<'a> {
@@ -106,9 +118,16 @@ impl<'a> Parser<'a> {
         closing_bracket: &str,
         depth: usize,
     ) -> Option<Value> {
+        // Python has a comma between all elements, and NumPy between none. A list with both
+        // separators, such as `[555 1234, 555 9876]`, holds unquoted strings.
+        let (mut uses_commas, mut follows_comma) = (None, None);
         while !self.consume_token(closing_bracket) {
+            uses_commas = uses_commas.or(follows_comma);
+            if uses_commas != follows_comma {
+                return None;
+            }
             elements.push(self.parse_python_value(depth + 1)?);
-            self.consume_token(",");
+            follows_comma = Some(self.consume_token(","));
         }
         Some(elements.into())
     }

@@ -1,7 +1,10 @@
 //! Codes that are spelled like numbers or dates, such as the arXiv id 2301.10000, the versions 1.10
 //! and 2024.1.5, and the address 10.100.200.101. A conversion would lose their text.
 
-use super::{ColumnType, literal::is_tuple};
+use super::{
+    ColumnType,
+    literal::{is_tuple, split_at_strings},
+};
 
 /// What the spellings of a column's cells say about their meaning. A field named `*_cell` describes
 /// the first such cell.
@@ -46,7 +49,7 @@ impl NumberSpellings {
             );
             // Without a key or a comma, nested lists are a matrix of NumPy.
             let has_nested_spaced_list = text.contains([':', ','])
-                && (text.split(['\'', '"']).step_by(2))
+                && split_at_strings(text)
                     .flat_map(|unquoted_text| unquoted_text.split('[').skip(1))
                     .filter_map(|list| Some(list.split_once(']')?.0.trim()))
                     .any(|elements| has_only_digits(elements, b' ') && elements.contains(' '));
