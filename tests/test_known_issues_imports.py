@@ -30,26 +30,6 @@ def run_import(commit_proxy, tenant, tmp_path):
     return import_file
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the ambiguity checks match valid files")
-@pytest.mark.parametrize(
-    ("content", "suggested_flag"),
-    [
-        ('"Sales\n2026",,,\n,,,\nname,team,units,price\nx,y,1,2\nz,w,3,4\n', "--header-line"),
-        ('name,point\nx,"(40.7120, -74.0060)"\nz,"(34.0522, -118.2437)"\n', "--column-type"),
-    ],
-    ids=["multiline_title", "signed_coordinates"],
-)
-def test_unambiguous_csv_file_needs_no_format_flag(run_command, tenant, tmp_path, content, suggested_flag):
-    (tmp_path / "rows.csv").write_text(content)
-    try:
-        run_command("import", "--generate-ids", "rows.csv")
-    except subprocess.CalledProcessError as error:
-        if suggested_flag not in error.stderr:
-            raise
-        pytest.fail(error.stderr)
-    assert tenant.query({"type": "count"}, linearizable=True)["results"][0]["count"] == 2
-
-
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="any new import supersedes the interrupted ones")
 def test_import_is_resumed_after_an_import_of_other_ids(run_import, commit_proxy, tenant, tmp_path):
     (tmp_path / "rows.jsonl").write_text("".join(f'{{"id": {index}}}\n' for index in range(2 * BATCH_SIZE)))

@@ -104,3 +104,17 @@ def test_vector_flag_keeps_the_metric_of_a_pending_field(run_command, tenant, tm
     (tmp_path / "rows.jsonl").write_text('{"id": "a", "v": [1, 2]}')
     assert "still being indexed" in get_error(run_command, "import", "--vector=v:2", "rows.jsonl")
     assert tenant.describe()["indexing"]["v"]["vector"]["metric"] == "dot"
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        '"Sales\n2026",,,\n,,,\nname,team,units,price\nx,y,1,2\nz,w,3,4\n',
+        'name,point\nx,"(40.7120, -74.0060)"\nz,"(34.0522, -118.2437)"\n',
+    ],
+    ids=["multiline_title", "signed_coordinates"],
+)
+def test_unambiguous_csv_file_needs_no_format_flag(run_command, tenant, tmp_path, content):
+    (tmp_path / "rows.csv").write_text(content)
+    run_command("import", "--generate-ids", "rows.csv")
+    assert tenant.query({"type": "count"}, linearizable=True)["results"][0]["count"] == 2

@@ -86,9 +86,9 @@ fn find_key_row<'a>(rows: &'a [Row], id_key: &str) -> Option<&'a Row> {
     (!is_record).then_some(row)
 }
 
-/// Returns whether `row` may follow `previous` without an empty row between them.
+/// Returns whether `row` follows `previous` without an empty row between them.
 fn is_adjacent(previous: &Row, row: &Row) -> bool {
-    previous.line + 1 == row.line || previous.bytes.contains(&b'\n')
+    previous.last_line + 1 == row.line
 }
 
 /// Finds the first row that has several cells and is as wide as the median row.

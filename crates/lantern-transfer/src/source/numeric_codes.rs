@@ -70,13 +70,9 @@ impl NumberSpellings {
                 && !text.split('.').map(str::len).eq([2, 2, 4]);
             record_cell(&mut self.version_cell, is_version);
         }
-        for number in text.split(separators).filter(|number| !matches!(*number, "" | "NULL")) {
-            self.has_quantity |= !is_unsigned_number(number);
-            if self.has_quantity {
-                return;
-            }
-            record_cell(&mut self.lossy_cell, is_numeric_code(number));
-        }
+        let mut numbers = text.split(separators).filter(|number| !matches!(*number, "" | "NULL"));
+        self.has_quantity = self.has_quantity || !numbers.clone().all(is_unsigned_number);
+        record_cell(&mut self.lossy_cell, !self.has_quantity && numbers.any(is_numeric_code));
     }
 
     /// Returns a cell that may be a code although it fits `column_type`, and the type that keeps its

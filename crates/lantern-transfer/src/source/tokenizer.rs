@@ -31,6 +31,8 @@ pub(super) struct Cell<'a> {
 pub(super) struct Row {
     /// The line on which the row starts, counted from 1.
     pub(super) line: u64,
+    /// The line on which the row ends.
+    pub(super) last_line: u64,
     /// The contents of all cells, concatenated.
     pub(super) bytes: Vec<u8>,
     /// The end of each cell in `bytes`, and whether the cell was quoted.
@@ -98,6 +100,7 @@ impl<R: BufRead> RowReader<R> {
             while offset <= self.line.len() {
                 offset = self.read_cell(offset, row)? + 1;
             }
+            row.last_line = self.line_number;
         }
         Ok(!row.bytes.is_empty())
     }
