@@ -1,4 +1,4 @@
-# Generated ids differ from those of the previous release
+# Generated ids differed from those of the previous release
 
 **Found by** a model tester of the fixes to the clients.
 
@@ -7,9 +7,15 @@ and 4 for 2 with the CSV header `Body` and `--text body`, or with a list of floa
 
 **Cause.** The release hashed the converted fields. Since [that duplicated rows](import-repeated-after-schema-change.md), an id depends on its file alone.
 
-**Fix.** None; the bug is open. Restoring the released ids would restore their dependence on the schema and the other files.
-Deleting the released id in the same commit was not attempted.
+**Fix.** The import computes both ids. Where they differ, it looks up the release's before it commits the batch, and a record keeps that id if the row exists.
 
-**Tests.** `test_generated_ids_equal_the_released_ones` is an expected failure. It passes with the release.
+| Rejected design | Why |
+|---|---|
+| Always generate the release's id | It depends on the schema and the other files, so a repeated import would duplicate rows again |
+| Delete the release's id in the same commit | Edges and other references to the row would lose their target |
 
-**Cost.** An upgrade step: delete the rows of such a file before importing it again.
+**Test.** `test_generated_ids_equal_the_released_ones` failed before the fix. As an expected failure, it required the release's ids in an empty tenant.
+No import can meet that together with `generated_ids_do_not_depend_on_other_shards`, since the release gave `month=10` one id alone and another beside `month=09`.
+The test now stores all or some of the release's rows first, and requires that two imports overwrite them and add no duplicate.
+
+**Cost.** A second hash of each converted record, and one query for each batch in which the ids differ.

@@ -23,12 +23,16 @@ pub(crate) const EDGE_KEYS: [&str; 3] = ["source", "label", "target"];
 const MAX_BODY_BYTES: usize = 1 << 20;
 /// An upper bound of the JSON around the operations.
 const ENVELOPE_BYTES: usize = MAX_REQUEST_ID_BYTES + 64;
+/// The JSON of an `upsert` before its id.
+const UPSERT_PREFIX: &[u8] = br#"{"op":"upsert","id":""#;
 
 /// A record as the JSON of an operation.
 pub(crate) struct EncodedRecord {
     location: Location,
     key_hash: u64,
     is_edge: bool,
+    /// The id that releases up to format 3 generated for this record, if it now gets another.
+    legacy_id: Option<String>,
     pub(crate) json: Vec<u8>,
 }
 
@@ -40,9 +44,16 @@ pub(crate) struct EncodedChunk {
 
 pub(crate) fn encode_chunk(chunk: Chunk, file: &InputFile, dataset: &Dataset) -> EncodedChunk {
     let encode_record = |location, record: Result<Record>| -> Result<EncodedRecord> {
-        let (operation, key_hash) = convert_record(record?, file, location, dataset)?;
+        let ConvertedRecord { operation, key_hash, legacy_id } =
+            convert_record(record?, file, location, dataset)?;
         let is_edge = matches!(operation, Operation::UpsertEdge(_));
-        Ok(EncodedRecord { location, key_hash, is_edge, json: serde_json::to_vec(&operation)? })
+        Ok(EncodedRecord {
+            location,
+            key_hash,
+            is_edge,
+            legacy_id,
+            json: serde_json::to_vec(&operation)?,
+        })
     };
     let records = (chunk.parse_records)().into_iter().map(|(location, record)| {
         encode_record(location, record).context(location).with_context(|| file.name.clone())
@@ -64,6 +75,8 @@ pub(crate) struct Batch {
     pub(crate) locations: Vec<Location>,
     /// The hash of each row id and edge, by which two batches that write one of them are ordered.
     pub(crate) key_hashes: Vec<u64>,
+    /// The offset in `operations` of each record that has a legacy id, and that id.
+    pub(crate) legacy_ids: Vec<(usize, String)>,
     pub(crate) edge_count: usize,
     pub(crate) progress: f64,
 }
@@ -83,10 +96,20 @@ impl Batch {
         if !self.operations.is_empty() {
             self.operations.push(b',');
         }
+        self.legacy_ids.extend(record.legacy_id.map(|id| (self.operations.len(), id)));
         self.operations.extend(record.json);
         self.locations.push(record.location);
         self.key_hashes.push(record.key_hash);
         self.edge_count += usize::from(record.is_edge);
+    }
+
+    /// Replaces the generated id of each record by its legacy id, if `is_stored` holds for that.
+    pub(crate) fn apply_legacy_ids(&mut self, is_stored: impl Fn(&str) -> bool) {
+        for (offset, id) in self.legacy_ids.iter().filter(|(_, id)| is_stored(id)) {
+            let (prefix, remainder) = self.operations[*offset..].split_at_mut(UPSERT_PREFIX.len());
+            assert_eq!(prefix, UPSERT_PREFIX);
+            remainder[..id.len()].copy_from_slice(id.as_bytes());
+        }
     }
 
     /// Returns the body of a commit.
@@ -96,21 +119,32 @@ impl Batch {
     }
 }
 
+pub(crate) struct ConvertedRecord {
+    pub(crate) operation: Operation,
+    key_hash: u64,
+    legacy_id: Option<String>,
+}
+
 /// Makes the checks that a node would make, so that one record cannot abort a whole commit.
 pub(crate) fn convert_record(
     record: Record,
     file: &InputFile,
     location: Location,
     dataset: &Dataset,
-) -> Result<(Operation, u64)> {
+) -> Result<ConvertedRecord> {
     let Dataset { arguments, schema, .. } = dataset;
     let generate_id =
         |id_fields: &Fields| dataset.id_generator.generate_id(file, location, id_fields);
+    let mut legacy_id = None;
     let mut operation = match record {
         Record::Operation(operation) => operation,
         Record::Flat(fields) => convert_flat_record(fields, arguments, schema, generate_id)?,
         Record::Converted { fields, id_fields } => {
-            convert_flat_record(fields, arguments, schema, |_| generate_id(&id_fields))?
+            convert_flat_record(fields, arguments, schema, |fields| {
+                let id = generate_id(&id_fields);
+                legacy_id = Some(generate_id(fields)).filter(|legacy_id| *legacy_id != id);
+                id
+            })?
         }
     };
     let (key, row_bytes) = match &mut operation {
@@ -124,7 +158,7 @@ pub(crate) fn convert_record(
         .try_for_each(|id| check_limit("the length of an id in bytes", id.len(), MAX_ID_BYTES))?;
     check_limit("the size of the record in bytes", row_bytes, MAX_ROW_BYTES)?;
     let key_hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
-    Ok((operation, key_hash))
+    Ok(ConvertedRecord { operation, key_hash, legacy_id })
 }
 
 fn convert_flat_record(

@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use anyhow::{Result, bail, ensure};
 use lantern_api::{Operation, Schema, abbreviate_text, visit_text_values};
 
-use crate::{batch::convert_record, source::Dataset};
+use crate::{
+    batch::{ConvertedRecord, convert_record},
+    source::Dataset,
+};
 
 /// Bounds the keys that are collected for the error message.
 const MAX_LISTED_KEY_COUNT: usize = 30;
@@ -33,7 +36,7 @@ pub(crate) fn check_declared_fields(
     let result = dataset.read_chunks(|file, chunk| {
         for (location, record) in (chunk.parse_records)() {
             match record.and_then(|record| convert_record(record, file, location, dataset)) {
-                Ok((Operation::Upsert(row), _)) => {
+                Ok(ConvertedRecord { operation: Operation::Upsert(row), .. }) => {
                     has_row = true;
                     missing_names.retain(|name| {
                         let mut is_found = row.fields.contains_key(*name);

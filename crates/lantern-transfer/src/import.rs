@@ -20,6 +20,7 @@ use crate::{
     declarations::check_declared_fields,
     resumption::{BatchRequest, ImportIdentity, RESTART_ADVICE},
     source::{Dataset, list_files, read_export_schema},
+    stored_records::reuse_legacy_ids,
 };
 
 const PROGRESS_STEP_COUNT: f64 = 10_000.0;
@@ -276,12 +277,13 @@ impl Committer {
 async fn commit_batch(
     tenant: TenantClient,
     mut request: BatchRequest,
-    batch: Batch,
+    mut batch: Batch,
     looks_up_first: bool,
 ) -> Result<(Batch, bool)> {
     if looks_up_first && let Ok(true) = request.find_commit(&tenant).await {
         return Ok((batch, false));
     }
+    reuse_legacy_ids(&tenant, &mut batch).await?;
     let (mut overloaded_count, mut has_unknown_attempt) = (0, false);
     loop {
         let mut result = tenant.commit_json(batch.encode_body(&request.format_id())).await;

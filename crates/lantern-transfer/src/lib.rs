@@ -15,6 +15,7 @@ mod parquet_layout;
 mod resumption;
 mod source;
 mod state_file;
+mod stored_records;
 
 pub use arguments::ImportArguments;
 pub use export_file::{ExportArguments, export_tenant};

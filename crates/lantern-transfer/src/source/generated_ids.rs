@@ -3,6 +3,9 @@
 //! An id is a hash of the shard name, the location and the record's id fields: its fields as they
 //! are read from that file alone, without a schema or `--column-type`, and with each list of floats
 //! in the form of a declared vector. Stored rows have these ids, so that reading must not change.
+//!
+//! Releases up to format 3 hashed the converted fields instead. Where that *legacy id* differs, a
+//! record keeps it if the tenant has such a row.
 
 use std::{collections::HashMap, path::PathBuf};
 

@@ -1,4 +1,4 @@
-"""Expected failures of `--generate-ids` for files that the release of format 3 has imported."""
+"""`--generate-ids` for files that the release of format 3 has imported."""
 
 import json
 
@@ -6,10 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-
-class ChangedIdError(Exception):
-    """The ids differ from the released ones, so a repeated import would duplicate the rows."""
-
+from lantern_client import Transaction
 
 # The arguments of an import, and the ids that the release generated.
 RELEASED_IDS = {
@@ -19,16 +16,20 @@ RELEASED_IDS = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=ChangedIdError, reason="the release hashed the converted fields")
+@pytest.mark.parametrize("stored_count", [1, 2])
 @pytest.mark.parametrize("arguments", RELEASED_IDS)
-def test_generated_ids_equal_the_released_ones(run_command, tmp_path, arguments):
+def test_generated_ids_equal_the_released_ones(run_command, tenant, tmp_path, arguments, stored_count):
     for month in ("09", "10"):
         (tmp_path / f"events/month={month}").mkdir(parents=True)
         (tmp_path / f"events/month={month}/part.jsonl").write_text('{"count": 1}\n')
     (tmp_path / "notes.csv").write_text("Title,Body\na,b\n")
     pq.write_table(pa.table({"point": [[0.1, 0.2]]}), tmp_path / "points.parquet")
-    run_command("import", "--generate-ids", *arguments.split())
-    ids = [json.loads(line)["id"] for line in run_command("export").splitlines()[1:-1]]
-    assert len(ids) == len(RELEASED_IDS[arguments])
-    if ids != RELEASED_IDS[arguments]:
-        raise ChangedIdError(ids)
+    stored_ids = RELEASED_IDS[arguments][:stored_count]
+    tenant.put_schema()
+    for row_id in stored_ids:
+        tenant.commit(Transaction().upsert(row_id, {}))
+    for _ in range(2):
+        run_command("import", "--generate-ids", *arguments.split())
+        rows = [json.loads(line) for line in run_command("export").splitlines()[1:-1]]
+        assert len(rows) == len(RELEASED_IDS[arguments])
+        assert {row["id"] for row in rows if row["fields"]} >= set(stored_ids)
