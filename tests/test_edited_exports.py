@@ -123,3 +123,11 @@ def test_integer_beyond_64_bits_in_an_edited_json_cell_is_an_error(export):
     pd.read_parquet(export.path).assign(page=json.dumps([2**64 + 1])).to_parquet(export.path)
     with pytest.raises(ValueError, match=f'column "page".*{2**64 + 1}'):
         export.import_file()
+
+
+def test_decoded_json_column_with_only_strings_is_an_error_that_names_the_flag(export):
+    frame = pd.read_parquet(export.path).iloc[:1]
+    frame.assign(mixed=frame["mixed"].map(json.loads)).to_parquet(export.path)
+    with pytest.raises(ValueError, match='"mixed=string"'):
+        export.import_file()
+    assert export.import_rows("--column-type=mixed=string")["a"]["mixed"] == "1"

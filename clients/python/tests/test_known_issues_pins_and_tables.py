@@ -1,10 +1,8 @@
-"""Open bugs of pin calls and of `load`."""
+"""Open bugs of pin calls."""
 
-import json
 import time
 import uuid
 
-import pandas as pd
 import pytest
 
 from lantern_client import LanternError
@@ -34,13 +32,3 @@ def test_unpin_removes_the_long_pin_of_its_caller(tenant):
     short_pin = tenant.pin_snapshot(600)
     tenant.unpin_snapshot(tenant.pin_snapshot(3600)["position"])
     assert tenant.list_snapshots()["snapshots"] == [short_pin]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DataFrame.attrs still marks the column as JSON text")
-def test_decoded_json_column_with_only_strings_is_not_decoded_again(tenant):
-    frame = pd.DataFrame({"id": ["a"], "version": ['"3.10"']})
-    frame.attrs["lantern"] = json.dumps({"field_columns": {"version": "json"}})
-    frame["version"] = frame["version"].map(json.loads)
-    tenant.put_schema()
-    tenant.load(frame)
-    assert tenant.query({"type": "scan"})["results"][0]["rows"][0]["fields"] == {"version": "3.10"}

@@ -92,6 +92,14 @@ impl ExportLayout {
         name.starts_with("__index_level_") && !self.field_columns.contains_key(name)
     }
 
+    /// Returns whether the export wrote JSON to `column`, which has since lost that type.
+    pub(crate) fn is_untyped_json(&self, column: &Field) -> bool {
+        matches!(
+            (self.field_columns.get(column.name()), column.into()),
+            (Some(ColumnContent::Json), ColumnContent::Other)
+        )
+    }
+
     /// Fails if `column` of `table` is new, and may be a JSON column that was renamed.
     pub(crate) fn check_renamed_column(
         &self,

@@ -21,10 +21,21 @@ class RecordConverter:
 
     def check_column(self, name: str, cells: Iterable[Any]) -> None:
         """Raises `ValueError` if the strings among the non-missing `cells` may be JSON text or decoded values."""
-        if self._exported_contents.get(name) == "json" and len({isinstance(cell, str) for cell in cells}) > 1:
+        if self._exported_contents.get(name) != "json" or name in self._json_types:
+            return
+        first_characters = {cell[:1] if isinstance(cell, str) else None for cell in cells}
+        if first_characters <= {None}:
+            return
+        if None in first_characters:
             raise ValueError(
                 f"column {name!r} was exported as JSON text, but has both strings and decoded values; "
                 "encode all its cells with json.dumps, or decode all JSON columns and call DataFrame.attrs.clear()"
+            )
+        # "3.1" is both the JSON text of a number and a decoded string.
+        if first_characters.isdisjoint('{["'):
+            raise ValueError(
+                f"column {name!r} was exported as JSON text, but no cell is an object, an array or a quoted string, "
+                "so its strings may be decoded values; decode all JSON columns once and call DataFrame.attrs.clear()"
             )
 
     def convert_record(self, record: dict[str, Any]) -> dict[str, Any]:

@@ -105,7 +105,7 @@ pub(super) fn check_columns(
     let (metadata, mut names) = (read_metadata(file)?, BTreeSet::new());
     let columns = metadata.parquet_schema().root_schema().get_fields();
     let layout = ExportLayout::read_from_schema(metadata.schema())?;
-    for (field, column) in metadata.schema().fields().iter().zip(columns) {
+    for (index, (field, column)) in metadata.schema().fields().iter().zip(columns).enumerate() {
         let name = field.name();
         ensure!(names.insert(name.clone()), "the file has the column {name:?} twice");
         ensure!(
@@ -117,6 +117,12 @@ pub(super) fn check_columns(
         let has_type = arguments.column_type.iter().any(|(other, _)| other == name);
         if let Some(layout) = layout.as_ref().filter(|_| !has_type) {
             layout.check_renamed_column(field, metadata.schema())?;
+            ensure!(
+                !(layout.is_untyped_json(field) && may_be_decoded(file, &metadata, index)?),
+                "column {name:?} was exported as JSON text, but no cell is an object, an array or a \
+                 quoted string, so its strings may be decoded values; pass --column-type \
+                 \"{name}=json\" or \"{name}=string\""
+            );
         }
         let is_overflow = name
             .strip_suffix(OVERFLOW_COLUMN)
@@ -130,6 +136,31 @@ pub(super) fn check_columns(
         );
     }
     Ok(names)
+}
+
+/// Returns whether the column has strings, and only such as "3.1", which is both the JSON text of a
+/// number and a decoded string.
+fn may_be_decoded(
+    file: &InputFile,
+    metadata: &ArrowReaderMetadata,
+    column_index: usize,
+) -> Result<bool> {
+    let field = metadata.schema().field(column_index);
+    let converter = ColumnConverter { name: field.name(), column_type: None };
+    let projection = ProjectionMask::roots(metadata.parquet_schema(), [column_index]);
+    let input = File::open(&file.path)?;
+    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(input, metadata.clone());
+    let mut has_string = false;
+    for batch in builder.with_projection(projection).with_batch_size(READ_ROW_COUNT).build()? {
+        let batch = batch?;
+        for index in 0..batch.num_rows() {
+            match converter.convert_value(field, batch.column(0), index) {
+                Ok(Value::String(text)) if text.starts_with(['{', '[', '"']) => return Ok(false),
+                cell => has_string |= cell.is_ok_and(|value| value.is_string()),
+            }
+        }
+    }
+    Ok(has_string)
 }
 
 fn is_supported(field: &Field, column: &parquet::schema::types::Type) -> bool {
