@@ -13,4 +13,4 @@ including imports with another state directory, count as concurrent with the imp
 **Tests.** `test_import_is_not_resumed_after_a_later_import` failed before. `test_import_is_resumed_after_other_imports_have_aborted_its_commits`
 asserted the bug; its commits are now aborted by a run that writes no row.
 
-**Cost.** Such an import starts from the first record, even if the later one wrote other ids.
+**Cost.** Such an import starts from the first record. Since [a later fix](unrelated-import-blocks-resumption.md), that needs an overwritten record.

@@ -1,5 +1,6 @@
 """Imports that follow an interrupted one, or whose tenant changes while they run."""
 
+import contextlib
 import json
 import subprocess
 
@@ -182,3 +183,36 @@ def test_import_of_the_same_standard_input_is_resumed(importer, tenant):
     tenant.commit(Transaction().delete("0"))
     importer.run_import("-")
     assert importer.count_rows(revision=1) == ROW_COUNT - 1
+
+
+def test_import_is_resumed_after_an_import_of_other_ids(importer, tenant):
+    importer.interrupt_import("--concurrency=1", "rows.jsonl")
+    (importer.directory / "other.jsonl").write_text('{"id": "other", "revision": 2}')
+    importer.run_import("other.jsonl")
+    tenant.commit(Transaction().delete("0"))
+    importer.run_import("rows.jsonl")
+    assert (importer.count_rows(revision=1), importer.count_rows(revision=2)) == (ROW_COUNT - 1, 1)
+
+
+@pytest.mark.parametrize("label", ["cites", "other"])
+def test_only_an_edge_that_another_import_overwrote_blocks_the_resumption(importer, label):
+    # The import overwrites its own row and edge in its second batch.
+    edge = {"source": "a", "label": "cites", "target": "b"}
+    for name, weight in [("first.jsonl", 1), ("second.jsonl", 0.1)]:
+        (importer.directory / name).write_text(json.dumps([{"id": "a"}, {**edge, "weight": weight}]))
+    arguments = "--concurrency=1", "first.jsonl", "second.jsonl", "rows.jsonl"
+    importer.interrupt_import(*arguments)
+    (importer.directory / "other.jsonl").write_text(json.dumps({**edge, "label": label, "weight": 1}))
+    importer.run_import("other.jsonl")
+    with pytest.raises(RuntimeError, match="a later import") if label == "cites" else contextlib.nullcontext():
+        importer.run_import(*arguments)
+
+
+def test_import_is_not_resumed_after_a_resumed_one_has_overwritten_its_rows(importer):
+    importer.interrupt_import("--concurrency=1", "rows.jsonl")
+    for name, row_id in [("first.jsonl", ROW_COUNT - 1), ("second.jsonl", BATCH_SIZE)]:
+        (importer.directory / name).write_text(json.dumps({"id": row_id, "revision": 2}))
+    importer.interrupt_import("--concurrency=1", "first.jsonl", "second.jsonl")
+    importer.run_import("rows.jsonl")
+    with pytest.raises(RuntimeError, match="a later import"):
+        importer.run_import("first.jsonl", "second.jsonl")

@@ -30,21 +30,6 @@ def run_import(commit_proxy, tenant, tmp_path):
     return import_file
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="any new import supersedes the interrupted ones")
-def test_import_is_resumed_after_an_import_of_other_ids(run_import, commit_proxy, tenant, tmp_path):
-    (tmp_path / "rows.jsonl").write_text("".join(f'{{"id": {index}}}\n' for index in range(2 * BATCH_SIZE)))
-    (tmp_path / "other.jsonl").write_text('{"id": "other"}\n')
-    commit_proxy.is_delayed = lambda body: b'"id":"%d"' % BATCH_SIZE in body
-    assert "run the same command again" in run_import("rows.jsonl").stderr
-    commit_proxy.is_delayed = lambda body: False
-    run_import("other.jsonl").check_returncode()
-    result = run_import("rows.jsonl")
-    if "cannot be resumed: a later import" in result.stderr:
-        pytest.fail(result.stderr)
-    result.check_returncode()
-    assert tenant.query({"type": "count"}, linearizable=True)["results"][0]["count"] == 2 * BATCH_SIZE + 1
-
-
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="64 aborts must pass the quota within one timeout")
 def test_import_follows_an_interrupted_one_under_a_low_commit_quota(run_import, commit_proxy, tenant, tmp_path):
     (tmp_path / "rows.jsonl").write_text("".join(f'{{"id": {index}}}\n' for index in range(2 * BATCH_SIZE)))

@@ -86,10 +86,16 @@ impl Batch {
         self.operations.len()
     }
 
-    pub(crate) fn accepts_record(&self, record: &EncodedRecord, file_name: &str) -> bool {
-        self.file_name == file_name
+    /// Starts a new batch unless this one can take `record`, and returns the old one if it has records.
+    pub(crate) fn take_if_full(&mut self, record: &EncodedRecord, file_name: &str) -> Option<Self> {
+        if self.file_name == file_name
             && self.locations.len() < MAX_CHUNK_RECORD_COUNT
             && ENVELOPE_BYTES + self.operations.len() + record.json.len() < MAX_BODY_BYTES
+        {
+            return None;
+        }
+        let new_batch = Self { file_name: file_name.into(), ..Self::default() };
+        Some(std::mem::replace(self, new_batch)).filter(|batch| !batch.locations.is_empty())
     }
 
     pub(crate) fn add_record(&mut self, record: EncodedRecord) {
@@ -101,6 +107,10 @@ impl Batch {
         self.locations.push(record.location);
         self.key_hashes.push(record.key_hash);
         self.edge_count += usize::from(record.is_edge);
+    }
+
+    pub(crate) fn decode_operations(&self) -> Result<Vec<Operation>> {
+        Ok(serde_json::from_slice(&[b"[", &self.operations[..], b"]"].concat())?)
     }
 
     /// Replaces the generated id of each record by its legacy id, if `is_stored` holds for that.

@@ -32,6 +32,7 @@ const MAX_OVERLOADED_CALL_COUNT: usize = 30;
 /// later wins. Each commit is atomic; the import as a whole is not.
 pub async fn import_file(mut tenant: TenantClient, arguments: ImportArguments) -> Result<()> {
     let (dataset, description) = prepare_import(&tenant, arguments).await?;
+    let dataset = Arc::new(dataset);
     let vector_fields = tenant.require_vector_fields().await?;
     for name in dataset.schema.vectors.keys() {
         ensure!(
@@ -48,7 +49,9 @@ pub async fn import_file(mut tenant: TenantClient, arguments: ImportArguments) -
     let mut committer = Committer::new(tenant, &dataset.arguments, &identity);
     let input_result = committer.add_chunks(read_chunks(dataset)).await;
     // The records before an invalid one are stored too.
-    let commit_result = committer.submit_batch().await.and(committer.wait_for_all().await);
+    let last_batch = std::mem::take(&mut committer.batch);
+    let commit_result =
+        committer.submit_batch(last_batch).await.and(committer.wait_for_all().await);
     committer.progress_bar.finish_and_clear();
     let Committer { row_count, edge_count, invalid_count, failure_advice, .. } = committer;
     let seconds = start_time.elapsed().as_secs_f64();
@@ -117,10 +120,11 @@ fn merge_schemas(mut schema: Schema, additions: Schema) -> Schema {
 }
 
 /// Returns the chunks in file order. The last item is an error of the reader, or `None`.
-fn read_chunks(dataset: Dataset) -> impl Stream<Item = Result<Option<EncodedChunk>>> {
+pub(crate) fn read_chunks(
+    dataset: Arc<Dataset>,
+) -> impl Stream<Item = Result<Option<EncodedChunk>>> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let (sender, mut receiver) = tokio::sync::mpsc::channel(core_count);
-    let dataset = Arc::new(dataset);
     spawn_blocking(move || {
         let result = dataset.read_chunks(|file, chunk| {
             let (file, dataset) = (file.clone(), dataset.clone());
@@ -195,9 +199,8 @@ impl Committer {
             for record in chunk.records {
                 match record {
                     Ok(record) => {
-                        if !self.batch.accepts_record(&record, &chunk.file_name) {
-                            self.submit_batch().await?;
-                            self.batch.file_name.clone_from(&chunk.file_name);
+                        if let Some(batch) = self.batch.take_if_full(&record, &chunk.file_name) {
+                            self.submit_batch(batch).await?;
                         }
                         self.batch.add_record(record);
                         self.batch.progress = chunk.progress;
@@ -213,8 +216,7 @@ impl Committer {
         Ok(())
     }
 
-    async fn submit_batch(&mut self) -> Result<()> {
-        let batch = std::mem::take(&mut self.batch);
+    async fn submit_batch(&mut self, batch: Batch) -> Result<()> {
         if batch.locations.is_empty() {
             return Ok(());
         }
@@ -280,7 +282,7 @@ async fn commit_batch(
     mut batch: Batch,
     looks_up_first: bool,
 ) -> Result<(Batch, bool)> {
-    if looks_up_first && let Ok(true) = request.find_commit(&tenant).await {
+    if looks_up_first && let Ok(Some(_)) = request.find_commit(&tenant).await {
         return Ok((batch, false));
     }
     reuse_legacy_ids(&tenant, &mut batch).await?;

@@ -9,17 +9,19 @@
 use std::{
     fs::File,
     io::{BufRead, BufReader},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use lantern_api::{ErrorCode, RequestStatus, Schema};
+use lantern_api::{ErrorCode, Position, RequestStatus, Schema};
 use lantern_client::{Error, TenantClient, generate_request_id};
 use twox_hash::XxHash3_128;
 
 use crate::{
     ImportArguments,
     batch::{Batch, encode_chunk},
+    overwrites::has_overwritten_record,
     source::{Dataset, InputFile, list_files},
     state_file::{ImportState, StateDirectory, StateFile},
 };
@@ -35,7 +37,10 @@ pub(crate) struct ImportIdentity {
 impl ImportIdentity {
     /// Continues the import of the same files and flags into `tenant`, or starts a new one.
     /// Afterwards no commit of another interrupted import can take effect.
-    pub(crate) async fn load_or_create(dataset: &Dataset, tenant: &TenantClient) -> Result<Self> {
+    pub(crate) async fn load_or_create(
+        dataset: &Arc<Dataset>,
+        tenant: &TenantClient,
+    ) -> Result<Self> {
         let new_state = ImportState {
             import_id: generate_request_id(),
             input_hash: Some(hash_inputs(dataset)?),
@@ -111,6 +116,10 @@ impl ImportIdentity {
             Some(mut file) => {
                 let state = &mut file.state;
                 check_resumption(state, &new_state, dataset, tenant).await?;
+                // The imports that superseded this one may be interrupted too.
+                if state.is_superseded {
+                    supersede_imports(other_files, tenant).await?;
+                }
                 state.concurrency = state.concurrency.max(new_state.concurrency);
                 state.urls.retain(|url| !new_state.urls.contains(url));
                 state.urls.extend(new_state.urls);
@@ -160,13 +169,16 @@ impl BatchRequest {
         self.aborted_count += 1;
     }
 
-    /// Skips the aborted ids, and returns whether the next one has committed.
-    pub(crate) async fn find_commit(&mut self, tenant: &TenantClient) -> Result<bool, Error> {
+    /// Skips the aborted ids, and returns the position of the next one if it has committed.
+    pub(crate) async fn find_commit(
+        &mut self,
+        tenant: &TenantClient,
+    ) -> Result<Option<Position>, Error> {
         loop {
             match tenant.get_request_status(&self.format_id()).await? {
                 RequestStatus::Aborted => self.skip_aborted_id(),
-                RequestStatus::Committed { .. } => return Ok(true),
-                RequestStatus::NotSeen => return Ok(false),
+                RequestStatus::Committed { position } => return Ok(Some(position)),
+                RequestStatus::NotSeen => return Ok(None),
             }
         }
     }
@@ -187,7 +199,7 @@ async fn supersede_imports(files: Vec<StateFile>, tenant: &TenantClient) -> Resu
 async fn has_committed_batch(tenant: &TenantClient, state: &ImportState) -> Result<bool> {
     let find_commit =
         async |index| BatchRequest::new(&state.import_id, index).find_commit(tenant).await;
-    Ok(try_join_all((0..state.concurrency).map(find_commit)).await?.contains(&true))
+    Ok(try_join_all((0..state.concurrency).map(find_commit)).await?.iter().any(Option::is_some))
 }
 
 /// Aborts the batches that may be in flight, and returns whether any batch has committed. Batches
@@ -195,7 +207,7 @@ async fn has_committed_batch(tenant: &TenantClient, state: &ImportState) -> Resu
 async fn resolve_batches(tenant: &TenantClient, state: &ImportState) -> Result<bool> {
     let resolve_batch = async |index| -> Result<bool, Error> {
         let mut request = BatchRequest::new(&state.import_id, index);
-        Ok(request.find_commit(tenant).await?
+        Ok(request.find_commit(tenant).await?.is_some()
             || tenant.resolve(&request.format_id()).await? != RequestStatus::Aborted)
     };
     let (mut batch_count, mut aborted_count) = (0, 0);
@@ -214,13 +226,11 @@ async fn resolve_batches(tenant: &TenantClient, state: &ImportState) -> Result<b
 async fn check_resumption(
     state: &ImportState,
     new_state: &ImportState,
-    dataset: &Dataset,
+    dataset: &Arc<Dataset>,
     tenant: &TenantClient,
 ) -> Result<()> {
     let cause = if state.version != new_state.version {
         format!("version {} started it", state.version)
-    } else if state.is_superseded {
-        "a later import may have overwritten its rows".into()
     } else if state.generation.incarnation != new_state.generation.incarnation {
         "the tenant was deleted and restored".into()
     } else if state.generation != new_state.generation
@@ -231,6 +241,8 @@ async fn check_resumption(
         && hash_records(&scan_with_schema(dataset, &state.schema)?) != hash_records(dataset)
     {
         "the tenant's schema has changed for a field of its records".into()
+    } else if state.is_superseded && has_overwritten_record(state, dataset, tenant).await? {
+        "a later import or commit has overwritten some of its records".into()
     } else {
         return Ok(());
     };

@@ -29,7 +29,7 @@ pub(crate) struct ImportState {
     pub(crate) concurrency: usize,
     /// The URLs through which the commits of the last run have been resolved.
     pub(crate) resolved_urls: Vec<String>,
-    /// Whether a new import into the tenant has started since the interruption.
+    /// Whether another import may have overwritten its records since the interruption.
     #[serde(default)]
     pub(crate) is_superseded: bool,
 }

@@ -3,7 +3,10 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result};
-use lantern_api::{GetQuery, Position, QueryRequest};
+use lantern_api::{
+    EdgesQuery, Fields, GetQuery, NodeSet, Operation, Position, QueryRequest,
+    limits::MAX_RESULT_COUNT,
+};
 use lantern_client::{Error, TenantClient};
 
 use crate::batch::Batch;
@@ -15,6 +18,61 @@ pub(crate) async fn reuse_legacy_ids(tenant: &TenantClient, batch: &mut Batch) -
         .context("cannot look up the ids that an earlier release generated")?;
     batch.apply_legacy_ids(|id| versions.contains_key(id));
     Ok(())
+}
+
+/// Returns, for each record of `batch`, whether the tenant has another row or edge under its key
+/// than the one that the commit at `position` wrote. Edges have no version, so their fields decide.
+pub(crate) async fn find_overwritten_records(
+    tenant: &TenantClient,
+    batch: &mut Batch,
+    position: Position,
+) -> Result<Vec<bool>> {
+    reuse_legacy_ids(tenant, batch).await?;
+    let operations = batch.decode_operations()?;
+    let (mut ids, mut sources, mut targets) = (Vec::new(), Vec::new(), Vec::new());
+    for operation in &operations {
+        if let Operation::Upsert(row) = operation {
+            ids.push(row.id.clone());
+        } else if let Operation::UpsertEdge(edge) = operation {
+            sources.push(edge.source.clone());
+            targets.push(edge.target.clone());
+        }
+    }
+    let versions = read_versions(tenant, ids).await?;
+    let edges = read_edges(tenant, sources, targets).await?;
+    let is_overwritten = |operation| match operation {
+        Operation::Upsert(row) => versions.get(&row.id).is_some_and(|version| *version != position),
+        Operation::UpsertEdge(edge) => (edges.get(&[edge.source, edge.label, edge.target]))
+            .is_some_and(|fields| *fields != edge.fields),
+        _ => false,
+    };
+    Ok(operations.into_iter().map(is_overwritten).collect())
+}
+
+/// Returns the fields of the edges from `sources` to `targets`, by source, label and target.
+async fn read_edges(
+    tenant: &TenantClient,
+    sources: Vec<String>,
+    targets: Vec<String>,
+) -> Result<HashMap<[String; 3], Fields>, Error> {
+    let mut edges = HashMap::new();
+    if sources.is_empty() {
+        return Ok(edges);
+    }
+    let query = EdgesQuery {
+        source: Some(NodeSet::Ids(sources)),
+        target: Some(NodeSet::Ids(targets)),
+        limit: Some(MAX_RESULT_COUNT),
+        ..Default::default()
+    };
+    let mut pages =
+        tenant.query_pages(QueryRequest { queries: vec![query.into()], ..Default::default() });
+    while let Some(page) = pages.read_next_page().await? {
+        for edge in page.edges.into_iter().flatten() {
+            edges.insert([edge.source, edge.label, edge.target], edge.fields);
+        }
+    }
+    Ok(edges)
 }
 
 /// Returns the version of each of `ids` that is a row.

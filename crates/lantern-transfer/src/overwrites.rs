@@ -1,0 +1,68 @@
+//! The check that the committed records of an interrupted import are not overwritten.
+
+use std::{collections::HashSet, pin::pin, sync::Arc};
+
+use anyhow::Result;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use lantern_client::TenantClient;
+
+use crate::{
+    batch::Batch, import::read_chunks, resumption::BatchRequest, source::Dataset,
+    state_file::ImportState, stored_records::find_overwritten_records,
+};
+
+const CONCURRENT_BATCH_COUNT: usize = 8;
+
+/// Returns whether another writer has overwritten a record that the import of `state` has
+/// committed. `dataset` must have the batches of that import.
+pub(crate) async fn has_overwritten_record(
+    state: &ImportState,
+    dataset: &Arc<Dataset>,
+    tenant: &TenantClient,
+) -> Result<bool> {
+    let check_batch = |(index, mut batch): (usize, Batch)| async move {
+        let mut request = BatchRequest::new(&state.import_id, index);
+        let Some(position) = request.find_commit(tenant).await? else { return Ok(None) };
+        let overwrites = find_overwritten_records(tenant, &mut batch, position).await?;
+        anyhow::Ok(Some(batch.key_hashes.into_iter().zip(overwrites)))
+    };
+    let batches = read_batches(dataset.clone()).enumerate();
+    let mut results = pin!(batches.map(check_batch).buffered(CONCURRENT_BATCH_COUNT));
+    let (mut overwritten_keys, mut uncommitted_count) = (HashSet::new(), 0);
+    while uncommitted_count < state.concurrency
+        && let Some(records) = results.try_next().await?
+    {
+        uncommitted_count += usize::from(records.is_none());
+        // The last committed record of a key decides.
+        for (key_hash, is_overwritten) in records.into_iter().flatten() {
+            match is_overwritten {
+                true => overwritten_keys.insert(key_hash),
+                false => overwritten_keys.remove(&key_hash),
+            };
+        }
+    }
+    Ok(!overwritten_keys.is_empty())
+}
+
+/// Returns the batches that an import commits, which end at the first error that stops it.
+fn read_batches(dataset: Arc<Dataset>) -> impl Stream<Item = Batch> {
+    let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
+    tokio::spawn(async move {
+        let (mut chunks, mut batch) = (pin!(read_chunks(dataset.clone())), Batch::default());
+        'input: while let Some(Ok(Some(chunk))) = chunks.next().await {
+            for record in chunk.records {
+                let record = match record {
+                    Ok(record) => record,
+                    Err(_) if dataset.arguments.skip_invalid => continue,
+                    Err(_) => break 'input,
+                };
+                if let Some(full_batch) = batch.take_if_full(&record, &chunk.file_name) {
+                    sender.send(full_batch).await?;
+                }
+                batch.add_record(record);
+            }
+        }
+        sender.send(batch).await
+    });
+    stream::poll_fn(move |context| receiver.poll_recv(context))
+}
