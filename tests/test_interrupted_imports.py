@@ -216,3 +216,11 @@ def test_import_is_not_resumed_after_a_resumed_one_has_overwritten_its_rows(impo
     importer.run_import("rows.jsonl")
     with pytest.raises(RuntimeError, match="a later import"):
         importer.run_import("first.jsonl", "second.jsonl")
+
+
+def test_import_follows_an_interrupted_one_under_a_low_commit_quota(importer, tenant):
+    importer.interrupt_import("--concurrency=64", "rows.jsonl")
+    (importer.directory / "other.jsonl").write_text('{"id": "other", "revision": 2}')
+    tenant.put_settings({"quotas": {"commits_per_second": 1}})
+    importer.run_import("--concurrency=1", "other.jsonl")
+    assert importer.count_rows(revision=2) == 1

@@ -26,7 +26,7 @@ use crate::{
 const PROGRESS_STEP_COUNT: f64 = 10_000.0;
 
 /// A commit that an overloaded node refuses is repeated for this many times the client's timeout.
-const MAX_OVERLOADED_CALL_COUNT: usize = 30;
+pub(crate) const MAX_OVERLOADED_CALL_COUNT: usize = 30;
 
 /// Loads files into `tenant`, which is created if it is missing. Of two records with one id, the
 /// later wins. Each commit is atomic; the import as a whole is not.
