@@ -261,3 +261,20 @@ def test_reply_timeout_includes_concurrent_uploads(is_async, monkeypatch):
     with serve_replies(*[lambda path, body: time.sleep(5) or COMMITTED] * 2, COMMITTED) as (url, request_bodies):
         asyncio.run(send_commits(url))
     assert len(request_bodies) == 2
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_reply_timeout_includes_the_uploads_of_other_clients(is_async, monkeypatch):
+    monkeypatch.setattr("lantern_client._calls.NODE_TIMEOUT_SECONDS", 0)
+
+    def commit_text(url, text_length):
+        transaction = Transaction().upsert("a", {"text": "x" * text_length})
+        if is_async:
+            return asyncio.run(AsyncClient(url, timeout=TIMEOUT_SECONDS).get_tenant("notes").commit(transaction))
+        with Client(url, timeout=TIMEOUT_SECONDS) as client:
+            return client.get_tenant("notes").commit(transaction)
+
+    replies = [lambda path, body: time.sleep(5) or COMMITTED] * 2
+    with serve_replies(*replies, COMMITTED) as (url, request_bodies), ThreadPoolExecutor(2) as executor:
+        list(executor.map(commit_text, [url, url], [500_000, 1]))
+    assert len(request_bodies) == 2

@@ -106,14 +106,15 @@ async function prepareBody(call: Call, hasUnknownAttempt: boolean): Promise<Buff
   return body;
 }
 
+/** The size of the request bodies of all clients' running attempts, which share the uplink. */
+let inFlightBytes = 0;
+
 export class Router {
   readonly headers: Record<string, string> = { "content-type": "application/json" };
   readonly clockSamples = new ClockSamples();
   readonly #exclusionEnds = new Map<string, number>();
   readonly #urls: string[];
   #urlIndex: number;
-  /** The size of the request bodies of all running attempts, which share the uplink. */
-  #inFlightBytes = 0;
 
   constructor(
     readonly pool: ConnectionPool,
@@ -204,14 +205,14 @@ export class Router {
     try {
       const [headers, sendTime] = [{ ...this.headers, ...getHeaders?.() }, performance.now()];
       if (expectedDatabaseId) headers["lantern-database"] = expectedDatabaseId;
-      const getUploadMs = (): number => this.#inFlightBytes / MIN_UPLOAD_BYTES_PER_MS;
-      this.#inFlightBytes += body.length;
+      const getUploadMs = (): number => inFlightBytes / MIN_UPLOAD_BYTES_PER_MS;
+      inFlightBytes += body.length;
       let reply: Reply;
       try {
         const request = { method, path, body, headers, replyTimeoutMs, getUploadMs };
         reply = await this.pool.sendRequest(url, request, timeoutMs);
       } finally {
-        this.#inFlightBytes -= body.length;
+        inFlightBytes -= body.length;
       }
       const databaseId = reply.headers["lantern-database"]?.toString();
       if (expectedDatabaseId && databaseId !== expectedDatabaseId) {

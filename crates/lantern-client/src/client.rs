@@ -26,7 +26,7 @@ use crate::{
     Error, TenantClient,
     changes::CallKind,
     connections::{ConnectionPools, MAX_CONCURRENT_REQUEST_COUNT},
-    probes::{InFlightUploads, Probes},
+    probes::{IN_FLIGHT_UPLOADS, Probes},
     session::{ClockSamples, FollowedOwner, TenantSession},
 };
 
@@ -80,7 +80,6 @@ struct ClientState {
     headers: Mutex<header::HeaderMap>,
     request_permits: Semaphore,
     probes: Probes,
-    uploads: InFlightUploads,
     options: ClientOptions,
     urls: Vec<Url>,
     url_index: AtomicUsize,
@@ -141,7 +140,6 @@ impl Client {
                 .map_err(|error| Error::Configuration(error.to_string()))?,
             headers: Mutex::default(),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
-            uploads: InFlightUploads::default(),
             probes: Probes::default(),
             url_index: AtomicUsize::new(rand::random_range(0..urls.len())),
             exclusion_ends: Mutex::default(),
@@ -348,7 +346,7 @@ impl Client {
             .body(call.body.clone())
             .timeout(deadline.saturating_duration_since(Instant::now()))
             .send();
-        let response = (self.0.uploads)
+        let response = IN_FLIGHT_UPLOADS
             .wait_for_reply(call.node_timeout, call.body.len() as u64, response)
             .await
             .map_err(|error| create_failure(Outcome::Unknown, error.into()))?

@@ -21,8 +21,11 @@ pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(20);
 const REPLY_MARGIN: Duration = Duration::from_secs(3);
 const MIN_UPLOAD_BYTES_PER_MS: u64 = 16;
 
-/// The size of the request bodies of a client's running attempts, which share its uplink.
-#[derive(Default)]
+/// All clients of the process share this.
+pub(crate) static IN_FLIGHT_UPLOADS: InFlightUploads =
+    InFlightUploads { byte_count: AtomicU64::new(0) };
+
+/// The size of the request bodies of the running attempts, which share one uplink.
 pub(crate) struct InFlightUploads {
     byte_count: AtomicU64,
 }

@@ -14,11 +14,11 @@ import aiohttp
 
 from ._routing import (
     CONNECT_TIMEOUT_SECONDS,
+    IN_FLIGHT_UPLOADS,
     MAX_IDLE_SECONDS,
     PROBE_INTERVAL_SECONDS,
     PROBE_TIMEOUT_SECONDS,
     Call,
-    InFlightUploads,
     Reply,
     TransportError,
 )
@@ -76,7 +76,6 @@ class EventLoopPool:
         self._session: aiohttp.ClientSession | None = None
         self._semaphore = asyncio.Semaphore(MAX_CONNECTION_COUNT)
         self._attempts: defaultdict[str, set[asyncio.Timeout]] = defaultdict(set)
-        self._uploads = InFlightUploads()
         self._monitors: dict[str, asyncio.Task[None]] = {}
 
     async def send_request(
@@ -129,14 +128,14 @@ class EventLoopPool:
         async with asyncio.timeout(None) as timeout:
 
             def schedule_expiry() -> None:
-                timeout.reschedule(loop.time() + self._uploads.get_upload_seconds())
+                timeout.reschedule(loop.time() + IN_FLIGHT_UPLOADS.get_upload_seconds())
 
             def cancel_timeout() -> None:
                 timer_cleanup.close()
                 if not timeout.expired():
                     timeout.reschedule(None)
 
-            with self._uploads.track_body(call.body), contextlib.ExitStack() as timer_cleanup:
+            with IN_FLIGHT_UPLOADS.track_body(call.body), contextlib.ExitStack() as timer_cleanup:
                 if reply_timeout < call.timeout:
                     timer_cleanup.callback(loop.call_later(reply_timeout, schedule_expiry).cancel)
                 yield cancel_timeout

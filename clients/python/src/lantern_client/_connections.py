@@ -15,11 +15,11 @@ from urllib.parse import urlsplit
 
 from ._routing import (
     CONNECT_TIMEOUT_SECONDS,
+    IN_FLIGHT_UPLOADS,
     MAX_IDLE_SECONDS,
     PROBE_INTERVAL_SECONDS,
     PROBE_TIMEOUT_SECONDS,
     Call,
-    InFlightUploads,
     Reply,
     TransportError,
 )
@@ -74,7 +74,6 @@ class ConnectionPool:
 
     def __init__(self, tls_context: ssl.SSLContext | None) -> None:
         self._tls_context = tls_context
-        self._uploads = InFlightUploads()
         # Each has the time at which it became idle.
         self._idle_connections: defaultdict[tuple[int, str], list[tuple[socket.socket, float]]] = defaultdict(list)
 
@@ -82,7 +81,7 @@ class ConnectionPool:
         self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float, reply_timeout: float
     ) -> Reply:
         """Makes one attempt. Raises `TransportError` if it gets no reply."""
-        with self._uploads.track_body(call.body):
+        with IN_FLIGHT_UPLOADS.track_body(call.body):
             return self._exchange_messages(
                 url, call, headers, deadline, reply_timeout, lambda: self._probe_node(url, deadline)
             )
@@ -121,7 +120,7 @@ class ConnectionPool:
             protocol = http.client.HTTPConnection(parts.netloc)
             protocol.sock = MonitoredSocket(connection, min(deadline, time.monotonic() + reply_timeout), probe_node)
             protocol.sock.get_extended_deadline = lambda: min(
-                deadline, time.monotonic() + self._uploads.get_upload_seconds()
+                deadline, time.monotonic() + IN_FLIGHT_UPLOADS.get_upload_seconds()
             )
             was_fully_sent = False
             # A node can refuse a large request and close the connection before it has read the body.

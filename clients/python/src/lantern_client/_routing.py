@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 import random
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
@@ -103,10 +104,12 @@ def is_valid_url(url: str) -> bool:
 
 
 class InFlightUploads:
-    """The request bodies of a client's running attempts, which share its uplink."""
+    """The request bodies of the running attempts, which share one uplink."""
 
     def __init__(self) -> None:
         self._byte_counts: dict[object, int] = {}
+        if hasattr(os, "register_at_fork"):
+            os.register_at_fork(after_in_child=self._byte_counts.clear)
 
     @contextlib.contextmanager
     def track_body(self, body: bytes) -> Iterator[None]:
@@ -115,10 +118,14 @@ class InFlightUploads:
         try:
             yield
         finally:
-            del self._byte_counts[key]
+            self._byte_counts.pop(key, None)
 
     def get_upload_seconds(self) -> float:
         return sum(self._byte_counts.copy().values()) / MIN_UPLOAD_BYTES_PER_SECOND
+
+
+# All clients of the process share this.
+IN_FLIGHT_UPLOADS = InFlightUploads()
 
 
 class Router:
