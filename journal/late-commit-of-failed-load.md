@@ -15,8 +15,8 @@ went back to an earlier record of their id.
   Every later import into the tenant aborts those: `--restart`, a corrected file, another file or standard input. An aborted batch gets its id with a
   suffix, so the interrupted import can still be resumed.
 
-**Still open.** A `load` in a new process, the example's `ingest`, and an import without the earlier state directory do not know the ids. To the node, their
-commits and the late one are those of two concurrent writers. These designs were considered, and not built:
+A `load` in a new process and an import without the earlier state directory do not know the ids; [tickets](late-commit-of-another-process.md) cover those.
+These designs were considered, and not built:
 
 | Design | Why not |
 |---|---|
@@ -27,7 +27,7 @@ commits and the late one are those of two concurrent writers. These designs were
 
 **Tests.** `test_late_commit_does_not_overwrite_the_next_import`, `test_late_commit_has_no_effect_after_a_restart`,
 `test_import_is_resumed_after_other_imports_have_aborted_its_commits`, `test_late_commit_does_not_overwrite_the_next_load`, and their counterparts for
-cancellation, LangChain and TypeScript failed before. `test_late_commit_does_not_overwrite_the_load_of_another_process` is expected to fail.
+cancellation, LangChain and TypeScript failed before.
 
 **Cost.** The first import after an interrupted one looks up each of that one's batches, and logs `--concurrency` aborted ids, 64 by default. A load sends one
 `resolve` for each unknown commit.

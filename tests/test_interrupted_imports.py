@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import subprocess
 
 import pytest
@@ -224,3 +225,26 @@ def test_import_follows_an_interrupted_one_under_a_low_commit_quota(importer, te
     tenant.put_settings({"quotas": {"commits_per_second": 1}})
     importer.run_import("--concurrency=1", "other.jsonl")
     assert importer.count_rows(revision=2) == 1
+
+
+def test_late_commit_does_not_overwrite_an_import_without_the_state_directory(importer):
+    importer.interrupt_import("rows.jsonl")
+    shutil.rmtree(importer.directory / "lantern")
+    importer.write_rows("rows.jsonl", revision=2)
+    importer.run_import("rows.jsonl")
+    importer.proxy.deliver_commits()
+    assert importer.count_rows(revision=2) == ROW_COUNT
+
+
+@pytest.mark.parametrize("load_count", [1, 100])
+def test_import_completes_although_other_loads_overtake_its_commits(importer, tenant, load_count):
+    remaining_ids = list(range(load_count))
+
+    def run_other_load(body):
+        if remaining_ids:
+            tenant.load([{"id": f"other-{remaining_ids.pop()}"}])
+        return False
+
+    importer.proxy.is_delayed = run_other_load
+    importer.run_import("rows.jsonl")
+    assert importer.count_rows(revision=1) == ROW_COUNT

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 
 from commit_proxy import start_commit_proxy
-from lantern_client import AsyncClient, Client, LoadError, LoadProgress
+from lantern_client import AsyncClient, Client, LoadError, LoadProgress, Transaction
 from local_cluster import TIMEOUT_SECONDS
 
 SCHEMA = {"vectors": {"embedding": {"dimensions": 2, "metric": "dot"}}}
@@ -184,17 +184,64 @@ async def test_commit_of_a_cancelled_load_does_not_overwrite_the_next_load(tenan
     assert read_rows(tenant) == {"a": {"revision": 2}}
 
 
-class OverwrittenRowError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=OverwrittenRowError, reason="another process lacks the unresolved request ids")
-def test_late_commit_does_not_overwrite_the_load_of_another_process(create_client, cluster, tenant, delaying_proxy):
-    fail_load(create_client(delaying_proxy.url).get_tenant(tenant.name))
+def load_in_another_process(cluster, tenant):
     client = f"lantern_client.Client({cluster.urls}, timeout={TIMEOUT_SECONDS})"
     program = f"import lantern_client; {client}.get_tenant({tenant.name!r}).load([{{'id': 'a', 'revision': 2}}])"
     subprocess.run([sys.executable, "-c", program], check=True)
+
+
+def test_late_commit_does_not_overwrite_the_load_of_another_process(create_client, cluster, tenant, delaying_proxy):
+    fail_load(create_client(delaying_proxy.url).get_tenant(tenant.name))
+    load_in_another_process(cluster, tenant)
     assert read_rows(tenant) == {"a": {"revision": 2}}
     delaying_proxy.deliver_commits()
-    if read_rows(tenant) != {"a": {"revision": 2}}:
-        raise OverwrittenRowError
+    assert read_rows(tenant) == {"a": {"revision": 2}}
+
+
+def test_late_commit_of_a_load_has_no_effect_after_a_takeover(private_cluster):
+    with Client(private_cluster.urls, timeout=TIMEOUT_SECONDS) as client:
+        tenant = client.get_tenant("taken-over")
+        owner = tenant.put_schema()["owner"]
+        survivor = next(url for url in private_cluster.urls if url != owner)
+        with start_commit_proxy(survivor) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as proxied_client:
+            proxy.is_delayed = lambda body: True
+            fail_load(proxied_client.get_tenant(tenant.name))
+            private_cluster.kill_node(owner)
+            tenant.commit(Transaction().upsert("a", {"revision": 2}))
+            proxy.deliver_commits()
+        assert read_rows(tenant) == {"a": {"revision": 2}}
+
+
+@pytest.mark.parametrize(("load_count", "expected_attempt_count"), [(0, 1), (1, 2), (100, 5)])
+def test_load_completes_although_other_loads_overtake_its_commit(
+    create_client, tenant, delaying_proxy, load_count, expected_attempt_count
+):
+    attempt_bodies = []
+
+    def run_other_load(body):
+        attempt_bodies.append(body)
+        if len(attempt_bodies) <= load_count:
+            tenant.load([{"id": "other"}])
+        return False
+
+    delaying_proxy.is_delayed = run_other_load
+    create_client(delaying_proxy.url).get_tenant(tenant.name).load([{"id": "a"}])
+    assert "a" in read_rows(tenant)
+    assert len(attempt_bodies) == expected_attempt_count
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a load drops its ticket to avoid starvation")
+def test_late_commit_of_a_repeatedly_overtaken_load_overwrites_no_row(create_client, cluster, tenant, delaying_proxy):
+    attempt_bodies = []
+
+    def run_other_load(body):
+        attempt_bodies.append(body)
+        tenant.load([{"id": "other"}])
+        return len(attempt_bodies) == 5
+
+    delaying_proxy.is_delayed = run_other_load
+    fail_load(create_client(delaying_proxy.url).get_tenant(tenant.name))
+    load_in_another_process(cluster, tenant)
+    delaying_proxy.deliver_commits()
+    if read_rows(tenant)["a"] != {"revision": 2}:
+        pytest.fail("the late commit overwrote row 'a'")

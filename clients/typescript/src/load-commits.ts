@@ -7,6 +7,8 @@ import type { Transaction } from "./transaction.js";
 
 /** The errors of `resolve` after which the request id can no longer commit. */
 const FINAL_ERROR_CODES = ["tenant_not_found", "request_expired"];
+/** After this many refusals of one commit, a load goes on without a ticket, so that shorter loads cannot starve it. */
+const MAX_REFUSAL_COUNT = 4;
 
 /** A commit of a failed load. Other URLs may belong to its database or to another, so each resolves it once. */
 interface UnresolvedCommit {
@@ -20,17 +22,20 @@ const unresolvedCommits = new Map<string, UnresolvedCommit>();
 
 /** @internal The commits of one load. */
 export class LoadCommits {
+  #loadTicket: string | undefined;
+
   constructor(
     readonly tenant: Tenant,
     readonly urls: readonly string[],
     readonly generation: TenantGeneration,
-  ) {}
+  ) {
+    this.#loadTicket = generation.load_ticket;
+  }
 
   /** Fails if a deletion, a restore or a field drop has followed `generation`. */
   async commitTransaction(transaction: Transaction): Promise<void> {
-    transaction.generation = this.generation;
     try {
-      await this.tenant.commit(transaction);
+      await this.#commitWithTicket(transaction);
       unresolvedCommits.delete(transaction.requestId);
     } catch (error) {
       if (!(error instanceof LanternError) || error.outcome === "unknown") {
@@ -52,6 +57,22 @@ export class LoadCommits {
       });
       commit.resolvedUrls.push(...this.urls);
       if (this.#sharesUrl(commit.urls)) unresolvedCommits.delete(requestId);
+    }
+  }
+
+  async #commitWithTicket(transaction: Transaction): Promise<void> {
+    for (let refusalCount = 1; ; refusalCount++) {
+      const sentTicket = this.#loadTicket;
+      transaction.generation = { ...this.generation, load_ticket: sentTicket };
+      try {
+        await this.tenant.commit(transaction);
+        return;
+      } catch (error) {
+        const validTicket = error instanceof LanternError && error.details.load_ticket;
+        if (!sentTicket || typeof validTicket !== "string") throw error;
+        if (refusalCount >= MAX_REFUSAL_COUNT) this.#loadTicket = undefined;
+        else if (this.#loadTicket === sentTicket) this.#loadTicket = validTicket;
+      }
     }
   }
 

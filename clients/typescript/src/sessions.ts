@@ -14,6 +14,7 @@ export interface TenantGeneration {
   incarnation: number;
   vector_fields?: string[];
   vector_fields_generation?: number;
+  load_ticket?: string;
 }
 
 /** The `Lantern-Owner` and the `Lantern-Database` of a reply. */

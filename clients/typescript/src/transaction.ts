@@ -124,7 +124,9 @@ export class Transaction {
       this.#arrays.delete(name);
     }
     const header = `{"request_id":${encodeJson(this.requestId)},"preconditions":[${this.#preconditions.join(",")}]`;
-    return Buffer.concat([Buffer.from(`${header},"operations":[`), ...this.#operations, Buffer.from("]}")]);
+    const ticket = this.generation?.load_ticket;
+    const prefix = `${header},${ticket ? `"load_ticket":${encodeJson(ticket)},` : ""}"operations":[`;
+    return Buffer.concat([Buffer.from(prefix), ...this.#operations, Buffer.from("]}")]);
   }
 
   #addOperation(operation: Record<string, unknown>): this {

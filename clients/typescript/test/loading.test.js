@@ -93,6 +93,21 @@ test("a late commit of a failed load does not overwrite the next load", async (c
   assert.deepEqual(error.unresolvedRequestIds, [error.cause.requestId]);
 });
 
+for (const [loadCount, expectedAttemptCount] of [[0, 1], [1, 2], [100, 5]]) {
+  test(`a load completes although up to ${loadCount} other loads overtake its commit`, async () => {
+    const tenant = await createTenant();
+    const other = new Client(cluster.urls, { timeoutMs }).getTenant(tenant.name);
+    const commit = tenant.commit.bind(tenant);
+    let attemptCount = 0;
+    tenant.commit = async (transaction) => {
+      if (++attemptCount <= loadCount) await other.load([{ id: "a" }]);
+      return commit(transaction);
+    };
+    await tenant.load([{ id: "a" }, { id: "b" }]);
+    assert.deepEqual([attemptCount, (await tenant.describe()).row_count], [expectedAttemptCount, 2]);
+  });
+}
+
 function* generateRows(rowCount, createRow) {
   for (let id = 0; id < rowCount; id++) yield createRow(id);
 }

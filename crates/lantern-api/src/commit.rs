@@ -27,6 +27,9 @@ pub struct CommitRequest {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub preconditions: Vec<Precondition>,
     pub operations: Vec<Operation>,
+    /// The `load_ticket` of a lookup. The commit is refused after one with a later ticket.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load_ticket: Option<String>,
 }
 
 /// A condition on the state before the transaction.

@@ -105,6 +105,9 @@ pub struct TenantIncarnation {
     /// The `Lantern-Drop-Generation` for a commit that relies on `vector_fields`.
     #[serde(default)]
     pub vector_fields_generation: u64,
+    /// Orders the commits of a bulk load after those of earlier loads. Absent before write version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load_ticket: Option<String>,
 }
 
 /// The state of a tenant that a change without a request id refers to.

@@ -34,6 +34,7 @@ pub struct TenantClient {
     name: TenantName,
     session: Arc<Mutex<TenantSession>>,
     commit_generation: Option<TenantGeneration>,
+    load_ticket: Option<String>,
 }
 
 impl TenantClient {
@@ -42,7 +43,7 @@ impl TenantClient {
         name: TenantName,
         session: Arc<Mutex<TenantSession>>,
     ) -> Self {
-        Self { client, name, session, commit_generation: None }
+        Self { client, name, session, commit_generation: None, load_ticket: None }
     }
 
     /// Returns the tenant's vector fields, and passes its present generation to
@@ -52,7 +53,9 @@ impl TenantClient {
             incarnation,
             vector_fields,
             vector_fields_generation: drop_generation,
+            load_ticket,
         } = self.send(Method::GET, &["incarnation"]).await?;
+        self.load_ticket = load_ticket;
         self.set_commit_generation(TenantGeneration { incarnation, drop_generation });
         Ok(vector_fields)
     }
@@ -66,6 +69,11 @@ impl TenantClient {
     /// Returns the argument of [`Self::set_commit_generation`].
     pub fn get_commit_generation(&self) -> Option<TenantGeneration> {
         self.commit_generation
+    }
+
+    /// Returns the [`CommitRequest::load_ticket`] that [`Self::require_vector_fields`] has looked up.
+    pub fn get_load_ticket(&self) -> Option<&str> {
+        self.load_ticket.as_deref()
     }
 
     /// Returns the base URLs of this handle's client.

@@ -7,6 +7,7 @@
 
 mod append_gate;
 mod indexing;
+mod load_fence;
 mod quota_copy;
 mod revalidation;
 mod schema_change;
@@ -29,6 +30,7 @@ use lantern_threshold::Threshold;
 
 use self::append_gate::{AppendGate, ExclusiveGuard};
 use self::indexing::Indexing;
+use self::load_fence::{LOAD_TICKET_WRITE_VERSION, LoadFence};
 use self::revalidation::{
     MAX_EXCLUSIVE_RECORD_BYTES, MIN_REVALIDATED_EVALUATION_TIME, advance_reads,
 };
@@ -142,6 +144,7 @@ pub(crate) struct Sequencer {
     /// Shared by each append; exclusive for a transaction that must not be overtaken.
     append_gate: AppendGate,
     size_bound: parking_lot::Mutex<SizeBound>,
+    load_fence: parking_lot::Mutex<LoadFence>,
 }
 
 impl Sequencer {
@@ -164,7 +167,13 @@ impl Sequencer {
             apply_job,
             append_gate,
             size_bound: SizeBound::UNKNOWN.into(),
+            load_fence: Default::default(),
         })
+    }
+
+    pub fn issue_load_ticket(&self) -> Option<String> {
+        (self.scope.get_context().get_write_version() >= LOAD_TICKET_WRITE_VERSION)
+            .then(|| self.load_fence.lock().issue_ticket(self.log.get_epoch()))
     }
 
     pub async fn sequence_commit(
@@ -362,6 +371,9 @@ impl Sequencer {
                     })
                 });
                 if matches!(verdict, Some(StorageVerdict::Fits)) {
+                    if let Some(ticket) = request.and_then(|request| request.load_ticket.as_ref()) {
+                        self.load_fence.lock().use_ticket(ticket, self.log.get_epoch())?;
+                    }
                     let position = self.append_record(&mut state, record, Some(key))?;
                     return Ok(Decision { position, outcome, first_fingerprint: None });
                 }

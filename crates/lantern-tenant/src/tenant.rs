@@ -311,6 +311,7 @@ impl Tenant {
             incarnation: self.engine.log.get_incarnation(),
             vector_fields: schema.vectors.keys().cloned().collect(),
             vector_fields_generation: schema.get_drop_generation(),
+            load_ticket: self.engine.sequencer.issue_load_ticket(),
         })
     }
 

@@ -123,8 +123,12 @@ impl Batch {
     }
 
     /// Returns the body of a commit.
-    pub(crate) fn encode_body(&self, request_id: &str) -> Bytes {
-        let header = format!(r#"{{"request_id":{},"operations":["#, Value::from(request_id));
+    pub(crate) fn encode_body(&self, request_id: &str, load_ticket: Option<&str>) -> Bytes {
+        let ticket_member = load_ticket.map_or_else(String::new, |ticket| {
+            format!(r#""load_ticket":{},"#, Value::from(ticket))
+        });
+        let header =
+            format!(r#"{{"request_id":{},{ticket_member}"operations":["#, Value::from(request_id));
         [header.as_bytes(), &self.operations, b"]}"].concat().into()
     }
 }

@@ -11,6 +11,7 @@ use futures::{Stream, StreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use lantern_api::{ErrorCode, Gate, Outcome, Schema, TenantDescription};
 use lantern_client::TenantClient;
+use serde_json::Value;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::{
@@ -18,6 +19,7 @@ use crate::{
     batch::{Batch, EncodedChunk, encode_chunk},
     commit_window::CommitWindow,
     declarations::check_declared_fields,
+    load_ticket::LoadTicket,
     resumption::{BatchRequest, ImportIdentity, RESTART_ADVICE},
     source::{Dataset, list_files, read_export_schema},
     stored_records::reuse_legacy_ids,
@@ -141,6 +143,7 @@ pub(crate) fn read_chunks(
 /// Keeps commits in flight, but never two that write the same row or edge.
 struct Committer {
     tenant: TenantClient,
+    load_ticket: LoadTicket,
     import_id: String,
     is_resumable: bool,
     /// The records that are not submitted yet.
@@ -167,6 +170,7 @@ impl Committer {
         let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {eta} left");
         Self {
             window: CommitWindow::new(tenant.get_timeout()),
+            load_ticket: LoadTicket::new(tenant.get_load_ticket()),
             tenant,
             import_id: identity.import_id.clone(),
             is_resumable: identity.is_resumable(),
@@ -230,8 +234,13 @@ impl Committer {
         let request = BatchRequest::new(&self.import_id, self.batch_index);
         self.batch_index += 1;
         self.window.start_commit(batch.get_byte_count());
-        let commit =
-            commit_batch(self.tenant.clone(), request, batch, self.remaining_lookup_count > 0);
+        let commit = commit_batch(
+            self.tenant.clone(),
+            self.load_ticket.clone(),
+            request,
+            batch,
+            self.remaining_lookup_count > 0,
+        );
         self.commits.spawn(async move {
             let start_time = Instant::now();
             commit.await.map(|(batch, was_sent)| (batch, was_sent, start_time.elapsed()))
@@ -278,6 +287,7 @@ impl Committer {
 /// that is sent again is replayed.
 async fn commit_batch(
     tenant: TenantClient,
+    load_ticket: LoadTicket,
     mut request: BatchRequest,
     mut batch: Batch,
     looks_up_first: bool,
@@ -286,9 +296,11 @@ async fn commit_batch(
         return Ok((batch, false));
     }
     reuse_legacy_ids(&tenant, &mut batch).await?;
-    let (mut overloaded_count, mut has_unknown_attempt) = (0, false);
+    let (mut overloaded_count, mut refusal_count, mut has_unknown_attempt) = (0, 0, false);
     loop {
-        let mut result = tenant.commit_json(batch.encode_body(&request.format_id())).await;
+        let sent_ticket = load_ticket.get_ticket();
+        let body = batch.encode_body(&request.format_id(), sent_ticket.as_deref());
+        let mut result = tenant.commit_json(body).await;
         if has_unknown_attempt && let Err(error) = &mut result {
             error.merge_unknown_attempt();
         }
@@ -297,6 +309,14 @@ async fn commit_batch(
             Err(error) if error.get_code() == Some(ErrorCode::RequestAborted) => {
                 request.skip_aborted_id();
                 has_unknown_attempt = false;
+            }
+            Err(lantern_client::Error::Api(ref error))
+                if let Some(Value::String(valid_ticket)) = error.details.get("load_ticket")
+                    && let Some(sent_ticket) = &sent_ticket =>
+            {
+                refusal_count += 1;
+                load_ticket.renew_ticket(sent_ticket, valid_ticket, refusal_count);
+                has_unknown_attempt = error.outcome == Outcome::Unknown;
             }
             // A quota of 0 never admits a commit.
             Err(lantern_client::Error::Api(error))

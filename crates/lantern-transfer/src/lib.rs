@@ -11,6 +11,7 @@ mod export_file;
 mod export_parquet;
 mod file_type;
 mod import;
+mod load_ticket;
 mod overwrites;
 mod parquet_layout;
 mod resumption;

@@ -265,7 +265,7 @@ async fn check_resumption(
 /// generation too, but only these make the tenant refuse a commit, here an empty one.
 async fn find_removal(state: &ImportState, mut tenant: TenantClient) -> Result<Option<String>> {
     tenant.set_commit_generation(state.generation);
-    match tenant.commit_json(Batch::default().encode_body(&generate_request_id())).await {
+    match tenant.commit_json(Batch::default().encode_body(&generate_request_id(), None)).await {
         Err(Error::Api(error)) if error.code == ErrorCode::SchemaConflict => {
             Ok(Some(error.message))
         }

@@ -1,5 +1,6 @@
 """Keeps the commits of a load in one generation of the tenant, and those of a failed load from arriving late."""
 
+import itertools
 import threading
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -14,6 +15,8 @@ if TYPE_CHECKING:
 
 # The errors of `resolve` after which the request id can no longer commit.
 FINAL_ERROR_CODES = ("tenant_not_found", "request_expired")
+# After this many refusals of one commit, a load goes on without a ticket, so that shorter loads cannot starve it.
+MAX_REFUSAL_COUNT = 4
 
 
 class UnresolvedCommit(NamedTuple):
@@ -38,12 +41,24 @@ class LoadCommits:
         tenant._session.incarnation = self.generation.incarnation
         self._tenant, self._urls = tenant, frozenset(tenant._client._router.urls)
         self._request_ids: list[str] = []
+        self.load_ticket: str | None = lookup.get("load_ticket")
 
     def bind_transaction(self, transaction: Transaction) -> Transaction:
         """Makes the commit of `transaction` fail if a deletion, a restore or a field drop follows the lookup."""
         transaction._generation = self.generation
         self._request_ids.append(transaction.request_id)
         return transaction
+
+    def renew_ticket(self, transaction: Transaction, error: LanternError, refusal_count: int) -> bool:
+        """Returns whether `error` has refused the `load_ticket` of `transaction`, which is then replaced."""
+        if not (transaction._load_ticket and "load_ticket" in error.details):
+            return False
+        with _lock:
+            if refusal_count >= MAX_REFUSAL_COUNT:
+                self.load_ticket = None
+            elif self.load_ticket == transaction._load_ticket:
+                self.load_ticket = error.details["load_ticket"]
+        return True
 
     def record_unknown_outcomes(self) -> None:
         """Leaves the commits without an outcome for the next load to resolve."""
@@ -73,6 +88,28 @@ class LoadCommits:
 def is_generation_error(error: Exception) -> bool:
     """Returns whether `error` reports a change of the tenant that may have removed the data of earlier commits."""
     return isinstance(error, LanternError) and error.code in ("tenant_not_found", "schema_conflict")
+
+
+def commit_batch(tenant: "Tenant", commits: LoadCommits, transaction: Transaction) -> None:
+    for refusal_count in itertools.count(1):
+        transaction._load_ticket = commits.load_ticket
+        try:
+            tenant.commit(transaction)
+            return
+        except LanternError as error:
+            if not commits.renew_ticket(transaction, error, refusal_count):
+                raise
+
+
+async def commit_batch_async(tenant: "AsyncTenant", commits: LoadCommits, transaction: Transaction) -> None:
+    for refusal_count in itertools.count(1):
+        transaction._load_ticket = commits.load_ticket
+        try:
+            await tenant.commit(transaction)
+            return
+        except LanternError as error:
+            if not commits.renew_ticket(transaction, error, refusal_count):
+                raise
 
 
 def resolve_failed_loads(tenant: "Tenant", commits: LoadCommits) -> None:

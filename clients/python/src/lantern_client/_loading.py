@@ -12,7 +12,14 @@ from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
 
 import numpy as np
 
-from ._load_commits import LoadCommits, is_generation_error, resolve_failed_loads, resolve_failed_loads_async
+from ._load_commits import (
+    LoadCommits,
+    commit_batch,
+    commit_batch_async,
+    is_generation_error,
+    resolve_failed_loads,
+    resolve_failed_loads_async,
+)
 from ._tables import Records, iterate_records
 from ._transaction import Transaction
 from .errors import LanternError
@@ -165,7 +172,9 @@ def run_blocking_load(tenant: "Tenant", rows: Records, options: LoadOptions) -> 
         resolve_failed_loads(tenant, commits)
         with ThreadPoolExecutor(load.concurrency) as executor:
             for commit in load.schedule_commits(
-                lambda transaction: executor.submit(tenant.commit, commits.bind_transaction(transaction))
+                lambda transaction: executor.submit(
+                    commit_batch, tenant, commits, commits.bind_transaction(transaction)
+                )
             ):
                 wait([commit])
     except Exception as error:
@@ -182,7 +191,7 @@ async def run_async_load(tenant: "AsyncTenant", rows: Records, options: LoadOpti
     tasks: deque[asyncio.Task[Any]] = deque(maxlen=2 * load.concurrency)
 
     def start_commit(transaction: Transaction) -> asyncio.Task[Any]:
-        tasks.append(asyncio.create_task(tenant.commit(commits.bind_transaction(transaction))))
+        tasks.append(asyncio.create_task(commit_batch_async(tenant, commits, commits.bind_transaction(transaction))))
         return tasks[-1]
 
     try:

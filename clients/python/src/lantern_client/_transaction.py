@@ -54,6 +54,7 @@ class Transaction:
         # By tenant name, where its first commit is recorded, so that other clients find that too.
         self._pending_requests: dict[str, PendingRequests] = {}
         self._generation: VectorFields | None = None
+        self._load_ticket: str | None = None
 
     @property
     def byte_count(self) -> int:
@@ -128,8 +129,9 @@ class Transaction:
 
     def encode(self) -> bytes:
         """Returns the body of the commit request."""
-        header = (encode_json(self.request_id), b",".join(self._preconditions))
-        return b"".join((b'{"request_id":%b,"preconditions":[%b],"operations":[' % header, self._operations, b"]}"))
+        ticket_member = b'"load_ticket":%b,' % encode_json(self._load_ticket) if self._load_ticket else b""
+        header = (encode_json(self.request_id), ticket_member, b",".join(self._preconditions))
+        return b"".join((b'{"request_id":%b,%b"preconditions":[%b],"operations":[' % header, self._operations, b"]}"))
 
     def _encode_for_schema(self, vector_fields: Collection[str]) -> bytes:
         """Like `encode`, but the arrays outside `vector_fields` become lists, also in later calls."""

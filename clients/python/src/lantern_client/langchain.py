@@ -13,7 +13,7 @@ from langchain_core.vectorstores.utils import maximal_marginal_relevance
 from ._blocking import Tenant
 from ._document_ids import UnconfirmedIds
 from ._encoding import decode_vector, describe_operation, encode_json, encode_vector, reject_missing_restrictions
-from ._load_commits import LoadCommits, is_generation_error, resolve_failed_loads
+from ._load_commits import LoadCommits, commit_batch, is_generation_error, resolve_failed_loads
 from ._transaction import Transaction, generate_request_id
 from .errors import LanternError
 from .types import Filter, Metric, Row, ScanQuery, Schema, SearchQuery
@@ -143,6 +143,9 @@ class LanternVectorStore(VectorStore):
                 raise type(error)(f"the document at index {index} is invalid: {error}{suffix}") from None
         commits = LoadCommits(self._tenant, self._tenant._look_up_incarnation())
         resolve_failed_loads(self._tenant, commits)
+        # No other load writes a generated id.
+        if not any(ids):
+            commits.load_ticket = None
         # The documents whose generated id is in a commit with an unknown outcome, of this call or an earlier one.
         unconfirmed_indexes: set[int] = set()
         try:
@@ -160,7 +163,7 @@ class LanternVectorStore(VectorStore):
                 new_indexes = {index for index in indexes if not ids[index]} - unconfirmed_indexes
                 unconfirmed_indexes |= new_indexes
                 try:
-                    self._tenant.commit(commits.bind_transaction(transaction))
+                    commit_batch(self._tenant, commits, commits.bind_transaction(transaction))
                 except LanternError as error:
                     if error.outcome != "unknown":
                         unconfirmed_indexes -= new_indexes
