@@ -15,8 +15,7 @@ and tenants that the restore has not reached. A later deletion has another posit
 | Keeping the tenant with exit status 0 | After an abandoned restore, the backup would silently keep a deleted tenant for ever |
 | Keeping every deleted tenant for a minimum time | That is `--keep`. Without it, the next run must erase what the database has erased |
 
-**Limit.** A backup without `--keep` that runs between the deletion and the start of the restore still copies the deletion, which nothing tells from an erasure.
-`tenant_that_is_purged_for_its_restore_survives_a_scheduled_backup` shows that, as an expected failure. A restore that replaces a live tenant itself would close the gap.
+**Limit.** The time between the deletion and the start of the restore needs [a hold](backup-between-purge-and-restore.md).
 Released builds ignore the object.
 
 **Cost.** Three GETs and two PUTs for a restore, and two GETs for each of its tenants. One GET for each deletion that a backup copies. An overlapping backup exits 1.

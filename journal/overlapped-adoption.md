@@ -7,6 +7,3 @@ The second run lost that tenant's manifest write to the first, counted it as fai
 
 A run now resets only a manifest that still has the replaced database's state, by a conditional write on the version that it compared. That costs one read of the generation.
 Test: `adoption_keeps_the_copy_that_another_run_made_of_a_failed_tenant`.
-
-**Open.** After an adoption with a failed tenant, the `backup` of `4e462dd` deletes the generation with that tenant's last copy. A field in `backup.json` would keep it out;
-that was not tried. Expected failure: `record_with_a_last_copy_is_refused_by_earlier_releases`.

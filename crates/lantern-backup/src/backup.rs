@@ -239,13 +239,17 @@ impl Backup<'_> {
     }
 
     /// Completes an adoption without `failed_names`. Returns the time of the replaced generation.
-    async fn finish_partial_adoption(self, failed_names: BTreeSet<TenantName>) -> Result<String> {
+    async fn finish_partial_adoption(
+        mut self,
+        failed_names: BTreeSet<TenantName>,
+    ) -> Result<String> {
         let generation =
             self.record.generations.last().context("the adoption has no generation")?;
         let time = format_time_ms(generation.time_ms);
         self.verify_source_id().await?;
         ensure!(self.is_newest_run().await?, "a later run has continued the adoption");
         self.target.reset_tenants(failed_names, generation).await?;
+        self.record.retained_ranges.insert(generation.time_ms, generation.time_ms);
         self.record.finish_run(self.target, &self.record_etag).await?;
         Ok(time)
     }

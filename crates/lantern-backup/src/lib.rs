@@ -10,6 +10,7 @@ mod catalog;
 mod claim;
 mod database;
 mod generations;
+mod holds;
 mod keys;
 mod lineage;
 mod origin;
@@ -24,6 +25,7 @@ pub use catalog::{decode_catalog, decode_unfinished_tenants};
 pub use database::{Database, TransferSummary};
 pub use generations::{Generation, ManifestObjects};
 pub use lantern_cluster::BACKUP_CATALOG_KEY as CATALOG_KEY;
+pub use pending_restores::{PENDING_RESTORES_KEY, check_pending_restores};
 pub use record::{RECORD_KEY, decode_generations, is_record_lost};
 pub use restore::{RestoreOptions, restore_database};
 

@@ -3,15 +3,16 @@
 //! Such a tenant is deleted in the database, and a backup must not copy that deletion over the only
 //! copy. A tombstone cannot carry this information, because nodes rewrite its state.
 
-use anyhow::{Context, Result, ensure};
-use lantern_api::{Position, TenantName};
+use anyhow::{Context, Result, bail, ensure};
+use lantern_api::{Position, TenantName, format_time_ms};
 use lantern_bucket::{CasOutcome, Etag};
 use lantern_log::{Manifest, ManifestState};
 use serde::{Deserialize, Serialize};
 
-use crate::{Database, database::PRIORITY};
+use crate::{Database, database::PRIORITY, holds::Hold};
 
-const PENDING_RESTORES_KEY: &str = "cluster/restores";
+/// The key of the object with the unfinished restores and their holds.
+pub const PENDING_RESTORES_KEY: &str = "cluster/restores";
 
 /// One tenant of a command that has not succeeded.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -27,40 +28,60 @@ pub(crate) struct PendingRestore {
     pub source_position: Position,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct StoredRestores {
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StoredRestores {
     /// Random, so that no two versions have the same ETag.
     nonce: u64,
-    restores: Vec<PendingRestore>,
+    pub restores: Vec<PendingRestore>,
+    #[serde(default)]
+    pub holds: Vec<Hold>,
+}
+
+impl StoredRestores {
+    /// Adds `restores` in place of the earlier entries and the holds of their names.
+    pub fn insert_restores(&mut self, restores: &[PendingRestore]) {
+        let is_replaced = |name: &TenantName| restores.iter().any(|new| new.name == *name);
+        self.restores.retain(|old| !is_replaced(&old.name));
+        self.restores.extend_from_slice(restores);
+        self.holds.iter_mut().for_each(|hold| hold.tenants.retain(|name| !is_replaced(name)));
+    }
+}
+
+/// Fails unless `bytes` are a valid object [`PENDING_RESTORES_KEY`].
+pub fn check_pending_restores(bytes: &[u8]) -> serde_json::Result<()> {
+    serde_json::from_slice::<StoredRestores>(bytes).map(drop)
 }
 
 impl Database {
-    pub(crate) async fn read_pending_restores(
-        &self,
-    ) -> Result<(Vec<PendingRestore>, Option<Etag>)> {
+    async fn read_restores_object(&self) -> Result<(StoredRestores, Option<Etag>)> {
         let Some(object) = self.bucket.get(PENDING_RESTORES_KEY, PRIORITY).await? else {
             return Ok(Default::default());
         };
-        let stored: StoredRestores = serde_json::from_slice(&object.bytes)
+        let mut stored: StoredRestores = serde_json::from_slice(&object.bytes)
             .with_context(|| format!("object {PENDING_RESTORES_KEY} is damaged; delete it"))?;
-        Ok((stored.restores, Some(object.etag)))
+        stored.remove_inactive_holds(self.get_unix_time_ms());
+        Ok((stored, Some(object.etag)))
     }
 
-    /// Replaces the restores for which `is_replaced` holds by `new_restores`.
-    pub(crate) async fn replace_pending_restores(
+    pub(crate) async fn read_pending_restores(&self) -> Result<StoredRestores> {
+        Ok(self.read_restores_object().await?.0)
+    }
+
+    /// Applies `update` by compare-and-swap.
+    pub(crate) async fn update_pending_restores(
         &self,
-        is_replaced: impl Fn(&PendingRestore) -> bool,
-        new_restores: &[PendingRestore],
+        update: impl Fn(&mut StoredRestores),
     ) -> Result<()> {
         loop {
-            let (old_restores, etag) = self.read_pending_restores().await?;
-            let kept_restores = old_restores.iter().filter(|old| !is_replaced(old));
-            let restores = Vec::from_iter(kept_restores.chain(new_restores).cloned());
-            if restores == old_restores {
+            let (old, etag) = self.read_restores_object().await?;
+            let mut new = old.clone();
+            update(&mut new);
+            new.remove_inactive_holds(self.get_unix_time_ms());
+            if new == old {
                 return Ok(());
             }
-            let bytes =
-                serde_json::to_vec(&StoredRestores { nonce: self.runtime.random_u64(), restores })?;
+            new.nonce = self.runtime.random_u64();
+            let bytes = serde_json::to_vec(&new)?;
             let write = self.bucket.compare_and_swap(
                 PENDING_RESTORES_KEY,
                 etag.as_ref(),
@@ -86,10 +107,20 @@ impl Database {
                 && copy.checkpoint_position <= restore.position
                 && (is_deleted || !self.context.is_recovered_after(manifest, restore.position))
         };
+        let stored = self.read_pending_restores().await?;
         ensure!(
-            !self.read_pending_restores().await?.0.iter().any(needs_tenant),
+            !stored.restores.iter().any(needs_tenant),
             "its restore is incomplete, so the backup keeps it; let `lantern restore` finish, repeat it, or delete the source's object {PENDING_RESTORES_KEY} to abandon it"
         );
+        if let Some(hold) =
+            stored.holds.iter().rfind(|hold| hold.tenants.contains(&manifest.tenant))
+            && (is_deleted || !self.context.is_restored_since(manifest, copy.checkpoint_position))
+        {
+            bail!(
+                "a refused `lantern restore` needs it, so the backup keeps it until {}; repeat that command, or delete the source's object {PENDING_RESTORES_KEY} to abandon it",
+                format_time_ms(hold.expiry_time_ms)
+            );
+        }
         // A restore may have finished, and removed its entry, since `manifest` was read.
         let current = self.log.read_manifest(&manifest.tenant).await?;
         let is_unchanged = current.is_none_or(|current| {

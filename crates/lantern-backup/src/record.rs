@@ -6,6 +6,8 @@
 //! An adoption replaces the tenants one by one, so it first stores the old state as a generation.
 //! That generation stands for the backup until a run has visited every tenant.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use lantern_api::format_time_ms;
 use lantern_bucket::{Bucket, BucketError, Etag};
@@ -27,7 +29,7 @@ const ADOPTION_PREFIX: &str = "adopting:";
 pub const RECORD_KEY: &str = "backup.json";
 
 /// An unknown field is an error, so that no release drops what a later one has added.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct BackupRecord {
     /// `None` until a run has found a source with an id.
@@ -38,6 +40,10 @@ pub(crate) struct BackupRecord {
     pub retention_ms: u64,
     /// From the oldest to the newest.
     pub generations: Vec<Generation>,
+    /// The `time_ms` of each generation that outlives `retention_ms`, and the last `--at` that selects
+    /// it. Build `4e462dd` would delete such a generation, and refuses a record with this field.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub retained_ranges: BTreeMap<u64, u64>,
 }
 
 impl BackupRecord {
@@ -95,9 +101,17 @@ impl BackupRecord {
         if let Some(retention) = options.retention {
             record.retention_ms = retention.as_millis().try_into()?;
         }
-        let last_copies = target.filter_last_copies(record.remove_expired_generations()).await?;
-        record.generations.splice(..0, last_copies);
+        let unfiltered_record = record;
+        let mut record = unfiltered_record.filter_generations(source, target).await?;
         let mut etag = target.write_record(&record, etag.as_ref()).await?;
+        if record.generations != unfiltered_record.generations {
+            // A restore stores its hold and then reads the record, so one of the two sees the other.
+            let rechecked_record = unfiltered_record.filter_generations(source, target).await?;
+            if rechecked_record.generations != record.generations {
+                record = rechecked_record;
+                etag = target.write_record(&record, Some(&etag)).await?;
+            }
+        }
         if replaces_backup {
             if !record.is_adopting() {
                 record.generations.push(target.write_generation().await?);
@@ -134,8 +148,27 @@ impl BackupRecord {
         target.write_record(&self, Some(etag)).await.map(drop)
     }
 
-    fn remove_expired_generations(&mut self) -> Vec<Generation> {
-        self.generations.drain(..self.count_expired_generations()).collect()
+    /// Returns this record without the expired generations, except last copies and those with a hold.
+    async fn filter_generations(&self, source: &Database, target: &Database) -> Result<Self> {
+        let (expired, unexpired) = self.generations.split_at(self.count_expired_generations());
+        let mut retained_ranges = self.retained_ranges.clone();
+        retained_ranges.retain(|time_ms, _| unexpired.iter().any(|old| old.time_ms == *time_ms));
+        let mut retained = target.filter_last_copies(expired.to_vec()).await?;
+        retained_ranges.extend(retained.iter().map(|old| (old.time_ms, old.time_ms)));
+        if !expired.is_empty() {
+            retained.extend(source.list_held_generations().await?);
+            retained.extend(target.list_held_generations().await?);
+        }
+        let mut generations = Vec::new();
+        for (index, old) in expired.iter().enumerate().filter(|(_, old)| retained.contains(old)) {
+            let next = self.generations.get(index + 1);
+            let end_ms = next.map_or(self.start_time_ms, |next| next.time_ms.saturating_sub(1));
+            let end_ms = *self.retained_ranges.get(&old.time_ms).unwrap_or(&end_ms);
+            retained_ranges.entry(old.time_ms).or_insert(end_ms);
+            generations.push(old.clone());
+        }
+        generations.extend_from_slice(unexpired);
+        Ok(Self { generations, retained_ranges, ..self.clone() })
     }
 
     /// Counts the generations that have not been the newest at any time within the retention.
@@ -151,13 +184,17 @@ impl BackupRecord {
 
     /// Returns the generation that was the newest at `time_ms`.
     pub fn find_generation(&self, time_ms: u64) -> Result<&Generation> {
-        // The successors of an expired generation may be gone, so only its own time selects it.
+        // The successors of an expired generation may be gone, so only its own range selects it.
         let (expired, generations) = self.generations.split_at(self.count_expired_generations());
         if let Some(generation) = expired.iter().rfind(|old| old.time_ms <= time_ms)
             && generations.first().is_none_or(|next| time_ms < next.time_ms)
         {
             ensure!(
-                generation.time_ms == time_ms,
+                time_ms
+                    <= *self
+                        .retained_ranges
+                        .get(&generation.time_ms)
+                        .unwrap_or(&generation.time_ms),
                 "the backup has no generation for --at; an earlier one is at {}",
                 format_time_ms(generation.time_ms)
             );

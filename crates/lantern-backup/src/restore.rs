@@ -19,13 +19,11 @@ use crate::{
     CATALOG_KEY, Database, ManifestObjects, TENANT_CONCURRENCY, TransferSummary,
     claim::{RestoreClaim, format_hash},
     database::{PRIORITY, list_failed_tenants, list_object_keys},
+    holds::{HOLD_DURATION, Hold},
     origin::{ClockOffsets, MAX_CLOCK_SKEW_MS},
     pending_restores::PendingRestore,
     record::BackupRecord,
 };
-
-const EXISTING_TENANT_MESSAGE: &str =
-    "the target has this tenant or its history; to replace it, delete it with purge=true first";
 
 /// The parameters of [`restore_database`].
 #[derive(Default)]
@@ -86,7 +84,7 @@ pub async fn restore_database(
             "{name}: the tenant was deleted before the backup"
         );
     }
-    let command_hash = format_hash(&(database_id, &generation, &selected_names, new_name))?;
+    let command_hash = format_hash(&(&database_id, &generation, &selected_names, new_name))?;
     let content_hash = format_hash(&(&command_hash, &manifests.0))?;
     let names = if tenants.is_empty() { manifests.list_names() } else { selected_names };
     ensure!(!names.is_empty(), "the backup has no tenants");
@@ -133,8 +131,14 @@ pub async fn restore_database(
         (position.max(source.checkpoint_position), epoch.max(source.epoch))
     };
     let mut plans = BTreeMap::new();
+    let mut hold = Hold {
+        command_hash: command_hash.clone(),
+        expiry_time_ms: target.get_unix_time_ms() + HOLD_DURATION.as_millis() as u64,
+        tenants: BTreeSet::new(),
+        generation: generation.clone(),
+    };
     if claim.is_none() {
-        let (mut old_restores, _) = target.read_pending_restores().await?;
+        let mut old_restores = target.read_pending_restores().await?.restores;
         // Once the backup has later commits of a restored tenant, the same command asks for another state.
         old_restores.retain(|old| {
             let source = manifests.decode_manifest(&old.source_name);
@@ -162,8 +166,33 @@ pub async fn restore_database(
             TenantPlan::Pending(restore) => Some(restore.clone()),
             _ => None,
         }));
-        let is_replaced = |old: &PendingRestore| restores.iter().any(|new| new.name == old.name);
-        target.replace_pending_restores(is_replaced, &restores).await?;
+        if generation.is_none() {
+            let refusals = plans.iter().filter(|(_, plan)| matches!(plan, TenantPlan::Refused));
+            hold.tenants.extend(refusals.map(|(name, _)| name.clone()));
+        }
+        let update = target.update_pending_restores(|stored| {
+            stored.insert_restores(&restores);
+            stored.insert_hold(&hold);
+        });
+        update.await?;
+    }
+    let mut has_hold_in_backup = false;
+    if let Some(generation) = &generation {
+        // A backup run reads the holds of its source, and those in its own prefix.
+        if read_database_id(&target.bucket).await? != database_id {
+            match backup.update_pending_restores(|stored| stored.insert_hold(&hold)).await {
+                Ok(()) => has_hold_in_backup = true,
+                // A restore requires only read access to the backup.
+                Err(error) => progress.suspend(|| {
+                    eprintln!("warning: the generation may expire during the restore: {error:#}")
+                }),
+            }
+        }
+        ensure!(
+            backup.read_record().await?.0.generations.contains(generation),
+            "the generation of {} has just expired",
+            format_time_ms(generation.time_ms)
+        );
     }
     progress.set_length(names.len() as u64);
     let restores = stream::iter(names.clone()).map(async |name| {
@@ -173,7 +202,10 @@ pub async fn restore_database(
             let mut origin = compute_origin(&source);
             match plans.get(&name) {
                 Some(TenantPlan::Finished) => return Ok(false),
-                Some(TenantPlan::Refused) => bail!(EXISTING_TENANT_MESSAGE),
+                Some(TenantPlan::Refused) => bail!(
+                    "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup",
+                    format_time_ms(hold.expiry_time_ms)
+                ),
                 Some(TenantPlan::Pending(restore)) => origin.0 = restore.position,
                 None => {}
             }
@@ -195,8 +227,7 @@ pub async fn restore_database(
             }
             _ => None,
         }));
-        let is_replaced = |old: &PendingRestore| finished.iter().any(|new| new.name == old.name);
-        target.replace_pending_restores(is_replaced, &finished).await?;
+        target.update_pending_restores(|stored| stored.insert_restores(&finished)).await?;
         // No rerun can restore a tenant that the backup has never had, so nodes need not wait for it.
         let unfinished_names = backup.read_unfinished_tenants().await?;
         let is_unfinished = |name: &TenantName| {
@@ -218,7 +249,14 @@ pub async fn restore_database(
         }
         claim.publish_database(&content_hash).await?;
     } else {
-        target.replace_pending_restores(|old| old.command_hash == command_hash, &[]).await?;
+        let update = target.update_pending_restores(|stored| {
+            stored.restores.retain(|old| old.command_hash != command_hash);
+            stored.remove_hold(&command_hash);
+        });
+        update.await?;
+    }
+    if has_hold_in_backup {
+        backup.update_pending_restores(|stored| stored.remove_hold(&command_hash)).await?;
     }
     summary.map_err(|error| anyhow!("{error}\nthe other tenants are restored, and nodes can start"))
 }
@@ -319,7 +357,9 @@ async fn restore_tenant(
             };
             current = Some(target.log.write_unowned_manifest(Some(old), tombstone).await?);
         }
-        (Some(old), None) if is_name_in_use(old) => bail!(EXISTING_TENANT_MESSAGE),
+        (Some(old), None) if is_name_in_use(old) => {
+            bail!("the tenant was created in the target meanwhile; repeat this command")
+        }
         _ => {}
     }
     let tombstone = target.log.reserve_name(name, current.as_ref(), position, epoch).await?;

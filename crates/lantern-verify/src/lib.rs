@@ -22,6 +22,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use lantern_api::TenantName;
+use lantern_backup::{PENDING_RESTORES_KEY, check_pending_restores};
 use lantern_bucket::{Bucket, BucketError, Priority};
 use lantern_cluster::{MEMBER_LIST_KEY, MemberListError, check_member_list};
 use lantern_log::{
@@ -169,6 +170,11 @@ impl Verifier<'_> {
             }
         }
         self.checks_whole_bucket = true;
+        if let Some(object) = self.bucket.get(PENDING_RESTORES_KEY, PRIORITY).await?
+            && let Err(error) = check_pending_restores(&object.bytes)
+        {
+            self.report.add_finding(Finding::new_invalid(PENDING_RESTORES_KEY, error), None);
+        }
         match self.bucket.get(MEMBER_LIST_KEY, PRIORITY).await? {
             None if self.suspects.is_empty() => return Err(VerifyError::NoDatabase),
             Some(object) => {

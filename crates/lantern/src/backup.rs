@@ -64,7 +64,7 @@ pub struct RestoreArguments {
     /// Restore the one --tenant under this name
     #[arg(long = "as", value_name = "NAME")]
     new_name: Option<TenantName>,
-    /// Restore only this tenant, also into a running cluster; may be repeated
+    /// Restore only this tenant, also into a running cluster; may be repeated. To replace a tenant, run this before you delete it
     #[arg(long = "tenant", value_name = "NAME")]
     tenants: Vec<TenantName>,
 }

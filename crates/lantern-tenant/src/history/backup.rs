@@ -150,6 +150,17 @@ impl TenantContext {
         })
     }
 
+    /// Returns whether `manifest`, a new incarnation, continues its name's state at `position`: by a
+    /// later restore from a backup, or by an undelete whose history includes that state.
+    pub fn is_restored_since(&self, manifest: &Manifest, position: Position) -> bool {
+        let state = CheckpointState::decode(&manifest.checkpoint_state).ok();
+        state
+            .and_then(|state| state.history)
+            .is_some_and(|history| history.get_start().0 <= position)
+            || (self.open_manifest(manifest))
+                .is_ok_and(|snapshot| snapshot.get_schema().is_restored_after(position.0))
+    }
+
     /// Returns the state of `backup` as the one that replaces `tombstone`. Its objects must have
     /// been copied to the keys from `get_new_key`.
     pub async fn encode_recovered_state(

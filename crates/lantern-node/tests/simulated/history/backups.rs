@@ -3,10 +3,10 @@
 mod adoption;
 mod completeness;
 mod generations;
+mod holds;
 mod identity;
 mod indexing;
 mod known_issues_generations;
-mod known_issues_restore;
 mod positions;
 mod read_faults;
 mod tenant_restores;

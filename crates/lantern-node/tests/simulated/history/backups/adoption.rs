@@ -236,7 +236,6 @@ async fn adoption_keeps_the_copy_that_another_run_made_of_a_failed_tenant() {
 
 /// Build `4e462dd` refuses a record only for another id or an unknown field.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an earlier release accepts a partial adoption")]
 async fn record_with_a_last_copy_is_refused_by_earlier_releases() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
@@ -249,6 +248,6 @@ async fn record_with_a_last_copy_is_refused_by_earlier_releases() {
     assert!(
         record["database_id"].as_str().unwrap().as_bytes() != source_id
             || record.as_object().unwrap().len() > 5,
-        "known issue: an earlier release accepts a partial adoption"
+        "an earlier release accepts a partial adoption"
     );
 }

@@ -136,3 +136,15 @@ async fn manifest_that_shares_objects_with_a_generation_has_snapshot_version_3()
     tenant.lose_bucket(&backup).await;
     assert_eq!(names.map(|name| read_version(&tenant.cluster.store, name)), [2, 2]);
 }
+
+pub(super) const RETENTION_SECONDS: u64 = 600;
+
+pub(super) async fn create_generation() -> (TestTenant, MemoryBucket) {
+    let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    tenant.upsert_row("a", "x").await;
+    sleep_seconds(60).await;
+    let retention = Some(Duration::from_secs(RETENTION_SECONDS));
+    let options = BackupOptions { retention, ..Default::default() };
+    tenant.write_backup_with(&backup, &options).await.unwrap();
+    (tenant, backup)
+}

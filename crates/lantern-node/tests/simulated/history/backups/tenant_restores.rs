@@ -170,10 +170,12 @@ async fn rerun_refuses_a_finished_tenant_of_which_the_backup_has_a_newer_state()
     other.call_operation(PutSchema, json!({})).await;
     tenant.restore_backup(&backup, &NAMES).await.unwrap_err();
     tenant.upsert_row("b", "x").await;
-    tenant.write_backup(&backup).await.unwrap();
+    let message = tenant.write_backup(&backup).await.unwrap_err();
+    assert!(message.contains("1 of 2 tenants failed:\nother: a refused"), "{message}");
     other.call_operation(Delete, json!({"purge": true})).await;
     let message = tenant.restore_backup(&backup, &NAMES).await.unwrap_err();
     assert!(message.contains("1 of 2 tenants failed:\ntenant: the target has"), "{message}");
+    assert_eq!(other.list_ids(json!({})).await, json!(["a"]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -199,4 +201,20 @@ async fn backup_copies_the_deletion_of_a_tenant_that_a_failed_command_has_restor
     assert!(tenant.restore_backup(&backup, &NAMES).await.unwrap_err().contains("1 of 2 tenants"));
     tenant.call_operation(Delete, json!({"purge": true})).await;
     tenant.write_backup(&backup).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_reports_a_damaged_record_of_pending_restores() {
+    let mut damaged_counts = Vec::new();
+    for key in ["cluster/members", "cluster/restores"] {
+        let cluster = TestTenant::start(0).await.cluster;
+        cluster.drain_and_stop_node(0).await;
+        cluster.store.overwrite_object(key, Some("{".into()));
+        let (bucket, progress) =
+            (cluster.store.open_bucket(&cluster.runtime), indicatif::ProgressBar::hidden());
+        let report = lantern_verify::verify_bucket(&bucket, Vec::new(), &progress).await.unwrap();
+        damaged_counts.push(report.damaged_objects.len());
+    }
+    assert_eq!(damaged_counts[0], 1);
+    assert_eq!(damaged_counts[1], 1, "verify does not check cluster/restores");
 }

@@ -1,0 +1,56 @@
+//! Keeps a backup from deleting the state that a restore has selected.
+//!
+//! A restore refuses a name that is in use, and asks for its purge. A backup cannot distinguish that
+//! purge from an erasure, so the refusal stores a hold first. A restore of a generation stores one
+//! too, since the generation may expire meanwhile. Holds expire, which bounds the delay of an erasure.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::Result;
+use lantern_api::TenantName;
+use lantern_bucket::BucketError;
+use serde::{Deserialize, Serialize};
+
+use crate::{Database, Generation, pending_restores::StoredRestores};
+
+pub(crate) const HOLD_DURATION: Duration = Duration::from_hours(24);
+
+/// The part of a backup that one restore command still needs.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Hold {
+    pub command_hash: String,
+    pub expiry_time_ms: u64,
+    /// The names in the backup's newest state that the command was refused for.
+    pub tenants: BTreeSet<TenantName>,
+    pub generation: Option<Generation>,
+}
+
+impl StoredRestores {
+    /// Adds `hold` in place of any earlier one with its `command_hash`.
+    pub fn insert_hold(&mut self, hold: &Hold) {
+        self.remove_hold(&hold.command_hash);
+        self.holds.push(hold.clone());
+    }
+
+    pub fn remove_hold(&mut self, command_hash: &str) {
+        self.holds.retain(|hold| hold.command_hash != command_hash);
+    }
+
+    /// Removes the holds that are empty or have expired by `time_ms`.
+    pub fn remove_inactive_holds(&mut self, time_ms: u64) {
+        self.holds.retain(|hold| {
+            time_ms < hold.expiry_time_ms && (hold.generation.is_some() || !hold.tenants.is_empty())
+        });
+    }
+}
+
+impl Database {
+    /// Returns the generations of this prefix's holds. A damaged object has none; `verify` reports it.
+    pub(crate) async fn list_held_generations(&self) -> Result<Vec<Generation>> {
+        match self.read_pending_restores().await {
+            Ok(stored) => Ok(stored.holds.into_iter().filter_map(|hold| hold.generation).collect()),
+            Err(error) if error.is::<BucketError>() => Err(error),
+            Err(_damage) => Ok(Vec::new()),
+        }
+    }
+}

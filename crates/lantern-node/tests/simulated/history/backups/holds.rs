@@ -1,0 +1,146 @@
+//! A backup keeps the state that a restore has selected, for a limited time.
+
+use std::time::Duration;
+
+use indicatif::ProgressBar;
+use lantern_api::TenantOperation::*;
+use lantern_backup::{RestoreOptions, restore_database};
+use lantern_bucket::MemoryBucket;
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::{
+    DAY_SECONDS, TestTenant,
+    generations::{RETENTION_SECONDS, create_generation},
+    read_faults::ReadFault,
+};
+use crate::harness::sleep_seconds;
+
+async fn create_backup(retention_seconds: u64) -> (TestTenant, MemoryBucket) {
+    let (tenant, backup) = (TestTenant::start(retention_seconds).await, MemoryBucket::default());
+    tenant.upsert_row("a", "x").await;
+    tenant.write_backup(&backup).await.unwrap();
+    (tenant, backup)
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_that_is_purged_for_its_restore_survives_a_scheduled_backup() {
+    for runs_backup in [false, true] {
+        let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+        tenant.upsert_row("a", "x").await;
+        tenant.write_backup(&backup).await.unwrap();
+        let message = tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+        assert!(message.contains("delete it with purge"), "{message}");
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        if !runs_backup {
+            tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+            continue;
+        }
+        // A backup that fails for the tenant would be correct too.
+        let _ = tenant.write_backup(&backup).await;
+        assert!(
+            tenant.restore_backup(&backup, &["tenant"]).await.is_ok(),
+            "a backup before the restore erases the purged tenant"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn generation_stays_while_a_restore_reads_it() {
+    let (tenant, backup) = create_generation().await;
+    let ([target, _], progress) = (tenant.open_databases(&backup), ProgressBar::hidden());
+    let time_ms = Some(target.get_unix_time_ms());
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.write_backup(&backup).await.unwrap();
+    sleep_seconds(RETENTION_SECONDS - 5).await;
+    let source = tenant.open_with_fault(&backup, ReadFault::delay_prefix("runs/", 15));
+    let options =
+        RestoreOptions { tenants: vec![tenant.name.parse().unwrap()], new_name: None, time_ms };
+    let (result, _backup_result) =
+        tokio::join!(restore_database(&source, &target, &options, &progress), async {
+            sleep_seconds(7).await;
+            tenant.write_backup(&backup).await
+        });
+    let message = result.err().map(|error| error.to_string());
+    assert!(message.as_ref().is_none_or(|text| text.contains("missing")), "{message:?}");
+    assert_eq!(message, None, "a generation expires during its restore");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_restore_stops_no_backup_of_the_live_tenant_and_delays_erasure_by_a_day() {
+    let (tenant, backup) = create_backup(0).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    tenant.upsert_row("b", "x").await;
+    assert_eq!(tenant.write_backup(&backup).await.unwrap().written_tenant_count, 1);
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.cluster.kill_node(0);
+    sleep_seconds(DAY_SECONDS - 600).await;
+    assert!(tenant.write_backup(&backup).await.unwrap_err().contains("keeps it until"));
+    sleep_seconds(600).await;
+    tenant.write_backup(&backup).await.unwrap();
+    assert_eq!(backup.inspect_keys("runs/"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_tenant_is_not_replaced_by_a_recreated_one() {
+    let (tenant, backup) = create_backup(0).await;
+    for _ in 0..2 {
+        tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        tenant.create_with_row("tenant", "b").await;
+        assert!(tenant.write_backup(&backup).await.unwrap_err().contains("keeps it until"));
+    }
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn hold_stops_no_backup_of_an_undeleted_or_restored_tenant() {
+    let (tenant, backup) = create_backup(DAY_SECONDS).await;
+    tenant.call_operation(Delete, json!({})).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    tenant.call_operation(Restore, json!({"request_id": "undelete"})).await;
+    tenant.write_backup(&backup).await.unwrap();
+
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    tenant.write_backup(&backup).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_generation_stays_until_its_killed_restore_is_repeated_or_abandoned() {
+    for (is_new_database, is_repeated) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let (tenant, backup) = create_generation().await;
+        let time_ms = Some(tenant.cluster.runtime.get_unix_time().as_millis() as u64 + 1);
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        tenant.write_backup(&backup).await.unwrap();
+        tenant.cluster.kill_node(0);
+        let mut restored = tenant.with_name("tenant");
+        if is_new_database {
+            restored.cluster.store = MemoryBucket::default();
+        }
+        let ([target, _], progress) = (restored.open_databases(&backup), ProgressBar::hidden());
+        let source = tenant.open_with_fault(&backup, ReadFault::delay_prefix("runs/", 15));
+        let options =
+            RestoreOptions { tenants: vec![tenant.name.parse().unwrap()], new_name: None, time_ms };
+        let restore = restore_database(&source, &target, &options, &progress);
+        timeout(Duration::from_secs(5), restore).await.unwrap_err();
+        for _ in 0..2 {
+            sleep_seconds(RETENTION_SECONDS).await;
+            tenant.write_backup(&backup).await.unwrap();
+        }
+        if is_repeated {
+            restored.restore_backup_with(&backup, &options).await.unwrap();
+        } else {
+            sleep_seconds(DAY_SECONDS).await;
+        }
+        let held_key = backup.inspect_keys("generations/").remove(0);
+        assert!(!backup.inspect_keys("runs/").is_empty());
+        tenant.write_backup(&backup).await.unwrap();
+        assert_eq!(backup.inspect_object(&held_key), None);
+    }
+}

@@ -1,0 +1,15 @@
+# A generation expired while a restore read it
+
+**Found by** a model tester of backups. `--keep` ran out during `restore --at`, a backup deleted the generation, and the restore failed for good.
+
+**Cause.** A restore of a generation recorded nothing, on the assumption that a generation keeps its objects.
+
+**Fix.** It stores a [hold](backup-between-purge-and-restore.md) on the generation: in the target if that is the backup's source, and otherwise in the backup. A backup run reads both before and
+after it removes a generation from its record, and the restore reads the record after its hold, so one sees the other. `retained_ranges` lets a
+killed restore be repeated with the same `--at`. A hold in `backup.json` was rejected, since each would fail a running backup.
+
+**Limit.** A restore into another database with read-only access to the backup has no way to reach the backup run. It prints a warning and proceeds.
+
+**Cost.** Four GETs for a run in which a generation expires. A refused or killed restore keeps its generation, erased data included, for up to 24 hours after its start.
+
+**Tests.** `generation_stays_while_a_restore_reads_it` failed before the fix; `expired_generation_stays_until_its_killed_restore_is_repeated_or_abandoned`.
