@@ -13,7 +13,10 @@ use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::BucketError;
 use lantern_log::{LogError, Manifest, ManifestState};
 
-use crate::{Database, Generation, TENANT_CONCURRENCY, generations::raise_manifest_format};
+use crate::{
+    Database, Generation, TENANT_CONCURRENCY,
+    manifest_format::{ManifestFormat, raise_manifest_format},
+};
 
 /// Returns a tombstone at position 0, above which the source may have any state of `name`.
 pub(crate) fn create_empty_tombstone(name: &TenantName) -> Manifest {
@@ -52,6 +55,7 @@ impl Database {
         &self,
         names: BTreeSet<TenantName>,
         generation: &Generation,
+        format: ManifestFormat,
     ) -> Result<()> {
         let (replaced, mut resets) = (self.read_generation(generation).await?, Vec::new());
         for name in names {
@@ -73,7 +77,7 @@ impl Database {
         }
         self.mark_unfinished(resets.iter().map(|(name, _)| name.clone()).collect()).await?;
         let writes = stream::iter(resets).map(async |(name, old)| {
-            self.log.write_unowned_manifest(old.as_ref(), create_empty_tombstone(&name)).await?;
+            self.write_raised_manifest(old.as_ref(), create_empty_tombstone(&name), format).await?;
             anyhow::Ok(())
         });
         writes.buffer_unordered(TENANT_CONCURRENCY).try_collect().await

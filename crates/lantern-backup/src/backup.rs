@@ -25,8 +25,8 @@ use crate::{
     Database, TENANT_CONCURRENCY, TransferSummary,
     adoption::create_empty_tombstone,
     database::{PRIORITY, list_failed_tenants, list_object_keys},
-    generations::raise_manifest_format,
     keys::{format_backup_key, format_source_key},
+    manifest_format::ManifestFormat,
     record::{ADOPTION_ADVICE, BackupRecord, EMPTY_SOURCE_MESSAGE},
     tail::Tails,
 };
@@ -69,6 +69,7 @@ struct Backup<'a> {
     target: &'a Database,
     record: BackupRecord,
     record_etag: Etag,
+    manifest_format: ManifestFormat,
     adopts_target: bool,
     /// The target's objects at the start, with those that an interrupted run has left.
     listed_keys: BTreeSet<String>,
@@ -90,6 +91,7 @@ pub async fn back_up_database(
         listed_keys: target.list_keys(RUN_PREFIX).await?,
         retained_keys: target.list_retained_keys(&record.generations).await?,
         adopts_target: options.adopts_target || record.is_adopting(),
+        manifest_format: source.select_manifest_format().await?,
         source,
         target,
         record,
@@ -130,7 +132,7 @@ pub async fn back_up_database(
             );
         }
         let (summary, has_retention) = (summary?, backup.record.retention_ms > 0);
-        backup.record.finish_run(target, &backup.record_etag).await?;
+        backup.record.finish_run(source, target, &backup.record_etag).await?;
         if !has_retention {
             // The next run deletes the replaced database's generation and objects.
             Box::pin(back_up_database(source, target, &BackupOptions::default(), progress)).await?;
@@ -138,7 +140,7 @@ pub async fn back_up_database(
         return Ok(summary);
     }
     // A tenant that has failed stays at its old state, and must not cost the others a generation.
-    let completion = backup.record.finish_run(target, &backup.record_etag).await;
+    let completion = backup.record.finish_run(source, target, &backup.record_etag).await;
     summary.and_then(|summary| completion.map(|()| summary))
 }
 
@@ -248,9 +250,9 @@ impl Backup<'_> {
         let time = format_time_ms(generation.time_ms);
         self.verify_source_id().await?;
         ensure!(self.is_newest_run().await?, "a later run has continued the adoption");
-        self.target.reset_tenants(failed_names, generation).await?;
+        self.target.reset_tenants(failed_names, generation, self.manifest_format).await?;
         self.record.retained_ranges.insert(generation.time_ms, generation.time_ms);
-        self.record.finish_run(self.target, &self.record_etag).await?;
+        self.record.finish_run(self.source, self.target, &self.record_etag).await?;
         Ok(time)
     }
 
@@ -426,7 +428,7 @@ impl Backup<'_> {
     async fn write_tenant(&self, tenant: &mut TenantBackup) -> Result<()> {
         let new_manifest = self.build_manifest(tenant).await?;
         let (is_changed, old_manifest) = (new_manifest.is_some(), tenant.old_manifest.as_ref());
-        let Some(mut manifest) = new_manifest.or(tenant.old_manifest.as_deref().cloned()) else {
+        let Some(manifest) = new_manifest.or(tenant.old_manifest.as_deref().cloned()) else {
             return Ok(());
         };
         let (keys, listed_keys) =
@@ -436,11 +438,12 @@ impl Backup<'_> {
         if !is_changed && unused_keys.is_empty() {
             return Ok(());
         }
-        if self.record.retention_ms > 0 {
-            manifest = raise_manifest_format(manifest)?;
-        }
         // Even an unchanged manifest is written, which fails a concurrent run that has copied those objects.
-        let manifest = self.target.log.write_unowned_manifest(old_manifest, manifest).await?;
+        let manifest = if self.record.retention_ms > 0 {
+            self.target.write_raised_manifest(old_manifest, manifest, self.manifest_format).await?
+        } else {
+            self.target.log.write_unowned_manifest(old_manifest, manifest).await?
+        };
         (tenant.old_manifest, tenant.copied_keys) = (Some(manifest), keys);
         tenant.is_written |= is_changed;
         // If a later run has started, the one after it deletes them.

@@ -6,8 +6,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::TenantName;
-use lantern_log::{Manifest, ManifestState, format::decode_manifest, get_manifest_key};
-use lantern_tenant::TenantContext;
+use lantern_log::{Manifest, format::decode_manifest, get_manifest_key};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -57,16 +56,6 @@ impl ManifestObjects {
     }
 }
 
-/// Returns `manifest` in a format that build `f51facf` refuses. Its `backup` knows no generations,
-/// and would delete the objects that they share with `manifest`.
-pub(crate) fn raise_manifest_format(mut manifest: Manifest) -> Result<Manifest> {
-    if manifest.state != ManifestState::Deleted {
-        manifest.checkpoint_state =
-            TenantContext::raise_snapshot_version(&manifest.checkpoint_state)?;
-    }
-    Ok(manifest)
-}
-
 impl Database {
     /// Reads the present manifests of `tenants` in this backup, or of all if that is empty.
     pub(crate) async fn read_manifests(&self, tenants: &[TenantName]) -> Result<ManifestObjects> {
@@ -104,29 +93,10 @@ impl Database {
         Ok(self.read_manifests(&Vec::from_iter(names)).await?.list_names())
     }
 
-    /// Applies [`raise_manifest_format`] to the tenants of `objects` that no run has written in it.
-    async fn raise_manifest_formats(&self, objects: &ManifestObjects) -> Result<()> {
-        let mut names = objects.list_names();
-        names.retain(|name| {
-            objects.decode_manifest(name).is_ok_and(|old| {
-                raise_manifest_format(old.clone())
-                    .is_ok_and(|new| new.checkpoint_state != old.checkpoint_state)
-            })
-        });
-        let writes = stream::iter(names).map(async |name| {
-            if let Some(old) = self.log.read_manifest(&name).await? {
-                let new = raise_manifest_format(Manifest::clone(&old))?;
-                self.log.write_unowned_manifest(Some(&old), new).await?;
-            }
-            anyhow::Ok(())
-        });
-        writes.buffer_unordered(TENANT_CONCURRENCY).try_collect().await
-    }
-
-    /// Stores the present manifests of this backup.
-    pub(crate) async fn write_generation(&self) -> Result<Generation> {
+    /// Stores the present manifests of this backup of `source`.
+    pub(crate) async fn write_generation(&self, source: &Database) -> Result<Generation> {
         let objects = self.read_manifests(&[]).await?;
-        self.raise_manifest_formats(&objects).await?;
+        self.raise_manifest_formats(&objects, source.select_manifest_format().await?).await?;
         let bytes = postcard::to_extend(&objects.0, Vec::new())?;
         let checksum = twox_hash::XxHash3_64::oneshot(&bytes);
         let generation = Generation { time_ms: self.get_unix_time_ms(), checksum };

@@ -13,6 +13,7 @@ mod generations;
 mod holds;
 mod keys;
 mod lineage;
+mod manifest_format;
 mod origin;
 mod pending_restores;
 mod record;

@@ -114,7 +114,7 @@ impl BackupRecord {
         }
         if replaces_backup {
             if !record.is_adopting() {
-                record.generations.push(target.write_generation().await?);
+                record.generations.push(target.write_generation(source).await?);
             }
             record.database_id =
                 Some(format!("{ADOPTION_PREFIX}{}", database_id.unwrap_or_default()));
@@ -138,9 +138,14 @@ impl BackupRecord {
     }
 
     /// Completes an adoption, and adds the present state of `target` as a generation, if it keeps any.
-    pub async fn finish_run(mut self, target: &Database, etag: &Etag) -> Result<()> {
+    pub async fn finish_run(
+        mut self,
+        source: &Database,
+        target: &Database,
+        etag: &Etag,
+    ) -> Result<()> {
         if self.retention_ms > 0 {
-            self.generations.push(target.write_generation().await?);
+            self.generations.push(target.write_generation(source).await?);
         } else if !self.is_adopting() {
             return Ok(());
         }

@@ -41,7 +41,9 @@ pub use identity::{
     refuse_leftover_objects,
 };
 pub use lease::MEMBERSHIP_LEASE_WAIT;
-pub use member_list::{MEMBER_LIST_KEY, MemberListError, NodeId, Peer, check_member_list};
+pub use member_list::{
+    MEMBER_LIST_KEY, MemberListError, NodeId, Peer, check_member_list, decode_write_version,
+};
 pub use memory_network::{MemoryNetwork, NetworkConditions};
 pub use plan::{Assignment, HostId, PLAN_KEY, Plan, PlanUpdate};
 pub use planner::{

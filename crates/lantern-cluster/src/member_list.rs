@@ -204,6 +204,11 @@ pub fn check_member_list(bytes: &[u8]) -> Result<(), MemberListError> {
     MemberList::decode(bytes).map(drop)
 }
 
+/// Returns the cluster's write version from the `bytes` of a stored member list.
+pub fn decode_write_version(bytes: &[u8]) -> Result<u8, MemberListError> {
+    MemberList::decode(bytes).map(|list| list.write_version)
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

@@ -58,6 +58,7 @@ pub(crate) struct Store {
     pub(crate) pack_slot_count: u64,
     /// Replaces the priority of every download of a segment or a pack, but not that of a header.
     pub(crate) download_priority: Option<Priority>,
+    pub(crate) encode_manifest: fn(&Manifest) -> Bytes,
     runtime: Runtime,
 }
 
@@ -76,7 +77,13 @@ fn decode_trim_version(stream: StreamId, object: Option<Object>) -> Result<TrimV
 
 impl Store {
     pub(crate) fn new(bucket: Bucket, runtime: Runtime, pack_slot_count: u64) -> Self {
-        Self { bucket, pack_slot_count, download_priority: None, runtime }
+        Self {
+            bucket,
+            pack_slot_count,
+            download_priority: None,
+            encode_manifest: format::encode_manifest,
+            runtime,
+        }
     }
 
     fn select_read_priority(&self, priority: Priority) -> Priority {
@@ -120,7 +127,7 @@ impl Store {
     ) -> Result<ManifestWrite, LogError> {
         next.counter = current.map_or(0, |current| current.counter) + 1;
         next.nonce = self.runtime.random_u64();
-        let (key, bytes) = (get_manifest_key(&next.tenant), format::encode_manifest(&next));
+        let (key, bytes) = (get_manifest_key(&next.tenant), (self.encode_manifest)(&next));
         let expected = current.map(|current| &current.etag);
         let mut backoff = Backoff::new(&self.runtime);
         loop {

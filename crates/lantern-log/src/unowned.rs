@@ -9,6 +9,7 @@ use lantern_api::{Epoch, Position, TenantName};
 use crate::{
     Log, LogError, Manifest, ManifestState, StoredManifest,
     erase::{EPOCHS_PER_ERA, POSITIONS_PER_ERA},
+    format::encode_backup_tombstone,
 };
 
 impl Log {
@@ -74,6 +75,24 @@ impl Log {
     pub fn get_recovery_origin(&self) -> (Position, Epoch) {
         let position = self.0.runtime.get_unix_time().as_micros() as u64;
         (Position(position), Epoch(position / Self::POSITIONS_PER_EPOCH))
+    }
+
+    /// Like [`Self::write_unowned_manifest`], with the encoding of [`encode_backup_tombstone`].
+    pub async fn write_backup_tombstone(
+        &self,
+        current: Option<&StoredManifest>,
+        tombstone: Manifest,
+    ) -> Result<StoredManifest, LogError> {
+        let (context, mut store) = (&self.0, self.0.store.clone());
+        store.encode_manifest = encode_backup_tombstone;
+        Self::from_store(
+            store,
+            context.runtime.clone(),
+            context.identity.clone(),
+            context.options.clone(),
+        )
+        .write_unowned_manifest(current, tombstone)
+        .await
     }
 
     /// Replaces `current`, which must have no writer, by `next` without its owner and streams.

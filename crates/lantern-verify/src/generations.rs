@@ -87,6 +87,10 @@ impl Verifier<'_> {
         };
         let mut checks = Vec::new();
         for (tenant, verified_keys) in &mut self.verified_keys {
+            if manifests.as_ref().is_ok_and(|manifests| manifests.0.get(tenant) == Some(&None)) {
+                let times = self.report.unfinished_generations.entry(tenant.clone()).or_default();
+                times.insert(0, format_time_ms(generation.time_ms));
+            }
             checks.push(async move {
                 let findings = match find_manifest(tenant) {
                     Ok(Some(manifest)) => {

@@ -89,7 +89,8 @@ pub async fn run_command(bucket: &Bucket, arguments: Arguments) -> Result<(), Ve
         false => report.to_string(),
     };
     writeln!(std::io::stdout(), "{text}")?;
-    let unchecked_count = report.unchecked_tenants.len() + report.unfinished_tenants.len();
+    let unfinished = report.unfinished_tenants.iter().chain(report.unfinished_generations.keys());
+    let unchecked_count = BTreeSet::from_iter(unfinished.chain(&report.unchecked_tenants)).len();
     match (report.damaged_objects.len(), unchecked_count) {
         (0, 0) if report.newer_objects.is_empty() => Ok(()),
         (0, 0) => Err(VerifyError::NewerFormat { object_count: report.newer_objects.len() }),

@@ -84,6 +84,9 @@ pub struct Report {
     pub unchecked_tenants: Vec<TenantName>,
     /// Tenants of a backup whose first copy is running or was interrupted.
     pub unfinished_tenants: Vec<TenantName>,
+    /// By tenant, the times of the generations that name it but have no copy of it.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub unfinished_generations: BTreeMap<TenantName, Vec<String>>,
 }
 
 impl Report {
@@ -111,6 +114,13 @@ impl fmt::Display for Report {
         }
         for tenant in &self.unfinished_tenants {
             writeln!(formatter, "UNFINISHED {tenant}: no backup run has finished it yet")?;
+        }
+        for (tenant, times) in &self.unfinished_generations {
+            let times = times.join(", ");
+            writeln!(
+                formatter,
+                "UNFINISHED {tenant}: it has no copy in the generations of {times}"
+            )?;
         }
         if self.generation_count > 0 {
             write!(formatter, "Generations: {}. ", self.generation_count)?;

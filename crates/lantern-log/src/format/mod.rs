@@ -16,7 +16,7 @@ pub use segment::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Manifest, Slot, StreamId, version_record::ManifestVersion};
+use crate::{Manifest, ManifestState, Slot, StreamId, version_record::ManifestVersion};
 
 /// Magic, format version and checksum, four bytes each. No version of any format changes them.
 pub(crate) const ENVELOPE_BYTES: usize = 12;
@@ -31,6 +31,8 @@ struct Format {
 
 /// Version 2 has the fields of version 1. It keeps nodes of Lantern 0.1 from acting on the tenant.
 const MANIFEST_FORMAT: Format = Format { name: "manifest", magic: *b"LNMF", version: 2 };
+/// Version 3 has them too, and is defined only for a backup's tombstones. Earlier builds refuse it.
+const BACKUP_TOMBSTONE_FORMAT: Format = Format { version: 3, ..MANIFEST_FORMAT };
 const TRIM_FORMAT: Format = Format { name: "trim", magic: *b"LNTR", version: 1 };
 const BLOB_FORMAT: Format = Format { name: "blob", magic: *b"LNBL", version: 1 };
 const VERSION_RECORD_FORMAT: Format =
@@ -109,6 +111,11 @@ pub fn encode_manifest(manifest: &Manifest) -> Bytes {
     wrap_payload(MANIFEST_FORMAT, &serialize_value(manifest)).into()
 }
 
+/// Encodes `tombstone` for a backup with generations.
+pub fn encode_backup_tombstone(tombstone: &Manifest) -> Bytes {
+    wrap_payload(BACKUP_TOMBSTONE_FORMAT, &serialize_value(tombstone)).into()
+}
+
 /// Encodes what stands in for a lost or damaged manifest. `nonce` gives it an ETag of its own.
 pub(crate) fn encode_placeholder(nonce: u64) -> Bytes {
     [PLACEHOLDER_MAGIC, &nonce.to_le_bytes()].concat().into()
@@ -119,7 +126,10 @@ pub fn decode_manifest(tenant: &TenantName, object: &[u8]) -> Result<Manifest, D
     if object.starts_with(PLACEHOLDER_MAGIC) {
         return Err(DecodeError::Placeholder);
     }
-    let manifest: Manifest = decode_value(MANIFEST_FORMAT, object)?;
+    let manifest = decode_value::<Manifest>(MANIFEST_FORMAT, object).or_else(|error| {
+        let tombstone = decode_value::<Manifest>(BACKUP_TOMBSTONE_FORMAT, object).ok();
+        tombstone.filter(|tombstone| tombstone.state == ManifestState::Deleted).ok_or(error)
+    })?;
     if manifest.tenant == *tenant { Ok(manifest) } else { Err(DecodeError::Misplaced) }
 }
 

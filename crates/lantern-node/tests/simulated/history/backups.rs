@@ -6,7 +6,6 @@ mod generations;
 mod holds;
 mod identity;
 mod indexing;
-mod known_issues_generations;
 mod positions;
 mod read_faults;
 mod tenant_restores;
