@@ -1,6 +1,7 @@
 """`lantern changes` lists every retained change, with the number of rows that it deleted."""
 
 import json
+import random
 
 import pytest
 
@@ -70,3 +71,51 @@ def test_filter_that_only_an_earlier_version_accepted_is_listed(cluster, notes):
 
         proxy.forward_request = misspell_operator
         assert get_deleted_row_counts(proxy.url, notes, "--deletions") == {position: 4}
+
+
+def test_past_reads_do_not_grow_with_the_commits_that_delete_by_id(cluster, notes):
+    for index in range(30):
+        notes.commit(Transaction().upsert(str(index), {}).delete("absent").delete("also absent"))
+    with start_commit_proxy(cluster.urls[0]) as proxy:
+        forward_request, paths = proxy.forward_request, []
+
+        def record_path(method, path, *arguments):
+            paths.append(path)
+            return forward_request(method, path, *arguments)
+
+        proxy.forward_request = record_path
+        output = run_lantern("changes", "--url", proxy.url, "--tenant", notes.name, "--json", "--deletions", 2)
+    assert json.loads(output)["changes"] == []
+    if (query_count := sum(path.endswith("/query") for path in paths)) > 10:
+        pytest.fail(f"{query_count} queries for 30 commits")
+
+
+def test_row_that_one_commit_creates_and_deletes_does_not_count_as_deleted(cluster, notes):
+    notes.commit(Transaction().upsert("e", {"is_new": True}).delete_where({"is_new": True}))
+    output = run_lantern("changes", "--url", cluster.urls[0], "--tenant", notes.name, "--json")
+    if row_count := json.loads(output)["changes"][0]["deleted_row_count"]:
+        pytest.fail(f"deleted_row_count is {row_count}")
+
+
+def test_deleted_row_counts_match_a_model_across_windows_and_restores(cluster, notes):
+    generator, row_ids, expected = random.Random(1), set("abcd"), {}
+    first_position = notes.describe()["position"]
+    for index in range(120):
+        old_ids, deleted_ids, transaction = set(row_ids), set(), Transaction()
+        if index % 25 == 24:
+            row_ids = set("abcd")
+            notes.restore(position=first_position)
+            expected[notes.describe()["position"]] = len(old_ids - row_ids)
+            continue
+        for row_id in generator.choices("abcdef", k=6):
+            kind = generator.choice(["upsert", "upsert", "delete", "delete_where"])
+            if kind == "upsert":
+                transaction.upsert(row_id, {}).patch(row_id, set={"year": index})
+                row_ids.add(row_id)
+            else:
+                getattr(transaction, kind)(row_id if kind == "delete" else {"$id": row_id})
+                row_ids.discard(row_id)
+                deleted_ids.add(row_id)
+        expected[notes.commit(transaction)["position"]] = len(deleted_ids & old_ids)
+    expected = {position: row_count for position, row_count in expected.items() if row_count >= 2}
+    assert get_deleted_row_counts(cluster.urls[0], notes, "--deletions", 2, "--limit", len(expected)) == expected

@@ -296,8 +296,11 @@ def test_changes_count_only_rows_that_existed(open_console, cluster, papers):
     papers.put_settings({"retention_seconds": 3600})
     papers.commit(Transaction().delete_where({"$id": "a"}).delete("a").delete("b").delete("b").delete("x"))
     papers.commit(Transaction().delete("a"))
+    papers.commit(Transaction().upsert("y", {}).delete_where({"$id": "y"}).upsert("z", {}))
+    papers.commit(Transaction().delete("y").delete("z"))
     page = open_console(cluster.urls[0], f"#/tenants/{papers.name}/changes?deletions=1")
-    expected_texts = ["may have deleted edges", "2 rows deletedmay have deleted edges"]
+    expected_texts = ["1 row deletedmay have deleted edges", re.compile(r"^(?!.*rows? deleted)")]
+    expected_texts += ["may have deleted edges", "2 rows deletedmay have deleted edges"]
     expect(get_change_rows(page).locator("td:nth-child(3)")).to_have_text(expected_texts)
 
 

@@ -8,6 +8,8 @@ const MAX_WINDOW_SIZE = 1000;
 /** The feed holds whole rows, so one scan ends after this many positions. */
 const MAX_SCAN_LENGTH = 10_000;
 const ID_BATCH_SIZE = 1000;
+/** Bounds the memory. Each reset at this size costs a read of one more past position. */
+const MAX_TRACKED_ID_COUNT = 100_000;
 
 export interface ChangeSummary {
   position: number;
@@ -16,8 +18,15 @@ export interface ChangeSummary {
   requestId?: string;
   /** By the name of the operation. */
   counts: Partial<Record<string, number>>;
-  /** The ids among `counts.delete` that may have had no row. */
+  /** The ids among `counts.delete` that count only if they had a row at `basePosition`. */
   unverifiedIds: string[];
+  basePosition: number;
+}
+
+/** Whether each id that was written after `basePosition` has a row. */
+interface RowTracker {
+  basePosition: number;
+  rowPresence: Map<string, boolean>;
 }
 
 export interface ScanResult {
@@ -34,51 +43,74 @@ function countDeletions({ time, counts }: ChangeSummary): number {
   return counts.delete || Number(Boolean(!time || counts.delete_edges || counts.drop_field));
 }
 
-function collectDeletedIds(operations: Change["operations"]): Set<string> {
-  return new Set(operations.flatMap(({ op, id }) => (op === "delete" && id !== undefined ? [id] : [])));
+function createRowTracker(basePosition: number): RowTracker {
+  return { basePosition, rowPresence: new Map() };
 }
 
-function summarizeChange({ position, time, request_id, operations, resolutions = [] }: Change): ChangeSummary {
+/** Also applies the change to `rowPresence`. */
+function summarizeChange(
+  { position, time, request_id, operations, resolutions = [] }: Change,
+  { basePosition, rowPresence }: RowTracker,
+): ChangeSummary {
   const counts: ChangeSummary["counts"] = {};
-  for (const { op } of operations) counts[op] = (counts[op] ?? 0) + 1;
-  const deletedIds = collectDeletedIds(operations);
-  const matchedIds = collectDeletedIds(
+  const matches = new Set(
     resolutions.flatMap(({ operation, start, end }) =>
       operation.op === "delete_where" ? operations.slice(start, end) : [],
     ),
   );
+  const newPresence = new Map<string, boolean>();
+  const deletedIds = new Set<string>();
+  for (const operation of operations) {
+    const { op, id } = operation;
+    counts[op] = (counts[op] ?? 0) + 1;
+    if (id === undefined || (op !== "upsert" && op !== "delete")) continue;
+    if (matches.has(operation) && !newPresence.has(id)) rowPresence.set(id, true);
+    if (op === "delete" && rowPresence.get(id) !== false) deletedIds.add(id);
+    newPresence.set(id, op === "upsert");
+  }
   counts.delete = deletedIds.size;
-  return {
-    position,
-    time,
-    requestId: request_id,
-    counts,
-    unverifiedIds: [...deletedIds].filter((id) => !matchedIds.has(id)),
-  };
+  const unverifiedIds = [...deletedIds].filter((id) => !rowPresence.has(id));
+  for (const [id, hasRow] of newPresence) rowPresence.set(id, hasRow);
+  return { position, time, requestId: request_id, counts, unverifiedIds, basePosition };
 }
 
-/** Subtracts the ids that had no row before `change` from its count of deleted rows. */
-async function verifyDeletedRows(tenant: string, change: ChangeSummary, signal: AbortSignal): Promise<void> {
-  while (change.unverifiedIds.length > 0) {
-    const ids = change.unverifiedIds.splice(-ID_BATCH_SIZE);
-    const query = { type: "count", filter: { $id: { $in: ids } } };
-    const { results } = await runQueries(tenant, [query], signal, { at_position: change.position - 1 });
-    change.counts.delete = (change.counts.delete ?? 0) - ids.length + (results[0]?.count ?? 0);
+/** Makes `counts.delete` exact for the changes of `window` that have this `basePosition`. */
+async function verifyDeletedRows(
+  tenant: string,
+  window: ChangeSummary[],
+  basePosition: number,
+  signal: AbortSignal,
+): Promise<void> {
+  const changes = window.filter((change) => change.basePosition === basePosition);
+  const ids = changes.flatMap((change) => change.unverifiedIds);
+  const existingIds = new Set<string>();
+  while (ids.length > 0) {
+    const query = { type: "get", ids: ids.splice(-ID_BATCH_SIZE), select: [] };
+    const { results } = await runQueries(tenant, [query], signal, { at_position: basePosition });
+    for (const { id } of results[0]?.rows ?? []) existingIds.add(id);
+  }
+  for (const { counts, unverifiedIds } of changes) {
+    counts.delete = (counts.delete ?? 0) - unverifiedIds.splice(0).filter((id) => !existingIds.has(id)).length;
   }
 }
 
 async function readWindow(tenant: string, after: number, end: number, signal: AbortSignal): Promise<ChangeSummary[]> {
   const changes: ChangeSummary[] = [];
+  let tracker = createRowTracker(after);
   while (after < end) {
     const path = getTenantPath(tenant, `/changes?after=${after}&limit=${end - after}&vector_encoding=base64`);
     try {
       const page = await fetchJson<{ changes: Change[]; position: number }>(path, signal);
-      changes.push(...page.changes.map(summarizeChange));
+      for (const change of page.changes) {
+        changes.push(summarizeChange(change, tracker));
+        if (tracker.rowPresence.size > MAX_TRACKED_ID_COUNT) tracker = createRowTracker(change.position);
+      }
       after = page.changes.length > 0 ? page.position : end;
     } catch (error) {
       const position = error instanceof ApiError && error.details.resume_position;
       if (typeof position !== "number") throw error;
-      changes.push({ position, counts: {}, unverifiedIds: [] });
+      changes.push({ position, counts: {}, unverifiedIds: [], basePosition: position });
+      tracker = createRowTracker(position);
       after = position;
     }
   }
@@ -104,10 +136,11 @@ export async function scanChanges(
   while (start > minStart) {
     const after = Math.max(minStart, start - size);
     try {
-      for (const change of (await readWindow(tenant, after, start, signal)).reverse()) {
-        if (countDeletions(change) < minDeletionCount) continue;
+      const window = await readWindow(tenant, after, start, signal);
+      const candidates = window.filter((change) => countDeletions(change) >= minDeletionCount).reverse();
+      for (const change of candidates) {
         if (changes.length === PAGE_SIZE) return { changes, start: change.position, end, history };
-        await verifyDeletedRows(tenant, change, signal);
+        if (change.unverifiedIds.length > 0) await verifyDeletedRows(tenant, candidates, change.basePosition, signal);
         if (countDeletions(change) >= minDeletionCount) changes.push(change);
         start = change.position - 1;
       }

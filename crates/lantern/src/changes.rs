@@ -1,7 +1,6 @@
 //! `lantern changes`: reads the change feed backwards, in windows of positions, and prints counts.
 
 use std::{
-    collections::BTreeSet,
     io::{self, Write},
     time::SystemTime,
 };
@@ -10,16 +9,18 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
 use lantern_api::{
-    ChangeOperation, ChangesRequest, Condition, CountQuery, ErrorCode, Filter, ID_FIELD, Operation,
-    Position, Query, QueryRequest, SchemaOperation, VectorEncoding, format_time_ms, parse_time_ms,
+    ChangeOperation, ChangesRequest, CountQuery, ErrorCode, Operation, Position, Query,
+    QueryRequest, SchemaOperation, VectorEncoding, format_time_ms, parse_time_ms,
 };
 use lantern_client::{Error, TenantClient};
 use serde::{Deserialize, Serialize};
 
-use crate::output::{print_json, print_table};
+use crate::{
+    deleted_rows::{DeletedRows, RowTracker, filter_existing_ids},
+    output::{print_json, print_table},
+};
 
 const MAX_WINDOW_SIZE: u64 = 1000;
-const ID_BATCH_SIZE: usize = 1000;
 
 /// The feed holds whole rows, so a search without `--since` ends after this many positions.
 const DEFAULT_SCAN_LENGTH: u64 = 100_000;
@@ -87,10 +88,10 @@ struct ChangeSummary {
     /// Absent for a restore that the feed cannot describe.
     time: Option<String>,
     request_id: Option<String>,
+    /// An upper bound until [`verify_deleted_rows`].
     deleted_row_count: usize,
-    /// The ids among `deleted_row_count` that may have had no row.
     #[serde(skip)]
-    unverified_ids: Vec<String>,
+    deleted_rows: DeletedRows,
     upserted_row_count: usize,
     patched_row_count: usize,
     /// The feed does not record how many edges a deletion matched.
@@ -100,29 +101,20 @@ struct ChangeSummary {
     schema_change_count: usize,
 }
 
-fn iterate_deleted_ids(operations: &[ChangeOperation]) -> impl Iterator<Item = &String> {
-    operations.iter().filter_map(|operation| match operation {
-        ChangeOperation::Data(Operation::Delete(delete)) => Some(&delete.id),
-        _ => None,
-    })
-}
-
 impl ChangeSummary {
     fn new(
         PartialChange { position, time, request_id, operations, resolutions }: PartialChange,
+        tracker: &mut RowTracker,
     ) -> Self {
         use ChangeOperation::{Data, Schema};
         let mut summary =
             Self { position: position.0, time: Some(time), request_id, ..Self::default() };
-        let mut ids = BTreeSet::from_iter(iterate_deleted_ids(&operations));
-        summary.deleted_row_count = ids.len();
         let matched_ranges = (resolutions.iter().flatten())
             .filter(|resolution| resolution.operation.op == "delete_where")
-            .filter_map(|resolution| operations.get(resolution.start..resolution.end));
-        for id in matched_ranges.flat_map(iterate_deleted_ids) {
-            ids.remove(id);
-        }
-        summary.unverified_ids = ids.into_iter().cloned().collect();
+            .map(|resolution| resolution.start..resolution.end);
+        let rows = tracker.apply_change(position, &operations, &Vec::from_iter(matched_ranges));
+        summary.deleted_row_count = rows.verified_count + rows.unverified_ids.len();
+        summary.deleted_rows = rows;
         for operation in operations {
             *match operation {
                 Data(Operation::Delete(_) | Operation::DeleteWhere(_)) => continue,
@@ -140,21 +132,6 @@ impl ChangeSummary {
             } += 1;
         }
         summary
-    }
-
-    /// Subtracts the ids that had no row before this change from `deleted_row_count`.
-    async fn verify_deleted_rows(&mut self, tenant: &TenantClient) -> Result<(), Error> {
-        for ids in std::mem::take(&mut self.unverified_ids).chunks(ID_BATCH_SIZE) {
-            let condition = Condition::In(ids.iter().map(|id| id.as_str().into()).collect());
-            let filter = Some(Filter::Field { path: ID_FIELD.to_owned(), condition });
-            let queries = vec![Query::Count(CountQuery { filter, ..Default::default() })];
-            let at_position = Some(Position(self.position - 1));
-            let reply =
-                tenant.query(QueryRequest { at_position, queries, ..Default::default() }).await?;
-            let row_count: u64 = reply.results.iter().filter_map(|result| result.count).sum();
-            self.deleted_row_count -= ids.len() - row_count as usize;
-        }
-        Ok(())
     }
 
     /// A dropped field and a replaced state have no row count, and count as one.
@@ -192,13 +169,28 @@ impl ChangeSummary {
     }
 }
 
+/// Makes the `deleted_row_count` of `changes` exact. They must have one `base_position`.
+async fn verify_deleted_rows(
+    tenant: &TenantClient,
+    changes: &mut [ChangeSummary],
+) -> Result<(), Error> {
+    let ids = changes.iter().flat_map(|change| change.deleted_rows.unverified_ids.clone());
+    let position = changes[0].deleted_rows.base_position;
+    let existing_ids = filter_existing_ids(tenant, &Vec::from_iter(ids), position).await?;
+    for ChangeSummary { deleted_row_count, deleted_rows, .. } in changes {
+        let ids = deleted_rows.unverified_ids.iter().filter(|id| existing_ids.contains(*id));
+        *deleted_row_count = deleted_rows.verified_count + ids.count();
+    }
+    Ok(())
+}
+
 /// Returns the changes after the position `after`, up to `end`.
 async fn read_window(
     tenant: &TenantClient,
     mut after: u64,
     end: u64,
 ) -> Result<Vec<ChangeSummary>, Error> {
-    let mut changes = Vec::new();
+    let (mut changes, mut tracker) = (Vec::new(), RowTracker::new(Position(after)));
     while after < end {
         let request = ChangesRequest {
             after: Position(after),
@@ -209,7 +201,9 @@ async fn read_window(
         match tenant.get_changes_as::<PartialChangePage>(request).await {
             Ok(page) => {
                 after = if page.changes.is_empty() { end } else { page.position.0 };
-                changes.extend(page.changes.into_iter().map(ChangeSummary::new));
+                changes.extend(
+                    page.changes.into_iter().map(|change| ChangeSummary::new(change, &mut tracker)),
+                );
             }
             Err(Error::Api(error)) => {
                 after = error
@@ -217,6 +211,7 @@ async fn read_window(
                     .get("resume_position")
                     .and_then(|position| position.as_u64())
                     .ok_or(error)?;
+                tracker = RowTracker::new(Position(after));
                 changes.push(ChangeSummary { position: after, ..Default::default() });
             }
             Err(error) => return Err(error),
@@ -272,14 +267,22 @@ pub async fn print_changes(
     while start > min_start && changes.len() < limit {
         let after = min_start.max(start.saturating_sub(window_size));
         let search_window = async {
-            let window = read_window(&tenant, after, start).await?.into_iter().rev();
-            for mut change in window.filter(|change| change.has_deletions(deletions)) {
-                if changes.len() == limit {
-                    return Ok(change.position);
+            let mut window = read_window(&tenant, after, start).await?;
+            window.retain(|change| change.has_deletions(deletions));
+            window.reverse();
+            for group in window.chunk_by_mut(|left, right| {
+                left.deleted_rows.base_position == right.deleted_rows.base_position
+            }) {
+                if changes.len() < limit {
+                    verify_deleted_rows(&tenant, group).await?;
                 }
-                change.verify_deleted_rows(&tenant).await?;
-                start = change.position - 1;
-                changes.extend(change.has_deletions(deletions).then_some(change));
+                for change in group.iter_mut().map(std::mem::take) {
+                    if changes.len() == limit {
+                        return Ok(change.position);
+                    }
+                    start = change.position - 1;
+                    changes.extend(change.has_deletions(deletions).then_some(change));
+                }
             }
             Ok::<_, Error>(after)
         };

@@ -7,6 +7,7 @@ mod backup;
 mod changes;
 mod check_store;
 mod connection;
+mod deleted_rows;
 #[cfg(feature = "tools")]
 mod dev;
 mod output;
