@@ -5,7 +5,7 @@ use std::{fmt, ops::Range, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::BackendError;
+use crate::{BackendError, StoreClock};
 
 /// S3's limit on the keys in one bulk delete and in one page of a listing.
 pub const MAX_KEYS_PER_REQUEST: usize = 1000;
@@ -44,6 +44,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Deletes at most [`MAX_KEYS_PER_REQUEST`] keys and returns those that must be sent again.
     /// A missing key counts as deleted.
     async fn delete_many(&self, keys: &[String]) -> Result<Vec<String>, BackendError>;
+
+    /// Returns the clock that gets the `Date` of this backend's responses.
+    fn get_clock(&self) -> Option<&StoreClock> {
+        None
+    }
 }
 
 /// The request types that a store bills and throttles separately.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Backend, BackendError, BucketError, BucketHealth, BucketMetrics, ErrorKind, ListPage,
-    ListRequest, MAX_KEYS_PER_REQUEST, Object, ObjectMetadata, Priority, RequestKind,
+    ListRequest, MAX_KEYS_PER_REQUEST, Object, ObjectMetadata, Priority, RequestKind, StoreClock,
     monitor::Monitor,
     scheduler::{Demand, Scheduler},
 };
@@ -196,6 +196,18 @@ impl Bucket {
     /// Makes every later attempt, of any clone, fail with [`ErrorKind::Rejected`] without being sent.
     pub fn close(&self, reason: String) {
         self.0.close_error.get_or_init(|| BackendError::new(ErrorKind::Rejected, reason));
+    }
+
+    /// Returns the store's Unix time, which all nodes use for timestamps and deadlines.
+    pub fn get_unix_time(&self) -> Duration {
+        let clock = self.0.backend.get_clock();
+        clock.map_or_else(|| self.0.runtime.get_unix_time(), StoreClock::get_unix_time)
+    }
+
+    /// Returns the Unix time that both the store's clock and the wall clock have reached. Only a
+    /// deadline up to it has expired, so that one wrong clock erases nothing.
+    pub fn get_expiry_cutoff(&self) -> Duration {
+        self.get_unix_time().min(self.0.runtime.get_unix_time())
     }
 
     /// Returns the request counters.

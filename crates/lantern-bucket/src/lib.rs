@@ -10,6 +10,7 @@
 
 mod backend;
 mod bucket;
+mod clock;
 mod conditional;
 mod congestion;
 mod copy;
@@ -31,6 +32,7 @@ pub use backend::{
     Payload, RequestKind,
 };
 pub use bucket::{Bucket, BucketOptions};
+pub use clock::StoreClock;
 pub use conditional::{CasOutcome, CreateOutcome};
 pub use error::{BackendError, BucketError, ErrorKind};
 pub use monitor::{BucketHealth, BucketMetrics, RequestCounts};

@@ -28,7 +28,7 @@ use self::{
 };
 use crate::{
     Backend, BackendError, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
-    ObjectMetadata, Payload, RequestKind,
+    ObjectMetadata, Payload, RequestKind, StoreClock,
 };
 
 /// An abandoned request may finish for this long. Cancelling it would close its HTTP/1
@@ -81,6 +81,7 @@ pub struct S3Backend {
     /// Empty, or ends with `/`.
     prefix: String,
     runtime: Runtime,
+    clock: Arc<StoreClock>,
 }
 
 impl S3Backend {
@@ -127,8 +128,10 @@ impl S3Backend {
             let provider = RefreshingProvider::new(source, runtime.clone());
             builder = builder.with_credentials(Arc::new(provider));
         }
-        let store = builder.with_http_connector(StoreConnector(runtime.clone())).build()?;
-        Ok(Self { store: Arc::new(store), prefix, runtime })
+        let clock = Arc::new(StoreClock::new(runtime.clone()));
+        let connector = StoreConnector(runtime.clone(), clock.clone());
+        let store = builder.with_http_connector(connector).build()?;
+        Ok(Self { store: Arc::new(store), prefix, runtime, clock })
     }
 
     fn resolve_key(&self, key: &str) -> Result<Path, BackendError> {
@@ -285,6 +288,10 @@ impl Backend for S3Backend {
             }
         }
         Ok(failed_keys)
+    }
+
+    fn get_clock(&self) -> Option<&StoreClock> {
+        Some(&self.clock)
     }
 }
 

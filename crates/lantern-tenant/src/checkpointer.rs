@@ -163,7 +163,7 @@ impl Checkpointer {
     }
 
     pub fn get_unexpired_pins(&self) -> BTreeMap<Position, Pin> {
-        let now_seconds = self.scope.get_runtime().get_unix_time().as_secs();
+        let now_seconds = self.scope.get_context().get_expiry_cutoff_ms() / 1000;
         let mut pins = self.get_published_pins();
         pins.retain(|_, pin| {
             pin.holders.retain(|_, expires_at| *expires_at > now_seconds);
@@ -382,7 +382,7 @@ impl Checkpointer {
     ) -> Result<CheckpointState> {
         let snapshot = checkpoint.encode_snapshot(&self.scope).await?;
         let history = self.advance_history(checkpoint, snapshot.clone()).await?;
-        let now_ms = self.scope.get_runtime().get_unix_time().as_millis() as u64;
+        let now_ms = self.scope.get_unix_time_ms();
         let pin_calls = self.get_pin_calls();
         let ended_pin_hashes =
             add_ended_pins(self.get_ended_pin_hashes(), &self.get_published_pins(), pins, now_ms);

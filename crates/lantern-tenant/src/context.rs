@@ -130,10 +130,15 @@ impl TenantContext {
         &self.ledger
     }
 
+    /// Returns the Unix time up to which deadlines have expired. Every expiry compares with this.
+    pub(crate) fn get_expiry_cutoff_ms(&self) -> u64 {
+        self.store.cache.get_bucket().get_expiry_cutoff().as_millis() as u64
+    }
+
     /// Returns the Unix time in milliseconds before which UUIDv7 request ids may be dropped.
     pub(crate) fn get_request_cutoff_ms(&self) -> u64 {
-        let now = self.store.runtime.get_unix_time();
-        now.saturating_sub(self.options.request_retention).as_millis() as u64
+        self.get_expiry_cutoff_ms()
+            .saturating_sub(self.options.request_retention.as_millis() as u64)
     }
 
     pub fn get_metrics(&self) -> TenantMetrics {

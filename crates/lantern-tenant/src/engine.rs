@@ -151,8 +151,10 @@ impl Engine {
 
     /// Returns the holders of runs or memtables that the compaction at `position` has replaced.
     pub fn list_data_holders(&self, position: Position) -> Vec<DataHolder> {
-        let (now, unix_time) =
-            (self.scope.get_runtime().now(), self.scope.get_runtime().get_unix_time());
+        let (now, unix_time) = (
+            self.scope.get_runtime().now(),
+            std::time::Duration::from_millis(self.scope.get_unix_time_ms()),
+        );
         let mut request_keys = BTreeSet::from_iter(self.scope.get_objects().list_unlinked_keys());
         let (current_view, pins) =
             (self.replica.get_view(), self.checkpointer.get_published_pins());

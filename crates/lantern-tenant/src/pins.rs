@@ -200,7 +200,7 @@ impl Pins {
         let old_calls = self.checkpointer.get_pin_calls();
         let mut calls = old_calls.clone();
         if let Some(PinCall { hash, time_ms }) = call {
-            let now_ms = self.scope.get_runtime().get_unix_time().as_millis() as u64;
+            let now_ms = self.scope.get_unix_time_ms();
             calls.add_record(
                 (hash, position),
                 time_ms.unwrap_or(now_ms),
@@ -224,7 +224,7 @@ impl Pins {
         call: Option<PinCall>,
     ) -> Result<PinnedSnapshot> {
         let holders = &mut pins.get_mut(&position).expect("pins has this position").holders;
-        let now_seconds = self.scope.get_runtime().get_unix_time().as_secs();
+        let now_seconds = self.scope.get_unix_time_ms() / 1000;
         let old_expires_at = holders.get(&id).copied().unwrap_or(0);
         let expires_at = old_expires_at.max(now_seconds.saturating_add(ttl_seconds) + 1);
         holders.insert(id.clone(), expires_at);

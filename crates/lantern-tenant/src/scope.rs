@@ -68,7 +68,7 @@ impl TenantScope {
     }
 
     pub fn get_unix_time_ms(&self) -> u64 {
-        self.get_runtime().get_unix_time().as_millis() as u64
+        self.get_context().store.cache.get_bucket().get_unix_time().as_millis() as u64
     }
 
     pub fn get_tenant(&self) -> &TenantName {

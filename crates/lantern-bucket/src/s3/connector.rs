@@ -1,12 +1,16 @@
 //! The HTTP client under `object_store`, whose own client follows redirects: after a 303, it would
 //! report the 200 of a GET as the result of a PUT.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
+use async_trait::async_trait;
 use lantern_runtime::Runtime;
 use object_store::{
     ClientConfigKey, ClientOptions,
-    client::{HttpClient, HttpConnector},
+    client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService},
 };
 use reqwest::{
     Certificate, Client, NoProxy, Proxy,
@@ -15,6 +19,7 @@ use reqwest::{
 };
 
 use super::validation::ValidatingClient;
+use crate::StoreClock;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -24,7 +29,7 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
 /// Creates clients that follow no redirect and validate each response. They have no request
 /// timeout, since those of `Bucket` depend on the size of each request.
 #[derive(Debug)]
-pub(super) struct StoreConnector(pub(super) Runtime);
+pub(super) struct StoreConnector(pub(super) Runtime, pub(super) Arc<StoreClock>);
 
 impl StoreConnector {
     /// Applies the proxy and TLS settings of `options`, which come from the `AWS_*` variables.
@@ -59,8 +64,34 @@ impl HttpConnector for StoreConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = (self.build_client(options))
             .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
-        Ok(HttpClient::new(ValidatingClient(client)))
+        let (runtime, clock) = (self.0.clone(), self.1.clone());
+        Ok(HttpClient::new(DateRecorder { client: ValidatingClient(client), runtime, clock }))
     }
+}
+
+/// Gives `clock` the `Date` of each successful response. An error may come from a gateway.
+#[derive(Debug)]
+struct DateRecorder {
+    client: ValidatingClient,
+    runtime: Runtime,
+    clock: Arc<StoreClock>,
+}
+
+#[async_trait]
+impl HttpService for DateRecorder {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let start_time = self.runtime.now();
+        let response = self.client.call(request).await?;
+        if let Some(date) = parse_date(&response).filter(|_| response.status().is_success()) {
+            self.clock.record_date(date, self.runtime.now().saturating_sub(start_time));
+        }
+        Ok(response)
+    }
+}
+
+fn parse_date(response: &HttpResponse) -> Option<Duration> {
+    let date = response.headers().get(http::header::DATE)?.to_str().ok()?;
+    httpdate::parse_http_date(date).ok()?.duration_since(UNIX_EPOCH).ok()
 }
 
 /// Spreads the connections over all addresses of the store.

@@ -185,3 +185,18 @@ async fn requests_pass_the_configured_proxy() {
     let builder = apply_overrides(variables.into(), Vec::new()).with_endpoint(store_url);
     assert_eq!(create_backend(builder).get("key", None).await.unwrap(), None);
 }
+
+#[tokio::test]
+async fn date_of_a_successful_response_sets_the_clock() {
+    let headers = "date: Sun, 09 Sep 2001 01:46:40 GMT\r\netag: \"1\"\r\n";
+    for status in [200, 503] {
+        let url = serve_with_headers(headers.to_owned(), std::iter::repeat((status, ""))).await;
+        let backend = create_static_backend(&url);
+        // A slow response is ignored.
+        for _ in 0..5 {
+            let _ = backend.put("key", "".into(), Condition::Absent).await;
+        }
+        let seconds = backend.get_clock().unwrap().get_unix_time().as_secs();
+        assert_eq!(seconds.abs_diff(1_000_000_000) < 3600, status == 200, "{status}: {seconds}");
+    }
+}

@@ -1,6 +1,11 @@
 //! A [`Backend`] on a simulated store in this process.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::UNIX_EPOCH};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,7 +18,7 @@ use super::{
 };
 use crate::{
     Backend, BackendError, Bucket, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
-    ObjectMetadata, Payload, RequestKind,
+    ObjectMetadata, Payload, RequestKind, StoreClock,
 };
 
 struct Volatile;
@@ -32,6 +37,8 @@ pub struct MemoryBucket {
     client: Arc<str>,
     listing_fault: Arc<Mutex<ListingFault>>,
     deletion_filter: Arc<Mutex<DeletionFilter>>,
+    /// The runtime whose wall clock is the store's, and the client's estimate of that.
+    clocks: Option<(Runtime, Arc<StoreClock>)>,
 }
 
 impl Default for MemoryBucket {
@@ -50,12 +57,19 @@ impl MemoryBucket {
             client: "".into(),
             listing_fault: Arc::new(Mutex::new(|_, _| {})),
             deletion_filter: Arc::new(Mutex::new(|_| true)),
+            clocks: None,
         }
     }
 
     /// Returns a handle to the same store for the client `name`, which can have its own faults.
     pub fn create_client(&self, name: &str) -> Self {
         Self { client: name.into(), ..self.clone() }
+    }
+
+    /// Dates the responses to this client, which runs on `client_runtime`, by `store_runtime`.
+    pub fn with_clock(self, store_runtime: &Runtime, client_runtime: &Runtime) -> Self {
+        let clock = Arc::new(StoreClock::new(client_runtime.clone()));
+        Self { clocks: Some((store_runtime.clone(), clock)), ..self }
     }
 
     /// Wraps this client in a [`Bucket`] with the default options.
@@ -111,12 +125,21 @@ impl MemoryBucket {
     async fn admit(&self, kind: RequestKind, upload_size: u64) -> Result<Request, StoreError> {
         // A network request always suspends its task, also when the profile has no delay.
         tokio::task::yield_now().await;
-        self.store.admit_request(&self.client, kind, upload_size).await
+        let request = self.store.admit_request(&self.client, kind, upload_size).await?;
+        if let Some((runtime, clock)) = &self.clocks {
+            let date = Duration::from_secs(runtime.get_unix_time().as_secs());
+            clock.record_date(date, Duration::ZERO);
+        }
+        Ok(request)
     }
 }
 
 #[async_trait]
 impl Backend for MemoryBucket {
+    fn get_clock(&self) -> Option<&StoreClock> {
+        self.clocks.as_ref().map(|(_, clock)| &**clock)
+    }
+
     async fn put(
         &self,
         key: &str,

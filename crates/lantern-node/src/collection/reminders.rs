@@ -59,11 +59,13 @@ impl Collector {
     }
 
     async fn handle_due_reminders(&self) -> Result<(), BucketError> {
-        let (now, mut attempts) = (self.context.runtime.get_unix_time(), Vec::new());
+        let bucket = self.context.cache.get_bucket();
+        let (cutoff, mut attempts) = (bucket.get_expiry_cutoff(), Vec::new());
         for (tenant, mut reminders) in
-            self.list_reminders(now + TenantContext::COPY_REMINDER_DELAY).await?
+            self.list_reminders(bucket.get_unix_time() + TenantContext::COPY_REMINDER_DELAY).await?
         {
-            let due_reminders = reminders.extract_if(.., |(time, _)| *time + REMINDER_DELAY <= now);
+            let due_reminders =
+                reminders.extract_if(.., |(time, _)| *time + REMINDER_DELAY <= cutoff);
             let (keys, has_later_reminder) =
                 (Vec::from_iter(due_reminders.map(|(_, key)| key)), !reminders.is_empty());
             if !keys.is_empty() {
@@ -77,7 +79,7 @@ impl Collector {
             }
         }
         let keys = stream::iter(attempts).buffer_unordered(CHECKPOINT_CONCURRENCY).concat().await;
-        self.context.cache.get_bucket().delete_many(&keys, Priority::Background).await
+        bucket.delete_many(&keys, Priority::Background).await
     }
 
     /// Returns whether the reminder is no longer needed. An owner stores the next one on release.

@@ -89,7 +89,7 @@ impl Router {
         }
         let includes_predecessors =
             request.conditions.is_operator && (copy.position.is_some() || copy.time.is_some());
-        let start_time_ms = self.context.runtime.get_unix_time().as_millis() as u64;
+        let start_time_ms = self.context.cache.get_bucket().get_unix_time().as_millis() as u64;
         let read_source = |pinned_position| async move {
             let manifest = self.context.log.read_manifest(source).await?;
             let manifest = manifest.as_deref().cloned();

@@ -37,6 +37,8 @@ pub struct TestCluster {
     pub runtime: Runtime,
     /// The options of nodes that start from now on.
     pub options: NodeOptions,
+    /// Whether those nodes get the store's time.
+    pub has_date_header: bool,
     nodes: Arc<Mutex<BTreeMap<usize, TestNode>>>,
 }
 
@@ -73,6 +75,7 @@ impl TestCluster {
             network: MemoryNetwork::new(seed + 1),
             runtime: Runtime::new_simulated(seed + 2),
             options,
+            has_date_header: true,
             nodes: Arc::default(),
         };
         cluster.start_nodes(0..node_count).await;
@@ -88,7 +91,12 @@ impl TestCluster {
     async fn start_node(&self, index: usize) {
         let (address, seed) = (get_address(index), self.runtime.random_u64());
         let process = SimulatedProcess::new(seed);
-        let (runtime, store) = (process.get_runtime(), self.store.create_client(&seed.to_string()));
+        process.set_unix_time(self.runtime.get_unix_time());
+        let runtime = process.get_runtime();
+        let mut store = self.store.create_client(&seed.to_string());
+        if self.has_date_header {
+            store = store.with_clock(&self.runtime, &runtime);
+        }
         // As with a bound socket, messages wait until the node has started.
         let (sender, receiver) = tokio::sync::watch::channel(None::<Node>);
         self.network.add_listener(&address, runtime.clone(), move |message| {

@@ -50,7 +50,9 @@ impl Checkpointer {
 
     pub fn list_unexpired_predecessors(&self) -> Vec<Predecessor> {
         let mut predecessors = self.progress.lock().predecessors.clone();
-        predecessors.retain(|other| other.erasure_time_ms > self.scope.get_unix_time_ms());
+        predecessors.retain(|other| {
+            other.erasure_time_ms > self.scope.get_context().get_expiry_cutoff_ms()
+        });
         predecessors
     }
 

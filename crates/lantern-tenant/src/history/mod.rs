@@ -232,10 +232,11 @@ impl History {
         } else if MAX_INLINE_RECORD_BYTES.is_exceeded_by(tail_bytes) {
             self.archive_tail(scope).await?;
         }
-        if self.get_expiry_due_time_ms().is_some_and(|time_ms| time_ms <= now_ms) {
+        let expiry_cutoff_ms = scope.get_context().get_expiry_cutoff_ms();
+        if self.get_expiry_due_time_ms().is_some_and(|time_ms| time_ms <= expiry_cutoff_ms) {
             let mut shortened = self.clone();
             // A damaged page must not stop checkpoints.
-            match shortened.remove_expired(scope, now_ms).await {
+            match shortened.remove_expired(scope, expiry_cutoff_ms).await {
                 Ok(()) => *self = shortened,
                 Err(error) => scope.report_failure("HistoryExpiry", &error.into()),
             }

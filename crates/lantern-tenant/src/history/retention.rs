@@ -210,7 +210,7 @@ impl Retention {
         let mut oldest_record = None;
         let (mut collected_root_count, mut collection_time_ms) = (0, 0);
         while self.is_enabled() {
-            let now_ms = self.scope.get_unix_time_ms();
+            let now_ms = self.scope.get_context().get_expiry_cutoff_ms();
             if let Some(deadline_ms) = self.checkpointer.get_inherited_deadline_ms()
                 && (self.scope.get_context().supports_predecessors() || deadline_ms <= now_ms)
                 && let Err(error) = self.checkpointer.separate_inherited_history().await

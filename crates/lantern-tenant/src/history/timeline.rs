@@ -40,7 +40,8 @@ pub(crate) struct Timeline<'a> {
 
 impl<'a> Timeline<'a> {
     pub fn new(scope: &'a TenantScope, history: History) -> Self {
-        let cutoff_ms = scope.get_unix_time_ms().saturating_sub(history.retention_ms);
+        let cutoff_ms =
+            scope.get_context().get_expiry_cutoff_ms().saturating_sub(history.retention_ms);
         Self {
             scope,
             history,

@@ -73,7 +73,7 @@ pub(crate) fn encode_final_state(
 
 impl TenantContext {
     pub(super) fn is_in_future(&self, time_ms: u64) -> bool {
-        self.store.runtime.get_unix_time().as_millis() < time_ms.into()
+        self.get_expiry_cutoff_ms() < time_ms
     }
 
     /// Returns the state of `tombstone` without the histories whose retention has ended.

@@ -1,4 +1,4 @@
-//! A time selects no position while the records around it are dated in the future.
+//! A wrong wall clock erases nothing, and makes no time select a wrong position.
 
 use std::time::Duration;
 
@@ -44,7 +44,10 @@ impl TestTenant {
 async fn time_before_a_record_with_a_future_timestamp_is_refused() {
     // With the longer text, each checkpoint stores an archive.
     for (offset_seconds, text_length) in [(600, 1), (600, 100_000), (30, 1)] {
-        let tenant = TestTenant::start(DAY_SECONDS).await;
+        let mut tenant = TestTenant::start(DAY_SECONDS).await;
+        // Like an earlier release, the node then takes its timestamps from its wall clock.
+        tenant.cluster.has_date_header = false;
+        tenant.crash_node().await;
         let [initial_time, time] =
             tenant.commit_around_clock_jump(offset_seconds, &"x".repeat(text_length)).await;
         for operation in [Describe, Checkpoint] {
@@ -69,4 +72,87 @@ async fn clock_offset_of_a_second_refuses_no_time() {
     let time = tenant.format_present_time();
     tenant.run_with_clock_offset(1, tenant.upsert_row("e", "text")).await;
     assert_eq!(tenant.list_ids(json!({"at_time": time})).await, json!(["a", "b", "c", "d"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_after_a_clock_jump_is_exact_or_refused_once_the_offset_has_elapsed() {
+    let list_ids = async |offset_seconds| {
+        let tenant = TestTenant::start(DAY_SECONDS).await;
+        let [_, time] = tenant.commit_around_clock_jump(offset_seconds, "text").await;
+        sleep_seconds(660).await;
+        tenant.list_ids(json!({"at_time": time})).await
+    };
+    let expected = json!(["a", "b", "c"]);
+    assert_eq!(list_ids(0).await, expected);
+    let ids = list_ids(600).await;
+    assert!(
+        ids == expected || ids.is_string(),
+        "commits keep the timestamp of a clock jump: {ids}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn pin_survives_a_checkpoint_on_a_clock_that_is_ahead() {
+    let list_pinned_ids = async |offset_seconds| {
+        let tenant = TestTenant::start(0).await;
+        let position = tenant.upsert_row("a", "text").await;
+        tenant.call_operation(CreatePin { id: "export".into() }, json!({"ttl_seconds": 300})).await;
+        tenant.upsert_row("b", "text").await;
+        let checkpoint = tenant.call_operation(Checkpoint, json!({}));
+        tenant.run_with_clock_offset(offset_seconds, checkpoint).await;
+        tenant.crash_node().await;
+        tenant.list_ids(json!({"at_position": position})).await
+    };
+    assert_eq!(list_pinned_ids(0).await, json!(["a"]));
+    let ids = list_pinned_ids(600).await;
+    assert_eq!(ids, json!(["a"]), "a clock that is ahead ends an unexpired pin");
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_survives_a_checkpoint_on_a_clock_that_is_ahead() {
+    let list_past_ids = async |offset_seconds| {
+        let tenant = TestTenant::start(300).await;
+        let position = tenant.upsert_row("a", "text").await;
+        // The restore adds a root.
+        tenant.restore_position(tenant.upsert_row("b", "text").await).await;
+        tenant.upsert_row("c", "text").await;
+        let checkpoint = tenant.call_operation(Checkpoint, json!({}));
+        tenant.run_with_clock_offset(offset_seconds, checkpoint).await;
+        tenant.list_ids(json!({"at_position": position})).await
+    };
+    assert_eq!(list_past_ids(0).await, json!(["a"]));
+    let ids = list_past_ids(600).await;
+    assert_eq!(ids, json!(["a"]), "a clock that is ahead erases unexpired history");
+}
+
+#[tokio::test(start_paused = true)]
+async fn pin_and_history_from_a_clock_that_is_behind_expire_on_time() {
+    for retention_seconds in [0, 300] {
+        let tenant = TestTenant::start(0).await;
+        let slow_time = tenant.cluster.runtime.get_unix_time() - Duration::from_secs(600);
+        tenant.cluster.get_node(0).process.set_unix_time(slow_time);
+        tenant.call_operation(PutSettings, json!({"retention_seconds": retention_seconds})).await;
+        let query = json!({"at_position": tenant.upsert_row("a", "text").await});
+        if retention_seconds == 0 {
+            tenant
+                .call_operation(CreatePin { id: "pin".into() }, json!({"ttl_seconds": 300}))
+                .await;
+        }
+        tenant.upsert_row("b", "text").await;
+        tenant.crash_node().await;
+        sleep_seconds(280).await;
+        assert_eq!(tenant.list_ids(query.clone()).await, json!(["a"]));
+        sleep_seconds(100).await;
+        assert_eq!(tenant.list_ids(query).await, "snapshot_expired");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_tenant_survives_a_sweep_on_a_clock_that_is_ahead() {
+    let tenant = TestTenant::start(600).await;
+    tenant.upsert_row("a", "text").await;
+    tenant.call_operation(Delete, json!({})).await;
+    tenant.run_with_clock_offset(800, sleep_seconds(400)).await;
+    tenant.call_operation(Restore, json!({"request_id": "undelete"})).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }

@@ -12,7 +12,6 @@ mod feed;
 mod forwarded_purges;
 mod indexing;
 mod inherited;
-mod known_issues_clocks;
 mod known_issues_history;
 mod known_issues_leftovers;
 mod late_blobs;
