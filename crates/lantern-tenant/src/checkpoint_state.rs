@@ -67,6 +67,8 @@ pub(crate) struct StateTrailer {
     pub finished_purge_position: Option<Position>,
     pub ended_pin_times: RecordTimes,
     pub pin_call_times: RecordTimes,
+    /// The history has every record up to this Unix time, which is that of the last copy's pin.
+    pub sealed_time_ms: Option<u64>,
     /// See [`CheckpointState::get_inherited_deadline_ms`].
     #[serde(skip)]
     pub inherited_deadline_ms: Option<u64>,
@@ -75,7 +77,7 @@ pub(crate) struct StateTrailer {
 impl StateTrailer {
     fn decode(bytes: &[u8]) -> postcard::Result<Option<Self>> {
         // A zero byte stands for a missing trailer, or for each of its missing last fields.
-        let bytes = [bytes, &[0; 9]].concat();
+        let bytes = [bytes, &[0; 16]].concat();
         match postcard::take_from_bytes(&bytes)? {
             (Some(trailer), _) => Ok(Some(trailer)),
             (None, rest) => {

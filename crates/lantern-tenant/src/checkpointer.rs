@@ -64,6 +64,7 @@ struct Progress {
     predecessors: Vec<Predecessor>,
     inherited_deadline_ms: Option<u64>,
     finished_purge_position: Position,
+    sealed_time_ms: Option<u64>,
     ended_pin_hashes: PinRecords<u64>,
     pin_calls: PinRecords<(u64, Position)>,
     /// Whether this epoch has had a history, whose objects only the orphan collection deletes.
@@ -101,7 +102,9 @@ impl Checkpointer {
     ) -> Arc<Self> {
         if let Some(history) = &history {
             checkpoint.retain_linked_objects();
-            head.lock_state().get_unarchived_records().advance_time(history.get_last_time_ms());
+            let min_time_ms = trailer.sealed_time_ms.map_or(0, |time_ms| time_ms + 1);
+            let min_time_ms = min_time_ms.max(history.get_last_time_ms());
+            head.lock_state().get_unarchived_records().advance_time(min_time_ms);
         }
         let (encoded_snapshot, objects) = checkpoint.get_encoding();
         let last_purge =
@@ -122,6 +125,7 @@ impl Checkpointer {
             predecessors: trailer.predecessors,
             inherited_deadline_ms: trailer.inherited_deadline_ms,
             finished_purge_position,
+            sealed_time_ms: trailer.sealed_time_ms,
             ended_pin_hashes: PinRecords::new(trailer.ended_pin_hashes, trailer.ended_pin_times),
             pin_calls: PinRecords::new(trailer.pin_calls, trailer.pin_call_times),
             failure: None,
@@ -393,6 +397,7 @@ impl Checkpointer {
         let field_changes =
             self.head.lock_state().get_field_changes().truncate_after(checkpoint.get_position());
         let finished_purge_position = Some(self.progress.lock().finished_purge_position);
+        let sealed_time_ms = self.progress.lock().sealed_time_ms;
         Ok(CheckpointState {
             snapshot,
             history,
@@ -406,6 +411,7 @@ impl Checkpointer {
                 pin_call_times: pin_calls.times,
                 field_changes: Some(field_changes),
                 finished_purge_position,
+                sealed_time_ms,
                 ..Default::default()
             }),
             last_write_position: checkpoint.get_view().last_write_position,

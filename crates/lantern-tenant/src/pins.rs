@@ -121,11 +121,14 @@ impl Pins {
             );
             return Err(ApiError::new(ErrorCode::SnapshotExpired, message).into());
         }
-        if id.as_ref().is_some_and(|id| id.starts_with(COPY_PIN_PREFIX)) {
-            // The time that a copy selects may be after that of an unconfirmed record.
-            self.log.wait_confirmed(self.log.get_last_position()).await?;
-        }
+        let sealed_time_ms = match id.as_ref().is_some_and(|id| id.starts_with(COPY_PIN_PREFIX)) {
+            true => Some(self.checkpointer.seal_present_time().await?),
+            false => None,
+        };
         self.checkpointer.flush_memtable(&mut checkpoint).await?;
+        if let Some(time_ms) = sealed_time_ms {
+            self.checkpointer.set_sealed_time(time_ms);
+        }
         let encoded_snapshot = checkpoint.encode_snapshot(&self.scope).await?;
         let position = checkpoint.get_position();
         // Opening it again gives a view that holds exactly the objects that the encoding names.

@@ -1,6 +1,6 @@
 //! Carries the history from one manifest to the next, and deletes the objects that none names.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::Position;
@@ -28,6 +28,25 @@ impl Checkpointer {
     /// Returns the history of the last manifest.
     pub fn get_history(&self) -> Option<Arc<History>> {
         self.progress.lock().history.clone()
+    }
+
+    /// Returns the present Unix time, once every record up to it is confirmed and no further one can
+    /// get such a timestamp.
+    pub async fn seal_present_time(&self) -> Result<u64> {
+        let advance_time =
+            |time_ms| self.head.lock_state().get_unarchived_records().advance_time(time_ms);
+        let time_ms = advance_time(self.scope.get_unix_time_ms());
+        // The commits in the rest of this millisecond keep their true timestamp.
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        advance_time(time_ms + 1);
+        self.log.wait_confirmed(self.log.get_last_position()).await?;
+        Ok(time_ms)
+    }
+
+    /// Gives later manifests a result of [`Self::seal_present_time`]. The caller holds the checkpoint,
+    /// and has flushed the memtable since.
+    pub fn set_sealed_time(&self, time_ms: u64) {
+        self.progress.lock().sealed_time_ms = Some(time_ms);
     }
 
     /// Returns [`CheckpointState::get_inherited_deadline_ms`] of the last manifest.

@@ -97,7 +97,7 @@ pub struct CopySource {
     pub manifest: Manifest,
     /// The position to copy if the request selects none.
     pub pinned_position: Position,
-    /// The Unix time before the pin was requested. The manifest has every earlier record.
+    /// The Unix time before the pin was requested, for a manifest without a sealed time.
     pub start_time_ms: u64,
     /// Whether the request may select a state of a predecessor.
     pub includes_predecessors: bool,
@@ -186,8 +186,14 @@ impl TenantContext {
             Some(predecessor) => predecessor.read_history(&reader).await?,
             None => state.history.ok_or_else(report_missing_history)?,
         };
+        let sealed_time_ms = match source.manifest.state {
+            ManifestState::Deleted => source.start_time_ms.max(history.get_last_time_ms()),
+            // An owner of an earlier release stores none.
+            _ => (state.trailer.and_then(|trailer| trailer.sealed_time_ms))
+                .unwrap_or(source.start_time_ms),
+        };
         let timeline = Timeline::new(&scope, history).hide_inherited(recreation);
         let request = RestoreRequest { position, ..request.clone() };
-        Ok(PreparedRestore::load(&timeline, request, source.start_time_ms).await?.source.snapshot)
+        Ok(PreparedRestore::load(&timeline, request, sealed_time_ms).await?.source.snapshot)
     }
 }

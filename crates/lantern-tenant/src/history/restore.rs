@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use lantern_api::{ApiError, Epoch, ErrorCode, Position, RestoreRequest, Schema, TenantName};
+use lantern_api::{
+    ApiError, Epoch, ErrorCode, Position, RestoreRequest, Schema, TenantName, format_time_ms,
+};
 use lantern_bucket::Priority;
 use lantern_log::Manifest;
 use lantern_run::{Destination, RequestKey, RequestRecord};
@@ -68,16 +70,19 @@ impl PreparedRestore {
         Self { request, source, base: RestoreBase::Snapshot(encoding) }
     }
 
+    /// `timeline` has every record up to `sealed_time_ms`, so a later time is refused.
     pub(super) async fn load(
         timeline: &Timeline<'_>,
         request: RestoreRequest,
-        start_time_ms: u64,
+        sealed_time_ms: u64,
     ) -> Result<Self> {
         let position = match request.parse_time()? {
-            Some(time_ms) => {
-                timeline.check_past_time(time_ms, start_time_ms)?;
-                timeline.select_position(time_ms).await?
+            Some(time_ms) if time_ms > sealed_time_ms => {
+                let [time, now] = [time_ms, sealed_time_ms].map(format_time_ms);
+                let message = format!("time {time} is in the future; the node's clock shows {now}");
+                return Err(ApiError::invalid_request(message).into());
             }
+            Some(time_ms) => timeline.select_position(time_ms).await?,
             None => request.position.unwrap_or(timeline.get_last_position()),
         };
         timeline.check_position(position).await?;
@@ -223,8 +228,7 @@ impl Engine {
         request: RestoreRequest,
         drop_generation: u64,
     ) -> Result<RestorePlan<PreparedRestore>> {
-        let start_time_ms = self.scope.get_unix_time_ms();
-        self.log.wait_confirmed(self.log.get_last_position()).await?;
+        let sealed_time_ms = self.checkpointer.seal_present_time().await?;
         let view = self.reads.read_linearizable_view().await?;
         if let Some(position) = find_earlier_restore(&view.snapshot, &request, None).await? {
             return Ok(RestorePlan::Replayed(position));
@@ -252,7 +256,7 @@ impl Engine {
             return Ok(RestorePlan::Pending(restore));
         }
         let load = async {
-            PreparedRestore::load(&self.retention.get_timeline().await?, request, start_time_ms)
+            PreparedRestore::load(&self.retention.get_timeline().await?, request, sealed_time_ms)
                 .await
         };
         self.retention.detect_expiry(load).await.map(RestorePlan::Pending)
@@ -324,9 +328,10 @@ impl TenantContext {
             let source = View::from_snapshot(scope.get_objects(), snapshot);
             PreparedRestore::from_snapshot(request, source, state.snapshot.clone())
         } else {
+            let sealed_time_ms = scope.get_unix_time_ms().max(history.get_last_time_ms());
             let timeline =
                 Timeline::new(&scope, history).hide_inherited(state.find_recreation(&scope).await?);
-            PreparedRestore::load(&timeline, request, scope.get_unix_time_ms()).await?
+            PreparedRestore::load(&timeline, request, sealed_time_ms).await?
         };
         Ok(match restore.build_state(&scope, state, tombstone.checkpoint_position, true).await? {
             RestorePlan::Replayed(position) => RestorePlan::Replayed(position),

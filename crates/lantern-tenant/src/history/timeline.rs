@@ -69,24 +69,6 @@ impl<'a> Timeline<'a> {
         self.cutoff_ms.max(self.get_start().1)
     }
 
-    /// Fails if a record up to `time_ms` may be missing, because that was in the future at
-    /// `start_time_ms`. This history has every record from before then.
-    pub fn check_past_time(&self, time_ms: u64, start_time_ms: u64) -> Result<(), ApiError> {
-        let History { tail, last_time_ms, .. } = &self.history;
-        // An earlier owner's clock may have been ahead of this one.
-        let record_time_ms = tail.records.last().map_or(0, |record| get_record_time_ms(record));
-        let mut now_ms = start_time_ms.max(record_time_ms);
-        if *last_time_ms > self.scope.get_unix_time_ms() {
-            now_ms = now_ms.max(*last_time_ms);
-        }
-        if time_ms > now_ms {
-            let [time, now] = [time_ms, now_ms].map(format_time_ms);
-            let message = format!("time {time} is in the future; the node's clock shows {now}");
-            return Err(ApiError::invalid_request(message));
-        }
-        Ok(())
-    }
-
     /// Like [`Self::find_position`], but fails if `time_ms` is past and the next record is dated in
     /// the future. Timestamps never descend, so after a clock was ahead, that record and any number
     /// of later ones may have been committed before `time_ms`.

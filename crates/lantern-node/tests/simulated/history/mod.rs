@@ -17,6 +17,7 @@ mod known_issues_leftovers;
 mod late_blobs;
 mod leaks;
 mod long_requests;
+mod present_times;
 mod refused_deletions;
 mod replay;
 mod restores;
