@@ -69,6 +69,8 @@ pub(crate) struct StateTrailer {
     pub pin_call_times: RecordTimes,
     /// The history has every record up to this Unix time, which is that of the last copy's pin.
     pub sealed_time_ms: Option<u64>,
+    /// Like `pin_calls`, for the renewals and the calls on single-use ids.
+    pub repeatable_pin_calls: Vec<(u64, Position)>,
     /// See [`CheckpointState::get_inherited_deadline_ms`].
     #[serde(skip)]
     pub inherited_deadline_ms: Option<u64>,

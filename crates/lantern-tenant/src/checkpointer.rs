@@ -32,7 +32,7 @@ use crate::{
     history::{History, Predecessor},
     job::Job,
     objects::ObjectSet,
-    pins::{PinRecords, add_ended_pins},
+    pins::{PinCalls, PinRecords, add_ended_pins},
     replica::Replica,
     replication::FeedCheckpoint,
     scope::TenantScope,
@@ -66,7 +66,7 @@ struct Progress {
     finished_purge_position: Position,
     sealed_time_ms: Option<u64>,
     ended_pin_hashes: PinRecords<u64>,
-    pin_calls: PinRecords<(u64, Position)>,
+    pin_calls: PinCalls,
     /// Whether this epoch has had a history, whose objects only the orphan collection deletes.
     has_had_history: bool,
     /// The corruption that keeps checkpoints from finishing.
@@ -127,7 +127,10 @@ impl Checkpointer {
             finished_purge_position,
             sealed_time_ms: trailer.sealed_time_ms,
             ended_pin_hashes: PinRecords::new(trailer.ended_pin_hashes, trailer.ended_pin_times),
-            pin_calls: PinRecords::new(trailer.pin_calls, trailer.pin_call_times),
+            pin_calls: PinCalls {
+                unrepeatable: PinRecords::new(trailer.pin_calls, trailer.pin_call_times),
+                repeatable: trailer.repeatable_pin_calls,
+            },
             failure: None,
             memtable_start_time: scope.get_runtime().now(),
         });
@@ -180,12 +183,12 @@ impl Checkpointer {
         self.progress.lock().ended_pin_hashes.clone()
     }
 
-    pub fn get_pin_calls(&self) -> PinRecords<(u64, Position)> {
+    pub fn get_pin_calls(&self) -> PinCalls {
         self.progress.lock().pin_calls.clone()
     }
 
     /// Sets the calls of the next manifest. The caller holds the checkpoint until that is written.
-    pub fn set_pin_calls(&self, pin_calls: PinRecords<(u64, Position)>) {
+    pub fn set_pin_calls(&self, pin_calls: PinCalls) {
         self.progress.lock().pin_calls = pin_calls;
     }
 
@@ -407,8 +410,9 @@ impl Checkpointer {
                 age_ms: self.get_age().as_millis() as u64,
                 ended_pin_hashes: ended_pin_hashes.records,
                 ended_pin_times: ended_pin_hashes.times,
-                pin_calls: pin_calls.records,
-                pin_call_times: pin_calls.times,
+                pin_calls: pin_calls.unrepeatable.records,
+                pin_call_times: pin_calls.unrepeatable.times,
+                repeatable_pin_calls: pin_calls.repeatable,
                 field_changes: Some(field_changes),
                 finished_purge_position,
                 sealed_time_ms,

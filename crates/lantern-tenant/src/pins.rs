@@ -10,7 +10,8 @@ use lantern_api::{
     check_limit, get_request_id_timestamp,
 };
 use lantern_log::TenantLog;
-pub(crate) use records::{PinRecords, RecordTimes};
+use records::MAX_RECORD_COUNT;
+pub(crate) use records::{PinCalls, PinRecords, RecordTimes};
 
 use crate::{
     checkpoint::{Checkpoint, Pin},
@@ -30,7 +31,7 @@ const MAX_HOLDER_COUNT: usize = 256;
 
 /// This many are remembered at any age.
 const MIN_ENDED_PIN_COUNT: usize = 64;
-const MIN_PIN_CALL_COUNT: usize = MAX_HOLDER_COUNT;
+const REPEATABLE_CALL_COUNT: usize = MAX_HOLDER_COUNT;
 const UUID_LENGTH: usize = 36;
 
 /// Returns the hash and the time of an `id` that ends with a UUIDv7, as those of the SDKs do.
@@ -45,6 +46,8 @@ pub(crate) struct PinCall {
     hash: u64,
     /// The time in a key that is a UUIDv7.
     time_ms: Option<u64>,
+    /// Whether a second execution can only extend a pin, and neither creates nor removes one.
+    is_repeatable: bool,
 }
 
 impl PinCall {
@@ -52,7 +55,8 @@ impl PinCall {
     pub fn new(key: Option<&str>, route: &str, id: &str) -> Option<Self> {
         let key = key?;
         let hash = twox_hash::XxHash3_64::oneshot(format!("{route}/{id}/{key}").as_bytes());
-        Some(Self { hash, time_ms: get_request_id_timestamp(key) })
+        let is_repeatable = parse_single_use_id(id).is_some();
+        Some(Self { hash, time_ms: get_request_id_timestamp(key), is_repeatable })
     }
 }
 
@@ -148,6 +152,7 @@ impl Pins {
         ttl_seconds: u64,
         call: Option<PinCall>,
     ) -> Result<PinnedSnapshot> {
+        let call = call.map(|call| PinCall { is_repeatable: true, ..call });
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
         if let Some(position) = self.find_call_position(call)? {
             return self.replay_call(position, Some(id)).await;
@@ -170,12 +175,15 @@ impl Pins {
             || find_position(&self.checkpointer.get_published_pins(), id).is_some()
     }
 
-    /// Returns `None` if `call` is new, and fails if that cannot be told.
+    /// Returns `None` if `call` is new, and fails if that matters but cannot be told.
     fn find_call_position(&self, call: Option<PinCall>) -> Result<Option<Position>, ApiError> {
         let Some(call) = call else { return Ok(None) };
-        let calls = self.checkpointer.get_pin_calls();
-        let record = calls.records.iter().find(|(hash, _)| *hash == call.hash);
-        if record.is_none() && call.time_ms.is_some_and(|time_ms| calls.may_have_forgotten(time_ms))
+        let PinCalls { unrepeatable, repeatable } = self.checkpointer.get_pin_calls();
+        let record =
+            unrepeatable.records.iter().chain(&repeatable).find(|(hash, _)| *hash == call.hash);
+        if record.is_none()
+            && !call.is_repeatable
+            && call.time_ms.is_some_and(|time_ms| unrepeatable.may_have_forgotten(time_ms))
         {
             let message = "Idempotency-Key is older than the pin calls that the tenant remembers";
             return Err(ApiError::new(ErrorCode::RequestExpired, message));
@@ -202,14 +210,19 @@ impl Pins {
     ) -> Result<()> {
         let old_calls = self.checkpointer.get_pin_calls();
         let mut calls = old_calls.clone();
-        if let Some(PinCall { hash, time_ms }) = call {
-            let now_ms = self.scope.get_unix_time_ms();
-            calls.add_record(
-                (hash, position),
-                time_ms.unwrap_or(now_ms),
-                now_ms,
-                MIN_PIN_CALL_COUNT,
-            );
+        match call {
+            Some(PinCall { hash, is_repeatable: true, .. }) => {
+                calls.repeatable.push((hash, position));
+                calls
+                    .repeatable
+                    .drain(..calls.repeatable.len().saturating_sub(REPEATABLE_CALL_COUNT));
+            }
+            Some(PinCall { hash, time_ms, .. }) => {
+                let now_ms = self.scope.get_unix_time_ms();
+                let time_ms = time_ms.unwrap_or(now_ms);
+                calls.unrepeatable.add_record((hash, position), time_ms, now_ms, MAX_RECORD_COUNT);
+            }
+            None => {}
         }
         self.checkpointer.set_pin_calls(calls);
         let result = self.checkpointer.publish_checkpoint(checkpoint, pins).await;

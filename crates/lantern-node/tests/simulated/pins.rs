@@ -201,8 +201,11 @@ async fn resent_creation_neither_extends_nor_recreates_a_single_use_pin() {
     );
 }
 
-/// Repeats a removal once the tenant has forgotten it. Returns whether the later pin of its id remains.
-async fn send_forgotten_removal(create_key: impl Fn(u64, u64) -> String) -> bool {
+/// Repeats a removal after 1,099 calls of `operation`. Returns whether the later pin of its id remains.
+async fn send_forgotten_removal(
+    create_key: impl Fn(u64, u64) -> String,
+    operation: TenantOperation,
+) -> bool {
     let cluster = start_cluster().await;
     cluster.start_nodes([1]).await;
     let (removal, start_seconds) =
@@ -210,9 +213,9 @@ async fn send_forgotten_removal(create_key: impl Fn(u64, u64) -> String) -> bool
     send_with_key(&cluster, &removal, &create_key(start_seconds, 0)).await;
     create_pin(&cluster, "nightly", 3600).await;
     sleep_seconds(1000).await;
-    for index in 1..300 {
-        let key = create_key(start_seconds + 1000, index);
-        let reply = send_with_key(&cluster, &RenewPin { id: "nightly".into() }, &key).await;
+    for index in 1..1100 {
+        let key = create_key(start_seconds + 1000 + index / 100, index);
+        let reply = send_with_key(&cluster, &operation, &key).await;
         assert_eq!(reply["id"], "nightly");
     }
     let owner = cluster.commit_row(0, "lab", "second").await.owner.unwrap();
@@ -221,14 +224,21 @@ async fn send_forgotten_removal(create_key: impl Fn(u64, u64) -> String) -> bool
     sleep_seconds(10).await;
     send_with_key(&cluster, &removal, &create_key(start_seconds, 0)).await;
     let has_pin = list_pins(&cluster).await != json!([]);
-    send_with_key(&cluster, &removal, &create_key(start_seconds + 1000, 300)).await;
+    send_with_key(&cluster, &removal, &create_key(start_seconds + 1011, 1100)).await;
     assert_eq!(list_pins(&cluster).await, json!([]));
     has_pin
 }
 
 #[tokio::test(start_paused = true)]
 async fn forgotten_pin_call_with_a_uuidv7_key_does_not_run_again() {
-    assert!(send_forgotten_removal(create_uuid).await);
+    assert!(send_forgotten_removal(create_uuid, RenewPin { id: "nightly".into() }).await);
+    assert!(send_forgotten_removal(create_uuid, CreatePin { id: "nightly".into() }).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn renewals_displace_no_removal_with_any_key() {
+    let renewal = RenewPin { id: "nightly".into() };
+    assert!(send_forgotten_removal(|_, index| format!("key-{index}"), renewal).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,11 +1,12 @@
 //! What a tenant remembers of past pins and pin calls, so that a late request has no second effect.
 
+use lantern_api::Position;
 use serde::{Deserialize, Serialize};
 
-/// A client whose clock is behind by less than this gets no new call refused as forgotten.
+/// A client whose clock is behind by less than this gets no new pin refused as forgotten.
 const MIN_RECORD_LIFETIME_MS: u64 = 15 * 60 * 1000;
 /// These take up to 20 KB of the manifest.
-const MAX_RECORD_COUNT: usize = 1024;
+pub(super) const MAX_RECORD_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RecordTimes {
@@ -13,6 +14,14 @@ pub(crate) struct RecordTimes {
     times_ms: Vec<u64>,
     /// Every forgotten record has an earlier time.
     horizon_ms: u64,
+}
+
+/// The hash of each call, with its pin's position. Frequent calls whose repetition is harmless have
+/// their own list, so that they displace none of the others.
+#[derive(Clone)]
+pub(crate) struct PinCalls {
+    pub unrepeatable: PinRecords<(u64, Position)>,
+    pub repeatable: Vec<(u64, Position)>,
 }
 
 /// The oldest record is first.
