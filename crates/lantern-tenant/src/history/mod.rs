@@ -13,6 +13,7 @@ mod copy;
 mod copy_cleaning;
 mod index;
 mod inherited;
+mod predecessor_copy;
 mod predecessors;
 mod purge;
 mod reminders;

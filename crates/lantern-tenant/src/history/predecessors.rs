@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     History, ValueReader,
-    store::{ValueLocation, write_value},
+    predecessor_copy::extend_predecessor_copy,
+    store::{ValueLocation, write_value_object},
 };
 use crate::scope::TenantScope;
 
@@ -34,12 +35,19 @@ impl Predecessor {
         end_time_ms: u64,
     ) -> Result<Self, RunError> {
         let (start_position, start_time_ms) = history.get_start();
-        Ok(Self {
+        let predecessor = Self {
             positions: start_position..end_position,
             times_ms: start_time_ms..end_time_ms,
             erasure_time_ms: history.get_erasure_time_ms(),
-            history: write_value(scope, history).await?,
-        })
+            history: write_value_object(scope, history).await?,
+        };
+        Box::pin(extend_predecessor_copy(scope, vec![predecessor.clone()])).await?;
+        Ok(predecessor)
+    }
+
+    /// Earlier releases store a small history in the manifest.
+    pub(super) fn is_inline(&self) -> bool {
+        matches!(self.history, ValueLocation::Inline(_))
     }
 
     pub(super) fn contains_point(&self, position: Option<Position>, time_ms: Option<u64>) -> bool {

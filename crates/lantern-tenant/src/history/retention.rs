@@ -11,6 +11,7 @@ use super::{
     History,
     archive::Archive,
     inherited::Recreation,
+    predecessor_copy::extend_predecessor_copy,
     timeline::{Timeline, report_missing_history},
 };
 use crate::{
@@ -205,6 +206,11 @@ impl Retention {
     }
 
     async fn run_expiry(self: Arc<Self>) -> Result<()> {
+        // An earlier release has stored its predecessors only in the manifest.
+        let predecessors = self.checkpointer.list_unexpired_predecessors();
+        if let Err(error) = Box::pin(extend_predecessor_copy(&self.scope, predecessors)).await {
+            self.scope.report_failure("PredecessorCopy", &error.into());
+        }
         // A record that no checkpoint covers, and when it was first seen. A tenant that is written
         // slowly may have no other reason to checkpoint.
         let mut oldest_record = None;

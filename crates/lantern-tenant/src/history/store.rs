@@ -59,10 +59,22 @@ pub(super) async fn write_value(
     scope: &TenantScope,
     value: &impl Serialize,
 ) -> Result<ValueLocation, RunError> {
-    let mut object = encode_value(value, OBJECT_PREFIX.to_vec());
+    let object = encode_value(value, OBJECT_PREFIX.to_vec());
     if !MAX_INLINE_VALUE_BYTES.is_exceeded_by(object.len()) {
         return Ok(ValueLocation::new_inline(value));
     }
+    write_object(scope, object).await
+}
+
+/// Like [`write_value`], but the result never contains `value`.
+pub(super) async fn write_value_object(
+    scope: &TenantScope,
+    value: &impl Serialize,
+) -> Result<ValueLocation, RunError> {
+    write_object(scope, encode_value(value, OBJECT_PREFIX.to_vec())).await
+}
+
+async fn write_object(scope: &TenantScope, mut object: Vec<u8>) -> Result<ValueLocation, RunError> {
     finish_block(&mut object, 0);
     let (key, size) = (create_object_key(scope), object.len() as u64);
     let bucket = scope.get_context().store.cache.get_bucket();

@@ -81,7 +81,11 @@ impl TenantContext {
     ) -> Result<Bytes, ApiError> {
         let state = match manifest {
             Some(manifest) => self.encode_erased_state(manifest, scope).await?,
-            None => Bytes::new(),
+            None if scope == ErasureScope::Name => Bytes::new(),
+            None => {
+                let predecessors = Box::pin(self.recover_predecessors(tenant)).await?;
+                encode_final_state(&TenantSchema::default(), predecessors, self.get_write_version())
+            }
         };
         let min_position = manifest.map(|manifest| manifest.checkpoint_position);
         let (copy, _) = QuotaCopy::read_object(self.store.cache.get_bucket(), tenant).await?;

@@ -23,21 +23,6 @@ async fn predecessor_survives_a_tenants_purge_and_an_owner_of_version_2() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the purge of a damaged manifest erases predecessors")]
-async fn predecessor_survives_a_tenants_purge_of_a_damaged_manifest() {
-    let tenant = TestTenant::start(DAY_SECONDS).await;
-    tenant.reuse_name().await;
-    assert!(tenant.is_stored(OLD_ID));
-    tenant.replace_objects("tenants/", Some("damaged".into()));
-    tenant.call_operation(Delete, json!({"purge": true})).await;
-    sleep_seconds(ERASURE_SECONDS).await;
-    assert!(
-        tenant.is_stored(OLD_ID),
-        "known issue: the purge of a damaged manifest erases predecessors"
-    );
-}
-
-#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a pin created during a purge keeps the purged run")]
 async fn purge_erases_a_row_although_a_pin_is_created_during_its_merge() {
     let tenant = TestTenant::start(0).await;

@@ -323,3 +323,33 @@ async fn deletion_of_a_tenant_that_cannot_be_opened_keeps_quotas_and_predecessor
         tenant.cluster.kill_node(0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn predecessor_survives_a_tenants_purge_of_a_damaged_manifest() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    tenant.reuse_name().await;
+    assert!(tenant.is_stored(OLD_ID));
+    tenant.replace_objects("tenants/", Some("damaged".into()));
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert!(tenant.is_stored(OLD_ID), "the purge of a damaged manifest erases predecessors");
+    assert_eq!(tenant.list_copied_ids(true, json!({"position": 1})).await, json!([OLD_ID]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_of_a_damaged_manifest_keeps_nothing_that_an_operator_has_purged() {
+    for is_purged_before_damage in [true, false] {
+        let tenant = TestTenant::start(DAY_SECONDS).await;
+        tenant.reuse_name().await;
+        tenant.upsert_row(NEW_ID, "new").await;
+        if is_purged_before_damage {
+            tenant.send_as(true, Purge, json!({})).await;
+            sleep_seconds(ERASURE_SECONDS).await;
+        }
+        tenant.replace_objects("tenants/", Some("damaged".into()));
+        let reply = tenant.send_as(!is_purged_before_damage, Delete, json!({"purge": true})).await;
+        assert!(reply["error"].is_null(), "{reply}");
+        sleep_seconds(ERASURE_SECONDS).await;
+        assert!(!tenant.is_stored(OLD_ID) && !tenant.is_stored(NEW_ID));
+    }
+}
