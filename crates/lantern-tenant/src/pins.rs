@@ -12,6 +12,7 @@ use lantern_api::{
 use lantern_log::TenantLog;
 use records::MAX_RECORD_COUNT;
 pub(crate) use records::{PinCalls, PinRecords, RecordTimes};
+use tokio::sync::{RwLock, RwLockWriteGuard};
 
 use crate::{
     checkpoint::{Checkpoint, Pin},
@@ -89,6 +90,8 @@ pub(crate) struct Pins {
     log: TenantLog,
     checkpointer: Arc<Checkpointer>,
     expiry_job: Job,
+    /// Shared by each creation, and exclusive for a purge. It precedes the checkpoint's lock.
+    creation_gate: RwLock<()>,
 }
 
 impl Pins {
@@ -97,7 +100,18 @@ impl Pins {
         log: TenantLog,
         checkpointer: Arc<Checkpointer>,
     ) -> Arc<Self> {
-        Arc::new(Self { expiry_job: Job::new("PinExpiry", &scope), scope, log, checkpointer })
+        Arc::new(Self {
+            expiry_job: Job::new("PinExpiry", &scope),
+            creation_gate: RwLock::default(),
+            scope,
+            log,
+            checkpointer,
+        })
+    }
+
+    /// Makes new pins wait for the guard, since they would keep the runs that a purge is replacing.
+    pub async fn block_creations(&self) -> RwLockWriteGuard<'_, ()> {
+        self.creation_gate.write().await
     }
 
     /// Pins the present state. A pin that has `id` already keeps its position, and is renewed.
@@ -107,6 +121,7 @@ impl Pins {
         ttl_seconds: u64,
         call: Option<PinCall>,
     ) -> Result<PinnedSnapshot> {
+        let _gate_guard = self.creation_gate.read().await;
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
         if let Some(position) = self.find_call_position(call)? {
             return self.replay_call(position, id).await;

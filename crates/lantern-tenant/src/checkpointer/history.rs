@@ -80,7 +80,7 @@ impl Checkpointer {
         self.progress.lock().predecessors.iter().map(|other| other.erasure_time_ms).min()
     }
 
-    /// Finishes the purge at `position`: erases the earlier pins, the history, and the predecessors if
+    /// Finishes the purge at `position`: erases the pins, the history, and the predecessors if
     /// `scope` has them. One manifest write does all that, and no later one if this fails.
     pub async fn purge_before(
         self: &Arc<Self>,
@@ -88,10 +88,11 @@ impl Checkpointer {
         scope: ErasureScope,
     ) -> Result<()> {
         let mut checkpoint = self.lock_checkpoint().await;
-        let pins = self.get_unexpired_pins().split_off(&position);
-        // Even a history that started after `position` has the runs from before the compaction. Only
+        // Even a history or a pin from after `position` has the runs from before the compaction. Only
         // the late copy of a finished purge keeps it.
         let is_finished = position <= self.progress.lock().finished_purge_position;
+        let mut pins = self.get_unexpired_pins();
+        pins.retain(|pin_position, _| is_finished && *pin_position >= position);
         let has_earlier_root =
             self.get_history().is_some_and(|history| history.get_start().0 < position);
         checkpoint.purge_position = (!is_finished || has_earlier_root).then_some(position);

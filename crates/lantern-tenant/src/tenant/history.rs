@@ -94,6 +94,7 @@ impl Tenant {
                     engine.checkpointer.separate_inherited_history().await?;
                 }
                 let _purge_guard = engine.retention.lock_purge().await;
+                let _pin_guard = engine.pins.block_creations().await;
                 let purge_position = engine.sequencer.sequence_purge(drop_generation).await?;
                 let position = engine.maintenance.compact().await?;
                 engine.checkpointer.purge_before(purge_position, scope).await?;

@@ -18,6 +18,7 @@ mod late_blobs;
 mod leaks;
 mod long_requests;
 mod present_times;
+mod purged_pins;
 mod refused_deletions;
 mod replay;
 mod restores;
