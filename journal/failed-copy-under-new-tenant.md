@@ -8,5 +8,6 @@
 
 **Test.** `first_tenant_of_a_name_erases_the_objects_of_a_failed_copy` failed before the fix. **Cost.** Up to two listings after each copy to an unused name, whose tenant stays open until then.
 
-**Still open.** The listing comes 2 to 3 minutes after the creation. What the losing copy stores later stays until the tenant is compacted or reopened:
-`late_object_of_a_failed_copy_is_erased_under_an_open_tenant` is an expected failure. The copy's reminder would have to start a collection on the owner; that was not tried.
+**Later objects.** That listing comes 2 to 3 minutes after the creation, and what the losing copy stored later stayed until the tenant was compacted or reopened.
+A running copy keeps storing reminders, so the checkpoint request of a reminder now also starts a collection on the owner. Owners of earlier releases ignore that mark.
+Test: `late_object_of_a_failed_copy_is_erased_under_an_open_tenant`. It costs up to two more listings for each reminder.

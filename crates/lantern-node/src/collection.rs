@@ -27,6 +27,8 @@ const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
 
 const CHECKPOINT_CONCURRENCY: usize = 32;
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Marks the checkpoint request of a reminder, which may be that of a failed copy to the tenant's name.
+pub(crate) const REMINDER_BODY: &[u8] = b"reminder";
 
 /// The time in which a failed node's last PUTs land (60 s) and appear in listings (30 s). A sweep
 /// starts this long after an eviction, and a trimmed stream gets its final pass this much later.
@@ -92,7 +94,7 @@ impl Collector {
         };
         let is_trimmed = matches!(collection, Ok(Collection::Finished));
         match collection {
-            Ok(Collection::Pinned(tenants)) => drop(self.checkpoint_tenants(tenants).await),
+            Ok(Collection::Pinned(tenants)) => drop(self.checkpoint_tenants(tenants, b"").await),
             Ok(Collection::Finished) => {
                 if is_final_pass
                     && let Err(error) = self.context.cluster.forget_stream(stream).await
@@ -107,11 +109,11 @@ impl Collector {
 
     /// Routes a checkpoint request for each tenant, which gives it an owner and covers its batches.
     /// Returns whether all succeeded.
-    async fn checkpoint_tenants(&self, tenants: Vec<TenantName>) -> bool {
+    async fn checkpoint_tenants(&self, tenants: Vec<TenantName>, body: &'static [u8]) -> bool {
         let checkpoint_tenant = |tenant: TenantName| async move {
             let request = NodeRequest {
                 trace_id: self.context.runtime.random_u128(),
-                ..NodeRequest::new(tenant, TenantOperation::Checkpoint, Bytes::new())
+                ..NodeRequest::new(tenant, TenantOperation::Checkpoint, Bytes::from_static(body))
             };
             let reply = timeout(CHECKPOINT_TIMEOUT, self.router.handle_request(request)).await;
             reply.is_ok_and(|reply| matches!(reply.status, 200 | 404))
@@ -196,7 +198,7 @@ impl Collector {
                     Err(error) => is_complete &= error.code == ErrorCode::Corruption,
                 }
             }
-            is_complete &= self.checkpoint_tenants(tenants).await;
+            is_complete &= self.checkpoint_tenants(tenants, b"").await;
             cursor = page.next_cursor;
             if cursor.is_none() {
                 // An unread manifest may refer to a live stream, which a collection would seal.

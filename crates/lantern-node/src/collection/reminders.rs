@@ -10,7 +10,7 @@ use lantern_tenant::{
     ErasureScope, REMINDER_PREFIX, TenantContext, is_retaining_tombstone, parse_reminder_key,
 };
 
-use super::{CHECKPOINT_CONCURRENCY, Collector};
+use super::{CHECKPOINT_CONCURRENCY, Collector, REMINDER_BODY};
 use crate::errors::convert_log_error;
 
 /// One node of the cluster lists the reminders this often, which costs 8,640 requests a month.
@@ -90,7 +90,7 @@ impl Collector {
     ) -> Result<bool, ApiError> {
         match self.context.log.read_manifest(tenant).await.map_err(convert_log_error)? {
             Some(manifest) if manifest.state != ManifestState::Deleted => {
-                return Ok(self.checkpoint_tenants(vec![tenant.clone()]).await);
+                return Ok(self.checkpoint_tenants(vec![tenant.clone()], REMINDER_BODY).await);
             }
             Some(tombstone) => {
                 let context = &self.context.tenant_context;

@@ -22,6 +22,7 @@ pub(crate) use self::history::{get_erasure_scope, is_purge};
 use crate::{
     NodeReply, NodeRequest,
     admission::{Admission, classify_body},
+    collection::REMINDER_BODY,
     context::NodeContext,
     encoding::encode_response,
     message::AttemptResult,
@@ -286,7 +287,12 @@ impl Executor {
             TenantOperation::DropField { name } => {
                 encode_position(tenant.drop_field_once(name, drop_generation).await?)
             }
-            TenantOperation::Checkpoint => encode_position(tenant.checkpoint().await?),
+            TenantOperation::Checkpoint => {
+                if request.body == REMINDER_BODY {
+                    tenant.start_orphan_collection();
+                }
+                encode_position(tenant.checkpoint().await?)
+            }
             TenantOperation::Compact => encode_response(&tenant.compact().await?),
             TenantOperation::Warm => encode_position(tenant.warm().await?),
             TenantOperation::PinSnapshot => {

@@ -74,6 +74,11 @@ impl Tenant {
         self.end_epoch(async move { write_tombstone(&engine, scope).await }).await
     }
 
+    /// Deletes, in the background, the tenant's objects that its manifest does not need.
+    pub fn start_orphan_collection(&self) {
+        self.engine.checkpointer.start_orphan_collection();
+    }
+
     /// Returns a lower bound of the time since this incarnation was created.
     pub fn get_age(&self) -> std::time::Duration {
         self.engine.checkpointer.get_age()

@@ -51,3 +51,18 @@ async fn first_tenant_of_a_name_erases_the_objects_of_a_failed_copy() {
     target.crash_node().await;
     assert_eq!(target.list_ids(json!({})).await, json!(["kept", "periodic"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn late_object_of_a_failed_copy_is_erased_under_an_open_tenant() {
+    let is_erased = async |delay_seconds| {
+        let (target, objects) = TestTenant::create_during_copy().await;
+        target.replace_objects("runs/target/", None);
+        target.commit_periodically(delay_seconds).await;
+        target.write_objects(objects.clone());
+        target.commit_periodically(900).await;
+        target.cluster.kill_node(0);
+        !target.has_any_object(&objects)
+    };
+    assert!(is_erased(10).await);
+    assert!(is_erased(300).await, "a late object of a failed copy stays under an open tenant");
+}

@@ -48,25 +48,6 @@ async fn damaged_batch_keeps_no_segment_of_another_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a late object of a failed copy stays under an open tenant")]
-async fn late_object_of_a_failed_copy_is_erased_under_an_open_tenant() {
-    let is_erased = async |delay_seconds| {
-        let (target, objects) = TestTenant::create_during_copy().await;
-        target.replace_objects("runs/target/", None);
-        target.commit_periodically(delay_seconds).await;
-        target.write_objects(objects.clone());
-        target.commit_periodically(900).await;
-        target.cluster.kill_node(0);
-        !target.has_any_object(&objects)
-    };
-    assert!(is_erased(10).await);
-    assert!(
-        is_erased(300).await,
-        "known issue: a late object of a failed copy stays under an open tenant"
-    );
-}
-
-#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a restart cancels the sweeps for a late blob")]
 async fn late_blob_of_a_stopped_node_is_erased() {
     let is_erased = async |delay_seconds| {
