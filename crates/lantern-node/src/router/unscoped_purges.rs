@@ -3,7 +3,7 @@
 //! The same holds for a copy of a past state, which may read earlier tenants only for an operator.
 
 use bytes::Bytes;
-use lantern_api::{ApiError, CopyRequest, TenantOperation};
+use lantern_api::{ApiError, CopyRequest, RestoreRequest, TenantOperation};
 use lantern_log::ManifestState;
 use lantern_tenant::{ErasureScope, has_history};
 
@@ -48,12 +48,13 @@ impl Router {
             return Err(create_unavailable_error(&request.tenant, reason));
         }
         if let TenantOperation::CopyFrom { source } = &request.operation
-            && serde_json::from_slice::<CopyRequest>(body)
-                .is_ok_and(|copy| copy.position.is_some() || copy.time.is_some())
+            && let Ok(copy) = serde_json::from_slice::<CopyRequest>(body).map(RestoreRequest::from)
+            && let (position, time_ms) = (copy.position, copy.parse_time()?)
+            && (position.is_some() || time_ms.is_some())
             && let Some(manifest) =
                 Box::pin(self.context.log.read_manifest(source)).await.map_err(convert_log_error)?
             && ((manifest.state == ManifestState::Deleted && has_history(&manifest))
-                || Box::pin(context.has_earlier_tenants(&manifest)).await?)
+                || Box::pin(context.selects_earlier_tenant(&manifest, position, time_ms)).await?)
         {
             let reason = "it was deleted or its name was reused, so a copy with a position or time \
                           must be sent to an upgraded node";

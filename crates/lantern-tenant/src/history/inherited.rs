@@ -35,6 +35,22 @@ impl TenantContext {
         let (scope, _guard) = self.create_scope(&manifest.tenant, Some(manifest));
         Ok(!state.get_predecessors().is_empty() || state.find_recreation(&scope).await?.is_some())
     }
+
+    /// Returns whether `position` or `time_ms` selects an earlier tenant of the name of `manifest`.
+    pub async fn selects_earlier_tenant(
+        &self,
+        manifest: &Manifest,
+        position: Option<Position>,
+        time_ms: Option<u64>,
+    ) -> Result<bool, RunError> {
+        let state = CheckpointState::decode(&manifest.checkpoint_state)?;
+        let (scope, _guard) = self.create_scope(&manifest.tenant, Some(manifest));
+        let (start_position, start_time_ms) =
+            state.find_recreation(&scope).await?.unwrap_or_default();
+        Ok(position.is_some_and(|position| position < start_position)
+            || time_ms.is_some_and(|time_ms| time_ms < start_time_ms)
+            || state.get_predecessors().iter().any(|other| other.contains_point(position, time_ms)))
+    }
 }
 
 impl History {

@@ -98,7 +98,6 @@ async fn past_copy_from_a_node_of_version_2_is_refused_only_for_a_reused_or_dele
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a copy of the present tenant is refused")]
 async fn past_copy_from_a_node_of_version_2_reads_the_present_tenant_of_a_reused_name() {
     let source = TestTenant::start_at_version(2).await;
     source.reuse_name().await;
@@ -108,6 +107,6 @@ async fn past_copy_from_a_node_of_version_2_reads_the_present_tenant_of_a_reused
     let reply =
         source.with_name("copy").forward_in_version_2(operation, Default::default(), copy).await;
     let code = reply["error"]["code"].as_str();
-    assert_ne!(code, Some("unavailable"), "known issue: a copy of the present tenant is refused");
+    assert_ne!(code, Some("unavailable"), "a copy of the present tenant is refused");
     assert_eq!(code, None);
 }
