@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, Position, RestoreRequest, TenantName};
 use lantern_bucket::Priority;
 use lantern_log::{Manifest, ManifestState};
-use lantern_run::{RunError, TenantSchema};
+use lantern_run::{RunError, TenantSchema, verify_run};
 use lantern_snapshot::{PartStatistics, Snapshot};
 use lantern_threshold::Threshold;
 
@@ -56,11 +56,15 @@ async fn copy_live_data(
             false => rewritten_ids.push(run.id),
         }
     }
-    let mut copied_keys = Vec::new();
+    let (bucket, mut copied_keys) = (source.get_store().cache.get_bucket(), Vec::new());
     for part in snapshot.load_parts().await? {
         if let Some(run) = part.get_data().get_run()
             && !rewritten_ids.contains(&part.get_id())
         {
+            // The store would copy damage too, and a repair of the source would not reach the copy.
+            if let Some(error) = verify_run(bucket, run.get_reference()).await.pop() {
+                return Err(error.into());
+            }
             copied_keys.extend(run.get_reference().get_object_keys());
         }
     }
@@ -68,7 +72,6 @@ async fn copy_live_data(
     let format_key = |key: &str| format_copied_key(tombstone, key);
     let key_pairs = copied_keys.into_iter().map(|key| (key.clone(), format_key(&key))).collect();
     let copy = async {
-        let bucket = source.get_store().cache.get_bucket();
         let result = bucket.copy_objects(key_pairs, Priority::Checkpoint).await;
         let missing_key = result.map_err(RunError::from)?.pop();
         missing_key.map_or(Ok(()), |key| Err(RunError::NotFound { key }.into()))

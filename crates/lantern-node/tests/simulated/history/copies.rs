@@ -1,6 +1,7 @@
 //! A copy reads only states that exist: none after a retention, and none of the future.
 
 use lantern_api::{TenantOperation::*, format_time_ms};
+use lantern_threshold::{Shrinking, ShrunkThresholds};
 use serde_json::json;
 
 use super::{DAY_SECONDS, TestTenant};
@@ -43,4 +44,31 @@ async fn copy_by_a_time_near_the_present_has_every_commit_or_is_refused() {
             assert_eq!(ids, tenant.list_ids(json!({"at_time": time})).await, "{offset_ms} ms");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_damaged_run_is_refused_until_the_source_is_repaired() {
+    // The store then copies a run of this size.
+    let _thresholds = ShrunkThresholds::new(Shrinking::All);
+    let tenant = TestTenant::start(0).await;
+    let create_upsert = |id: u32| {
+        let fields = json!({"text": tenant.cluster.runtime.random_u64().to_string()});
+        json!({"op": "upsert", "id": id.to_string(), "fields": fields})
+    };
+    tenant.commit_operations((0..40).map(create_upsert)).await;
+    tenant.call_operation(Checkpoint, json!({})).await;
+    let (store, expected) = (&tenant.cluster.store, tenant.list_ids(json!({})).await);
+    for key in store.inspect_keys("runs/tenant/") {
+        let original = store.inspect_object(&key).unwrap();
+        let mut object = original.to_vec();
+        object[original.len() / 2] ^= 1;
+        store.overwrite_object(&key, Some(object.into()));
+        let (operation, copy) = (
+            CopyFrom { source: tenant.name.parse().unwrap() },
+            json!({"request_id": "copy", "target": "target"}),
+        );
+        assert_eq!(tenant.with_name("target").get_error_code(operation, copy).await, "corruption");
+        store.overwrite_object(&key, Some(original));
+    }
+    assert_eq!(tenant.list_copied_ids(false, json!({})).await, expected);
 }
