@@ -5,8 +5,6 @@ Each test first passes without its trigger. They are in `known_issues_text.rs` a
 
 | Bug | Cause | A fix needs |
 |---|---|---|
-| `dot` misses small clusters | Rows are assigned to lists by distance, but lists are ranked by their product with the query. A mixed list has a short centroid and ranks late | A radius for each list, or a second probe order |
-| Low recall between loose groups | The stopping rule ends the scan before the list of a near group | A longer scan; see [query-work.md](query-work.md#near-duplicates) |
 | An offset page continues another ranking | A view is identified by its position and search, so a second first page replaces a lost view unnoticed | A token in the page, or a record of the positions whose views were lost |
 | A phrase over three word fragments is wrong | All leading fragments share one position | A new analyzer version |
 | `à` and `a` differ in `english` | A variant that is a stop word is not indexed | The same |

@@ -99,7 +99,7 @@ impl<'a> CoarseBatch<'a> {
         get_query: &dyn Fn(usize) -> &'q ListQuery,
         shortlist: &Shortlist,
     ) -> MatchQueue<'q> {
-        let mut matches = Vec::new();
+        let (mut matches, mut samples) = (Vec::new(), Vec::new());
         self.groups.iter().take(GROUP_PREFETCH_DISTANCE).for_each(|group| prefetch(group.codes));
         let mut upcoming = self.groups.iter().skip(GROUP_PREFETCH_DISTANCE);
         dispatch(
@@ -108,15 +108,22 @@ impl<'a> CoarseBatch<'a> {
                 for groups in self.groups.chunk_by(|a, b| a.chunk_index == b.chunk_index) {
                     let query = get_query(groups[0].chunk_index.into());
                     let threshold = query.convert_threshold(shortlist);
+                    let mut sample: Option<CoarseMatch> = None;
                     for group in groups {
                         let upcoming = upcoming.next().unwrap_or(group).codes;
                         let lower_bounds = query.compute_lower_bounds(group.codes, upcoming);
-                        group.append_matches(query, &lower_bounds, threshold, &mut matches);
+                        let max_bound =
+                            sample.map_or(f32::INFINITY, |row| row.lower_bound.max(threshold));
+                        let start = matches.len();
+                        group.append_matches(query, &lower_bounds, max_bound, &mut matches);
+                        let rows = sample.into_iter().chain(matches[start..].iter().copied());
+                        sample = rows.min_by(CoarseMatch::compare_bounds);
                     }
+                    samples.extend(sample);
                 }
             },
         );
-        MatchQueue { matches, take_count: shortlist.get_capacity() }
+        MatchQueue { matches, samples, take_count: shortlist.get_capacity() }
     }
 }
 
@@ -162,9 +169,35 @@ pub struct CoarseMatch<'q> {
     lower_bound: f32,
 }
 
+impl CoarseMatch<'_> {
+    pub fn compare_bounds(&self, other: &Self) -> std::cmp::Ordering {
+        self.lower_bound.total_cmp(&other.lower_bound)
+    }
+
+    /// Returns the estimate from the vector's code in the `fine_block` of its chunk.
+    pub fn estimate_key(&self, fine_block: &[u8]) -> Result<f64, DecodeError> {
+        let code = self.get_fine_code(fine_block)?;
+        Ok(dispatch(
+            #[inline(always)]
+            || self.query.estimate_key(code, self.offset, Candidate::default()).key,
+        ))
+    }
+
+    #[inline(always)]
+    fn get_fine_code<'a>(&self, fine_block: &'a [u8]) -> Result<&'a [u8], DecodeError> {
+        let code_bytes = self.query.get_fine_code_bytes();
+        let start = usize::from(self.index) * code_bytes;
+        fine_block
+            .get(start..start + code_bytes)
+            .ok_or(DecodeError("fine vector codes are truncated"))
+    }
+}
+
 /// The matches of one batch that have not been refined yet.
 pub struct MatchQueue<'q> {
     matches: Vec<CoarseMatch<'q>>,
+    /// The most promising allowed vector of each chunk, however far it is.
+    pub samples: Vec<CoarseMatch<'q>>,
     /// Doubles with each use, so that the selections take linear time each and are few.
     take_count: usize,
 }
@@ -194,20 +227,16 @@ pub fn refine_matches(
     chunks: &[(&[u8], Candidate)],
     shortlist: &mut Shortlist,
 ) -> Result<(), DecodeError> {
-    let get_code = |vector: &CoarseMatch| {
-        let code_bytes = vector.query.get_fine_code_bytes();
-        let block = chunks[usize::from(vector.chunk_index)].0;
-        block.get(usize::from(vector.index) * code_bytes..)?.get(..code_bytes)
-    };
-    let mut upcoming = matches.iter().filter_map(get_code);
+    let get_code =
+        |vector: &CoarseMatch| vector.get_fine_code(chunks[usize::from(vector.chunk_index)].0);
+    let mut upcoming = matches.iter().flat_map(get_code);
     upcoming.by_ref().take(PREFETCH_DISTANCE).for_each(prefetch);
     dispatch(
         #[inline(always)]
         || {
             for vector in matches {
                 prefetch(upcoming.next().unwrap_or_default());
-                let code =
-                    get_code(vector).ok_or(DecodeError("fine vector codes are truncated"))?;
+                let code = get_code(vector)?;
                 let template = Candidate {
                     ordinal: vector.ordinal,
                     ..chunks[usize::from(vector.chunk_index)].1

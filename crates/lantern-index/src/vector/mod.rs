@@ -26,7 +26,7 @@ pub use batch::{CoarseBatch, CoarseMatch, MatchQueue, refine_matches};
 pub use codes::{CHUNK_VECTOR_COUNT, EncodedChunk, ListEncoder, RowCode};
 pub use distance::QueryVector;
 pub use packing::{pack_floats, unpack_floats};
-pub use probe::{MIN_OBSERVED_ROW_COUNT, ProbePlan, count_common_rows, plan_repeated_scan};
+pub use probe::{MIN_OBSERVED_ROW_COUNT, ProbePlan, count_common_rows};
 pub use quantizer::Quantizer;
 pub use ranking::ListRanking;
 pub use scan::{ListQuery, RunQuery};

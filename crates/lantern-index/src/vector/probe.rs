@@ -8,27 +8,25 @@
 //! similar depth. Rows of parts that are scanned whole are left out of it: they would crowd out the
 //! late rows and end the scan early.
 //!
-//! Near-duplicates share a list, so they are one observation. If the nearest rows are too few
-//! observations, the scan is repeated for more rows.
+//! Similar rows share a list, so the nearest rows may be a single observation that came early by
+//! chance. A second rule therefore observes lists: see [`ProbePlan::may_miss_lists`].
 //!
 //! Within a round, a list that [`super::ListRanking`] finds too far is skipped. That ends the scan at
 //! the edge of a cluster, which is often well inside the first round.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 
-use super::Candidate;
 use super::simd::dispatch;
+use super::{Candidate, ListRanking, Shortlist};
 
 /// The stopping rule looks at this many nearest rows or more, since fewer are too noisy.
 pub const MIN_OBSERVED_ROW_COUNT: usize = 40;
-/// The observations that those rows must amount to.
-const MIN_OBSERVATION_COUNT: usize = 24;
-/// Enough for groups of 100 near-duplicates. It bounds the cost of larger groups.
-const MAX_OBSERVED_ROW_COUNT: usize = 100 * MIN_OBSERVED_ROW_COUNT;
-/// Rows of one list are near-duplicates if their keys are within this many deviations.
-const MAX_DUPLICATE_DEVIATIONS: f64 = 0.25;
+/// The expected count of unscanned lists with a row of the result, for each scanned list with one.
+/// Offsets have heavier tails than a normal distribution, so this is far below the allowed 0.05.
+const MAX_MISSED_LIST_SHARE: f64 = 0.002;
 /// The share of the nearest rows that may come from the later half when the scan stops. The lists
 /// that were not scanned then hold a smaller share still.
 const MAX_LATE_SHARE: f64 = 0.06;
@@ -50,17 +48,11 @@ fn get_min_seen_count(row_count: usize, run_share: f64) -> f64 {
     row_count as f64 * (MIN_OVERSAMPLING * run_share).max(get_minimum_factor(run_share))
 }
 
-/// Given the `nearest` rows of a scan for `row_count` rows, by ascending key, returns the row count
-/// for which it has to be repeated, if any.
-pub fn plan_repeated_scan(nearest: &[Candidate], row_count: usize) -> Option<usize> {
-    let mut rows = nearest.get(..row_count)?.to_vec();
-    rows.sort_by_key(|row| (row.part_index, row.list_rank));
-    rows.dedup_by(|row, first| {
-        (row.part_index, row.list_rank) == (first.part_index, first.list_rank)
-            && row.key - first.key <= MAX_DUPLICATE_DEVIATIONS * first.deviation
-    });
-    (rows.len() < MIN_OBSERVATION_COUNT && row_count < MAX_OBSERVED_ROW_COUNT)
-        .then(|| (row_count * MIN_OBSERVED_ROW_COUNT / rows.len()).min(MAX_OBSERVED_ROW_COUNT))
+/// Returns the probability that a standard normal variable exceeds the non-negative `value`, by the
+/// approximation of Börjesson and Sundberg.
+fn compute_normal_tail(value: f64) -> f64 {
+    let density = (-value * value / 2.0).exp() / std::f64::consts::TAU.sqrt();
+    density / (0.661 * value + 0.339 * (value * value + 5.51).sqrt())
 }
 
 /// Counts the rows in both sets, with the population count instruction that the baseline lacks.
@@ -78,18 +70,26 @@ pub struct ProbePlan {
     allowed_count: usize,
     /// The number of allowed rows in each scanned list, by rank.
     seen_counts: Vec<usize>,
+    /// The least known key of an allowed row of each scanned list, or infinity.
+    min_keys: Vec<f64>,
 }
 
 impl ProbePlan {
     /// `allowed_count` is the number of rows in all lists that the query may return.
     pub fn new(list_count: usize, allowed_count: usize) -> Self {
-        Self { list_count, allowed_count, seen_counts: Vec::new() }
+        Self { list_count, allowed_count, seen_counts: Vec::new(), min_keys: Vec::new() }
     }
 
     /// Records that the list at `rank` is scanned, and has `allowed_count` more allowed rows.
     pub fn record_rows(&mut self, rank: usize, allowed_count: usize) {
         self.seen_counts.resize(self.seen_counts.len().max(rank + 1), 0);
         self.seen_counts[rank] += allowed_count;
+    }
+
+    /// Records that the list at `rank` has an allowed row with the estimated `key`.
+    pub fn record_key(&mut self, rank: usize, key: f64) {
+        self.min_keys.resize(self.min_keys.len().max(rank + 1), f64::INFINITY);
+        self.min_keys[rank] = self.min_keys[rank].min(key);
     }
 
     /// Records that the list at `rank` is too far to scan. Its rows count as seen and rejected.
@@ -126,23 +126,60 @@ impl ProbePlan {
         nearest.filter(|candidate| candidate.list_rank >= first_late_rank).count()
     }
 
-    /// Returns the ranks of the lists to scan next, which is empty if the scan is complete.
-    /// `late_count` is the sum of [`Self::count_late_rows`] over the nearest `row_count` rows of all
-    /// runs that have several lists.
-    pub fn plan_next_round(
+    /// Whether the later half of the scan has stopped contributing. `late_count` is the sum of
+    /// [`Self::count_late_rows`] over the nearest `row_count` rows of all runs that have several lists.
+    pub fn has_converged(&self, late_count: usize, row_count: usize, run_share: f64) -> bool {
+        self.get_seen_count() as f64 >= get_min_seen_count(row_count, run_share)
+            && late_count as f64 <= MAX_LATE_SHARE * row_count as f64
+    }
+
+    /// Whether too many unscanned lists are expected to have a row that belongs in `result`, which has
+    /// the nearest rows of `shortlist` by ascending key.
+    ///
+    /// The key of a list's nearest row is that of its centroid plus an *offset*. This fits a normal
+    /// distribution to the offsets of the scanned lists, and applies it to the other centroids.
+    pub fn may_miss_lists(
         &self,
-        late_count: usize,
-        row_count: usize,
+        ranking: &mut ListRanking,
+        shortlist: &Shortlist,
+        result: &[Candidate],
         run_share: f64,
-    ) -> Range<usize> {
-        let (scanned_count, seen_count) = (self.seen_counts.len(), self.get_seen_count());
-        let has_converged = seen_count as f64 >= get_min_seen_count(row_count, run_share)
-            && late_count as f64 <= MAX_LATE_SHARE * row_count as f64;
-        let is_complete = has_converged || seen_count >= self.allowed_count;
-        scanned_count..if is_complete {
-            scanned_count
-        } else {
-            self.list_count.min(2 * scanned_count)
+    ) -> bool {
+        let keys = self.min_keys.iter().enumerate().filter(|(_, key)| key.is_finite());
+        let offsets = Vec::from_iter(keys.map(|(rank, key)| key - ranking.get_centroid_key(rank)));
+        let (Some(last_row), [_, _, ..]) = (result.last(), &offsets[..]) else { return false };
+        let sample_count = offsets.len() as f64;
+        let mean = offsets.iter().sum::<f64>() / sample_count;
+        let square_sum = offsets.iter().map(|offset| (offset - mean).powi(2)).sum::<f64>();
+        // The second factor adds the error of `mean`.
+        let variance = square_sum / (sample_count - 1.0) * (1.0 + 1.0 / sample_count);
+        let result_lists =
+            BTreeSet::from_iter(result.iter().map(|row| (row.part_index, row.list_rank)));
+        let mut remaining_budget = MAX_MISSED_LIST_SHARE * result_lists.len() as f64 * run_share;
+        for rank in self.seen_counts.len()..self.list_count {
+            ranking.rank_lists(rank + 1);
+            let gap = ranking.get_centroid_key(rank) + mean - last_row.key;
+            let probability = compute_normal_tail((gap / variance.sqrt()).max(0.0));
+            let max_missed_count = probability * (self.list_count - rank) as f64;
+            if ranking.has_ascending_keys() && max_missed_count <= remaining_budget {
+                break;
+            }
+            if !ranking.is_list_too_far(rank, shortlist) {
+                remaining_budget -= probability;
+            }
+            if remaining_budget < 0.0 {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Returns the ranks of the lists to scan next, which is empty if no allowed row is left.
+    pub fn plan_next_round(&self) -> Range<usize> {
+        let scanned_count = self.seen_counts.len();
+        match self.get_seen_count() >= self.allowed_count {
+            true => scanned_count..scanned_count,
+            false => scanned_count..self.list_count.min(2 * scanned_count),
         }
     }
 }

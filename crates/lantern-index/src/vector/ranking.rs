@@ -39,11 +39,16 @@ fn split_key(Reverse(key): Reverse<u64>) -> (f32, u32) {
 ///
 /// The sign codes of the centroids, a seventh of their size, give a lower bound on each cost. A
 /// centroid is read only once its bound is the least in the queue.
+///
+/// For the dot product, [`Self::interleave_nearest_lists`] adds a second order.
 pub struct ListRanking<'a> {
     quantizer: &'a Quantizer,
     query: ByteVectors,
+    /// The weight of a centroid's squared norm in its cost.
+    norm_weight: f32,
     /// See [`RunQuery::key_unit`].
     key_unit: f64,
+    key_base: f64,
     /// The indexes of the lists that have been ranked.
     lists: Vec<u32>,
     /// The cost of each of `lists`. Empty for a run without centroids.
@@ -54,8 +59,36 @@ pub struct ListRanking<'a> {
 
 impl<'a> ListRanking<'a> {
     pub fn new(run_query: &RunQuery<'a>) -> Self {
+        let is_dot = run_query.quantizer.get_metric() == Metric::Dot;
+        let mut ranking = Self::from_vector(run_query, &run_query.rotated, f32::from(!is_dot));
+        if is_dot && run_query.quantizer.centroids.get_count() > 0 {
+            ranking.interleave_nearest_lists(run_query);
+        }
+        ranking
+    }
+
+    /// Rows are assigned to lists by distance, so a cluster without a centroid of its own is in a list
+    /// with a short centroid, whose product with any query is small. Every second rank therefore goes
+    /// by the distance from a row with the query's direction and the run's typical norm, which is 1.
+    fn interleave_nearest_lists(&mut self, run_query: &RunQuery<'a>) {
+        let values = run_query.rotated.iter().zip(&self.quantizer.rotated_origin);
+        let row = Vec::from_iter(values.map(|(value, origin)| value - origin));
+        let mut nearest = Self::from_vector(run_query, &row, 1.0);
+        nearest.rank_lists(usize::MAX);
+        self.rank_lists(usize::MAX);
+        let mut unranked_costs = vec![None; self.lists.len()];
+        for (&index, cost) in self.lists.iter().zip(self.costs.drain(..)) {
+            unranked_costs[index as usize] = Some(cost);
+        }
+        let pairs = std::mem::take(&mut self.lists).into_iter().zip(nearest.lists);
+        (self.lists, self.costs) = (pairs.flat_map(<[u32; 2]>::from))
+            .filter_map(|index| Some((index, unranked_costs[index as usize].take()?)))
+            .unzip();
+    }
+
+    fn from_vector(run_query: &RunQuery<'a>, vector: &[f32], norm_weight: f32) -> Self {
         let quantizer = run_query.quantizer;
-        let mut query = ByteVectors::new(run_query.rotated.len());
+        let mut query = ByteVectors::new(vector.len());
         let (mut keys, mut lists) = (Vec::new(), Vec::new());
         if quantizer.centroids.get_count() == 0 {
             lists.push(0);
@@ -64,9 +97,8 @@ impl<'a> ListRanking<'a> {
             dispatch(
                 #[inline(always)]
                 || {
-                    query.push_vector(&run_query.rotated);
-                    let norm_weight = get_norm_weight(quantizer);
-                    let signs = run_query.quantize_query(&run_query.rotated, 0.0, norm_weight, 2.0);
+                    query.push_vector(vector);
+                    let signs = run_query.quantize_query(vector, 0.0, norm_weight, 2.0);
                     let mut groups = quantizer.centroid_groups.chunks_exact(2 + query.length / 32);
                     while let Some(group) = groups.next() {
                         let upcoming = groups.clone().nth(1).unwrap_or(group);
@@ -82,10 +114,12 @@ impl<'a> ListRanking<'a> {
         Self {
             quantizer,
             query,
+            norm_weight,
             key_unit: run_query.key_unit,
+            key_base: run_query.key_base,
             lists,
             costs: Vec::new(),
-            query_squared_norm: compute_dot(&run_query.rotated, &run_query.rotated),
+            query_squared_norm: compute_dot(vector, vector),
             queue: keys.into(),
         }
     }
@@ -97,7 +131,7 @@ impl<'a> ListRanking<'a> {
 
     /// Ranks lists until there are `list_count`, or all.
     pub fn rank_lists(&mut self, list_count: usize) {
-        let (centroids, norm_weight) = (&self.quantizer.centroids, get_norm_weight(self.quantizer));
+        let (centroids, norm_weight) = (&self.quantizer.centroids, self.norm_weight);
         dispatch(
             #[inline(always)]
             || {
@@ -131,6 +165,20 @@ impl<'a> ListRanking<'a> {
         );
     }
 
+    /// Returns the sort key of the centroid of the list at `rank`.
+    pub(super) fn get_centroid_key(&self, rank: usize) -> f64 {
+        let key = match self.quantizer.get_metric() {
+            Metric::Dot => self.costs[rank] / 2.0,
+            _ => self.costs[rank] + self.query_squared_norm,
+        };
+        self.key_base + self.key_unit * f64::from(key)
+    }
+
+    /// Whether [`Self::get_centroid_key`] ascends with the rank.
+    pub(super) fn has_ascending_keys(&self) -> bool {
+        self.quantizer.get_metric() != Metric::Dot
+    }
+
     /// Starts loading the centroid of the list at `rank`, which [`RunQuery::prepare_list`] reads.
     pub fn prefetch_centroid(&self, rank: usize) {
         if self.quantizer.centroids.get_count() > 0 {
@@ -162,9 +210,4 @@ impl<'a> ListRanking<'a> {
             (self.costs[rank] - self.costs[0]) / (2.0 * (centroid_distance + step)) - step;
         is_too_far((boundary_distance.max(0.0) / MAX_BOUNDARY_FRACTION).powi(2))
     }
-}
-
-/// Returns the weight of a centroid's squared norm in its cost.
-fn get_norm_weight(quantizer: &Quantizer) -> f32 {
-    if quantizer.get_metric() == Metric::Dot { 0.0 } else { 1.0 }
 }

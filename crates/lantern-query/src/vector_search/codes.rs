@@ -8,8 +8,8 @@ use fixedbitset::FixedBitSet;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use lantern_index::vector::{
-    Candidate, CoarseBatch, ListRanking, MIN_OBSERVED_ROW_COUNT, ProbePlan, QueryVector, RunQuery,
-    Shortlist, plan_repeated_scan, refine_matches,
+    Candidate, CoarseBatch, CoarseMatch, ListRanking, MIN_OBSERVED_ROW_COUNT, ProbePlan,
+    QueryVector, RunQuery, Shortlist, refine_matches,
 };
 use lantern_run::vector::{ChunkAddress, VectorIndex};
 use lantern_run::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
@@ -50,32 +50,12 @@ pub(super) async fn scan_codes(
 ) -> Result<Shortlist, RunError> {
     // The nearest lists of the largest run give the tightest threshold for all the rest.
     scans.sort_by_key(|scan| std::cmp::Reverse((scan.has_several_lists(), scan.allowed_count)));
-    let mut row_count = limit.max(MIN_OBSERVED_ROW_COUNT);
-    loop {
-        let [mut observed, mut nearest] = scan_in_rounds(&mut scans, row_count, limit).await?;
-        let candidates = observed.sort_candidates();
-        let Some(larger_count) = plan_repeated_scan(candidates, row_count) else {
-            for &candidate in &*candidates {
-                nearest.offer_candidate(candidate);
-            }
-            return Ok(nearest);
-        };
-        row_count = larger_count;
-    }
-}
-
-/// Returns a shortlist of `row_count` rows for the runs with several lists, which decides how many
-/// lists are scanned, and one of `limit` rows for the other runs.
-async fn scan_in_rounds(
-    scans: &mut [RunScan<'_>],
-    row_count: usize,
-    limit: usize,
-) -> Result<[Shortlist; 2], RunError> {
+    let row_count = limit.max(MIN_OBSERVED_ROW_COUNT);
+    // `observed` is for the runs with several lists, and decides how many lists are scanned.
     let (mut observed, mut nearest) = (Shortlist::new(row_count), Shortlist::new(limit));
     let total_count: usize = scans.iter().map(|scan| scan.allowed_count).sum();
     let get_share = |scan: &RunScan| scan.allowed_count as f64 / total_count as f64;
-    for scan in &mut *scans {
-        scan.plan = ProbePlan::new(scan.index.get_quantizer().get_list_count(), scan.allowed_count);
+    for scan in &mut scans {
         scan.pending_ranks = scan.plan.plan_first_round(row_count, get_share(scan));
     }
     while scans.iter().any(|scan| !scan.pending_ranks.is_empty()) {
@@ -96,16 +76,28 @@ async fn scan_in_rounds(
                 scan.scan_lists(downloads.end_rank, &downloads, shortlist).await?;
             }
         }
-        let best = observed.sort_candidates().iter().take(row_count);
-        let count_late_rows = |scan: &RunScan| {
-            scan.plan.count_late_rows(best.clone().filter(|row| row.part_index == scan.part_index))
-        };
-        let late_count = scans.iter().map(count_late_rows).sum();
-        for scan in &mut *scans {
-            scan.pending_ranks = scan.plan.plan_next_round(late_count, row_count, get_share(scan));
+        let best = Vec::from_iter(observed.sort_candidates().iter().take(row_count).copied());
+        let get_rows = |part_index| best.iter().filter(move |row| row.part_index == part_index);
+        let late_count =
+            scans.iter().map(|scan| scan.plan.count_late_rows(get_rows(scan.part_index))).sum();
+        let result = &best[..limit.min(best.len())];
+        for scan in &mut scans {
+            let (share, ranks) = (get_share(scan), scan.plan.plan_next_round());
+            for row in get_rows(scan.part_index) {
+                scan.plan.record_key(row.list_rank as usize, row.key);
+            }
+            if !ranks.is_empty()
+                && (!scan.plan.has_converged(late_count, row_count, share)
+                    || scan.plan.may_miss_lists(&mut scan.ranking, &observed, result, share))
+            {
+                scan.pending_ranks = ranks;
+            }
         }
     }
-    Ok([observed, nearest])
+    for &candidate in &*observed.sort_candidates() {
+        nearest.offer_candidate(candidate);
+    }
+    Ok(nearest)
 }
 
 /// Starts to download the lists of the first round of a search without a filter.
@@ -295,6 +287,32 @@ impl<'a> RunScan<'a> {
                 })
                 .collect();
             refine_matches(&matches, &fine_chunks, shortlist).map_err(report)?;
+        }
+        if self.has_several_lists() {
+            self.record_samples(&queue.samples, chunks, downloads).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives the plan the key of the most promising of `samples` in each list of `chunks`.
+    async fn record_samples(
+        &mut self,
+        samples: &[CoarseMatch<'_>],
+        chunks: &[(usize, ChunkAddress)],
+        downloads: &Downloads,
+    ) -> Result<(), RunError> {
+        let get_chunk = |row: &CoarseMatch| chunks[usize::from(row.chunk_index)];
+        let mut rows = Vec::new();
+        for list_samples in samples.chunk_by(|left, right| get_chunk(left).0 == get_chunk(right).0)
+        {
+            rows.extend(list_samples.iter().copied().min_by(CoarseMatch::compare_bounds));
+        }
+        let addresses = Vec::from_iter(rows.iter().map(|row| get_chunk(row).1.fine));
+        let blocks = self.read_blocks(&addresses, downloads).await?;
+        for (row, block) in rows.iter().zip(blocks) {
+            let key =
+                row.estimate_key(&block).map_err(|cause| self.run.report_corruption(cause))?;
+            self.plan.record_key(get_chunk(row).0, key);
         }
         Ok(())
     }

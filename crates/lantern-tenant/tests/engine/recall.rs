@@ -5,6 +5,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::support::{Owner, parse, remove_nulls, upsert};
+use crate::vector_data::*;
 
 const ROW_COUNT: usize = 24_000;
 const TOPIC_COUNT: usize = 40;
@@ -196,4 +197,49 @@ async fn recall_holds_after_overwrites_deletions_and_a_takeover() {
     collection.owner.tenant.checkpoint().await.unwrap();
     collection.owner = collection.owner.take_over().await;
     collection.check_filters().await;
+}
+
+async fn create_compacted_owner(metric: &str, vectors: &[Vec<f32>]) -> Owner {
+    let owner = create_vector_owner(vectors[0].len(), metric).await;
+    write_vectors(&owner, "", vectors).await;
+    owner.tenant.compact().await.unwrap();
+    owner
+}
+
+/// Returns the mean recall@10 of `queries`.
+async fn measure_recall(owner: &Owner, queries: &[Vec<f32>]) -> f64 {
+    let mut found_count = 0;
+    for query in queries {
+        let mut search = create_vector_search(query, 10);
+        let ids = find_ids(owner, &search).await;
+        search["vector"]["exact"] = true.into();
+        found_count += find_ids(owner, &search).await.iter().filter(|id| ids.contains(id)).count();
+    }
+    found_count as f64 / (10 * queries.len()) as f64
+}
+
+#[tokio::test(start_paused = true)]
+async fn recall_holds_for_small_clusters_under_dot() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let [large_centers, small_centers] = [100, 50].map(|count| sample_centers(random, count, 256));
+    let large_clusters = large_centers.iter().cycle().take(40_000);
+    let centers = large_clusters.chain(small_centers.iter().cycle().take(500));
+    let vectors = Vec::from_iter(centers.map(|center| sample_vector(random, center, 0.5)));
+    let owner = create_compacted_owner("cosine", &vectors).await;
+    assert!(measure_recall(&owner, &small_centers).await >= 0.95);
+    let owner = create_compacted_owner("dot", &vectors).await;
+    let recall = measure_recall(&owner, &small_centers).await;
+    assert!(recall >= 0.95, "recall is {recall}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn recall_holds_for_queries_between_loose_groups() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let [centers, queries] = [2500, 100].map(|count| sample_centers(random, count, 32));
+    let row_centers = centers.iter().flat_map(|center| [center; 40]);
+    let vectors = Vec::from_iter(row_centers.map(|center| sample_vector(random, center, 0.17)));
+    let owner = create_compacted_owner("euclidean", &vectors).await;
+    assert!(measure_recall(&owner, &centers[..20]).await >= 0.95);
+    let recall = measure_recall(&owner, &queries).await;
+    assert!(recall >= 0.95, "recall is {recall}");
 }

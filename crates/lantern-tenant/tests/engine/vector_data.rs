@@ -38,3 +38,7 @@ pub fn create_vector_search(vector: &[f32], limit: usize) -> Value {
 pub async fn find_ids(owner: &Owner, search: &Value) -> Vec<String> {
     owner.query_one(search.clone()).await.rows.unwrap().into_iter().map(|row| row.id).collect()
 }
+
+pub fn sample_centers(random: &mut StdRng, count: usize, dimension_count: usize) -> Vec<Vec<f32>> {
+    (0..count).map(|_| sample_vector(random, &vec![0.0; dimension_count], 1.0)).collect()
+}
