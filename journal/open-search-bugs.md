@@ -5,7 +5,6 @@ Each test first passes without its trigger. They are in `known_issues_text.rs` a
 
 | Bug | Cause | A fix needs |
 |---|---|---|
-| An offset page continues another ranking | A view is identified by its position and search, so a second first page replaces a lost view unnoticed | A token in the page, or a record of the positions whose views were lost |
 | A phrase over three word fragments is wrong | All leading fragments share one position | A new analyzer version |
 | `à` and `a` differ in `english` | A variant that is a stop word is not indexed | The same |
 | `K<sub>β</sub>` and `$NO_2$` are split | Subscripts must be ASCII, and must start their formula | The same |

@@ -36,7 +36,7 @@ pub(crate) async fn rank_with_boost(
     limit: usize,
 ) -> Result<RankedRows, ApiError> {
     let decay = Decay::new(boost)?;
-    let mut ranking = SearchRanking::new(query, &execution.budget)?;
+    let mut ranking = SearchRanking::new(query, execution)?;
     // The rows that have been neither read nor excluded.
     let mut eligible = RowSet::new(allowed.parts.clone(), &execution.budget)?;
     let (mut best_rows, mut missed_rows) = (RankedRows::new(), RankedRows::new());

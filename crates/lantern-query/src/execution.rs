@@ -26,6 +26,8 @@ pub(crate) struct Execution<'a> {
     pub snapshot: &'a Snapshot,
     pub parts: &'a [Part],
     pub budget: MemoryBudget,
+    /// See [`QueryRequest::has_fixed_position`].
+    pub has_fixed_position: bool,
     permission_filter: Option<&'a Filter>,
     /// The rows that pass `permission_filter`, evaluated by the first query that needs them.
     visible_rows: OnceCell<Vec<FixedBitSet>>,
@@ -41,6 +43,7 @@ impl<'a> Execution<'a> {
     ) -> Result<Self, ApiError> {
         Ok(Self {
             budget: MemoryBudget::new(memory_limit),
+            has_fixed_position: request.has_fixed_position(),
             permission_filter: request.filter.as_ref(),
             result_ids: request.queries.iter().map(|_| SetOnce::new()).collect(),
             ..Self::for_filter(snapshot).await?
@@ -61,6 +64,7 @@ impl<'a> Execution<'a> {
             snapshot,
             parts,
             budget: MemoryBudget::new(DEFAULT_MEMORY_LIMIT),
+            has_fixed_position: false,
             permission_filter: None,
             visible_rows: OnceCell::new(),
             result_ids: Vec::new(),

@@ -76,7 +76,7 @@ async fn find_page_rows(
     limit: usize,
 ) -> Result<RankedRows, ApiError> {
     let offset = query.offset.unwrap_or(0);
-    let (mut ranking, depth) = (SearchRanking::new(query, &execution.budget)?, offset + limit);
+    let (mut ranking, depth) = (SearchRanking::new(query, execution)?, offset + limit);
     let prefetch = || ranking.prefetch_indexes(execution.snapshot, depth);
     let mut allowed =
         overlap_prefetch(execution.find_allowed_rows(ranking.get_row_filter()), prefetch).await?;

@@ -8,7 +8,6 @@ use lantern_snapshot::Snapshot;
 use tokio::sync::SetOnce;
 
 use crate::boost::rank_with_boost;
-use crate::budget::MemoryBudget;
 use crate::deferred_filter::DeferredFilter;
 use crate::execution::Execution;
 use crate::fusion::{RERANKED_ROW_COUNT, RerankSelector, Side, fuse_sides};
@@ -16,7 +15,7 @@ use crate::row_set::RowSet;
 use crate::search::RankedRows;
 use crate::side_ranking::{SideQuery, SideRanking};
 use crate::text_search::prefetch_postings;
-use crate::vector_search::{HitUse, prefetch_lists};
+use crate::vector_search::{HitUse, ScanMode, prefetch_lists};
 
 pub(crate) struct SearchRanking<'a> {
     query: &'a SearchQuery,
@@ -28,12 +27,15 @@ pub(crate) struct SearchRanking<'a> {
 }
 
 impl<'a> SearchRanking<'a> {
-    pub fn new(query: &'a SearchQuery, budget: &MemoryBudget) -> Result<Self, ApiError> {
+    pub fn new(query: &'a SearchQuery, execution: &Execution) -> Result<Self, ApiError> {
+        let is_repeatable = query.offset.is_some() || execution.has_fixed_position;
         let is_fused = query.vector.is_some() && query.text.is_some();
-        let vector = query.vector.iter().map(|side| (SideQuery::Vector(side), side.candidates));
+        let vector = query.vector.iter().map(|side| {
+            (SideQuery::Vector(side, ScanMode::select(side, is_repeatable)), side.candidates)
+        });
         let text = query.text.iter().map(|side| (SideQuery::Text(side), side.candidates));
         let deferred_filter = match &query.filter {
-            Some(filter) => DeferredFilter::new(filter, budget)?.map(Arc::new),
+            Some(filter) => DeferredFilter::new(filter, &execution.budget)?.map(Arc::new),
             None => None,
         };
         let create_side = |(side, candidates): (_, Option<usize>)| {

@@ -17,7 +17,7 @@ use crate::ranking::keep_first_by_id;
 use crate::row_set::RowSet;
 use crate::search::{Hit, RankedRows, compare_scores, convert_hits};
 use crate::text_search::search_text;
-use crate::vector_search::{HitUse, search_vector};
+use crate::vector_search::{HitUse, ScanMode, search_vector};
 
 /// Returns the depth that follows `depth` when a ranking turns out too short. The geometric growth
 /// bounds the number of searches, and the cap bounds the size of each.
@@ -27,7 +27,7 @@ pub(crate) fn get_next_depth(depth: usize) -> usize {
 
 #[derive(Clone, Copy)]
 pub(crate) enum SideQuery<'a> {
-    Vector(&'a VectorQuery),
+    Vector(&'a VectorQuery, ScanMode),
     Text(&'a TextQuery),
 }
 
@@ -46,9 +46,9 @@ impl SideQuery<'_> {
         hit_use: HitUse<'_>,
     ) -> Result<Vec<Hit>, ApiError> {
         match self {
-            Self::Vector(vector) => {
+            Self::Vector(vector, mode) => {
                 let _timer = StageTimer::start("vector");
-                search_vector(execution.snapshot, vector, allowed, limit, hit_use).await
+                search_vector(execution.snapshot, vector, mode, allowed, limit, hit_use).await
             }
             Self::Text(text) => {
                 let _timer = StageTimer::start("text");
@@ -98,7 +98,7 @@ impl<'a> SideRanking<'a> {
 
     /// Returns the size of the next batch on the way to `depth` rows.
     pub fn get_batch_size(&self, depth: usize) -> usize {
-        let is_approximate = matches!(self.query, SideQuery::Vector(vector) if !vector.exact);
+        let is_approximate = matches!(self.query, SideQuery::Vector(_, ScanMode::Approximate));
         match (is_approximate, self.requested_count) {
             (false, count) => depth.max(self.candidate_count) - count,
             (true, 0) => self.candidate_count.max(DEFAULT_SEARCH_LIMIT),

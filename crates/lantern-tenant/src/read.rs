@@ -172,7 +172,6 @@ impl Reads {
             (Some(_), position) => position,
             (None, _) => request.at_position,
         };
-        let approximate_offset = find_approximate_offset(request);
         let view = match (at_position, cursor_position) {
             (Some(at_position), Some(position)) if position != at_position => {
                 let message =
@@ -181,7 +180,8 @@ impl Reads {
             }
             (Some(position), _) => match self.search_pages.find_view(request, position) {
                 Some(view) => view,
-                None if approximate_offset > Some(0) => self
+                // An owner of an earlier release ranks a first page on parts that no retention keeps.
+                None if find_approximate_offset(request) > Some(0) => self
                     .pins
                     .get_pinned_view(position)
                     .map_err(|_| report_expired_ranking(position))?,
@@ -204,9 +204,6 @@ impl Reads {
                 Err(ApiError::new(ErrorCode::PositionNotReached, message).into())
             }
             _ => {
-                let pinned_view = approximate_offset
-                    .and_then(|_| self.pins.get_pinned_view(view.get_position()).ok());
-                let view = pinned_view.unwrap_or(view);
                 Ok(self.search_pages.select_view(request, view, self.log.get_checkpoint_position()))
             }
         }

@@ -1,8 +1,6 @@
 //! Keeps the view on which the pages of a search are ranked.
 //!
-//! An approximate ranking depends on how the rows are divided into parts, which a freeze, a checkpoint
-//! or a merge changes without a new position. So all pages at one position use the view of the first.
-//! Only a pin has the same parts on the next owner, so a first page prefers the view of a pin.
+//! It lets `at_position` continue a search without a pin or a retention.
 
 use std::sync::Arc;
 

@@ -42,12 +42,14 @@ pub struct QueryVector {
     pub(super) metric: Metric,
     pub(super) bytes: Vec<u8>,
     pub(super) squared_norm: f64,
+    /// Multiplies the deviation of every estimate, so that codes reject fewer rows.
+    pub deviation_factor: f32,
 }
 
 impl QueryVector {
     /// `bytes` are finite little-endian `f32` values, not all zero under the cosine metric.
     pub fn new(metric: Metric, bytes: Vec<u8>) -> Self {
-        Self { metric, squared_norm: compute_squared_norm(&bytes), bytes }
+        Self { metric, squared_norm: compute_squared_norm(&bytes), bytes, deviation_factor: 1.0 }
     }
 
     /// Returns the sort key of a stored `vector`: its distance, except that a Euclidean distance

@@ -32,6 +32,7 @@ pub struct RunQuery<'a> {
     /// A sort key is `key_base + key_unit *` the distance in this space.
     pub(super) key_base: f64,
     pub(super) key_unit: f64,
+    deviation_factor: f32,
 }
 
 impl<'a> RunQuery<'a> {
@@ -54,7 +55,13 @@ impl<'a> RunQuery<'a> {
                 (-products.sum::<f64>(), norm / transform.scale)
             },
         );
-        Self { quantizer, rotated: buffer.values, key_base, key_unit }
+        Self {
+            quantizer,
+            rotated: buffer.values,
+            key_base,
+            key_unit,
+            deviation_factor: query.deviation_factor,
+        }
     }
 
     /// Prepares the scan of one list. The query is taken relative to the list's centroid, because
@@ -118,7 +125,8 @@ impl<'a> RunQuery<'a> {
             fine_values,
             fine_step: fine_step * dot_weight,
             fine_sum,
-            norm: compute_dot(query, query).sqrt() * dot_weight,
+            norm: compute_dot(query, query).sqrt() * dot_weight * self.deviation_factor,
+            rounding_error: ROUNDING_ERROR * self.deviation_factor,
             constant,
             offset_weight,
             key_base: self.key_base,
@@ -138,6 +146,7 @@ pub struct ListQuery {
     fine_step: f32,
     fine_sum: i32,
     norm: f32,
+    rounding_error: f32,
     constant: f32,
     offset_weight: f32,
     key_base: f64,
@@ -176,14 +185,14 @@ impl ListQuery {
         // With bit planes as signs, the dot product is linear in the weighted Hamming distance.
         let max_dot = self.coarse_step * LEVEL_CENTER * (self.planes.len() * 32) as f32
             + COARSE_CONFIDENCE * COARSE_DEVIATION * self.norm;
-        let constant = self.constant - ROUNDING_ERROR * self.constant.abs();
+        let constant = self.constant - self.rounding_error * self.constant.abs();
         let mut bounds = [0.0; GROUP_SIZE];
         for lane in 0..GROUP_SIZE {
             let (offset, scale) =
                 (f32::from_le_bytes(group[0][lane]), f32::from_le_bytes(group[1][lane]));
             let dot = max_dot - self.coarse_step * distances[lane] as i32 as f32;
             let offset = self.offset_weight * offset;
-            bounds[lane] = constant + (offset - ROUNDING_ERROR * offset.abs()) - scale * dot;
+            bounds[lane] = constant + (offset - self.rounding_error * offset.abs()) - scale * dot;
         }
         bounds
     }
@@ -222,7 +231,7 @@ impl ListQuery {
         let (scale, offset) = (f32::from_le_bytes(*scale), self.offset_weight * offset);
         let estimate = self.constant + offset - scale * self.fine_step * dot;
         let deviation = FINE_DEVIATION * self.norm * scale
-            + ROUNDING_ERROR * (self.constant.abs() + offset.abs())
+            + self.rounding_error * (self.constant.abs() + offset.abs())
             + UNDERFLOW_ERROR;
         let key = self.key_base + self.key_unit * f64::from(estimate);
         Candidate { key, deviation: self.key_unit * f64::from(deviation), ..template }

@@ -16,6 +16,7 @@ use lantern_run::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
 use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 
+use super::ScanMode;
 use crate::prefetch::overlap_prefetch;
 
 /// The codes of one run that one step covers. It holds those that it downloads until they are scanned.
@@ -33,6 +34,7 @@ pub(super) struct RunScan<'a> {
     query: RunQuery<'a>,
     ranking: ListRanking<'a>,
     plan: ProbePlan,
+    skips_lists: bool,
     /// The ranks that the current round has yet to scan.
     pending_ranks: Range<usize>,
 }
@@ -47,6 +49,7 @@ struct Downloads {
 pub(super) async fn scan_codes(
     mut scans: Vec<RunScan<'_>>,
     limit: usize,
+    mode: ScanMode,
 ) -> Result<Shortlist, RunError> {
     // The nearest lists of the largest run give the tightest threshold for all the rest.
     scans.sort_by_key(|scan| std::cmp::Reverse((scan.has_several_lists(), scan.allowed_count)));
@@ -56,7 +59,11 @@ pub(super) async fn scan_codes(
     let total_count: usize = scans.iter().map(|scan| scan.allowed_count).sum();
     let get_share = |scan: &RunScan| scan.allowed_count as f64 / total_count as f64;
     for scan in &mut scans {
-        scan.pending_ranks = scan.plan.plan_first_round(row_count, get_share(scan));
+        scan.skips_lists = mode == ScanMode::Approximate;
+        scan.pending_ranks = match scan.skips_lists {
+            true => scan.plan.plan_first_round(row_count, get_share(scan)),
+            false => 0..scan.index.get_quantizer().get_list_count(),
+        };
     }
     while scans.iter().any(|scan| !scan.pending_ranks.is_empty()) {
         let downloads = try_join_all(scans.iter_mut().map(RunScan::download_lists)).await?;
@@ -163,6 +170,7 @@ impl<'a> RunScan<'a> {
             query,
             ranking,
             plan,
+            skips_lists: true,
             pending_ranks: 0..0,
         }
     }
@@ -219,7 +227,7 @@ impl<'a> RunScan<'a> {
     ) -> Result<(), RunError> {
         let mut batch = Vec::new();
         for rank in self.pending_ranks.start..end_rank {
-            if self.ranking.is_list_too_far(rank, shortlist) {
+            if self.skips_lists && self.ranking.is_list_too_far(rank, shortlist) {
                 self.plan.record_skipped_list(rank);
                 continue;
             }

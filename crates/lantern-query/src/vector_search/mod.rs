@@ -33,6 +33,31 @@ const FUSED_RERANK_COUNT: usize = 20;
 /// If more rows than this may be among those, the codes are too coarse to choose which to rerank.
 const MAX_SELECTIVE_RERANK_COUNT: usize = 48;
 
+/// In an exhaustive search, a coarse code rejects a row at 8 standard errors, and a fine code at 10.
+const EXHAUSTIVE_DEVIATION_FACTOR: f32 = 4.0;
+
+/// Which rows a search compares with the query.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ScanMode {
+    Approximate,
+    /// Scans every list, and reads each vector that its codes cannot rule out. It gives the result of
+    /// [`Self::Exact`], which does not depend on how the rows are divided into parts.
+    Exhaustive,
+    Exact,
+}
+
+impl ScanMode {
+    /// `is_repeatable` means that other requests at this position must get the same ranking. They may
+    /// run on other parts, and do not say which ranking they continue.
+    pub fn select(query: &VectorQuery, is_repeatable: bool) -> Self {
+        match (query.exact, is_repeatable) {
+            (true, _) => Self::Exact,
+            (false, true) => Self::Exhaustive,
+            (false, false) => Self::Approximate,
+        }
+    }
+}
+
 /// What the caller does with the hits.
 #[derive(Clone, Copy)]
 pub(crate) enum HitUse<'a> {
@@ -47,23 +72,27 @@ pub(crate) enum HitUse<'a> {
 pub(crate) async fn search_vector(
     snapshot: &Snapshot,
     query: &VectorQuery,
+    mode: ScanMode,
     allowed: &[FixedBitSet],
     limit: usize,
     hit_use: HitUse<'_>,
 ) -> Result<Vec<Hit>, ApiError> {
-    let search = VectorSearch::open(snapshot, query).await?;
+    let mut search = VectorSearch::open(snapshot, query).await?;
+    if mode == ScanMode::Exhaustive {
+        search.query.deviation_factor = EXHAUSTIVE_DEVIATION_FACTOR;
+    }
     let row_counts: Vec<usize> =
         (0..allowed.len()).map(|i| search.count_rows(i, &allowed[i])).collect();
     let row_count: usize = row_counts.iter().sum();
     let is_small = !MAX_EXACT_SEARCH_ROW_COUNT.is_exceeded_by(row_count)
         && row_count * search.get_vector_bytes() <= MAX_EXACT_SEARCH_BYTES;
-    let is_exact = query.exact || is_small || row_count <= 2 * limit;
-    let mut candidates = find_candidates(&search, allowed, &row_counts, limit, is_exact).await?;
+    let mode = if is_small || row_count <= 2 * limit { ScanMode::Exact } else { mode };
+    let mut candidates = find_candidates(&search, allowed, &row_counts, limit, mode).await?;
     match hit_use {
-        HitUse::Results => while rerank_candidates(&search, &mut candidates, limit).await? {},
-        HitUse::Ranks(selector) => {
+        HitUse::Ranks(selector) if mode == ScanMode::Approximate => {
             rerank_for_fusion(&search, &mut candidates, limit, selector).await?
         }
+        _ => while rerank_candidates(&search, &mut candidates, limit).await? {},
     }
     let mut hits = create_hits(&search, &candidates);
     keep_best_hits(&mut hits, limit);
@@ -109,8 +138,9 @@ async fn find_candidates(
     allowed: &[FixedBitSet],
     row_counts: &[usize],
     limit: usize,
-    is_exact: bool,
+    mode: ScanMode,
 ) -> Result<Vec<Candidate>, RunError> {
+    let is_exact = mode == ScanMode::Exact;
     let (mut exact_parts, mut coded_runs, mut memory_parts) = (Vec::new(), Vec::new(), Vec::new());
     for (part_index, &row_count) in row_counts.iter().enumerate().filter(|(_, count)| **count > 0) {
         match search.get_index(part_index) {
@@ -131,7 +161,7 @@ async fn find_candidates(
     }
     let exact_scan = search.scan_exactly(&exact_parts, allowed, limit);
     let (exact_candidates, mut nearest) =
-        try_join(exact_scan, scan_codes(coded_runs, limit)).await?;
+        try_join(exact_scan, scan_codes(coded_runs, limit, mode)).await?;
     for candidate in exact_candidates {
         nearest.offer_candidate(candidate);
     }

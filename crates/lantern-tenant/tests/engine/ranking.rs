@@ -274,7 +274,9 @@ async fn pages_of_a_hybrid_search_keep_their_ranking_through_merges_and_commits(
     };
     let position = owner.commit((0..500).map(create_row).collect()).await.position;
     let [_, mut search] = generate_searches(random);
+    search["vector"]["exact"] = true.into();
     let expected = find_scores(&owner, &search, 90).await;
+    search["vector"]["exact"] = false.into();
     search["offset"] = 0.into();
     assert_eq!(find_scores(&owner, &search, 30).await, expected[..30]);
 

@@ -25,6 +25,7 @@ async fn pages_of_a_hybrid_search_with_a_prefix_phrase_continue_one_ranking() {
         let mut search = create_vector_search(&sample_vector(random, &[0.0; 768], 1.0), 200);
         search["text"] =
             json!({"field": "body", "query": "delta wi", "prefix": true, "match": "phrase"});
+        search["offset"] = 0.into();
         for (index, expected_ids) in find_ids(&owner, &search).await.chunks(25).enumerate() {
             (search["offset"], search["limit"]) = ((25 * index).into(), 25.into());
             assert_eq!(find_ids(&owner, &search).await, expected_ids, "page {index}");

@@ -1,11 +1,11 @@
-//! Expected failures of approximate search. Each test first checks a case without its trigger.
+//! The pages of a vector search do not depend on the parts that they are ranked on.
 
 use lantern_api::ErrorCode;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde_json::json;
 
-use crate::support::{Owner, get_api_error, upsert};
+use crate::support::{get_api_error, upsert};
 use crate::vector_data::*;
 
 /// Reads the first page of a hybrid search before a takeover, and the second after it. Returns
@@ -40,9 +40,32 @@ async fn is_page_valid_after_takeover(repeats_first_page: bool) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the page uses another client's view")]
 async fn offset_page_keeps_its_ranking_or_expires_after_another_first_page() {
     assert!(is_page_valid_after_takeover(false).await);
     let is_valid = is_page_valid_after_takeover(true).await;
-    assert!(is_valid, "known issue: the page uses another client's view");
+    assert!(is_valid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn offset_pages_equal_those_of_an_exact_search() {
+    for (metric, dimension_count) in [("cosine", 96), ("dot", 40), ("euclidean", 7)] {
+        let random = &mut StdRng::seed_from_u64(2);
+        let owner = create_vector_owner(dimension_count, metric).await;
+        let vectors = sample_centers(random, 18_000, dimension_count);
+        write_vectors(&owner, "run", &vectors).await;
+        owner.tenant.checkpoint().await.unwrap();
+        write_vectors(&owner, "copy", &vectors[..3000]).await;
+        let position = owner.commit(json!([upsert("last", json!({}))])).await.position;
+        for (index, query) in sample_centers(random, 30, dimension_count).iter().enumerate() {
+            let mut search = create_vector_search(query, 25);
+            search["offset"] = (index % 3 * 25).into();
+            let ids = find_ids(&owner, &search).await;
+            let longer_search = create_vector_search(query, 75);
+            let request = json!({"at_position": position, "queries": [longer_search]});
+            let rows = owner.query(request).await.unwrap().results.remove(0).rows.unwrap();
+            assert!(rows[index % 3 * 25..][..25].iter().map(|row| &row.id).eq(&ids));
+            search["vector"]["exact"] = true.into();
+            assert_eq!(ids, find_ids(&owner, &search).await, "{metric}, query {index}");
+        }
+    }
 }
