@@ -9,7 +9,7 @@ use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
 use lantern_api::{ApiError, MatchMode, TextQuery, check_limit, limits};
 use lantern_index::text::{
-    ClauseScorer, CountedRows, FieldStatistics, PatternQuery, PatternWord, WordPattern,
+    ClauseScorer, CountedRows, FieldStatistics, PatternQuery, QueryWord, WordPattern,
 };
 use lantern_run::text::PartTerms;
 use lantern_run::words::PartWords;
@@ -43,9 +43,12 @@ pub(crate) async fn search_patterns(
     let create_part = |(index, part)| PartScores::new(part, visible_rows.map(|rows| &rows[index]));
     let mut parts = Vec::from_iter((0usize..).zip(execution.parts).map(create_part));
     try_join_all(fields.iter_mut().map(|field| field.open_parts(execution, &parts))).await?;
-    score_words(execution, &fields, query.match_mode, &mut parts).await?;
+    let has_required_word = score_words(execution, &fields, query.match_mode, &mut parts).await?;
 
     let exact_bonus = parts.iter().map(PartScores::find_max_inexact_score).fold(0.0, f64::max);
+    if query.match_mode == MatchMode::Phrase {
+        require_stop_words(execution, &fields, &mut parts, has_required_word).await?;
+    }
     parts
         .iter_mut()
         .zip(allowed)
@@ -63,37 +66,63 @@ fn parse_fields<'a>(
     let (mut fields, mut word_count) = (Vec::new(), 0);
     for (path, weight) in query.get_weighted_fields() {
         let field = get_text_field(execution.snapshot.get_schema(), path)?;
-        let (query, statistics) =
-            (PatternQuery::new(field.get_analyzer(), query), Default::default());
+        let parse_query = |mode| PatternQuery::new(field.get_analyzer(), query, mode);
+        let mode = query.match_mode;
+        let (query, statistics) = (parse_query(mode), Default::default());
+        let omits_words =
+            mode == MatchMode::Phrase && query.words.iter().any(|word| word.term_weight == 0.0);
+        let scored_query = parse_query(if omits_words { MatchMode::All } else { mode });
         word_count += query.words.len();
-        fields.push(FieldSearch { path, field, weight, query, statistics, parts: Vec::new() });
+        fields.push(FieldSearch {
+            path,
+            field,
+            weight,
+            query,
+            scored_query,
+            statistics,
+            parts: Vec::new(),
+        });
     }
     let description = "with prefix or fuzzy, the word count of text.query times its field count";
     check_limit(description, word_count, limits::MAX_PATTERN_WORD_COUNT)?;
     Ok(fields)
 }
 
-/// Sets the scores and the matches of `parts`. A phrase matches the rows that have all its words.
+/// Returns, for each word of the query, the fields that have it and its index in their `get_query`.
+fn group_words<'a, 'b>(
+    fields: &'b [FieldSearch<'a>],
+    get_query: fn(&'b FieldSearch<'a>) -> &'b PatternQuery,
+) -> Vec<Vec<(&'b FieldSearch<'a>, usize)>> {
+    let mut words_by_offset = BTreeMap::<usize, Vec<_>>::new();
+    for field in fields {
+        for (index, word) in get_query(field).words.iter().enumerate() {
+            words_by_offset.entry(word.byte_offset).or_default().push((field, index));
+        }
+    }
+    words_by_offset.into_values().collect()
+}
+
+/// Sets the scores and the matches of `parts`, which for a phrase are those of [`MatchMode::All`].
+/// Returns whether any word is required.
 async fn score_words(
     execution: &Execution<'_>,
     fields: &[FieldSearch<'_>],
     mode: MatchMode,
     parts: &mut [PartScores<'_>],
-) -> Result<(), ApiError> {
-    let mut words_by_offset = BTreeMap::<usize, Vec<_>>::new();
-    for field in fields {
-        for word in &field.query.words {
-            words_by_offset.entry(word.word.byte_offset).or_default().push((field, word));
-        }
-    }
+) -> Result<bool, ApiError> {
     let mut has_required_word = false;
-    for words in words_by_offset.values() {
+    for words in group_words(fields, |field| &field.scored_query) {
         let mut word_matches = Vec::from_iter(execution.parts.iter().map(Matches::new));
-        for (field, word) in words {
-            field.score_word(execution, word, parts, &mut word_matches).await?;
+        let mut field_count = 0;
+        for (field, index) in words {
+            let (word, patterns) =
+                (&field.scored_query.words[index], field.scored_query.list_patterns(index));
+            field
+                .score_word(execution, word, &patterns, field.weight, parts, &mut word_matches)
+                .await?;
+            field_count += usize::from(!word.is_optional());
         }
         // A stop word of any field cannot be required, since that field may contain it.
-        let field_count = words.iter().filter(|(_, word)| !word.word.terms.is_empty()).count();
         let is_required = mode != MatchMode::Any && field_count == fields.len();
         for (part, matches) in parts.iter_mut().zip(word_matches) {
             match (is_required, has_required_word) {
@@ -104,6 +133,37 @@ async fn score_words(
             }
         }
         has_required_word |= is_required;
+    }
+    Ok(has_required_word)
+}
+
+/// Restricts the matches of `parts` to the rows with the words of a phrase that [`score_words`] does not
+/// require, so that fewer rows are read.
+async fn require_stop_words(
+    execution: &Execution<'_>,
+    fields: &[FieldSearch<'_>],
+    parts: &mut [PartScores<'_>],
+    mut has_required_word: bool,
+) -> Result<(), ApiError> {
+    for words in group_words(fields, |field| &field.query) {
+        if words.len() < fields.len()
+            || !words.iter().any(|(field, index)| field.query.words[*index].is_optional())
+        {
+            continue;
+        }
+        let mut word_matches = Vec::from_iter(execution.parts.iter().map(Matches::new));
+        for (field, index) in words {
+            let (word, patterns) = (&field.query.words[index], field.query.list_patterns(index));
+            let word = QueryWord { terms: word.list_matching_terms(MatchMode::Phrase), ..*word };
+            field.score_word(execution, &word, &patterns, 0.0, parts, &mut word_matches).await?;
+        }
+        for (part, matches) in parts.iter_mut().zip(word_matches) {
+            match has_required_word {
+                true => part.matches.rows.intersect_with(&matches.rows),
+                false => part.matches.rows = matches.rows,
+            }
+        }
+        has_required_word = true;
     }
     Ok(())
 }
@@ -169,6 +229,8 @@ struct FieldSearch<'a> {
     field: &'a TextField,
     weight: f64,
     query: PatternQuery,
+    /// `query` without the stop words of a phrase.
+    scored_query: PatternQuery,
     statistics: FieldStatistics,
     /// The index and the terms of each part that may have a live row with the field.
     parts: Vec<(usize, PartTerms<'a>)>,
@@ -180,7 +242,8 @@ impl<'a> FieldSearch<'a> {
         execution: &Execution<'a>,
         parts: &[PartScores<'_>],
     ) -> Result<(), ApiError> {
-        let terms = self.query.words.iter().flat_map(|word| word.word.terms.iter().copied());
+        let terms =
+            self.query.words.iter().flat_map(|word| word.list_matching_terms(MatchMode::Phrase));
         let terms = &Vec::from_iter(BTreeSet::from_iter(terms));
         let (schema, field_id) = (execution.snapshot.get_schema(), self.field.id);
         let (mut part_indexes, mut openings) = (Vec::new(), Vec::new());
@@ -208,7 +271,9 @@ impl<'a> FieldSearch<'a> {
     async fn score_word(
         &self,
         execution: &Execution<'_>,
-        PatternWord { word, pattern }: &PatternWord,
+        word: &QueryWord,
+        patterns: &[&WordPattern],
+        weight: f64,
         parts: &mut [PartScores<'_>],
         matches: &mut [Matches],
     ) -> Result<(), ApiError> {
@@ -218,8 +283,7 @@ impl<'a> FieldSearch<'a> {
             for (index, terms) in &self.parts {
                 row_count += u64::from(terms.count_postings(term, parts[*index].counted_rows)?);
             }
-            let scorer =
-                ClauseScorer::new(self.weight * word.term_weight, self.statistics, row_count);
+            let scorer = ClauseScorer::new(weight * word.term_weight, self.statistics, row_count);
             for (index, terms) in &self.parts {
                 let (scores, rows) =
                     (&mut parts[*index].scores, &mut field_matches[*index].exact_rows);
@@ -231,8 +295,8 @@ impl<'a> FieldSearch<'a> {
             }
         }
         field_matches.iter_mut().for_each(|matches| matches.rows.union_with(&matches.exact_rows));
-        if let Some(pattern) = pattern {
-            self.score_pattern(execution, pattern, parts, &mut field_matches).await?;
+        if !patterns.is_empty() {
+            self.score_pattern(execution, patterns, weight, parts, &mut field_matches).await?;
         }
         for (matches, field_matches) in matches.iter_mut().zip(&field_matches) {
             matches.combine(field_matches, FixedBitSet::union_with);
@@ -240,21 +304,27 @@ impl<'a> FieldSearch<'a> {
         Ok(())
     }
 
-    /// Scores all words of `pattern` as one term, in the rows that are not among the exact `matches`.
+    /// Scores all words of `patterns` as one term, in the rows that are not among the exact `matches`.
     async fn score_pattern(
         &self,
         execution: &Execution<'_>,
-        pattern: &WordPattern,
+        patterns: &[&WordPattern],
+        weight: f64,
         parts: &mut [PartScores<'_>],
         matches: &mut [Matches],
     ) -> Result<(), ApiError> {
         let (schema, mut searches) = (execution.snapshot.get_schema(), Vec::new());
         for (index, _) in &self.parts {
             let part = execution.parts[*index].get_data();
-            searches.push(
-                PartWords { part, schema, path: self.path, field: self.field }
-                    .count_matches(pattern),
-            );
+            let words = PartWords { part, schema, path: self.path, field: self.field };
+            searches.push(async move {
+                let mut counts = words.count_matches(patterns[0]).await?;
+                for pattern in &patterns[1..] {
+                    counts.merge_counts(&words.count_matches(pattern).await?);
+                    yield_if_due().await;
+                }
+                Ok::<_, ApiError>(counts)
+            });
         }
         let (mut part_counts, mut row_count) = (try_join_all(searches).await?, 0);
         for (&(index, _), counts) in self.parts.iter().zip(&mut part_counts) {
@@ -264,7 +334,7 @@ impl<'a> FieldSearch<'a> {
             row_count += counts.rows.count_ones(..) as u64;
             counts.rows.difference_with(&matches[index].exact_rows);
         }
-        let scorer = ClauseScorer::new(self.weight * PATTERN_WEIGHT, self.statistics, row_count);
+        let scorer = ClauseScorer::new(weight * PATTERN_WEIGHT, self.statistics, row_count);
         for ((index, terms), counts) in self.parts.iter().zip(&part_counts) {
             let scores = &mut parts[*index].scores[..];
             for ordinal in counts.rows.ones() {

@@ -3,7 +3,7 @@
 use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
 use lantern_api::{ApiError, MatchMode};
-use lantern_index::text::{Clause, CountedRows, Term};
+use lantern_index::text::{Clause, CountedRows, QueryWord, Term};
 use lantern_run::text::TextBlocks;
 use lantern_run::{FieldId, PartData, QUERY_READ_OPTIONS, RunError, TenantSchema};
 use lantern_scheduler::{MemoryAccount, yield_if_due};
@@ -21,7 +21,12 @@ pub(crate) async fn find_text_matches<'a>(
     let schema = execution.snapshot.get_schema();
     let field = get_text_field(schema, path).map_err(|error| error.with_location("$match"))?;
     let words = field.get_analyzer().analyze_query(query, MatchMode::All);
+    let (optional_words, words): (Vec<_>, Vec<_>) =
+        words.into_iter().partition(QueryWord::is_optional);
     let mut words: Vec<Vec<Term>> = words.into_iter().map(|word| word.terms).collect();
+    if words.is_empty() && !optional_words.is_empty() {
+        words.push(optional_words.into_iter().flat_map(|word| word.terms).collect());
+    }
     words.sort_unstable();
     words.dedup();
     if words.is_empty() {

@@ -23,7 +23,7 @@ use crate::stored_marks;
 use crate::{PartId, Snapshot};
 
 /// A state has version 2 unless its schema has the extended encoding, or its backup has generations.
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 /// What errors name in place of an object key.
 const STATE_KEY: &str = "(checkpoint state)";
 /// Larger marks get an object, so that a manifest stays small enough for a quick takeover.
@@ -61,7 +61,11 @@ enum MarksLocation {
 
 impl StoredState {
     fn encode(&self) -> Bytes {
-        let version = if self.schema.has_extended_encoding() { FORMAT_VERSION } else { 2 };
+        let version = match self.schema.has_extended_encoding() {
+            _ if self.schema.has_analyzer_4() => FORMAT_VERSION,
+            true => 3,
+            false => 2,
+        };
         let mut bytes = postcard::to_extend(self, vec![version]);
         let overlay_sizes: Vec<_> = self.runs.iter().map(|run| run.overlay_size).collect();
         if overlay_sizes.iter().any(|size| size.row_count > 0) {

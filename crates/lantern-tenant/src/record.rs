@@ -51,7 +51,8 @@ const TIMESTAMPED_RECORD: u8 = 4;
 const RESOLVED_RECORD: u8 = 5;
 const EXTENDED_SCHEMA_RECORD: u8 = 6;
 const CONDITIONAL_RECORD: u8 = 7;
-const MAX_RECORD_TYPE: u8 = CONDITIONAL_RECORD;
+const ANALYZER_4_SCHEMA_RECORD: u8 = 8;
+const MAX_RECORD_TYPE: u8 = ANALYZER_4_SCHEMA_RECORD;
 /// The first write version in which every node reads a [`RESOLVED_RECORD`].
 const RESOLUTIONS_WRITE_VERSION: u8 = 3;
 /// The same for a [`CONDITIONAL_RECORD`].
@@ -298,8 +299,11 @@ impl RecordWriter {
 }
 
 pub(crate) fn encode_schema_record(schema: &TenantSchema) -> Bytes {
-    let record_type =
-        if schema.has_extended_encoding() { EXTENDED_SCHEMA_RECORD } else { SCHEMA_RECORD };
+    let record_type = match schema.has_extended_encoding() {
+        _ if schema.has_analyzer_4() => ANALYZER_4_SCHEMA_RECORD,
+        true => EXTENDED_SCHEMA_RECORD,
+        false => SCHEMA_RECORD,
+    };
     let record = postcard::to_extend(schema, vec![record_type]);
     record.expect("postcard can encode a schema").into()
 }
@@ -308,7 +312,8 @@ pub(crate) fn encode_schema_record(schema: &TenantSchema) -> Bytes {
 /// It then needs [`add_timestamp`]. A reader of format 2 checks only the outer type for a newer
 /// format, and reports an unknown type inside a [`TIMESTAMPED_RECORD`] as corruption.
 pub(crate) fn wrap_extended_schema(record: Bytes, write_version: u8) -> Bytes {
-    if !record.starts_with(&[EXTENDED_SCHEMA_RECORD]) || write_version < PRECONDITIONS_WRITE_VERSION
+    if !matches!(record[..], [EXTENDED_SCHEMA_RECORD | ANALYZER_4_SCHEMA_RECORD, ..])
+        || write_version < PRECONDITIONS_WRITE_VERSION
     {
         return record;
     }
@@ -376,9 +381,10 @@ pub(crate) fn decode_header(record: &[u8]) -> Result<RecordHeader<'_>, DecodeErr
         SCHEMA_V1_RECORD => postcard::from_bytes::<TenantSchemaV1>(reader.get_remaining())
             .map(|schema| RecordHeader::Schema(Arc::new(schema.into())))
             .map_err(|_| DecodeError("invalid schema")),
-        SCHEMA_RECORD | EXTENDED_SCHEMA_RECORD => (postcard::from_bytes(reader.get_remaining())
-            .map(RecordHeader::Schema))
-        .map_err(|_| DecodeError("invalid schema")),
+        SCHEMA_RECORD | EXTENDED_SCHEMA_RECORD | ANALYZER_4_SCHEMA_RECORD => {
+            (postcard::from_bytes(reader.get_remaining()).map(RecordHeader::Schema))
+                .map_err(|_| DecodeError("invalid schema"))
+        }
         _ => Err(DecodeError("unknown record type")),
     }
 }

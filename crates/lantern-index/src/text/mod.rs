@@ -32,8 +32,8 @@ mod word_segment;
 
 pub use analyzed::AnalyzedText;
 pub use analyzer::{
-    Analyzer, AnalyzerVersion, LEADING_FRAGMENT_OFFSET, QueryWord, TRAILING_FRAGMENT_OFFSET, Term,
-    Token, TokenKind, TokenText,
+    Analyzer, AnalyzerVersion, FRAGMENT_STEP, LEADING_FRAGMENT_OFFSET, QueryWord,
+    TRAILING_FRAGMENT_OFFSET, Term, Token, TokenKind, TokenText,
 };
 pub use bm25::{Bm25Scorer, ClauseScorer, RowPosting};
 pub use columns::{RowTerms, TextColumns};
@@ -41,7 +41,7 @@ pub use lengths::{CountedRows, FieldStatistics, RowLengths};
 pub use merge::{InvertedRows, MergeError, MergeInput, TermRange, merge_terms};
 pub use occurrences::{OccurrenceIndex, OccurrenceIndexBuilder};
 pub use passes::SearchPass;
-pub use pattern::{PatternQuery, PatternWord};
+pub use pattern::PatternQuery;
 pub use phrase::PhraseMatcher;
 pub use postings::PostingList;
 pub use query::{Clause, ParsedQuery};

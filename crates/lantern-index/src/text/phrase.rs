@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use lantern_threshold::Threshold;
 
-use super::{LEADING_FRAGMENT_OFFSET, ParsedQuery, TRAILING_FRAGMENT_OFFSET};
+use super::{FRAGMENT_STEP, LEADING_FRAGMENT_OFFSET, ParsedQuery, TRAILING_FRAGMENT_OFFSET};
 
 /// The positions that one step decodes or looks up, in about a millisecond.
 const MAX_STEP_POSITION_COUNT: Threshold = Threshold::new(32_768, 1..=8);
@@ -69,9 +69,26 @@ impl PhraseMatcher {
     }
 }
 
-/// A word of the row that has fragments matches one word of the phrase, or two with its fragments.
-/// The phrase may also start at its trailing fragment, or end at its leading one.
-pub(super) fn has_phrase_at<'a>(
+fn is_leading_fragment(position: u32) -> bool {
+    position / LEADING_FRAGMENT_OFFSET == 1
+}
+
+/// Returns the positions that can follow `position` in a phrase, whose next word is `distance` later:
+/// that of a leading fragment, and that of a trailing fragment or a whole word.
+pub(super) fn get_next_positions(position: u32, distance: u32) -> [u32; 2] {
+    if is_leading_fragment(position) {
+        return [
+            position + FRAGMENT_STEP,
+            position - LEADING_FRAGMENT_OFFSET + TRAILING_FRAGMENT_OFFSET,
+        ];
+    }
+    let word_position = position % FRAGMENT_STEP + distance;
+    [word_position + LEADING_FRAGMENT_OFFSET, word_position]
+}
+
+/// A word of the row that has fragments matches one word of the phrase, or one with each fragment.
+/// The phrase may also start or end at any fragment.
+fn has_phrase_at<'a>(
     phrase: &[PhraseWord],
     start: u32,
     get_positions: impl Fn(usize) -> &'a [u32],
@@ -81,21 +98,28 @@ pub(super) fn has_phrase_at<'a>(
             positions.last() >= Some(&position) && positions.binary_search(&position).is_ok()
         })
     };
-    let mut position = start;
-    (1..phrase.len()).all(|index| {
-        let (word, word_position) = (&phrase[index], position % LEADING_FRAGMENT_OFFSET);
-        if position - word_position == LEADING_FRAGMENT_OFFSET {
-            position = word_position + TRAILING_FRAGMENT_OFFSET;
-            return is_at(word, position);
+    let get_candidates = |index: usize, position: u32| {
+        get_next_positions(position, phrase[index].position - phrase[index - 1].position)
+    };
+    // Matches from the word `index` to the end of a word of the row, and prefers its fragments.
+    let match_fragments = |mut index: usize, mut position: u32| {
+        while let Some(word) = phrase.get(index) {
+            let [leading, last] = get_candidates(index, position);
+            if !is_at(word, leading) {
+                return is_at(word, last).then_some((index + 1, last));
+            }
+            (index, position) = (index + 1, leading);
         }
-        position = word_position + (word.position - phrase[index - 1].position);
-        let is_trailing_fragment = |next| is_at(next, position + TRAILING_FRAGMENT_OFFSET);
-        if is_at(word, position + LEADING_FRAGMENT_OFFSET)
-            && phrase.get(index + 1).is_none_or(is_trailing_fragment)
-        {
-            position += LEADING_FRAGMENT_OFFSET;
-            return true;
-        }
-        is_at(word, position)
-    })
+        Some((index, position))
+    };
+    let (mut index, mut position) = (1, start);
+    while let Some(word) = phrase.get(index) {
+        let [_, last] = get_candidates(index, position);
+        (index, position) = match match_fragments(index, position) {
+            Some(next) => next,
+            None if is_at(word, last) => (index + 1, last),
+            None => return false,
+        };
+    }
+    true
 }

@@ -55,10 +55,13 @@ impl ParsedQuery {
         let mut phrases = vec![Vec::new(); fields.len()];
         let mut first_clause_indexes = BTreeMap::new();
         for words in words_by_offset.values() {
-            let key: Vec<_> = words.iter().map(|(index, word)| (*index, &word.terms)).collect();
+            let key: Vec<_> = words
+                .iter()
+                .map(|(index, word)| (*index, word.list_matching_terms(mode)))
+                .collect();
             let mut clause_index = *first_clause_indexes.entry(key).or_insert_with_key(|key| {
                 let start = clauses.len();
-                for &(field_index, terms) in key {
+                for &(field_index, ref terms) in key {
                     clauses.extend(terms.iter().map(|&term| Clause {
                         field_index,
                         term,
@@ -66,13 +69,18 @@ impl ParsedQuery {
                     }));
                 }
                 // A stop word of any field cannot be required, since that field may contain it.
-                let is_required = mode != MatchMode::Any && words.len() == fields.len();
+                let is_required = words.len() == fields.len()
+                    && match mode {
+                        MatchMode::Any => false,
+                        MatchMode::All => !words.iter().any(|(_, word)| word.is_optional()),
+                        MatchMode::Phrase => true,
+                    };
                 groups.push(ClauseGroup { clauses: start..clauses.len(), is_required });
                 start
             });
             for (field_index, word) in words {
-                let range = clause_index..clause_index + word.terms.len();
-                for clause in &mut clauses[range.clone()] {
+                let range = clause_index..clause_index + word.list_matching_terms(mode).len();
+                for clause in &mut clauses[range.clone()][..word.terms.len()] {
                     clause.weight += fields[*field_index].1 * word.term_weight;
                 }
                 clause_index = range.end;

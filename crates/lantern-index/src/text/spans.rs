@@ -25,15 +25,22 @@ impl SpanFinder {
     /// Like [`Self::new`], but also finds the words that the patterns of `query` match.
     pub fn from_query(analyzer: Analyzer, query: &TextQuery) -> Self {
         let patterns = query.has_patterns().then(|| {
-            let mut patterns = PatternQuery::new(analyzer, query);
-            patterns.words.retain(|word| word.word.term_weight > 0.0 || word.pattern.is_some());
+            let mut patterns = PatternQuery::new(analyzer, query, query.match_mode);
+            for word in &mut patterns.words {
+                word.terms.retain(|_| word.term_weight > 0.0);
+                word.stop_term = None;
+            }
             patterns
         });
         Self { patterns, ..Self::new(analyzer, &query.query, query.match_mode) }
     }
 
     pub fn count_pattern_words(&self) -> usize {
-        self.patterns.as_ref().map_or(0, |patterns| patterns.words.len())
+        let Some(query) = &self.patterns else { return 0 };
+        let can_match = |&index: &usize| {
+            !query.words[index].terms.is_empty() || !query.list_patterns(index).is_empty()
+        };
+        (0..query.words.len()).filter(can_match).count()
     }
 
     /// Returns the start and end, in code points, of each match in `text`. They are in order, and

@@ -264,6 +264,14 @@ impl WordCounts {
         Ok(())
     }
 
+    /// Adds the rows of another pattern. Both may match the same words, so the higher frequency counts.
+    pub fn merge_counts(&mut self, other: &Self) {
+        self.rows.union_with(&other.rows);
+        for ordinal in other.rows.ones() {
+            self.frequencies[ordinal] = self.frequencies[ordinal].max(other.frequencies[ordinal]);
+        }
+    }
+
     #[inline]
     pub fn get_frequency(&self, ordinal: usize) -> u32 {
         self.frequencies[ordinal].min(MAX_WORD_FREQUENCY).into()

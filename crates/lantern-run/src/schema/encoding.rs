@@ -1,5 +1,6 @@
 //! The stored form of a schema. One that never indexed a field in place has that of write version 2.
 
+use lantern_index::text::AnalyzerVersion;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -13,6 +14,11 @@ impl TenantSchema {
     pub fn has_extended_encoding(&self) -> bool {
         self.indexing != IndexingState::default()
             || self.text.values().any(|field| field.allows_arrays())
+    }
+
+    /// Returns whether nodes of write version 3 cannot decode this schema.
+    pub fn has_analyzer_4(&self) -> bool {
+        self.iterate_text_fields().any(|(_, field)| field.analyzer_version >= AnalyzerVersion::V4)
     }
 }
 

@@ -14,6 +14,8 @@ use super::{FieldId, TenantSchema, TextField, VectorField};
 
 /// The first write version with pending declarations and analyzer version 3.
 pub const INDEXING_WRITE_VERSION: u8 = 3;
+/// The first write version with analyzer version 4.
+const ANALYZER_4_WRITE_VERSION: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeclaredField {
@@ -71,8 +73,13 @@ impl TenantSchema {
         });
         // This node may learn of the write version later than the one that wrote the schema.
         let is_upgraded = write_version >= INDEXING_WRITE_VERSION || self.has_extended_encoding();
-        let analyzer_version =
-            if is_upgraded { AnalyzerVersion::LATEST } else { AnalyzerVersion::V2 };
+        let analyzer_version = match is_upgraded {
+            _ if write_version >= ANALYZER_4_WRITE_VERSION || self.has_analyzer_4() => {
+                AnalyzerVersion::V4
+            }
+            true => AnalyzerVersion::V3,
+            false => AnalyzerVersion::V2,
+        };
         let text = additions.text.iter().map(|(name, &lantern_api::TextField { language })| {
             let old_field = self.text.get(name).filter(|_| !is_upgraded);
             let analyzer_version = old_field.map_or(analyzer_version, |old| old.analyzer_version);

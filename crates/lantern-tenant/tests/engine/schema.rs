@@ -107,3 +107,21 @@ async fn work_of_a_commit_does_not_grow_with_the_dots_of_text_paths() {
     }
     assert!(cpu_times[1] < 10 * cpu_times[0], "{cpu_times:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn nested_values_outlive_the_drop_of_their_path_but_not_that_of_their_field() {
+    for (name, keeps_value) in [("author.name", true), ("author", false)] {
+        let owner = Owner::create().await;
+        owner.tenant.update_schema(parse(json!({"text": {"author.name": {}}}))).await.unwrap();
+        owner.commit(json!([upsert("a", json!({"author": {"name": "Noether"}}))])).await;
+        owner.tenant.drop_field(name).await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(owner.read_rows().await.to_string().contains("Noether"), keeps_value);
+            let search =
+                json!({"type": "search", "text": {"field": "author.name", "query": "Noether"}});
+            let error = get_api_error(owner.query(json!({"queries": [search]})).await);
+            assert_eq!(error.code, ErrorCode::InvalidRequest);
+            owner.tenant.compact().await.unwrap();
+        }
+    }
+}

@@ -138,8 +138,8 @@ impl Owner {
                 Tenant::start(recovered.open(&stream).await.unwrap(), recovery.unwrap())
             }
             tombstone => {
-                // `encode_initial_state` declares text fields in a format that needs write version 3.
-                let schema = if write_version < 3 { json!({}) } else { create_initial_schema() };
+                // `encode_initial_state` declares text fields in a format that needs write version 4.
+                let schema = if write_version < 4 { json!({}) } else { create_initial_schema() };
                 let state = encode_initial_state(&parse(schema)).unwrap();
                 let name = get_name();
                 let created = log.create_tenant(&name, tombstone.as_ref(), state.clone(), &stream);

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_api::*;
 use lantern_index::text::{
-    Analyzer, AnalyzerVersion, LEADING_FRAGMENT_OFFSET, QueryWord, TRAILING_FRAGMENT_OFFSET, Term,
-    Token,
+    Analyzer, AnalyzerVersion, FRAGMENT_STEP, LEADING_FRAGMENT_OFFSET, QueryWord,
+    TRAILING_FRAGMENT_OFFSET, Term, Token,
 };
 use serde_json::Value;
 
@@ -45,7 +45,7 @@ fn compute_distance(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
 fn tokenize_array(patterns: &Patterns, texts: &[&str]) -> Vec<Token> {
     let mut tokens = Vec::<Token>::new();
     for text in texts {
-        let ends = tokens.iter().map(|token| token.position % LEADING_FRAGMENT_OFFSET + 2);
+        let ends = tokens.iter().map(|token| token.position % FRAGMENT_STEP + 2);
         let start = ends.max().unwrap_or(0);
         let shift = |token: Token| Token { position: start + token.position, ..token };
         tokens.extend(patterns.tokenize_text(text).into_iter().map(shift));
@@ -62,19 +62,22 @@ fn get_document_length(document: &[Token]) -> f64 {
 }
 
 /// Tracks every position at which the phrase so far can end. A word with fragments is either one
-/// word, or its leading fragment followed by its trailing one.
+/// word, or its leading fragments in order and then its trailing one.
 fn contains_phrase(document: &[Token], phrase: &[QueryWord]) -> bool {
     let find_positions = |word: &QueryWord| -> Vec<u32> {
-        let tokens = document.iter().filter(|token| word.terms.contains(&token.term));
+        let terms = word.list_matching_terms(MatchMode::Phrase);
+        let tokens = document.iter().filter(|token| terms.contains(&token.term));
         tokens.map(|token| token.position).collect()
     };
     let mut ends = phrase.first().map(find_positions).unwrap_or_default();
     for pair in phrase.windows(2) {
         let get_successors = |&end: &u32| {
-            let word_position = end % LEADING_FRAGMENT_OFFSET;
-            let next = word_position + pair[1].position - pair[0].position;
-            match end - word_position {
-                LEADING_FRAGMENT_OFFSET => vec![word_position + TRAILING_FRAGMENT_OFFSET],
+            let fragment_position = end % LEADING_FRAGMENT_OFFSET;
+            let next = end % FRAGMENT_STEP + pair[1].position - pair[0].position;
+            match end - fragment_position {
+                LEADING_FRAGMENT_OFFSET => {
+                    vec![end + FRAGMENT_STEP, fragment_position + TRAILING_FRAGMENT_OFFSET]
+                }
                 _ => vec![next, next + LEADING_FRAGMENT_OFFSET],
             }
         };
@@ -138,6 +141,7 @@ fn contains_all_words(corpora: &[TextCorpus], id: &str) -> bool {
         for corpus in corpora {
             match corpus.query.iter().find(|other| other.byte_offset == word.byte_offset) {
                 Some(word) if word.terms == [get_pattern_term(word)] => return true,
+                Some(word) if word.stop_term.is_some() => return true,
                 Some(word) => is_found |= count_terms(corpus.get_document(id), &word.terms) > 0.0,
                 None => return true,
             }
@@ -295,20 +299,27 @@ impl<'a> View<'a> {
                 exact_query: patterns.exact_words,
             });
         }
-        let mut scores = Scores::new();
-        corpora.iter().for_each(|corpus| corpus.add_scores(&mut scores));
         let mut result_ids = allowed_ids.clone();
         result_ids.retain(|id| matches_row(&corpora, query.match_mode, id));
         // A phrase has the scores of `all`.
         let mode = if query.match_mode == MatchMode::Any { MatchMode::Any } else { MatchMode::All };
+        for corpus in corpora.iter_mut().filter(|_| query.match_mode == MatchMode::Phrase) {
+            let prefix = corpus.query.pop_if(|word| query.prefix && word.term_weight == 0.0);
+            corpus.query.retain(|word| word.term_weight > 0.0);
+            corpus.query.extend(
+                prefix.map(|word| QueryWord { terms: vec![get_pattern_term(&word)], ..word }),
+            );
+            corpus.exact_query.retain(|word| word.term_weight > 0.0);
+        }
+        let mut scores = Scores::new();
+        corpora.iter().for_each(|corpus| corpus.add_scores(&mut scores));
         scores.retain(|id, _| matches_row(&corpora, mode, id));
         corpora.iter_mut().for_each(|corpus| corpus.query = corpus.exact_query.clone());
         let (exact, inexact): (Vec<_>, Vec<_>) =
             scores.iter_mut().partition(|(id, _)| matches_row(&corpora, mode, id));
         let exact_bonus = inexact.into_iter().map(|(_, score)| *score).fold(0.0, f64::max);
         exact.into_iter().for_each(|(_, score)| *score += exact_bonus);
-        scores.retain(|id, _| result_ids.contains(id));
-        Ok(scores)
+        Ok(result_ids.into_iter().map(|id| (id, scores.get(id).copied().unwrap_or(0.0))).collect())
     }
 
     fn create_snippets(

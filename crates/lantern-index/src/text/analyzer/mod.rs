@@ -31,6 +31,9 @@ pub type Term = u64;
 pub const LEADING_FRAGMENT_OFFSET: u32 = 1 << 30;
 /// Added to the position of a word for its last fragment.
 pub const TRAILING_FRAGMENT_OFFSET: u32 = 1 << 31;
+/// From version 4, also added to a fragment for each earlier one. The last fragment gets as many steps
+/// as the one before it. A row has fewer positions than this.
+pub const FRAGMENT_STEP: u32 = 1 << 24;
 
 /// Longer words match only by their terms.
 const MAX_SURFACE_FORM_BYTES: usize = 64;
@@ -87,10 +90,26 @@ pub struct QueryWord {
     pub terms: Vec<Term>,
     /// The factor of each term's score. The terms share a weight of 1, or 0 for a stop word.
     pub term_weight: f64,
+    /// The term of the stop word that it is without accents. That matches it in a phrase, without
+    /// scoring.
+    pub stop_term: Option<Term>,
     pub position: u32,
     /// Its start in the query, which identifies it across analyzers.
     pub byte_offset: usize,
     pub byte_length: usize,
+}
+
+impl QueryWord {
+    /// Whether [`MatchMode::All`] matches rows without this word, because it may be a stop word.
+    pub fn is_optional(&self) -> bool {
+        self.terms.is_empty() || self.term_weight == 0.0 || self.stop_term.is_some()
+    }
+
+    /// Returns the terms that match this word under `mode`, which start with [`Self::terms`].
+    pub fn list_matching_terms(&self, mode: MatchMode) -> Vec<Term> {
+        let stop_term = self.stop_term.filter(|_| mode == MatchMode::Phrase);
+        self.terms.iter().copied().chain(stop_term).collect()
+    }
 }
 
 /// A text field keeps the version that it was last declared with.
@@ -101,10 +120,13 @@ pub enum AnalyzerVersion {
     V2,
     /// Adds Arabic spelling variants, and subscripts and superscripts in HTML and TeX.
     V3,
+    /// Adds the order of fragments, accented stop words, scripts outside ASCII or inside a TeX formula,
+    /// and patterns that span dictionary words.
+    V4,
 }
 
 impl AnalyzerVersion {
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 }
 
 /// The analysis rules of one language.
@@ -155,7 +177,14 @@ impl Analyzer {
         let has_only_stop_words = tokens.iter().all(|token| token.kind == TokenKind::StopWord);
         let create_word = |tokens: &[Token]| {
             let is_scored = has_only_stop_words || tokens[0].kind != TokenKind::StopWord;
+            let (tokens, stop_term) = match tokens {
+                [_, variant] if self.is_stop_term(variant.term) => {
+                    (&tokens[..1], Some(variant.term))
+                }
+                _ => (tokens, None),
+            };
             QueryWord {
+                stop_term,
                 terms: tokens.iter().map(|token| token.term).collect(),
                 term_weight: f64::from(is_scored) / tokens.len() as f64,
                 position: tokens[0].position,

@@ -1,7 +1,7 @@
 use lantern_api::Language::{self, *};
 use proptest::prelude::*;
 
-use super::AnalyzerVersion::{V1, V2, V3};
+use super::AnalyzerVersion::{V1, V2, V3, V4};
 use super::*;
 use crate::text::{Bm25Scorer, FieldStatistics, ParsedQuery, SpanFinder};
 
@@ -256,7 +256,7 @@ proptest! {
     fn spans_are_ordered_and_give_the_text_of_their_terms(
         text in MIXED_TEXT,
         algorithm in prop::option::of(prop::sample::select(Algorithm::all())),
-        version in prop::sample::select(&[V1, V2]),
+        version in prop::sample::select(&[V1, V2, V3, V4]),
     ) {
         let analyzer = Analyzer { algorithm, version };
         let tokens = get_tokens(analyzer, &text);
@@ -294,4 +294,47 @@ fn version_3_matches_arabic_variants_and_scripts_in_markup() {
     let text = "a result<sup>12</sup> of $5 <sub>x";
     let expected = ["a", "result12", "result", "12", "of", "5", "sub", "x"];
     assert_eq!(get_stems(Analyzer::new(English, V3), text), expected);
+}
+
+#[test]
+fn version_4_changes_only_its_own_matches() {
+    for (text, phrase, expected) in [
+        ("low- mid- or high", "low mid or high", [false, true]),
+        ("low- mid- or high", "low mid", [false, true]),
+        ("low- mid- or high", "mid or high", [true, true]),
+        ("low- mid- or high", "low or high", [true, false]),
+        ("vis-à-vis", "vis a vis", [false, true]),
+        ("a priori", "à priori", [false, true]),
+        ("Ly$_α$ forest", "Lyα forest", [false, true]),
+        ("in $Al_2O_{3}$ films", "in Al2O3 films", [false, true]),
+        (r"$\mathrm{CO}_2$ and $H_2$O", "CO2 and H2O", [false, true]),
+        ("$x_i + y^2$.", "x i y 2", [true, true]),
+    ] {
+        let matches = [V3, V4].map(|version| {
+            is_match(&[(Analyzer::new(English, version), text)], phrase, MatchMode::Phrase)
+        });
+        assert_eq!(matches, expected, "{phrase} in {text}");
+    }
+}
+
+#[test]
+fn underscore_outside_a_formula_separates_words() {
+    for text in
+        ["max_rows", "$5 for max_rows and $6", "$HOME_DIR/$FILE", r"$a$, max_rows ($\beta$)"]
+    {
+        let [old, new] = [V3, V4].map(|version| get_tokens(Analyzer::new(English, version), text));
+        assert_eq!(old, new, "{text}");
+    }
+}
+
+#[test]
+fn phrase_matches_any_number_of_fragments_in_order() {
+    let words = Vec::from_iter((0..200).map(|index| format!("w{index}")));
+    let text = words.join("\u{200b}");
+    let fields = [(Analyzer::new(English, V4), text.as_str())];
+    assert!(is_match(&fields, &words.join(" "), MatchMode::Phrase));
+    for [first, second, third] in words.array_windows() {
+        assert!(is_match(&fields, &format!("{first} {second} {third}"), MatchMode::Phrase));
+        assert!(!is_match(&fields, &format!("{first} {third}"), MatchMode::Phrase));
+    }
 }

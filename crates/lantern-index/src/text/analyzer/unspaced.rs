@@ -34,6 +34,12 @@ impl Analyzer {
             || (self.version != AnalyzerVersion::V1 && needs_dictionary(character))
     }
 
+    /// Whether a pattern may span the query words in `span`, because only a dictionary separates them.
+    pub(in crate::text) fn can_join_words(self, span: &str) -> bool {
+        self.version >= AnalyzerVersion::V4
+            && span.chars().all(|c| needs_dictionary(c) || is_ignorable(c))
+    }
+
     /// Appends the normalized form of the span of a token. These scripts have no case or stemmer.
     pub(super) fn append_unspaced_text(self, span: &str, output: &mut String) {
         let is_content = |&c: &char| self.version == AnalyzerVersion::V1 || !is_layout_character(c);

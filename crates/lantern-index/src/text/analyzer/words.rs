@@ -8,12 +8,14 @@ use super::characters::{
     SOFT_HYPHEN, is_ambiguous_separator, is_ignorable, is_line_break, is_superscript,
     is_word_content, normalize_suffix_symbol,
 };
-use super::markup::find_script;
 use super::tokenizer::{TextRole, Tokenizer};
 use super::{
-    Analyzer, AnalyzerVersion, LEADING_FRAGMENT_OFFSET, TRAILING_FRAGMENT_OFFSET, Term, Token,
-    TokenKind,
+    Analyzer, AnalyzerVersion, FRAGMENT_STEP, LEADING_FRAGMENT_OFFSET, TRAILING_FRAGMENT_OFFSET,
+    Term, Token, TokenKind,
 };
+
+/// From version 4, a word ends after this many fragments, which is what their positions can order.
+const MAX_FRAGMENT_COUNT: usize = (LEADING_FRAGMENT_OFFSET / FRAGMENT_STEP) as usize;
 
 impl Analyzer {
     pub(super) fn is_word_start(self, character: char) -> bool {
@@ -43,7 +45,10 @@ impl<V: FnMut(Token)> Tokenizer<'_, V> {
         let mut leading_fragments = Vec::new();
         let mut last_fragment = self.find_fragment(start);
         let mut markup_end = last_fragment.end;
-        while let Some((fragment, end)) = self.find_next_fragment(markup_end) {
+        let orders_fragments = self.analyzer.version >= AnalyzerVersion::V4;
+        while (!orders_fragments || leading_fragments.len() + 1 < MAX_FRAGMENT_COUNT)
+            && let Some((fragment, end)) = self.find_next_fragment(markup_end)
+        {
             leading_fragments.push(std::mem::replace(&mut last_fragment, fragment));
             markup_end = end;
         }
@@ -59,10 +64,16 @@ impl<V: FnMut(Token)> Tokenizer<'_, V> {
             self.visit_variant(base, term, position, base_span);
         }
         if !leading_fragments.is_empty() {
-            for span in leading_fragments {
-                self.visit_fragment(span, position + LEADING_FRAGMENT_OFFSET);
+            let mut fragment_position = position;
+            for (index, span) in (0..).zip(leading_fragments) {
+                fragment_position =
+                    position + if orders_fragments { index * FRAGMENT_STEP } else { 0 };
+                self.visit_fragment(span, fragment_position + LEADING_FRAGMENT_OFFSET);
             }
-            self.visit_fragment(last_fragment.start..end, position + TRAILING_FRAGMENT_OFFSET);
+            self.visit_fragment(
+                last_fragment.start..end,
+                fragment_position + TRAILING_FRAGMENT_OFFSET,
+            );
         }
         end.max(markup_end)
     }
@@ -73,7 +84,7 @@ impl<V: FnMut(Token)> Tokenizer<'_, V> {
             let fragment = self.find_fragment(start);
             return Some((fragment.clone(), fragment.end));
         }
-        find_script(self.text, end).filter(|_| self.analyzer.version >= AnalyzerVersion::V3)
+        self.analyzer.find_script(self.text, end)
     }
 
     fn visit_fragment(&mut self, span: Range<usize>, position: u32) {
@@ -85,8 +96,10 @@ impl<V: FnMut(Token)> Tokenizer<'_, V> {
 
     /// Visits the term that `word` has when it is typed without accents, unless it is `main_term`.
     fn visit_variant(&mut self, word: &str, main_term: Term, position: u32, span: Range<usize>) {
-        let term = self.analyzer.get_term(&self.analyzer.remove_accents(word));
-        if term != main_term && !self.analyzer.is_stop_term(term) {
+        let plain_word = self.analyzer.remove_accents(word);
+        let term = self.analyzer.get_term(&plain_word);
+        let allows_stop_word = self.analyzer.version >= AnalyzerVersion::V4 && plain_word != word;
+        if term != main_term && (allows_stop_word || !self.analyzer.is_stop_term(term)) {
             (self.visit)(Token { term, position, span, kind: TokenKind::Variant });
         }
     }
@@ -130,8 +143,7 @@ impl<V: FnMut(Token)> Tokenizer<'_, V> {
 /// Whether an ASCII word may extend past the ASCII separator at `bytes[end]`.
 #[inline]
 pub(super) fn may_continue_word(bytes: &[u8], end: usize) -> bool {
-    const SEPARATOR_BITS: u64 = 1 << b'-' | 1 << b'+' | 1 << b'#' | 1 << b'<' | 1 << b'$' | 1 << 2;
-    bytes.get(end).is_some_and(|&byte| SEPARATOR_BITS.unbounded_shr(byte.into()) & 1 == 1)
+    matches!(bytes.get(end), Some(b'-' | b'+' | b'#' | b'<' | b'$' | b'_' | b'^' | b'}' | 2))
         && !(bytes[end] == b'-' && bytes.get(end + 1).is_some_and(u8::is_ascii_alphanumeric))
 }
 

@@ -325,7 +325,9 @@ async fn restore_between_two_attempts_of_a_purge_gives_the_feed_a_resume_positio
 #[tokio::test(start_paused = true)]
 async fn timestamped_extended_schema_has_an_outer_type_above_format_2_and_the_same_change() {
     let mut changes = Vec::new();
-    for (write_version, expected_type, infix) in [(3, 4, &b""[..]), (4, 7, b"\x02[]\x02[]")] {
+    for (write_version, expected_type, suffix) in
+        [(3, 4, &b"\x06"[..]), (4, 7, b"\x02[]\x02[]\x08")]
+    {
         let tenant = TestTenant::start_at_version(write_version).await;
         tenant.call_operation(PutSchema, json!({})).await;
         let position = tenant.upsert_row("row", "text").await;
@@ -333,7 +335,7 @@ async fn timestamped_extended_schema_has_an_outer_type_above_format_2_and_the_sa
         let start_time_ms = runtime.get_unix_time().as_millis() as u64;
         tenant.call_operation(PutSchema, json!({"text": {"body": {"language": "english"}}})).await;
         let has_record = (start_time_ms..=runtime.get_unix_time().as_millis() as u64).any(|time| {
-            let prefix = [&[expected_type][..], &time.to_le_bytes(), infix, &[6]].concat();
+            let prefix = [&[expected_type][..], &time.to_le_bytes(), suffix].concat();
             let store = &tenant.cluster.store;
             (store.inspect_keys("streams/").iter().filter_map(|key| store.inspect_object(key)))
                 .any(|segment| segment.windows(prefix.len()).any(|window| window == prefix))

@@ -1,8 +1,9 @@
-//! Expected failures of text search and text fields. Each test first checks a case without its trigger.
+//! Which spellings of a word match, through the index.
 
 use serde_json::{Value, json};
 
-use crate::support::{Owner, parse, upsert};
+use crate::support::{Owner, parse, sleep_seconds, upsert};
+use crate::vector_data::find_ids;
 
 /// Returns whether the text query `text` matches a row whose field in `language` is `document`.
 async fn matches_document(language: &str, document: &str, mut text: Value) -> bool {
@@ -19,7 +20,6 @@ async fn matches_phrase(document: &str, query: &str) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: fragments share a position")]
 async fn phrase_keeps_the_order_of_three_word_fragments() {
     let match_phrases = async |document| {
         let has_full_phrase = matches_phrase(document, "low mid or high").await;
@@ -27,11 +27,10 @@ async fn phrase_keeps_the_order_of_three_word_fragments() {
     };
     assert_eq!(match_phrases("low mid- or high-range").await, (true, false));
     let matches = match_phrases("low- mid- or high-range").await;
-    assert_eq!(matches, (true, false), "known issue: fragments share a position");
+    assert_eq!(matches, (true, false));
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the dictionary splits a pattern")]
 async fn prefix_and_fuzzy_match_thai_words() {
     let word = "คอมพิวเตอร์";
     assert!(matches_document("none", word, json!({"query": word, "prefix": true})).await);
@@ -42,11 +41,10 @@ async fn prefix_and_fuzzy_match_thai_words() {
             misses.push(query);
         }
     }
-    assert!(misses.is_empty(), "known issue: the dictionary splits a pattern: {misses:?}");
+    assert!(misses.is_empty(), "{misses:?}");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an accented stop word has another term")]
 async fn stop_word_matches_with_and_without_its_accent() {
     let match_spellings = async |language| {
         let mut matches = Vec::new();
@@ -61,27 +59,24 @@ async fn stop_word_matches_with_and_without_its_accent() {
     };
     assert_eq!(match_spellings("none").await, [true; 4]);
     let matches = match_spellings("english").await;
-    assert_eq!(matches, [true; 4], "known issue: an accented stop word has another term");
+    assert_eq!(matches, [true; 4]);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a subscript must be ASCII")]
 async fn greek_subscript_continues_its_word() {
     assert!(matches_document("english", "K<sub>b</sub> line", json!({"query": "Kb"})).await);
     let is_match = matches_document("english", "K<sub>β</sub> line", json!({"query": "Kβ"})).await;
-    assert!(is_match, "known issue: a subscript must be ASCII");
+    assert!(is_match);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a subscript must start its formula")]
 async fn subscript_inside_a_tex_formula_continues_its_word() {
     assert!(matches_document("english", "NO$_2$ levels", json!({"query": "NO2"})).await);
     let is_match = matches_document("english", "$NO_2$ levels", json!({"query": "NO2"})).await;
-    assert!(is_match, "known issue: a subscript must start its formula");
+    assert!(is_match);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a stop word changes the bonus of exact matches")]
 async fn prefix_phrase_with_a_stop_word_has_the_scores_of_all() {
     let compute_scores = async |query: &str| {
         let owner = Owner::create().await;
@@ -99,19 +94,77 @@ async fn prefix_phrase_with_a_stop_word_has_the_scores_of_all() {
     let scores = compute_scores("rate during climb").await;
     assert_eq!(scores[0], scores[1]);
     let scores = compute_scores("rate of climb").await;
-    assert_eq!(scores[0], scores[1], "known issue: a stop word changes the bonus of exact matches");
+    assert_eq!(scores[0], scores[1]);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the drop keeps nested values")]
-async fn drop_of_a_dotted_text_path_erases_its_values() {
-    let keeps_value = async |name| {
-        let owner = Owner::create().await;
-        owner.tenant.update_schema(parse(json!({"text": {"author.name": {}}}))).await.unwrap();
-        owner.commit(json!([upsert("a", json!({"author": {"name": "Noether"}}))])).await;
-        owner.tenant.drop_field(name).await.unwrap();
-        owner.read_rows().await.to_string().contains("Noether")
-    };
-    assert!(!keeps_value("author").await);
-    assert!(!keeps_value("author.name").await, "known issue: the drop keeps nested values");
+async fn thai_pattern_replaces_only_its_own_words() {
+    for mode in ["all", "phrase"] {
+        for (query, option, expected) in [
+            ("ชอบคอมพิวเ", "prefix", true),
+            ("ชอบคอมพีวเตอร์มาก", "fuzzy", true),
+            ("อ่านคอมพิวเ", "prefix", false),
+            ("อ่านคอมพีวเตอร์มาก", "fuzzy", false),
+            ("มากคอมพิวเ", "prefix", mode == "all"),
+        ] {
+            let text = json!({"query": query, option: true, "match": mode});
+            assert_eq!(
+                matches_document("none", "ฉันชอบคอมพิวเตอร์มาก", text).await,
+                expected,
+                "{query}, {mode}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn accented_stop_word_is_optional_but_searchable() {
+    let owner = Owner::create().await;
+    let rows = [("accent", "Å gap"), ("neither", "one gap"), ("plain", "a gap")];
+    owner.commit(json!(rows.map(|(id, body)| upsert(id, json!({"body": body}))))).await;
+    for _ in 0..2 {
+        for (query, mode, expected) in [
+            ("Å", "any", "accent"),
+            ("Å", "all", "accent"),
+            ("Å", "phrase", "accent plain"),
+            ("Å gap", "all", "accent neither plain"),
+            ("Å gap", "phrase", "accent plain"),
+        ] {
+            let mut queries = Vec::from([false, true].map(|fuzzy| {
+                json!({"type": "search", "text": {"field": "body", "query": query, "match": mode, "fuzzy": fuzzy}})
+            }));
+            queries.extend(
+                (mode == "all")
+                    .then(|| json!({"type": "scan", "filter": {"body": {"$match": query}}})),
+            );
+            for query in queries {
+                let mut ids = find_ids(&owner, &query).await;
+                ids[1..].sort();
+                assert_eq!(ids.join(" "), expected, "{query}");
+            }
+        }
+        owner.tenant.checkpoint().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn field_gets_analyzer_4_only_when_it_is_declared_in_write_version_4() {
+    let mut owner = Owner::create_with_write_version(Default::default(), 3).await;
+    let schema = json!({"text": {"title": {}}});
+    let search = json!({"type": "search", "text": {"field": "title", "query": "NO2"}});
+    owner.tenant.update_schema(parse(schema.clone())).await.unwrap();
+    owner.commit(json!([upsert("a", json!({"title": "$NO_2$"}))])).await;
+    owner.tenant.checkpoint().await.unwrap();
+    owner.write_version = 4;
+    let mut owner = owner.take_over().await;
+    owner.commit(json!([upsert("b", json!({"title": "$NO_2$"}))])).await;
+    assert!(find_ids(&owner, &search).await.is_empty());
+    // The second owner has not learned of write version 4 yet.
+    for write_version in [4, 3] {
+        owner.write_version = write_version;
+        owner = owner.take_over().await;
+        owner.tenant.update_schema(parse(schema.clone())).await.unwrap();
+        sleep_seconds(60).await;
+        assert_eq!(find_ids(&owner, &search).await, ["a", "b"]);
+    }
 }
