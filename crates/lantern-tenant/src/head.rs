@@ -21,7 +21,7 @@ use crate::{
     field_changes::FieldChanges,
     fingerprint::VectorFieldHistory,
     history::UnarchivedRecords,
-    memory::{MemtableSize, measure_record, open_reservation},
+    memory::{MemtableSize, RecordSize, measure_record, open_reservation},
     recent::RecentRecords,
     record::{RecordHeader, decode_header, measure_expanded_record},
     record_queue::RecordQueue,
@@ -149,6 +149,11 @@ impl HeadState {
         self.memtable.get_bytes()
     }
 
+    /// See [`MemtableSize::get_max_bytes`].
+    pub fn get_max_memtable_bytes(&self) -> u64 {
+        self.memtable.get_max_bytes()
+    }
+
     /// Returns the size of a memtable of large rows that takes as much memory or as long to replay.
     pub fn get_backlog_bytes(&self) -> u64 {
         self.get_memtable_bytes().max(self.tail_cost.get_newest_cost(u64::MAX))
@@ -217,14 +222,14 @@ impl HeadState {
     pub fn add_measured_record(
         &mut self,
         record: Bytes,
-        size: u64,
+        size: RecordSize,
         request_key: Option<RequestKey>,
     ) -> Result<(), DecodeError> {
         let position = self.recent.get_head_position().next();
         let request_key = self.apply_header(position, &record, request_key)?;
         self.record_count += 1;
         self.record_bytes += measure_expanded_record(&record);
-        self.memtable.add_record(size);
+        self.memtable.add_record(size, &self.schema);
         self.tail_cost.add_record(&record);
         if let Some(feeds) = &mut self.feeds {
             feeds.records.push_record(record.clone());

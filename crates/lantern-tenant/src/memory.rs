@@ -1,15 +1,17 @@
 //! Estimates of the memory that memtables and builds take, for the node's ledger.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
+use lantern_api::limits::MAX_DECLARED_FIELD_COUNT;
 use lantern_run::{
-    PartData, Row, RunError, TenantSchema, attribute::get_max_cached_key_bytes,
-    text::estimate_analysis_bytes, vector::estimate_code_buffer_bytes,
+    FieldId, PartData, Row, RunError, TenantSchema, attribute::get_max_cached_key_bytes,
+    split_fields, text::estimate_analysis_bytes, vector::estimate_code_buffer_bytes,
     words::estimate_word_buffer_bytes,
 };
 pub(crate) use lantern_scheduler::MEMTABLE_MEMORY_FACTOR;
 use lantern_scheduler::{MemoryAccount, MemoryLedger, MemoryUse, Reservation, TenantKey};
 use lantern_snapshot::{PartId, Snapshot};
+use lantern_threshold::Threshold;
 
 use crate::record::visit_effect_fields;
 
@@ -21,6 +23,8 @@ const KEY_BYTES: usize = 32;
 const TERM_BYTES: usize = 20;
 /// The fixed size of an analyzed text or a vector code. A [`Row`] includes the first of each.
 const INDEXED_FIELD_BYTES: usize = 256;
+/// From this size, the rows of a record are parsed to count only the terms of their text fields.
+const MIN_PARSED_RECORD_BYTES: Threshold = Threshold::new(1 << 20, 64..=1024);
 
 /// The two objects that a build fills and four that it uploads.
 const MAX_OUTPUT_BUFFER_BYTES: u64 = 96 << 20;
@@ -37,16 +41,26 @@ const SAMPLE_ROW_COUNT: usize = 256;
 /// Unsorted keys, for each byte of an unindexed part.
 const INVERSION_FACTOR: u64 = 2;
 
+/// A record counts with its length, or with more if it has many small rows, values or terms.
+#[derive(Clone, Copy)]
+pub(crate) struct RecordSize {
+    pub byte_count: u64,
+    /// What it counts with once further text fields are declared, which any of its fields may be.
+    max_byte_count: u64,
+}
+
 /// The size of the records that no checkpoint covers, and the reservation of their memory.
 pub(crate) struct MemtableSize {
-    record_sizes: VecDeque<u64>,
+    record_sizes: VecDeque<RecordSize>,
+    /// The newest text field that `record_sizes` cover.
+    last_text_field_id: Option<FieldId>,
     reservation: Reservation,
 }
 
 impl MemtableSize {
     pub fn new(ledger: &MemoryLedger) -> Self {
         let reservation = open_reservation(ledger, MemoryUse::Memtable);
-        Self { record_sizes: VecDeque::new(), reservation }
+        Self { record_sizes: VecDeque::new(), last_text_field_id: None, reservation }
     }
 
     /// Moves the reservation to `account`.
@@ -58,18 +72,34 @@ impl MemtableSize {
         self.reservation.get_bytes() / MEMTABLE_MEMORY_FACTOR
     }
 
+    /// Returns what [`Self::get_bytes`] would be after the declaration of a text field.
+    pub fn get_max_bytes(&self) -> u64 {
+        self.record_sizes.iter().map(|size| size.max_byte_count).sum()
+    }
+
     /// Like [`Self::add_record`], but returns `false` and adds nothing if the ledger refuses.
     pub fn reserve_record(&mut self, record: &[u8], schema: &TenantSchema) -> bool {
+        self.charge_new_text_fields(schema);
         let size = measure_record(record, schema);
-        let is_reserved = self.reservation.grow((size * MEMTABLE_MEMORY_FACTOR) as usize).is_ok();
+        let is_reserved =
+            self.reservation.grow((size.byte_count * MEMTABLE_MEMORY_FACTOR) as usize).is_ok();
         self.record_sizes.extend(is_reserved.then_some(size));
         is_reserved
     }
 
-    /// `size` is the result of [`measure_record`].
-    pub fn add_record(&mut self, size: u64) {
+    /// `schema` is the one after the record.
+    pub fn add_record(&mut self, size: RecordSize, schema: &TenantSchema) {
+        self.charge_new_text_fields(schema);
         self.record_sizes.push_back(size);
-        self.reservation.set_bytes(self.reservation.get_bytes() + size * MEMTABLE_MEMORY_FACTOR);
+        self.reservation.set_bytes((self.get_bytes() + size.byte_count) * MEMTABLE_MEMORY_FACTOR);
+    }
+
+    fn charge_new_text_fields(&mut self, schema: &TenantSchema) {
+        let field_id = schema.iterate_text_fields().map(|(_, field)| field.id).max();
+        if field_id > std::mem::replace(&mut self.last_text_field_id, field_id) {
+            self.reservation.set_bytes(self.get_max_bytes() * MEMTABLE_MEMORY_FACTOR);
+            self.record_sizes.iter_mut().for_each(|size| size.byte_count = size.max_byte_count);
+        }
     }
 
     /// `record_count` may include deferred records, which are the oldest and have no size yet.
@@ -77,7 +107,8 @@ impl MemtableSize {
         self.record_sizes = self
             .record_sizes
             .split_off(self.record_sizes.len().saturating_sub(record_count as usize));
-        self.reservation.set_bytes(self.record_sizes.iter().sum::<u64>() * MEMTABLE_MEMORY_FACTOR);
+        let byte_count: u64 = self.record_sizes.iter().map(|size| size.byte_count).sum();
+        self.reservation.set_bytes(byte_count * MEMTABLE_MEMORY_FACTOR);
     }
 }
 
@@ -86,44 +117,79 @@ pub(crate) fn open_reservation(ledger: &MemoryLedger, memory_use: MemoryUse) -> 
     ledger.open_account(TenantKey::NODE, memory_use).record_bytes(0)
 }
 
-/// A record counts with its length, or with more if it has many small rows, values or terms.
-pub(crate) fn measure_record(record: &[u8], schema: &TenantSchema) -> u64 {
-    (estimate_record_memory(record, schema) / MEMTABLE_MEMORY_FACTOR).max(record.len() as u64)
-}
-
-fn estimate_record_memory(record: &[u8], schema: &TenantSchema) -> u64 {
-    let mut byte_count = record.len() + ENTRY_BYTES;
+pub(crate) fn measure_record(record: &[u8], schema: &TenantSchema) -> RecordSize {
+    let mut byte_counts = [record.len() + ENTRY_BYTES; 2];
     let text_field_count = schema.iterate_text_fields().count();
+    let text_names =
+        MIN_PARSED_RECORD_BYTES.is_reached_by(record.len()).then(|| list_text_names(schema));
     // Applying a corrupt record reports the error.
     let expanded_bytes = visit_effect_fields(record, |row| {
-        byte_count += ENTRY_BYTES
-            + row.map_or(0, |(fields, vector_count)| {
-                estimate_derived_bytes(fields, vector_count, text_field_count)
-            });
+        let row_bytes = row.map_or([0; 2], |(fields, vector_count)| {
+            estimate_derived_bytes(fields, vector_count, text_field_count, text_names.as_ref())
+        });
+        byte_counts = [0, 1].map(|index| byte_counts[index] + ENTRY_BYTES + row_bytes[index]);
     });
-    byte_count as u64 + MEMTABLE_MEMORY_FACTOR * expanded_bytes.unwrap_or(0)
+    let [byte_count, max_byte_count] = byte_counts.map(|byte_count| {
+        (byte_count as u64 / MEMTABLE_MEMORY_FACTOR + expanded_bytes.unwrap_or(0))
+            .max(record.len() as u64)
+    });
+    RecordSize { byte_count, max_byte_count }
 }
 
-/// `text_field_count` is that of the schema.
-fn estimate_derived_bytes(fields: &[u8], vector_count: usize, text_field_count: usize) -> usize {
+/// Returns the top-level names that the text fields of `schema` can lead through.
+fn list_text_names(schema: &TenantSchema) -> BTreeSet<&str> {
+    let mut names = BTreeSet::new();
+    for (path, _) in schema.iterate_text_fields() {
+        names.extend(path.match_indices('.').map(|(end, _)| &path[..end]).chain([path.as_str()]));
+    }
+    names
+}
+
+/// Returns the estimate under a schema with `text_field_count` text fields, and that under any schema.
+/// Without `text_names`, these may be any of `fields`.
+fn estimate_derived_bytes(
+    fields: &[u8],
+    vector_count: usize,
+    text_field_count: usize,
+    text_names: Option<&BTreeSet<&str>>,
+) -> [usize; 2] {
     let separator_count = lantern_api::count_bytes(fields, |byte| (byte == b',') | (byte == b':'));
-    size_of::<Row>()
-        + (KEY_BYTES * separator_count).min(get_max_cached_key_bytes(fields.len()))
-        + TERM_BYTES * count_terms(fields)
-        + INDEXED_FIELD_BYTES * text_field_count.min(separator_count.div_ceil(2)).saturating_sub(1)
-        + INDEXED_FIELD_BYTES * vector_count.saturating_sub(1)
+    let max_term_count = count_terms(fields);
+    let count_declared_terms = |names: &BTreeSet<&str>| {
+        let members = split_fields(fields)
+            .ok()?
+            .into_iter()
+            .filter(|(name, _)| names.contains(name.as_str()));
+        Some(members.map(|(_, json)| count_terms(json.as_bytes())).sum::<usize>())
+    };
+    let term_count = match text_field_count {
+        0 => 0,
+        _ => {
+            text_names.and_then(count_declared_terms).unwrap_or(max_term_count).min(max_term_count)
+        }
+    };
+    [(term_count, text_field_count), (max_term_count, MAX_DECLARED_FIELD_COUNT)].map(
+        |(term_count, field_count)| {
+            let field_count = field_count.min(separator_count.div_ceil(2));
+            size_of::<Row>()
+                + (KEY_BYTES * separator_count).min(get_max_cached_key_bytes(fields.len()))
+                + TERM_BYTES * term_count
+                + INDEXED_FIELD_BYTES
+                    * (field_count.saturating_sub(1) + vector_count.saturating_sub(1))
+        },
+    )
 }
 
 /// Returns the memory that the rows of the memory parts of `snapshot` take besides their data.
 pub(crate) fn estimate_row_overhead(snapshot: &Snapshot) -> u64 {
     let text_field_count = snapshot.get_schema().iterate_text_fields().count();
     snapshot.estimate_memory_rows(|row| {
-        ENTRY_BYTES + estimate_derived_bytes(&row.fields, row.vectors.len(), text_field_count)
+        ENTRY_BYTES
+            + estimate_derived_bytes(&row.fields, row.vectors.len(), text_field_count, None)[0]
     })
 }
 
 /// Counts the words outside names, and each CJK character twice, because it also starts a bigram.
-/// A field may be declared as text while its rows are in memory, so this ignores the schema.
 fn count_terms(fields: &[u8]) -> usize {
     let is_word_byte = |byte: u8| byte.is_ascii_alphanumeric() | !byte.is_ascii();
     let word_count =

@@ -554,7 +554,7 @@ impl Sequencer {
             measure_record(&record, state.get_schema()),
             self.scope.get_context().get_ledger().get_memtable_budget(),
         );
-        let reserve_record = || budget.reserve_record(state.get_memtable_bytes(), size);
+        let reserve_record = || budget.reserve_record(state.get_memtable_bytes(), size.byte_count);
         let reservation = is_request.then(reserve_record).transpose().inspect_err(|error| {
             if error.code == ErrorCode::Overloaded && state.get_memtable_bytes() > 0 {
                 self.maintenance.start_checkpoint();

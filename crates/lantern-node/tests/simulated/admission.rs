@@ -167,3 +167,21 @@ async fn tenant_whose_recovered_backlog_exceeds_the_ledger_can_be_deleted() {
     sleep_seconds(5).await;
     assert_eq!(commit_text(&cluster, "healthy", 120).await.status, 200);
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_commit_without_a_text_field_is_not_charged_for_terms() {
+    let options =
+        NodeOptions { memory_limit: SMALL_MEMORY_LIMIT, ..create_options(Layout::Shared) };
+    let cluster = TestCluster::start(1, options).await;
+    let mut statuses = Vec::new();
+    for (tenant, characters) in [("letters", "xx"), ("words", "x ")] {
+        assert_eq!(cluster.call_operation(0, tenant, TenantOperation::PutSchema).await.status, 201);
+        let create_upsert = |index: usize| json!({"op": "upsert", "id": index.to_string(), "fields": {"body": characters.repeat(5000)}});
+        let commit =
+            json!({"request_id": "a", "operations": Vec::from_iter((0..150).map(create_upsert))});
+        statuses.push(
+            cluster.send_request(0, tenant, TenantOperation::Commit, &commit).await.unwrap().status,
+        );
+    }
+    assert_eq!(statuses, [200, 200]);
+}

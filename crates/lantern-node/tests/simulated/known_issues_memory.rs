@@ -1,9 +1,7 @@
 //! Open bugs in the bounds on a node's memory. Each test asserts the promised behaviour.
 
 use futures::future::join_all;
-use lantern_api::TenantOperation::{Commit, PutSchema};
 use lantern_node::{Layout, NodeOptions};
-use serde_json::json;
 
 use crate::{
     admission::{SMALL_MEMORY_LIMIT, commit_text, start_with_damaged_tenants},
@@ -84,23 +82,4 @@ async fn large_commit_of_a_quiet_tenant_passes_beside_busy_ones() {
         assert!(statuses.contains(&200) || neighbour_count > 0);
         assert!(statuses.contains(&200), "known issue: busy neighbours starve a large commit");
     }
-}
-
-/// The estimate counts the terms of every string, because a field may be declared later.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: terms are charged without a text field")]
-async fn large_commit_without_a_text_field_is_not_charged_for_terms() {
-    let options =
-        NodeOptions { memory_limit: SMALL_MEMORY_LIMIT, ..create_options(Layout::Shared) };
-    let cluster = TestCluster::start(1, options).await;
-    let mut statuses = Vec::new();
-    for (tenant, characters) in [("letters", "xx"), ("words", "x ")] {
-        assert_eq!(cluster.call_operation(0, tenant, PutSchema).await.status, 201);
-        let create_upsert = |index: usize| json!({"op": "upsert", "id": index.to_string(), "fields": {"body": characters.repeat(5000)}});
-        let commit =
-            json!({"request_id": "a", "operations": Vec::from_iter((0..150).map(create_upsert))});
-        statuses.push(cluster.send_request(0, tenant, Commit, &commit).await.unwrap().status);
-    }
-    assert!(matches!(statuses[..], [200, 200 | 413]), "{statuses:?}");
-    assert_eq!(statuses[1], 200, "known issue: terms are charged without a text field");
 }

@@ -88,7 +88,7 @@ impl HeadState {
         let start_position = self.recent.get_applied_position();
         let min_time_ms = std::mem::take(&mut self.unarchived).advance_time(0);
         for (position, record) in self.recent.get_records(start_position, self.get_position()) {
-            self.memtable.add_record(measure_record(&record, &self.schema));
+            self.memtable.add_record(measure_record(&record, &self.schema), &self.schema);
             self.tail_cost.add_record(&record);
             self.unarchived.push_record(position, &record);
         }

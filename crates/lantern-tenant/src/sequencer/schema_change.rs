@@ -7,6 +7,7 @@ use lantern_api::{
 };
 use lantern_query::count_matching_rows;
 use lantern_run::TenantSchema;
+use lantern_scheduler::Class;
 
 use super::Sequencer;
 use crate::{
@@ -26,6 +27,15 @@ impl Sequencer {
         // nothing. The second finds what it needs in the cache.
         let (mut position, mut result) = self.derive_schema(additions, drop_generation).await?;
         if matches!(result, Ok(Some(_))) {
+            // Rows in memory are analyzed all at once, and those of a run in batches.
+            let memtable_bytes = self.head.lock_state().get_max_memtable_bytes();
+            if !additions.text.is_empty()
+                && memtable_bytes >= self.scope.get_options().checkpoint_bytes
+            {
+                let maintenance = self.maintenance.clone();
+                let checkpoint = async move { maintenance.write_checkpoint().await };
+                self.scope.spawn_task(Class::Log, checkpoint).await?;
+            }
             let exclusive_guard = self.append_gate.lock_exclusive().await;
             (position, result) = self.derive_schema(additions, drop_generation).await?;
             if let Ok(Some(schema)) = &result {

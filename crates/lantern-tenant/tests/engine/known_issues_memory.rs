@@ -6,29 +6,6 @@ use crate::heap::measure_heap;
 use crate::memory_estimates::commit_copies;
 use crate::support::{Owner, parse, repeat_field};
 
-/// A record's charge covers only the text fields that were declared when it was appended.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: later text declarations are not charged")]
-async fn charge_of_a_memtable_covers_text_fields_that_are_declared_later() {
-    let mut charges = Vec::new();
-    for is_declared_first in [true, false] {
-        let (owner, schema) =
-            (Owner::create().await, json!({"text": repeat_field(250, json!({}))}));
-        if is_declared_first {
-            owner.tenant.update_schema(parse(schema.clone())).await.unwrap();
-        }
-        commit_copies(&owner, 500, &repeat_field(250, json!("x"))).await;
-        owner.tenant.update_schema(parse(schema)).await.unwrap();
-        charges.push(owner.tenant.get_memtable_bytes());
-    }
-    assert!(charges[0] > 0);
-    // Without a memtable, indexing reads the rows from a run in batches.
-    assert!(
-        charges[1] == 0 || charges[1] >= charges[0] / 2,
-        "known issue: later text declarations are not charged: {charges:?}"
-    );
-}
-
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a row is parsed for each dotted text path")]
 async fn checkpoint_parses_a_row_once_for_all_dotted_text_paths() {

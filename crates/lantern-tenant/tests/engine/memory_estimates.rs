@@ -71,3 +71,30 @@ async fn one_large_row_does_not_inflate_the_charge_of_a_cursor() {
     let cursor_bytes = owner.context.get_metrics().cursor_bytes;
     assert!((500_000..16_000_000).contains(&cursor_bytes), "{cursor_bytes}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn charge_of_a_memtable_covers_text_fields_that_are_declared_later() {
+    let mut charges = Vec::new();
+    for is_declared_first in [true, false] {
+        let (owner, schema) =
+            (Owner::create().await, json!({"text": repeat_field(250, json!({}))}));
+        if is_declared_first {
+            owner.tenant.update_schema(parse(schema.clone())).await.unwrap();
+        }
+        commit_copies(&owner, 500, &repeat_field(250, json!("x"))).await;
+        owner.tenant.update_schema(parse(schema)).await.unwrap();
+        charges.push(owner.tenant.get_memtable_bytes());
+    }
+    assert!(charges[0] > 0);
+    // Without a memtable, indexing reads the rows from a run in batches.
+    assert!(charges[1] == 0 || charges[1] >= charges[0] / 2, "{charges:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn terms_outside_text_fields_are_free_and_checkpointed_before_their_declaration() {
+    let owner = Owner::create().await;
+    commit_copies(&owner, 80, &json!({"body": "x", "notes": "x ".repeat(100_000)})).await;
+    assert!((16_000_000..17_000_000).contains(&owner.tenant.get_memtable_bytes()));
+    owner.tenant.update_schema(parse(json!({"text": {"notes": {}}}))).await.unwrap();
+    assert!(owner.tenant.get_memtable_bytes() < 10_000);
+}
