@@ -301,7 +301,7 @@ impl Evaluation<'_, '_> {
         if !patch.get_updates().is_empty() {
             let updates = UpdateList::new(patch.get_updates(), &self.reads.schema)?;
             let (values, read_bytes) =
-                updates.compute_patched_values(old_row.as_deref(), &combined)?;
+                updates.compute_patched_values(old_row.as_deref(), &mut combined)?;
             check_text_values(&self.reads.schema, &values)?;
             self.expanded_bytes += if is_deferrable { read_bytes } else { 0 };
             combined.set_values(&values);

@@ -1,15 +1,19 @@
 //! Combines the patches that one transaction makes to a row, so that it is parsed and encoded once.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
 use lantern_api::{Fields, Operation, Patch};
+use lantern_run::CompactString;
 
 /// The net effect of successive patches. No name is in both `set` and `unset`.
 #[derive(Default)]
 pub(crate) struct CombinedPatch {
     pub set: Fields,
     pub unset: BTreeSet<String>,
+    /// The sorted names of the stored row with the ranges of their JSON, once an update has needed them.
+    pub stored_fields: Option<Vec<(CompactString, Range<u32>)>>,
 }
 
 impl CombinedPatch {

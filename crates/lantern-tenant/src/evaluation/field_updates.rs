@@ -50,39 +50,55 @@ impl<'a> UpdateList<'a> {
         Ok(Self(updates.iterate_names().zip(increments.chain(removals).chain(additions)).collect()))
     }
 
-    /// Like [`Self::compute_values`], for `row` after `earlier_patch`. It also returns the bytes of
-    /// `row` that it had to read.
+    /// Like [`Self::compute_values`], for `row` after `earlier_patch`. It also returns the bytes to
+    /// charge for splitting `row`, which happens once for each `earlier_patch`.
     pub fn compute_patched_values(
         &self,
         row: Option<&Row>,
-        earlier_patch: &CombinedPatch,
+        earlier_patch: &mut CombinedPatch,
     ) -> Result<(Fields, usize), ApiError> {
-        let row =
-            row.filter(|_| !self.0.iter().all(|(name, _)| earlier_patch.contains_field(name)));
-        Ok((self.apply_updates(row, earlier_patch)?, row.map_or(0, |row| row.fields.len())))
+        let mut charged_bytes = 0;
+        if let Some(row) = row
+            && earlier_patch.stored_fields.is_none()
+            && !self.0.iter().all(|(name, _)| earlier_patch.contains_field(name))
+        {
+            let members = split_fields(&row.fields).map_err(RunError::from_memory_corruption)?;
+            let members = Vec::from_iter(members.into_iter().map(|(name, json)| {
+                let start = (json.as_ptr().addr() - row.fields.as_ptr().addr()) as u32;
+                (name, start..start + json.len() as u32)
+            }));
+            // A transaction reserves twice the bytes that it is charged.
+            charged_bytes = row.fields.len().max(size_of_val(&*members) / 2);
+            earlier_patch.stored_fields = Some(members);
+        }
+        let fields = row.map_or(&[][..], |row| &row.fields);
+        Ok((self.apply_updates(fields, earlier_patch)?, charged_bytes))
     }
 
     /// Returns the new values of the updated fields of `row`, which is `None` for a new row.
     pub fn compute_values(&self, row: Option<&Row>) -> Result<Fields, ApiError> {
-        self.apply_updates(row, &CombinedPatch::default())
+        Ok(self.compute_patched_values(row, &mut CombinedPatch::default())?.0)
     }
 
     fn apply_updates(
         &self,
-        row: Option<&Row>,
+        fields: &[u8],
         earlier_patch: &CombinedPatch,
     ) -> Result<Fields, ApiError> {
         let report_corruption =
             |_| RunError::from_memory_corruption(DecodeError("row is not a JSON object"));
-        let stored = split_fields(row.map_or(b"{}", |row| &row.fields[..]))
-            .map_err(RunError::from_memory_corruption)?;
+        let stored = earlier_patch.stored_fields.as_deref().unwrap_or_default();
+        let find_json = |name: &str| {
+            let index = stored.binary_search_by_key(&name, |(name, _)| name).ok()?;
+            Some(&fields[stored[index].1.start as usize..stored[index].1.end as usize])
+        };
         let mut values = Fields::new();
         for (index, (name, update)) in self.0.iter().enumerate() {
-            let value = match (values.remove(*name), stored.get(name.as_str())) {
+            let value = match (values.remove(*name), find_json(name)) {
                 (None, _) if earlier_patch.contains_field(name) => {
                     earlier_patch.set.get(*name).cloned().unwrap_or_default()
                 }
-                (None, Some(json)) => parse_json(json.as_bytes()).map_err(report_corruption)?,
+                (None, Some(json)) => parse_json(json).map_err(report_corruption)?,
                 (value, _) => value.unwrap_or_default(),
             };
             let value = update

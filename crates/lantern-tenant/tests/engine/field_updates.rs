@@ -4,6 +4,7 @@ use futures::future::join_all;
 use lantern_api::{ErrorCode, Outcome};
 use serde_json::json;
 
+use crate::memory_estimates::commit_copies;
 use crate::support::{Owner, get_api_error, upsert};
 
 #[tokio::test(start_paused = true)]
@@ -104,4 +105,23 @@ async fn increments_of_one_row_in_one_commit_write_it_once() {
     ];
     let error = get_api_error(owner.send(json!({"operations": operations})).await);
     assert_eq!((error.code, error.outcome), (ErrorCode::InvalidRequest, Outcome::Aborted));
+}
+
+#[tokio::test(start_paused = true)]
+async fn increments_after_an_unset_are_charged_for_the_smaller_row() {
+    for is_same_commit in [false, true] {
+        let owner = Owner::create().await;
+        commit_copies(&owner, 1, &json!({"large": "x".repeat(900_000)})).await;
+        let mut operations = vec![json!({"op": "patch", "id": "0", "unset": ["large"]})];
+        if !is_same_commit {
+            owner.commit(std::mem::take(&mut operations).into()).await;
+        }
+        operations.extend(
+            (0..100).map(
+                |index| json!({"op": "patch", "id": "0", "increment": {format!("n{index}"): 1}}),
+            ),
+        );
+        let result = owner.send(json!({"operations": operations})).await;
+        assert!(result.is_ok(), "{result:?}");
+    }
 }

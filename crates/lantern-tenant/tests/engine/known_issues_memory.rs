@@ -26,25 +26,3 @@ async fn checkpoint_parses_a_row_once_for_all_dotted_text_paths() {
         "known issue: a row is parsed for each dotted text path: {allocated_bytes:?}"
     );
 }
-
-/// The first increment of each field reads the stored row, and counts it as an effect.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: increments are charged for a removed field")]
-async fn increments_after_an_unset_are_charged_for_the_smaller_row() {
-    for is_same_commit in [false, true] {
-        let owner = Owner::create().await;
-        commit_copies(&owner, 1, &json!({"large": "x".repeat(900_000)})).await;
-        let mut operations = vec![json!({"op": "patch", "id": "0", "unset": ["large"]})];
-        if !is_same_commit {
-            owner.commit(std::mem::take(&mut operations).into()).await;
-        }
-        operations.extend(
-            (0..100).map(
-                |index| json!({"op": "patch", "id": "0", "increment": {format!("n{index}"): 1}}),
-            ),
-        );
-        let result = owner.send(json!({"operations": operations})).await;
-        assert!(result.is_ok() || is_same_commit, "{result:?}");
-        assert!(result.is_ok(), "known issue: increments are charged for a removed field");
-    }
-}
