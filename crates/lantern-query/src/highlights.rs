@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use lantern_api::{ApiError, Snippet, TextQuery, check_limit, limits::MAX_PATTERN_WORD_COUNT};
 use lantern_index::text::{Analyzer, SpanFinder, Term};
+use lantern_run::text::TextReader;
 use lantern_run::{Row, TenantSchema, TextField};
 
 use crate::budget::MemoryBudget;
@@ -82,9 +83,12 @@ impl Highlighter {
         row: &Row,
         mut convert: impl FnMut(&str, &str, Vec<[usize; 2]>) -> T,
     ) -> BTreeMap<String, T> {
+        let mut reader = TextReader::new(row).ok();
         let convert_field = |(name, (field, finder)): (&String, &(TextField, Arc<SpanFinder>))| {
-            let text = row.map_texts(name, field, |texts| texts.join("\n"));
-            let text = text.ok().flatten().unwrap_or_default();
+            let text = reader
+                .as_mut()
+                .and_then(|reader| reader.map_texts(name, field, |texts| texts.join("\n")).ok());
+            let text = text.flatten().unwrap_or_default();
             (name.clone(), convert(name, &text, finder.find_spans(&text)))
         };
         self.finders.iter().map(convert_field).collect()

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 
 pub(crate) use build::build_section;
 pub use part_terms::PartTerms;
-pub use row_text::RowCache;
+pub use row_text::{RowCache, TextReader};
 pub use unindexed::estimate_analysis_bytes;
 
 use crate::field_section::{FieldIndex, load_field_index};

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use compact_str::CompactString;
-use lantern_api::visit_text_values;
+use lantern_api::{Fields, parse_json, visit_text_values};
 use lantern_index::codec::DecodeError;
 use lantern_index::prefetch::prefetch_prefix;
 use lantern_index::text::AnalyzedText;
 use smallvec::SmallVec;
 
-use crate::row::split_fields;
+use crate::row::{INVALID_JSON, split_fields};
 use crate::{FieldId, Row, RunError, TenantSchema, TextField};
 
 /// The analyzed text fields of a row, computed on first use.
@@ -80,10 +80,10 @@ impl Row {
     }
 
     fn analyze_fields(&self, schema: &TenantSchema) -> Result<AnalyzedFields, DecodeError> {
-        let (members, mut texts) = (split_fields(&self.fields)?, SmallVec::new());
+        let (mut reader, mut texts) = (TextReader::new(self)?, SmallVec::new());
         for (path, field) in schema.iterate_text_fields() {
             let analyze = |texts: &[&str]| (field.id, field.get_analyzer().analyze_array(texts));
-            texts.extend(self.map_member_texts(&members, path, field, analyze)?);
+            texts.extend(reader.map_texts(path, field, analyze)?);
         }
         let drop_generation = schema.get_drop_generation();
         Ok(AnalyzedFields { texts, drop_generation, other_fields: OnceLock::new() })
@@ -105,19 +105,30 @@ impl Row {
         field: &TextField,
         convert: impl FnOnce(&[&str]) -> T,
     ) -> Result<Option<T>, DecodeError> {
-        self.map_member_texts(&split_fields(&self.fields)?, path, field, convert)
+        TextReader::new(self)?.map_texts(path, field, convert)
+    }
+}
+
+/// Reads several text fields of one row, and parses each of its top-level fields at most once.
+pub struct TextReader<'a> {
+    members: BTreeMap<CompactString, &'a str>,
+    parsed_fields: Fields,
+}
+
+impl<'a> TextReader<'a> {
+    pub fn new(row: &'a Row) -> Result<Self, DecodeError> {
+        Ok(Self { members: split_fields(&row.fields)?, parsed_fields: Fields::new() })
     }
 
-    /// `members` are the row's fields. A top-level string without escapes is not copied.
-    fn map_member_texts<T>(
-        &self,
-        members: &BTreeMap<CompactString, &str>,
+    /// Like [`Row::map_texts`]. A top-level string without escapes is not copied.
+    pub fn map_texts<T>(
+        &mut self,
         path: &str,
         field: &TextField,
         convert: impl FnOnce(&[&str]) -> T,
     ) -> Result<Option<T>, DecodeError> {
         if !path.contains('.') {
-            let Some(&json) = members.get(path) else { return Ok(None) };
+            let Some(&json) = self.members.get(path) else { return Ok(None) };
             match json.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
                 Some(text) if !text.contains('\\') => return Ok(Some(convert(&[text]))),
                 None if field.allows_arrays() => {}
@@ -127,8 +138,17 @@ impl Row {
                 }
             }
         }
-        let (fields, mut texts) = (self.parse_path_fields(path)?, Vec::new());
-        let is_valid = visit_text_values(path, &fields, &mut |text| texts.push(text)).is_ok();
+        for name in path.match_indices('.').map(|(end, _)| &path[..end]).chain([path]) {
+            if let Some(json) = self.members.get(name)
+                && !self.parsed_fields.contains_key(name)
+            {
+                let value = parse_json(json.as_bytes()).map_err(|_| INVALID_JSON)?;
+                self.parsed_fields.insert(name.into(), value);
+            }
+        }
+        let mut texts = Vec::new();
+        let is_valid =
+            visit_text_values(path, &self.parsed_fields, &mut |text| texts.push(text)).is_ok();
         Ok((is_valid && !texts.is_empty()).then(|| convert(&texts)))
     }
 }

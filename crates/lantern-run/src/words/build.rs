@@ -8,6 +8,7 @@ use lantern_threshold::Threshold;
 use super::merge::{SegmentInput, merge_segments};
 use super::{StoredSegment, WordSection};
 use crate::rows::StoredRow;
+use crate::text::TextReader;
 use crate::{BlockList, BuildContext, RunError, RunWriter, SectionId, TextField};
 
 /// The size at which the builders of all fields write a segment: about 200,000 rows with 1 kB of text.
@@ -83,14 +84,17 @@ impl<'a> SectionBuilder<'a> {
         writer: &mut RunWriter,
     ) -> Result<(), RunError> {
         let input_index = self.context.row_sources[ordinal as usize].input_index;
-        for FieldBuilder { path, field, segment, stored_input_indexes, .. } in &mut self.fields {
-            if !stored_input_indexes.contains(&input_index) {
+        let needs_row = |field: &FieldBuilder| !field.stored_input_indexes.contains(&input_index);
+        if self.fields.iter().any(needs_row) {
+            let report = RunError::from_memory_corruption;
+            let row = row.clone().decompress_row(&[], &[]).map_err(report)?;
+            let mut reader = TextReader::new(&row).map_err(report)?;
+            for FieldBuilder { path, field, segment, .. } in
+                self.fields.iter_mut().filter(|field| needs_row(field))
+            {
                 let add_texts =
                     |texts: &[&str]| segment.add_texts(ordinal, field.get_analyzer(), texts);
-                (row.clone()
-                    .decompress_row(&[], &[])
-                    .and_then(|row| row.map_texts(path, field, add_texts)))
-                .map_err(RunError::from_memory_corruption)?;
+                reader.map_texts(path, field, add_texts).map_err(report)?;
             }
         }
         if MAX_BUFFERED_BYTES

@@ -4,6 +4,8 @@ use lantern_api::ErrorCode;
 use lantern_tenant::TenantOptions;
 use serde_json::json;
 
+use crate::heap::measure_heap;
+use crate::memory_estimates::commit_copies;
 use crate::support::{Owner, get_api_error, parse, sleep_seconds, upsert};
 
 #[tokio::test(start_paused = true)]
@@ -42,4 +44,21 @@ async fn row_that_an_activation_took_past_the_limit_accepts_patches_that_add_not
     let growth = json!({"op": "patch", "id": "a", "set": {"title": "x"}});
     let error = get_api_error(owner.send(json!({"operations": [growth]})).await);
     assert_eq!(error.code, ErrorCode::LimitExceeded);
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoint_parses_a_row_once_for_all_dotted_text_paths() {
+    let mut allocated_bytes = Vec::new();
+    for path_count in [1, 100] {
+        let owner = Owner::create().await;
+        let text = serde_json::Map::from_iter(
+            (0..path_count).map(|index| (format!("a.{index}"), json!({}))),
+        );
+        owner.tenant.update_schema(parse(json!({"text": text}))).await.unwrap();
+        commit_copies(&owner, 1, &json!({"a": vec![json!({"b": 1}); 20_000]})).await;
+        let (result, usage) = measure_heap(owner.tenant.checkpoint()).await;
+        result.unwrap();
+        allocated_bytes.push(usage.allocated_bytes);
+    }
+    assert!(allocated_bytes[1] < 10 * allocated_bytes[0], "{allocated_bytes:?}");
 }

@@ -9,7 +9,6 @@ mod field_updates;
 mod graph;
 mod heap;
 mod indexing;
-mod known_issues_memory;
 mod large_rows;
 mod maintenance;
 mod memory_estimates;
