@@ -1,6 +1,8 @@
 //! `lantern serve`: one node.
 
-use std::{net::SocketAddr, net::ToSocketAddrs, num::NonZeroUsize, path::PathBuf, sync::Arc};
+use std::{
+    io::Write, net::SocketAddr, net::ToSocketAddrs, num::NonZeroUsize, path::PathBuf, sync::Arc,
+};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -193,6 +195,8 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
     let filter = EnvFilter::try_new(&arguments.log).context("invalid --log")?;
     (tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter))
         .with_writer(std::io::stderr)
+        // It would report a failed write with `eprintln!`, which then panics.
+        .log_internal_errors(false)
         .init();
 
     let overrides = arguments.dedicated_tenants.into_iter().map(|name| (name, Layout::Dedicated));
@@ -237,7 +241,8 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
             () = &mut termination => return Ok(()),
         };
         server.wait_for_readiness().await;
-        println!("listening on {}", server.get_listen_url());
+        // A full disk or a closed pipe must not stop the node.
+        let _ = writeln!(std::io::stdout(), "listening on {}", server.get_listen_url());
         termination.await;
         tracing::info!("received a termination signal; handing the tenants over");
         server.stop(tokio::time::timeout(*arguments.shutdown_grace, interrupt)).await;

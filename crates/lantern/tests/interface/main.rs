@@ -8,6 +8,7 @@ mod documentation;
 mod harness;
 mod known_issues_changes;
 mod limits;
+mod log_output;
 mod pins;
 mod recovery;
 mod shutdown;

@@ -1,0 +1,40 @@
+//! A node whose output cannot be written, as on a full disk.
+
+use serde_json::Value;
+
+use crate::harness::{TestCluster, create_command};
+use crate::support::wait_until;
+
+#[tokio::test]
+async fn node_with_closed_output_pipes_serves_after_a_failure() {
+    let mut cluster = TestCluster::start().await;
+    let bucket = cluster.processes.get_bucket();
+    let arguments = format!(
+        "serve --bucket {} --endpoint {} --listen 127.0.0.1:0 --cache-dir cache --cores 2",
+        bucket.uri, bucket.url
+    );
+    let create_closed_pipe = || std::io::pipe().unwrap().1;
+    let mut command = create_command(cluster.directory.path(), &arguments);
+    command
+        .env("AWS_ACCESS_KEY_ID", &bucket.access_key_id)
+        .env("AWS_SECRET_ACCESS_KEY", &bucket.secret_access_key);
+    let mut node =
+        command.stdout(create_closed_pipe()).stderr(create_closed_pipe()).spawn().unwrap();
+
+    let first_url = cluster.processes.get_node_url(0).to_owned();
+    let url = wait_until("the node answers its peer", async || {
+        assert_eq!(node.try_wait().unwrap(), None);
+        let (_, status) = cluster.call_route("GET /v1/cluster", Value::Null).await;
+        let mut nodes = status["nodes"].as_array()?.iter();
+        let node = nodes.find(|node| node["url"] != first_url && node["details"].is_object())?;
+        Some(node["url"].as_str()?.to_owned())
+    })
+    .await;
+    cluster.processes.kill_nodes(&[0]).await.unwrap();
+    wait_until("the node creates a tenant", async || {
+        assert_eq!(node.try_wait().unwrap(), None);
+        let request = cluster.http_client.put(format!("{url}/v1/tenants/t")).body("{}");
+        request.send().await.ok()?.error_for_status().ok()
+    })
+    .await;
+}
