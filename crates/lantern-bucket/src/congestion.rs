@@ -51,16 +51,23 @@ const STALL_OVERDUE_COUNT: u32 = 3;
 /// The shortest time between two attempts of one priority on a stalled link.
 const STALLED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Whatever was measured, a small attempt is overdue after this long. It bounds how long a request
-/// stays stuck after a fault has ended. A large one adds its transfer time on a very slow link.
+/// A small attempt is overdue after this long, unless the store's own latency is over half of it.
+/// It bounds how long a request stays stuck after a fault has ended. A large one adds its transfer
+/// time on a very slow link.
 const MAX_OVERDUE_DELAY: Duration = Duration::from_secs(2);
 const SLOWEST_BYTES_PER_SECOND: f64 = 32e3;
 const MAX_SLOW_TRANSFER_TIME: Duration = Duration::from_secs(30);
 
-/// Returns the overdue delay for `size` bytes if their expected latency is `latency`.
-pub(crate) fn compute_overdue_delay(size: u64, latency: Duration) -> Duration {
+/// Returns the overdue delay for `size` bytes if their expected latency is `latency`, and the
+/// store's own is `round_trip_time`.
+pub(crate) fn compute_overdue_delay(
+    size: u64,
+    latency: Duration,
+    round_trip_time: Duration,
+) -> Duration {
     let slow_transfer_time = Duration::from_secs_f64(size as f64 / SLOWEST_BYTES_PER_SECOND);
-    (2 * latency).min(MAX_OVERDUE_DELAY + slow_transfer_time.min(MAX_SLOW_TRANSFER_TIME))
+    let max_delay = MAX_OVERDUE_DELAY.max(2 * round_trip_time);
+    (2 * latency).min(max_delay + slow_transfer_time.min(MAX_SLOW_TRANSFER_TIME))
         + Duration::from_secs_f64(size as f64 / MIN_BYTES_PER_SECOND)
 }
 
@@ -72,6 +79,7 @@ pub(crate) fn get_charged_bytes(size: u64) -> u64 {
 /// An attempt that the store has answered.
 pub(crate) struct TransferSample {
     pub(crate) size: u64,
+    pub(crate) start_time: Duration,
     pub(crate) latency: Duration,
     /// The charged bytes in flight when it started, its own included.
     pub(crate) concurrent_bytes: u64,
@@ -99,6 +107,9 @@ pub(crate) struct CongestionWindow {
     idle_latency: Duration,
     /// The start of the first transfer after the last response.
     unanswered_since: Option<Duration>,
+    /// The first response after an apparent outage, until a transfer shows none. One that starts
+    /// later and is as slow shows a slow store instead.
+    outage_end_time: Option<Duration>,
     consecutive_overdue_count: u32,
 }
 
@@ -112,6 +123,7 @@ impl Default for CongestionWindow {
             mean_latency: latency,
             idle_latency: latency,
             unanswered_since: None,
+            outage_end_time: None,
             consecutive_overdue_count: 0,
         }
     }
@@ -133,7 +145,8 @@ impl CongestionWindow {
     /// Returns whether the transfer exceeded the window, and was slower than any healthy connection.
     pub(crate) fn is_bandwidth_bound(&self, sample: &TransferSample) -> bool {
         sample.size as f64 > self.window_bytes
-            && sample.latency > compute_overdue_delay(sample.size, self.get_target_latency())
+            && sample.latency
+                > compute_overdue_delay(sample.size, self.get_target_latency(), self.base_latency)
     }
 
     pub(crate) fn record_start(&mut self, now: Duration) {
@@ -158,6 +171,7 @@ impl CongestionWindow {
         compute_overdue_delay(
             size,
             if self.is_stalled() { latency.max(stalled_latency) } else { latency },
+            self.base_latency,
         )
     }
 
@@ -224,8 +238,12 @@ impl CongestionWindow {
         let max_latency = 2 * self.mean_latency.max(self.get_target_latency());
         self.mean_latency = (self.mean_latency * 15 + latency.min(max_latency)) / 16;
         self.idle_latency = self.mean_latency.min(self.idle_latency + IDLE_LATENCY_DRIFT);
-        let is_unqueued = self.is_stalled() || sample.concurrent_bytes == charged_bytes;
-        if sample.size <= SMALL_TRANSFER_BYTES && is_unqueued && !sample.spans_outage {
+        let is_unqueued = self.is_stalled()
+            || sample.concurrent_bytes <= charged_bytes.max(MIN_WINDOW_BYTES as u64);
+        let end_time = self.outage_end_time.unwrap_or(sample.start_time + sample.latency);
+        self.outage_end_time = sample.spans_outage.then_some(end_time);
+        let is_after_outage = self.outage_end_time.is_none_or(|time| sample.start_time >= time);
+        if sample.size <= SMALL_TRANSFER_BYTES && is_unqueued && is_after_outage {
             self.base_latency = (self.base_latency * 3 + latency.min(max_latency)) / 4;
         }
         self.base_latency = self.base_latency.min(2 * sample.latency);

@@ -54,6 +54,8 @@ pub struct BucketMetrics {
     pub timeout_count: u64,
     /// Attempts that were sent because an earlier one was slow.
     pub hedge_count: u64,
+    /// PUT attempts that were presumed lost, whatever became of them later.
+    pub overdue_put_count: u64,
     pub uploaded_bytes: u64,
     /// The share of `uploaded_bytes` that the attempts in `hedge_count` sent.
     pub hedged_upload_bytes: u64,

@@ -162,6 +162,8 @@ impl Permit {
             }
         });
         self.spans_outage = !is_store_responding;
+        let metrics = &mut self.bucket.0.monitor.lock().metrics;
+        metrics.overdue_put_count += u64::from(demand.kind == RequestKind::Put);
     }
 
     fn record_response(&mut self) {
@@ -169,6 +171,7 @@ impl Permit {
         let now = self.bucket.0.runtime.now();
         let sample = TransferSample {
             size,
+            start_time,
             latency: now.saturating_sub(start_time),
             concurrent_bytes,
             spans_outage: self.spans_outage,

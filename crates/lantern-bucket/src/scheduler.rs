@@ -185,7 +185,7 @@ impl Budget {
         self.charged_bytes[demand.priority as usize] += get_charged_bytes(size);
         let overdue_delay = demand.service_time
             + if demand.priority == Priority::Log {
-                compute_overdue_delay(size, FENCING_LATENCY)
+                compute_overdue_delay(size, FENCING_LATENCY, FENCING_LATENCY)
             } else {
                 self.window.record_start(now);
                 self.window.get_overdue_delay(size)

@@ -285,3 +285,24 @@ async fn measure_merge_reads(log_rate: f64) -> f64 {
 async fn merges_keep_up_with_a_log_of_40_megabytes_a_second() {
     assert!(measure_merge_reads(40e6).await >= 90e6);
 }
+
+#[tokio::test(start_paused = true)]
+async fn store_latency_above_2_seconds_does_not_stall_the_link() {
+    const CONCURRENCY: usize = 100;
+    // The result is 1 if no read waits for anything but the store.
+    let measure_efficiency = async |latency_ms| {
+        let mut profile = FaultProfile::NONE;
+        (profile.read_latency.min_ms, profile.read_latency.max_ms) = (latency_ms, latency_ms);
+        let (_, [bucket]) = open_nodes(profile);
+        let run_load = || run_readers(&bucket, Priority::Query, "t", CONCURRENCY, 4096);
+        // The scheduler has a minute to adapt.
+        for _ in 0..3 {
+            run_load().await;
+        }
+        run_load().await.reads_per_second * latency_ms / 1000.0 / CONCURRENCY as f64
+    };
+    for latency_ms in [500.0, 1000.0, 1800.0, 3000.0, 4000.0] {
+        let efficiency = measure_efficiency(latency_ms).await;
+        assert!(efficiency > 0.5, "the efficiency at {latency_ms} ms is {efficiency:.2}");
+    }
+}
