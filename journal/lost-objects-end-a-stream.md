@@ -71,6 +71,4 @@ A takeover now needs the store to answer listings. A later use of a cached end c
 ## What stays open
 
 The loss of a stream's last segments before any seal leaves no object that differs from a shorter stream. A gap beyond the reach of
-the probes looks the same while no later object is listed: gaps have no maximum length, and a takeover cannot wait out a listing's
-lag. `long_gap_before_unlisted_segments_is_found` shows that as an expected failure. The later segments are not deleted while a
-manifest refers to their stream.
+the probes looked the same while no later object was listed, until [the end record](long-gaps.md).

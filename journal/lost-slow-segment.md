@@ -9,7 +9,11 @@ In the model's scenario of lost objects, the writer may now start an empty segme
 
 **Cost.** One segment after a burst that ends with overlapping uploads, unless a checkpoint covers it first. No format change.
 
-**Still open.** A writer that crashes before that header leaves a bucket which, after the loss, equals one where the PUT never landed
-(`loss_of_a_slow_segment_is_found_if_its_writer_crashed_at_once`, an expected failure). Only a second round trip before each acknowledgement would close that.
+**Second fix.** A writer that crashed before that header still left no evidence. Now, if a segment is stored 0.5 s or more after a later one, the writer raises its
+[end record](end-record.md) before it acknowledges either. That adds one PUT to commits that have already waited for 0.5 s.
 
-**Test.** `one_idle_segment_reveals_the_loss_of_a_slow_segment` failed before the fix.
+**What no cheap fix covers.** A segment that was overtaken by less, before a crash within 0.5 s, is like a stream's last segment. Take two runs with the same requests: in one
+the PUT lands, is acknowledged and is lost; in the other it never lands. Unless a write follows that PUT and precedes the acknowledgement, both leave the same bucket,
+and the second is intact. Such a write would add a round trip to the commits of every reordered upload under ordinary load.
+
+**Tests.** `one_idle_segment_reveals_the_loss_of_a_slow_segment` failed before the first fix, and `loss_of_a_slow_segment_is_found_if_its_writer_crashed_at_once` before the second.

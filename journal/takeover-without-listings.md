@@ -9,7 +9,7 @@
 the later segments while their tenants exist; before, it deleted them once no manifest referred to the stream.
 
 **Cost.** 65 GETs for a stream whose listing times out. Such a kept stream also keeps the erased rows in it. If the bucket loses more than 64 segments in a row, or a trim, *and* LIST
-fails during the takeover, the tenant can open without the later commits, as with a stale listing, and only the collector's log says so (`long_gap_is_found_while_listings_fail`, an expected failure).
+fails during the takeover, the tenant can open without the later commits, as with a stale listing, and only the collector's log says so (since [fixed](long-gaps.md)).
 Probing a whole tail instead would take thousands of GETs for each successor.
 
 **Tests.** The three in `unavailable_listings.rs` failed before the fix. The model has no listings, so it is unchanged.

@@ -1,10 +1,17 @@
-# Three losses that leave a replaced writer unfenced
+# Three losses left a replaced writer unfenced
 
-All three are open. Each needs a lost or damaged object, and a replaced owner that still runs. That owner then acknowledges a commit
-that is lost. No fix was attempted, for lack of time; each has an expected failure in `lantern-log/tests/protocol/known_issues_lost_objects.rs`.
+Each needed a lost or damaged object, and a replaced owner that still ran. That owner then acknowledged a commit that was lost.
+The tests are in `lantern-log/tests/protocol/end_records.rs`, and were expected failures before.
 
-| Found by | Cause | Test | Possible fix |
+| Found by | Cause | Fix | Test |
 |---|---|---|---|
-| A model tester of the core, on real processes | The final seal is lost while a segment's PUT is in flight. It is the only fence | `writer_stays_fenced_after_the_loss_of_its_seal` | The sealer also stores the end in a second object, which a writer reads after a stall. Reading manifests instead would add a GET for each tenant in every brownout |
-| The same | The manifest is damaged, and the owner's clocks stop. The erasure seals only the dedicated streams with a listed segment | `erasure_without_a_manifest_fences_a_fully_trimmed_dedicated_stream` | Store each dedicated binding under the tenant's name. Sealing every stream that has only a trim would seal one for each released epoch, and still miss unlisted ones |
-| A model developer, by reading | A fully trimmed stream loses its trim, and a binding starts at slot 0. The stream looks unused, so the seal takes slot 0 | `writer_of_a_stream_that_has_lost_its_only_object_is_fenced` | Store a trim before the first binding, and mark such streams |
+| A model tester of the core, on real processes | The final seal, the only fence, was lost while a segment's PUT was in flight | The sealed [end record](end-record.md) is a second fence | `writer_stays_fenced_after_the_loss_of_its_seal` |
+| A model developer, by reading | A fully trimmed stream lost its trim, and a binding started at slot 0. The stream looked unused, so the seal took slot 0 | The writer stores its end record before its first trim | `writer_of_a_stream_that_has_lost_its_only_object_is_fenced` |
+| A model tester of the core, on real processes | The manifest was damaged, and the owner's clocks stopped. The erasure sealed only the dedicated streams with a listed segment | A binding record under the tenant's name names the stream | `erasure_without_a_manifest_fences_a_fully_trimmed_dedicated_stream` |
+
+The binding record is written before the open, because an owner could pause between a won open and a later write. Several nodes can try to open
+one epoch of a released tenant, so it is a list, from which a loser removes no entry of that epoch.
+
+**Cost.** One GET and one CAS for each open on a dedicated stream. A takeover sends them during its lease wait; a creation or a move waits for them.
+
+**Limits.** A writer is unfenced if both fences are lost, if its seal is lost and its monotonic clock stops, or if it or its successor is of an earlier release.

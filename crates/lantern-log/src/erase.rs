@@ -97,9 +97,15 @@ impl Log {
 
     /// Returns once the writer of `stream` can acknowledge no new record and serve no read.
     async fn fence_writer(&self, stream: StreamId, first_slot: Slot) -> Result<(), LogError> {
-        if !Mutation::EraseWithoutFence.is_active() {
-            self.0.tails.get_stream(stream).seal_despite_damage(first_slot).await?;
+        let stream = self.0.tails.get_stream(stream);
+        while !Mutation::EraseWithoutFence.is_active() {
+            let seal_check = stream.check_seal(stream.seal_despite_damage(first_slot).await?);
             sleep(LEASE_WAIT).await;
+            match seal_check.await {
+                Ok(false) => {}
+                Ok(true) | Err(LogError::Corruption { .. }) => break,
+                Err(error) => return Err(error),
+            }
         }
         Ok(())
     }
@@ -157,7 +163,8 @@ impl Log {
 impl PlaceholderClaim {
     /// Writes the tombstone of `incarnation`, and returns it. The binding is unknown, so the caller
     /// must have had every node that it can reach stop the tenant. `streams` are the shared streams
-    /// of all others. They are sealed, like the dedicated streams that no manifest refers to.
+    /// of all others. They are sealed, like the streams in the tenant's binding record. Earlier
+    /// releases store none, so the dedicated streams that no manifest refers to are sealed too.
     pub async fn erase_tenant(
         self,
         incarnation: Epoch,
@@ -165,6 +172,7 @@ impl PlaceholderClaim {
         checkpoint_state: Bytes,
     ) -> Result<StoredManifest, LogError> {
         let Self { log, tenant, etag } = self;
+        streams.extend(log.0.store.read_bound_streams(&tenant).await?);
         streams.extend(log.list_unreferenced_streams().await?);
         try_join_all(streams.into_iter().map(|stream| log.fence_writer(stream, Slot(0)))).await?;
         let manifest = log.reserve_era(&tenant, incarnation, log.get_clock_era()).await?;

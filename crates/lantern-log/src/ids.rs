@@ -58,6 +58,12 @@ impl StreamId {
     pub fn get_trim_key(self) -> String {
         format!("{STREAM_PREFIX}{self}/trim")
     }
+
+    /// Returns the key of the stream's end record. It is outside [`Self::get_prefix`], so that
+    /// deleting the stream's directory does not remove it.
+    pub fn get_end_record_key(self) -> String {
+        format!("ends/{self}")
+    }
 }
 
 impl fmt::Display for StreamId {

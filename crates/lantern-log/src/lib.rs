@@ -41,10 +41,13 @@
 //!
 //! `docs/protocol.md` gives the rules in full, and `tests/model` checks them exhaustively.
 
+mod append_lease;
 mod barrier;
+mod binding_record;
 mod collect;
 mod copies;
 mod deferred;
+mod end_record;
 mod erase;
 mod error;
 pub mod format;

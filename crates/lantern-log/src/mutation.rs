@@ -32,6 +32,9 @@ pub(crate) enum Mutation {
     ReplaceTrimWithoutProof,
     IgnoreLaterObjects,
     DeleteAfterContradictedEnd,
+    IgnoreRecordedMinEnd,
+    ConfirmWithoutAppendLease,
+    SkipSealCheck,
     // Only the model has the mutations below.
     #[cfg(test)]
     #[allow(dead_code)]

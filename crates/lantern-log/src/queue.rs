@@ -22,6 +22,10 @@ use crate::{
     pack::PackQueue,
 };
 
+/// A segment that is stored this long after a later one is *overtaken*. No header counts it as
+/// confirmed, so the end record must, or its loss would silently drop all the later ones.
+const OVERTAKEN_SEGMENT_DELAY: Duration = Duration::from_millis(500);
+
 /// Identifies one tenant epoch on a stream.
 pub(crate) type QueueId = u64;
 
@@ -101,7 +105,8 @@ struct TailSegment {
     issue_time: Duration,
     /// The record bytes in all earlier segments.
     byte_offset: u64,
-    is_stored: bool,
+    stored_time: Option<Duration>,
+    is_overtaken: bool,
     uncovered_batch_count: usize,
     /// The queue, last position and record bytes of each batch, until they are confirmed.
     unconfirmed_batches: Vec<(QueueId, Position, u64)>,
@@ -124,6 +129,8 @@ pub(crate) struct StreamQueue {
     /// Every earlier slot is confirmed and holds only covered batches.
     pub(crate) first_needed_slot: Slot,
     pub(crate) first_unconfirmed_slot: Slot,
+    /// The `min_end` that the stream's end record is known to have reached.
+    pub(crate) first_unrecorded_slot: Slot,
     /// The end slot of the newest stored pack.
     pub(crate) first_unpacked_slot: Slot,
     /// `None` if the stream has no packs.
@@ -266,7 +273,8 @@ impl StreamQueue {
         self.segments.push_back(TailSegment {
             issue_time: now,
             byte_offset,
-            is_stored: false,
+            stored_time: None,
+            is_overtaken: false,
             uncovered_batch_count: batches.len(),
             unconfirmed_batches,
             barriers: std::mem::take(&mut self.barriers),
@@ -276,18 +284,47 @@ impl StreamQueue {
 
     /// Records that `slot` holds our segment, and acknowledges whatever that adds to the
     /// confirmed prefix.
-    pub(crate) fn confirm_slot(&mut self, slot: Slot) {
+    pub(crate) fn confirm_slot(&mut self, slot: Slot, now: Duration) {
         let index = self.get_index(slot);
-        self.segments[index].is_stored = true;
+        let mut later_times = self.segments.range(index..).filter_map(|later| later.stored_time);
+        self.segments[index].is_overtaken =
+            later_times.any(|time| time + OVERTAKEN_SEGMENT_DELAY <= now);
+        self.segments[index].stored_time = Some(now);
         if Mutation::AcknowledgeOutOfOrder.is_active() {
             self.acknowledge_segment(index);
         }
         if Mutation::LeaseOutsidePrefix.is_active() {
             self.proof_time = self.proof_time.max(Some(self.segments[index].issue_time));
         }
-        loop {
+        self.extend_confirmed_prefix();
+    }
+
+    /// Records that the end record has reached `min_end`, and acknowledges what has waited for it.
+    pub(crate) fn set_first_unrecorded_slot(&mut self, min_end: Slot) {
+        self.first_unrecorded_slot = min_end;
+        self.extend_confirmed_prefix();
+    }
+
+    /// Returns the first slot that is not known to have held its segment.
+    pub(crate) fn find_first_unstored_slot(&self) -> Slot {
+        let segments = self.segments.range(self.get_index(self.first_unconfirmed_slot)..);
+        let stored_count = segments.take_while(|segment| segment.stored_time.is_some()).count();
+        self.first_unconfirmed_slot + stored_count as u64
+    }
+
+    /// Returns whether the first unconfirmed segment waits only for the end record.
+    pub(crate) fn is_blocked_by_end_record(&self) -> bool {
+        let segment = self.segments.get(self.get_index(self.first_unconfirmed_slot));
+        segment.is_some_and(|segment| segment.is_overtaken)
+            && self.first_unconfirmed_slot >= self.first_unrecorded_slot
+    }
+
+    fn extend_confirmed_prefix(&mut self) {
+        while !self.is_blocked_by_end_record() {
             let index = self.get_index(self.first_unconfirmed_slot);
-            let Some(segment) = self.segments.get(index).filter(|segment| segment.is_stored) else {
+            let Some(segment) =
+                self.segments.get(index).filter(|segment| segment.stored_time.is_some())
+            else {
                 break;
             };
             self.proof_time = self.proof_time.max(Some(segment.issue_time));

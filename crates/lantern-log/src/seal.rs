@@ -9,6 +9,7 @@ use tokio::time::sleep;
 
 use crate::{
     LogError, Slot,
+    end_record::EndRecord,
     format::SlotHeader,
     frontier::{Frontier, StreamListing},
     mutation::Mutation,
@@ -39,6 +40,8 @@ pub(crate) struct StreamEnd {
     pub(crate) slot: Slot,
     /// When every earlier slot was known to be occupied. The writer issued no proof after it.
     pub(crate) known_time: Duration,
+    /// When the end record was known to be sealed as well.
+    pub(crate) record_time: Duration,
     verification_time: Duration,
     /// Whether the verification had a listing. Nothing is deleted without one.
     has_listing: bool,
@@ -173,6 +176,14 @@ impl SealedStream {
         if mode != SearchMode::Seal {
             return self.list_objects(first_slot).await.map(Some);
         }
+        self.await_optional_listing(self.list_objects(first_slot)).await
+    }
+
+    /// Returns `None` if `listing` fails, or takes longer than a takeover can wait.
+    pub(crate) async fn await_optional_listing<T>(
+        &self,
+        listing: impl Future<Output = Result<T, LogError>>,
+    ) -> Result<Option<T>, LogError> {
         // The read extends the timeout by any delay that all requests have, such as a queue.
         let timeout = async {
             sleep(LISTING_TIMEOUT / 2).await;
@@ -182,7 +193,7 @@ impl SealedStream {
         };
         tokio::select! {
             biased;
-            result = self.list_objects(first_slot) => match result {
+            result = listing => match result {
                 Err(LogError::Bucket(_)) => Ok(None),
                 result => result.map(Some),
             },
@@ -205,7 +216,13 @@ impl SealedStream {
     }
 
     async fn find_verified_end(&self, mode: SearchMode) -> Result<StreamEnd, LogError> {
-        let mut start = self.find_search_start(mode).await?.max(self.get_known_min_end());
+        let (trim, mut version) =
+            futures::try_join!(self.find_search_start(mode), self.store.read_end_record(self.id))?;
+        let get_min_end = |record: EndRecord| match Mutation::IgnoreRecordedMinEnd.is_active() {
+            true => Slot(0),
+            false => record.min_end,
+        };
+        let mut start = trim.max(self.get_known_min_end()).max(get_min_end(version.record));
         let (mut is_first_attempt, mut has_listing, mut max_initial_end) = (true, true, None);
         loop {
             let (mut frontier, estimated_end) =
@@ -227,9 +244,20 @@ impl SealedStream {
             if Mutation::DeleteAfterUnverifiedSeal.is_active() && mode != SearchMode::ReadOnly {
                 self.store.delete_slots(self.id, slot + 1..slot + MAX_SEAL_WINDOW).await?;
             }
-            start = self.verify_end(slot, mode, &mut has_listing).await?;
-            let end =
-                StreamEnd { slot, known_time, verification_time: self.runtime.now(), has_listing };
+            let seal_record = async {
+                if mode != SearchMode::ReadOnly {
+                    // A damaged object that was passed may have been a seal.
+                    let min_end = if mode == SearchMode::Seal { slot } else { Slot(0) };
+                    let record = EndRecord { min_end, is_sealed: true };
+                    self.store.raise_end_record(self.id, &mut version, record).await?;
+                }
+                Ok(self.runtime.now())
+            };
+            let (min_end, record_time) =
+                futures::try_join!(self.verify_end(slot, mode, &mut has_listing), seal_record)?;
+            start = min_end.max(get_min_end(version.record));
+            let verification_time = self.runtime.now();
+            let end = StreamEnd { slot, known_time, record_time, verification_time, has_listing };
             if start == slot || Mutation::SkipVerify.is_active() {
                 return Ok(end);
             }

@@ -9,8 +9,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Log, LogError, Slot, StreamId, StreamTail,
+    append_lease::AppendLease,
     barrier::ProofDemand,
     collect::SWEEP_DELAY,
+    end_record::{EndRecord, EndRecordVersion},
     format::encode_segment,
     mutation::Mutation,
     policy::FlushSchedule,
@@ -22,6 +24,10 @@ use crate::{
 /// How long a writer is idle before it stores its confirmations in an empty segment. Under load the
 /// next segment comes sooner, and stores them at no cost.
 const IDLE_SEGMENT_DELAY: Duration = Duration::from_millis(500);
+
+/// The end record is raised once it lags by this many slots, and its last write is this old.
+const END_RECORD_SLOT_COUNT: u64 = 16;
+const END_RECORD_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A handle to a stream that this process writes. The writer stops when it finds a seal, or when
 /// the last handle, including those inside [`crate::TenantLog`], is dropped.
@@ -47,6 +53,7 @@ impl Stream {
             demand: ProofDemand::default(),
             is_upload_queued: false,
             idle_segment_time: None,
+            last_issue_time: None,
             idle_trimmer: Some(Trimmer::default()),
             next_sweep_time: Duration::ZERO,
         };
@@ -59,6 +66,7 @@ impl Stream {
             stopped: CancellationToken::new(),
         });
         writer.spawn_until_stopped(writer.clone().run_flush_loop());
+        writer.spawn_until_stopped(writer.clone().run_end_record_loop());
         Self(Arc::new(StreamHandle(writer)))
     }
 
@@ -102,6 +110,8 @@ pub(crate) struct WriterState {
     /// When an empty segment is due, if the newest header counts an earlier slot as unconfirmed.
     /// Until a later header exists, the loss of that slot would look like the end of the stream.
     idle_segment_time: Option<Duration>,
+    /// When the newest segment was started.
+    last_issue_time: Option<Duration>,
     /// `None` while a task is trimming.
     idle_trimmer: Option<Trimmer>,
     next_sweep_time: Duration,
@@ -120,7 +130,7 @@ pub(crate) struct StreamWriter {
     pub(crate) state: Mutex<WriterState>,
     /// Tells the flush loop that its decision may have changed.
     pub(crate) wakeup: Notify,
-    /// Tells the task that stores packs that a slot has been confirmed.
+    /// Tells the tasks that store packs and the end record that a slot has been stored or confirmed.
     pub(crate) confirmation: Notify,
     pub(crate) stopped: CancellationToken,
 }
@@ -195,10 +205,12 @@ impl StreamWriter {
         let record_count = batches.iter().map(|batch| batch.records.len() as u64).sum();
         demand.record_segment(now, record_count);
         let plan = schedule.start_segment(now, record_count);
+        let previous_issue_time = state.last_issue_time.replace(now);
         drop(state);
 
         let writer = self.clone();
         self.spawn_until_stopped(async move {
+            let lease = AppendLease::start(writer.clone(), slot, previous_issue_time);
             let body = encode_segment(writer.id, slot, first_unconfirmed_slot, batches);
             {
                 let mut counters = writer.log.0.counters.lock();
@@ -206,7 +218,7 @@ impl StreamWriter {
                 counters.segment_bytes += (body[0].len() + body[1].len()) as u64;
                 counters.record_count += record_count;
             }
-            upload_segment(&writer, slot, body, plan).await;
+            upload_segment(&writer, slot, body, plan, lease).await;
         });
         Some(Duration::ZERO)
     }
@@ -220,12 +232,7 @@ impl StreamWriter {
     pub(crate) fn finish_upload(self: &Arc<Self>, slot: Slot, outcome: UploadOutcome) {
         match outcome {
             UploadOutcome::Stored => {
-                let mut state = self.state.lock();
-                state.queue.confirm_slot(slot);
-                self.start_trimming(&mut state);
-                drop(state);
-                self.wakeup.notify_one();
-                self.confirmation.notify_waiters();
+                self.apply_confirmation(|queue| queue.confirm_slot(slot, self.log.0.runtime.now()));
             }
             UploadOutcome::Sealed => {
                 tracing::info!(stream = %self.id, %slot, "found a seal; the writer stops");
@@ -236,6 +243,53 @@ impl StreamWriter {
                 self.stop();
             }
         }
+    }
+
+    /// Runs `confirm`, which may extend the confirmed prefix, and wakes the tasks that wait for that.
+    fn apply_confirmation(self: &Arc<Self>, confirm: impl FnOnce(&mut StreamQueue)) {
+        let mut state = self.state.lock();
+        confirm(&mut state.queue);
+        self.start_trimming(&mut state);
+        drop(state);
+        self.wakeup.notify_one();
+        self.confirmation.notify_waiters();
+    }
+
+    /// Keeps the end record near the first unstored slot, and stops the writer if it is sealed.
+    async fn run_end_record_loop(self: Arc<Self>) {
+        let (store, runtime) = (&self.log.0.store, &self.log.0.runtime);
+        let (mut version, mut due_time) = (EndRecordVersion::default(), Duration::ZERO);
+        while !version.record.is_sealed {
+            let confirmation = self.confirmation.notified();
+            let (min_end, is_urgent) = {
+                let queue = &self.state.lock().queue;
+                (queue.find_first_unstored_slot(), queue.is_blocked_by_end_record())
+            };
+            let is_lagging = min_end >= version.record.min_end + END_RECORD_SLOT_COUNT;
+            let delay = due_time.saturating_sub(runtime.now());
+            if !(is_urgent || (is_lagging && delay.is_zero())) {
+                tokio::select! {
+                    biased;
+                    () = confirmation => {}
+                    () = sleep(delay), if is_lagging => {}
+                }
+                continue;
+            }
+            let (record, mut backoff) =
+                (EndRecord { min_end, is_sealed: false }, Backoff::new(runtime));
+            while let Err(error) =
+                Box::pin(store.raise_end_record(self.id, &mut version, record)).await
+            {
+                tracing::warn!(stream = %self.id, %error, "raising the end record failed");
+                backoff.wait_before_retry().await;
+            }
+            due_time = runtime.now() + END_RECORD_INTERVAL;
+            self.apply_confirmation(|queue| {
+                queue.set_first_unrecorded_slot(version.record.min_end)
+            });
+        }
+        tracing::info!(stream = %self.id, "found a sealed end record; the writer stops");
+        self.stop();
     }
 
     /// Starts a task that collects the slots below the first needed one, unless one is running.
@@ -276,8 +330,25 @@ impl StreamWriter {
         store.trim_stream(self.id, version, slots).await
     }
 
+    async fn trim_slots(
+        &self,
+        version: &mut TrimVersion,
+        slots: Range<Slot>,
+    ) -> Result<(), LogError> {
+        let store = &self.log.0.store;
+        // Without an end record, a stream that loses its trim and has no segment would look unused.
+        if version.slot == Slot(0) && self.state.lock().queue.first_unrecorded_slot == Slot(0) {
+            let record = EndRecord { min_end: slots.end, is_sealed: false };
+            store.raise_end_record(self.id, &mut EndRecordVersion::default(), record).await?;
+        }
+        match store.trim_stream(self.id, version, slots.clone()).await {
+            Err(LogError::Corruption { .. }) => self.replace_damaged_trim(version, slots).await,
+            result => result,
+        }
+    }
+
     async fn run_trimmer(self: Arc<Self>, mut trimmer: Trimmer) {
-        let (store, mut backoff) = (&self.log.0.store, Backoff::new(&self.log.0.runtime));
+        let mut backoff = Backoff::new(&self.log.0.runtime);
         loop {
             let target = {
                 let mut state = self.state.lock();
@@ -287,12 +358,8 @@ impl StreamWriter {
                 }
                 state.queue.first_needed_slot
             };
-            let slots = trimmer.first_undeleted_slot..target;
-            let mut result = store.trim_stream(self.id, &mut trimmer.version, slots.clone()).await;
-            if let Err(LogError::Corruption { .. }) = result {
-                result = self.replace_damaged_trim(&mut trimmer.version, slots).await;
-            }
-            match result {
+            match self.trim_slots(&mut trimmer.version, trimmer.first_undeleted_slot..target).await
+            {
                 Ok(()) => trimmer.first_undeleted_slot = target,
                 Err(LogError::StreamStopped { .. }) => {
                     return self.log.schedule_collection(self.id);

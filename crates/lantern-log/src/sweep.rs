@@ -6,9 +6,11 @@ use std::collections::BTreeSet;
 use futures::StreamExt;
 use lantern_api::TenantName;
 use lantern_bucket::Priority;
+use tokio::time::sleep;
 
 use crate::{
     Log, LogError, Slot, StreamId,
+    end_record::APPEND_LEASE_WAIT,
     format::{SlotHeader, SlotObject},
     frontier::{Frontier, StreamListing},
     get_manifest_key,
@@ -87,6 +89,10 @@ impl Log {
             }
         }
         self.0.tails.get_stream(id).record_min_end(frontier.min_end);
+        if listing.segments.last().is_some_and(|slot| *slot > end) {
+            // If the seal were lost within the append lease, the writer would confirm these segments.
+            sleep(APPEND_LEASE_WAIT).await;
+        }
         match self.0.store.read_header(id, end).await? {
             Some(SlotHeader::Seal { .. }) if frontier.min_end == end => Ok(()),
             _ => Err(LogError::new_corruption(id.get_slot_key(end), FALSE_END_PROBLEM)),

@@ -74,6 +74,7 @@ impl TailCache {
             known_min_end: AtomicU64::new(0),
             estimated_end: Mutex::default(),
             end: Mutex::default(),
+            seal_check: Mutex::default(),
             reads: Mutex::default(),
             payload_permits: Semaphore::new(INITIAL_PAYLOAD_READ_COUNT),
         };
@@ -91,6 +92,8 @@ pub(crate) struct SealedStream {
     known_min_end: AtomicU64,
     pub(crate) estimated_end: Mutex<Slot>,
     pub(crate) end: Mutex<Option<SharedResult<StreamEnd>>>,
+    /// The last [`Self::check_seal`], and its slot.
+    pub(crate) seal_check: Mutex<Option<(Slot, SharedResult<bool>)>>,
     /// `None` while nothing is retained.
     reads: Mutex<Option<SharedReads>>,
     payload_permits: Semaphore,

@@ -16,7 +16,7 @@ use crate::{
     mutation::Mutation,
     replay::Replay,
     store::{Backoff, ManifestWrite},
-    tail::SealedStream,
+    tail::{SealedStream, SharedResult},
     tenant_listing::ensure_listed,
 };
 
@@ -54,6 +54,8 @@ pub struct Recovered {
     new_extent: Option<Extent>,
     blobs: Vec<(Epoch, Position)>,
     lease_end_time: Duration,
+    /// `None` for a released tenant.
+    seal_check: Option<SharedResult<bool>>,
 }
 
 impl Log {
@@ -74,6 +76,7 @@ impl Log {
         let epoch = Epoch(tombstone.map_or(0, |old| old.epoch.0) + 1);
         // The deletion takes a position, so that none names a state of both incarnations.
         let position = tombstone.map_or(Position(0), |old| old.checkpoint_position.next());
+        self.0.store.record_binding(tenant, create_binding(stream, epoch)?).await?;
         let manifest = Manifest {
             tenant: tenant.clone(),
             counter: 0,
@@ -228,6 +231,7 @@ impl Recovered {
             new_extent: None,
             blobs: Vec::new(),
             lease_end_time: Duration::ZERO,
+            seal_check: None,
             claim,
         }
     }
@@ -245,6 +249,7 @@ impl Recovered {
         };
         let end = stream.seal(binding.first_slot).await?;
         self.lease_end_time = end.known_time + LEASE_WAIT;
+        self.seal_check = Some(stream.check_seal(end));
         sleep(self.get_lease_wait()).await;
         Replay::new(log, manifest).summarize_extent(stream, binding, end.slot).await
     }
@@ -264,6 +269,7 @@ impl Recovered {
             Ok(())
         })?;
         let seal_time = runtime.now();
+        self.seal_check = Some(stream.check_seal(end));
         self.new_extent = replay.read_extent(stream, binding, end.slot).await?;
         (self.last_position, self.blobs) = (replay.get_last_position(), replay.get_blobs());
         self.records = replay.resolve_blobs().await?;
@@ -284,10 +290,18 @@ impl Recovered {
     }
 
     /// Waits out the old read lease and binds the new epoch to `stream`. The caller should
-    /// checkpoint the recovered records soon, because they pin the old stream.
+    /// checkpoint the recovered records soon, because they pin the old stream. It also fails with
+    /// `Superseded` if the old stream has just lost its seal, so that the takeover starts again.
     pub async fn open(self, stream: &Stream) -> Result<TenantLog, LogError> {
+        let Claim { log, manifest, epoch, .. } = &self.claim;
+        log.0.store.record_binding(&manifest.tenant, create_binding(stream, *epoch)?).await?;
         while !self.get_lease_wait().is_zero() {
             sleep(self.get_lease_wait()).await;
+        }
+        if let Some(seal_check) = self.seal_check
+            && !seal_check.await?
+        {
+            return Err(LogError::Superseded { tenant: manifest.tenant.clone() });
         }
         let Claim { log, manifest: claimed, epoch, .. } = self.claim;
         let mut manifest = Manifest {

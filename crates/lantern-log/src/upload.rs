@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use crate::{
     LogError, Slot,
+    append_lease::AppendLease,
     copies::PutResponse,
     format::{HEADER_BYTES, SlotHeader},
     policy::{UploadCost, UploadPlan},
@@ -87,6 +88,7 @@ pub(crate) async fn upload_segment(
     slot: Slot,
     body: [Bytes; 2],
     plan: UploadPlan,
+    lease: AppendLease,
 ) {
     let payload = Payload::from(body.to_vec());
     let mut upload = Upload {
@@ -108,7 +110,6 @@ pub(crate) async fn upload_segment(
     };
     let outcome = upload.find_outcome().await;
     upload.pending_resend = None;
-    writer.finish_upload(slot, outcome);
     writer.state.lock().schedule.record_cost(upload.cost);
     {
         let mut counters = writer.log.0.counters.lock();
@@ -117,10 +118,20 @@ pub(crate) async fn upload_segment(
         counters.retry_count += upload.cost.retry_count;
         counters.probe_count += upload.cost.probe_count;
     }
+    let report_outcome = async {
+        let outcome = match outcome {
+            UploadOutcome::Stored => lease.check_stored_segment().await,
+            outcome => outcome,
+        };
+        writer.finish_upload(slot, outcome);
+    };
     // Dropping a request would close its connection, and lose the slow latency samples.
-    while let Some(event) = upload.events.next().await {
-        upload.record_response(&event);
-    }
+    let drain_events = async {
+        while let Some(event) = upload.events.next().await {
+            upload.record_response(&event);
+        }
+    };
+    futures::join!(report_outcome, drain_events);
 }
 
 impl Drop for Upload<'_> {

@@ -8,7 +8,9 @@ use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::{Bucket, BucketError};
 use lantern_log::{
     LogError, LogReader, Manifest, Slot, StreamId,
-    format::{BlobReference, SlotObject, StoredBatch, StoredRecord, decode_trim},
+    format::{
+        BlobReference, SlotObject, StoredBatch, StoredRecord, decode_end_record, decode_trim,
+    },
 };
 use lantern_tenant::verify_record;
 
@@ -140,6 +142,12 @@ impl Scanner<'_> {
         let packs = listing.iter().filter_map(|object| lantern_log::parse_pack_key(&object.key));
         let packs = packs.filter(|end_slot| *end_slot > trim).collect();
         scan.unused_damage = check_packs(self.bucket, self.id, packs).await?;
+        let key = self.id.get_end_record_key();
+        if let Some(object) = self.bucket.get(&key, PRIORITY).await?
+            && let Err(error) = decode_end_record(self.id, &object.bytes)
+        {
+            scan.unused_damage.push(Finding::from_decode_error(key, error));
+        }
         if trim == Slot(0) && first_slot > trim && self.is_trim_lost().await? {
             let problem = "it is missing, although the first segment of its stream is gone";
             scan.unused_damage.push(Finding::new_invalid(self.id.get_trim_key(), problem));

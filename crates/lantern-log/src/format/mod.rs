@@ -16,7 +16,11 @@ pub use segment::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Manifest, ManifestState, Slot, StreamId, version_record::ManifestVersion};
+pub use crate::end_record::EndRecord;
+use crate::{
+    Manifest, ManifestState, Slot, StreamId, binding_record::BindingRecord,
+    version_record::ManifestVersion,
+};
 
 /// Magic, format version and checksum, four bytes each. No version of any format changes them.
 pub(crate) const ENVELOPE_BYTES: usize = 12;
@@ -37,6 +41,9 @@ const TRIM_FORMAT: Format = Format { name: "trim", magic: *b"LNTR", version: 1 }
 const BLOB_FORMAT: Format = Format { name: "blob", magic: *b"LNBL", version: 1 };
 const VERSION_RECORD_FORMAT: Format =
     Format { name: "version record", magic: *b"LNVR", version: 1 };
+const END_RECORD_FORMAT: Format = Format { name: "end record", magic: *b"LNER", version: 1 };
+const BINDING_RECORD_FORMAT: Format =
+    Format { name: "binding record", magic: *b"LNBR", version: 1 };
 
 const PLACEHOLDER_MAGIC: &[u8] = b"LNPH";
 
@@ -143,6 +150,29 @@ pub(crate) fn decode_version_record(
 ) -> Result<ManifestVersion, DecodeError> {
     let (name, version): (TenantName, _) = decode_value(VERSION_RECORD_FORMAT, object)?;
     if name == *tenant { Ok(version) } else { Err(DecodeError::Misplaced) }
+}
+
+pub(crate) fn encode_binding_record(tenant: &TenantName, record: &BindingRecord) -> Bytes {
+    wrap_payload(BINDING_RECORD_FORMAT, &serialize_value(&(tenant, record))).into()
+}
+
+pub(crate) fn decode_binding_record(
+    tenant: &TenantName,
+    object: &[u8],
+) -> Result<BindingRecord, DecodeError> {
+    let (name, record): (TenantName, _) = decode_value(BINDING_RECORD_FORMAT, object)?;
+    if name == *tenant { Ok(record) } else { Err(DecodeError::Misplaced) }
+}
+
+/// Encodes an end record. Its fields only rise, so its bytes never repeat and need no nonce.
+pub fn encode_end_record(stream: StreamId, record: EndRecord) -> Bytes {
+    wrap_payload(END_RECORD_FORMAT, &serialize_value(&(stream, record))).into()
+}
+
+/// Decodes the end record of `stream`.
+pub fn decode_end_record(stream: StreamId, object: &[u8]) -> Result<EndRecord, DecodeError> {
+    let (stored_stream, record): (StreamId, _) = decode_value(END_RECORD_FORMAT, object)?;
+    if stored_stream == stream { Ok(record) } else { Err(DecodeError::Misplaced) }
 }
 
 /// Encodes a trim object. The trim only rises, so its bytes never repeat and need no nonce.

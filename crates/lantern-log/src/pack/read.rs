@@ -120,7 +120,9 @@ impl SealedStream {
             }
         }
         // The writer's packs were lagging. Any earlier one saves reading the segments before it.
-        let objects = self.store.bucket.list(&self.id.get_pack_prefix(), Priority::Log).await?;
+        let listing =
+            async { Ok(self.store.bucket.list(&self.id.get_pack_prefix(), Priority::Log).await?) };
+        let objects = self.await_optional_listing(listing).await?.unwrap_or_default();
         let mut packs: Vec<_> =
             objects.iter().filter_map(|object| parse_pack_key(&object.key)).collect();
         packs.retain(|listed| *listed <= pack);

@@ -1,5 +1,5 @@
-//! The bucket loses a segment or a trim. Only losses that a stored header reveals are modelled,
-//! since any other looks like an upload that never landed.
+//! The bucket loses a segment, a trim or a seal. Only segments that a stored header or the end record
+//! reveals are lost, since any other looks like an upload that never landed.
 
 use crate::{state::*, steps::Successors};
 
@@ -31,7 +31,15 @@ impl Successors<'_> {
         if self.state.budget.losses == 0 {
             return;
         }
-        let min_end = stream.find_min_end();
+        let min_end = stream.find_min_end().max(stream.end_record.min_end);
+        for slot in (0..SLOT_COUNT).filter(|_| self.protocol.has_end_records) {
+            if stream.slots[slot] == SlotContent::Seal {
+                self.add("lose_seal", (index, slot), |next| {
+                    next.budget.losses -= 1;
+                    next.streams[index].slots[slot] = SlotContent::Empty;
+                });
+            }
+        }
         for slot in usize::from(stream.trim)..min_end.into() {
             if stream.slots[slot] == SlotContent::Segment {
                 self.add("lose_segment", (index, slot), |next| {

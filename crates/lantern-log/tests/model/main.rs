@@ -4,6 +4,7 @@
 //! one family of interleavings. Every scenario checks every property, and must also reach the
 //! state that it exists for. Every mutation must violate a property in the scenario named for it.
 
+mod end_record;
 mod erasure;
 mod losses;
 #[path = "../../src/mutation.rs"]
@@ -36,6 +37,8 @@ struct Protocol {
     has_reads: bool,
     has_trim_damage: bool,
     has_retention: bool,
+    /// Without them, the nodes act like those of an earlier release.
+    has_end_records: bool,
     goal: fn(&State) -> bool,
     mutation: Option<Mutation>,
 }
@@ -110,6 +113,7 @@ const BASE: Protocol = Protocol {
     has_reads: false,
     has_trim_damage: false,
     has_retention: false,
+    has_end_records: false,
     goal: |_| false,
     mutation: None,
 };
@@ -295,6 +299,34 @@ fn lost_objects_never_end_a_stream() {
     };
     protocol.assert_safe("lost objects");
     protocol.assert_detects(&[Mutation::IgnoreLaterObjects, Mutation::DeleteAfterContradictedEnd]);
+}
+
+/// The bucket also loses seals, and segments or a trim that only the end record reveals.
+#[test]
+fn end_record_outlasts_lost_seals_and_segments() {
+    let takeovers = [[0, 0], [1, 0], [0, 0]];
+    let protocol = Protocol {
+        budget: Budget { segments: [2, 0, 0], takeovers, checkpoints: 1, losses: 2, ..NO_BUDGET },
+        has_end_records: true,
+        goal: |State { streams: [stream, ..], tenants, .. }| {
+            stream.segments[1].is_late && tenants[0].newest_served_epoch == 2
+        },
+        ..BASE
+    };
+    protocol.assert_safe("end record");
+    protocol.assert_detects(&[
+        Mutation::IgnoreRecordedMinEnd,
+        Mutation::ConfirmWithoutAppendLease,
+        Mutation::SkipSealCheck,
+    ]);
+    let budget = Budget {
+        takeovers: [[0, 0], [1, 0], [0, 1]],
+        checkpoints: 0,
+        losses: 1,
+        ..protocol.budget
+    };
+    Protocol { open_tenant_count: 2, budget, has_collection: false, ..protocol }
+        .assert_safe("end record and two successors");
 }
 
 /// A tenant with a retention is restored, deleted and undeleted, or its tombstone expires.

@@ -122,6 +122,14 @@ pub struct Segment {
     pub first_unconfirmed_slot: u8,
     /// The writer can learn this at any later time, from a response or a probe.
     pub has_landed: bool,
+    /// It first landed after the append lease had expired.
+    pub is_late: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct EndRecord {
+    pub min_end: u8,
+    pub is_sealed: bool,
 }
 
 /// The newest pack that a writer has sent. It may be readable at any later time.
@@ -143,6 +151,9 @@ pub struct Stream {
     /// The slots whose segments the bucket has lost, and the value of a trim that it has lost.
     pub lost_slots: [bool; SLOT_COUNT],
     pub lost_trim: u8,
+    pub end_record: EndRecord,
+    /// The end record was sealed more than one append lease ago.
+    pub has_append_lease_expired: bool,
     pub pack: Pack,
     /// Seals have been sent to every slot from this one on.
     pub first_sealed_slot: Option<u8>,

@@ -47,6 +47,7 @@ impl Successors<'_> {
             self.add_pack_steps(node);
             self.add_trim_repair_steps(node);
             self.add_loss_steps(node);
+            self.add_end_record_steps(node);
             for stream in 0..MODEL_NODE_COUNT {
                 self.add_sealer_steps(node, stream);
                 self.add_damaged_stream_collection(node, stream);
@@ -79,7 +80,9 @@ impl Successors<'_> {
             }
         }
         for slot in stream.first_unconfirmed_slot..stream.next_slot {
-            if !stream.segments[usize::from(slot)].has_landed {
+            if !stream.segments[usize::from(slot)].has_landed
+                || !self.may_confirm_slot(stream, slot)
+            {
                 continue;
             }
             if slot == stream.first_unconfirmed_slot {
@@ -119,7 +122,9 @@ impl Successors<'_> {
                 if slot < stream.next_slot.into() {
                     self.add("land_segment", (index, slot), |next| {
                         next.streams[index].slots[slot] = SlotContent::Segment;
-                        next.streams[index].segments[slot].has_landed = true;
+                        let segment = &mut next.streams[index].segments[slot];
+                        segment.is_late |= !segment.has_landed && stream.has_append_lease_expired;
+                        segment.has_landed = true;
                     });
                 }
                 if stream.first_sealed_slot.is_some_and(|first| slot >= first.into()) {
@@ -141,7 +146,8 @@ impl Successors<'_> {
     fn may_delete(&self, stream: &Stream, slot: usize) -> bool {
         let trim = usize::from(stream.trim);
         let is_finished = stream.slots[trim] == SlotContent::Seal
-            && (stream.find_min_end() <= stream.trim
+            && self.check_seal(stream, stream.trim).is_some()
+            && (stream.find_min_end().max(stream.end_record.min_end) <= stream.trim
                 || self.is_mutated(Mutation::DeleteAfterContradictedEnd));
         slot < trim
             || (is_finished && (slot > trim || self.is_mutated(Mutation::DeleteSeal)))

@@ -82,11 +82,16 @@ impl Successors<'_> {
                 }
             }
             Sealer::Verifying { end, lease_slot } => {
-                let min_end = match self.is_mutated(Mutation::IgnoreLaterObjects) {
+                let Some(has_seal) = self.check_seal(stream, end) else { return };
+                let mut min_end = match self.is_mutated(Mutation::IgnoreLaterObjects) {
                     true => stream.trim,
                     false => stream.trim.max(stream.find_min_end()),
                 };
-                let is_verified = min_end <= end || self.is_mutated(Mutation::SkipVerify);
+                if !self.is_mutated(Mutation::IgnoreRecordedMinEnd) {
+                    min_end = min_end.max(stream.end_record.min_end);
+                }
+                let is_verified =
+                    (has_seal && min_end <= end) || self.is_mutated(Mutation::SkipVerify);
                 self.add("verify", (node, index), |next| match is_verified {
                     true => next.sealers[node][index] = Sealer::Done { end, lease_slot },
                     false => search_from(next, min_end),

@@ -64,33 +64,42 @@ async fn check_lost_slots(
     slot_count: u64,
     lost_slots: Range<u64>,
 ) {
-    let bucket = MemoryBucket::new(profile, 1);
-    let [mut old, new] = start_nodes(&bucket);
-    match is_dedicated {
-        true => old.stream = old.log.create_dedicated_stream(),
-        false => start_packing(&old.stream, 1),
-    }
-    let log = old.create_tenant("t").await;
-    let expected = commit_records(&log, slot_count).await;
-    old.process.kill();
-    let (original, context) = (copy_bucket(&bucket), format!("{is_dedicated} {lost_slots:?}"));
-    let lost_keys = Vec::from_iter(lost_slots.map(|slot| old.get_slot_key(slot)));
-    new.bucket.delete_many(&lost_keys, Priority::Log).await.unwrap();
-
-    collect_stream(&new, &old).await;
-    let records = recover_records(&new, "t").await;
-    assert!(records.as_ref().is_none_or(|records| *records == expected), "{context}: {records:?}");
-    for key in original.inspect_keys("streams/") {
-        if !lost_keys.contains(&key) {
-            assert_eq!(bucket.inspect_object(&key), original.inspect_object(&key), "{context}");
-        } else if profile.listing_lag_ms == 0.0 {
-            assert_eq!(bucket.inspect_object(&key), None, "{context}");
+    // The writers of earlier releases store no end record.
+    for has_end_record in [false, true] {
+        let bucket = MemoryBucket::new(profile, 1);
+        let [mut old, new] = start_nodes(&bucket);
+        match is_dedicated {
+            true => old.stream = old.log.create_dedicated_stream(),
+            false => start_packing(&old.stream, 1),
         }
+        let log = old.create_tenant("t").await;
+        let expected = commit_records(&log, slot_count).await;
+        old.process.kill();
+        if !has_end_record {
+            bucket.overwrite_object(&old.stream.get_id().get_end_record_key(), None);
+        }
+        let (original, context) = (copy_bucket(&bucket), format!("{is_dedicated} {lost_slots:?}"));
+        let lost_keys = Vec::from_iter(lost_slots.clone().map(|slot| old.get_slot_key(slot)));
+        new.bucket.delete_many(&lost_keys, Priority::Log).await.unwrap();
+
+        collect_stream(&new, &old).await;
+        let records = recover_records(&new, "t").await;
+        assert!(
+            records.as_ref().is_none_or(|records| *records == expected),
+            "{context}: {records:?}"
+        );
+        for key in original.inspect_keys("streams/") {
+            if !lost_keys.contains(&key) {
+                assert_eq!(bucket.inspect_object(&key), original.inspect_object(&key), "{context}");
+            } else if profile.listing_lag_ms == 0.0 {
+                assert_eq!(bucket.inspect_object(&key), None, "{context}");
+            }
+        }
+        lost_keys.iter().for_each(|key| bucket.overwrite_object(key, original.inspect_object(key)));
+        sleep(Duration::from_secs(11)).await;
+        assert_eq!(recover_records(&new, "t").await, Some(expected), "{context}");
+        new.process.kill();
     }
-    lost_keys.iter().for_each(|key| bucket.overwrite_object(key, original.inspect_object(key)));
-    sleep(Duration::from_secs(11)).await;
-    assert_eq!(recover_records(&new, "t").await, Some(expected), "{context}");
-    new.process.kill();
 }
 
 #[tokio::test(start_paused = true)]
@@ -154,7 +163,7 @@ async fn binding_overrides_an_earlier_end_that_the_collector_has_found() {
     let log = old.create_tenant("t").await;
     write_and_trim_slots(&log, 100).await;
     let expected = commit_records(&log, 3).await;
-    let keys = [old.stream.get_id().get_trim_key()];
+    let keys = [old.stream.get_id().get_trim_key(), old.stream.get_id().get_end_record_key()];
     new.bucket.delete_many(&keys, Priority::Log).await.unwrap();
     new.log.collect_stream(old.stream.get_id()).await.unwrap();
     assert_eq!(recover_records(&new, "t").await, Some(expected));
@@ -167,7 +176,7 @@ async fn sweep_keeps_the_segments_that_are_listed_only_after_the_seal() {
     let [busy_log, quiet_log] = [old.create_tenant("t").await, old.create_tenant("u").await];
     write_and_trim_slots(&busy_log, 100).await;
     let expected = commit_records(&quiet_log, 3).await;
-    let keys = [old.stream.get_id().get_trim_key()];
+    let keys = [old.stream.get_id().get_trim_key(), old.stream.get_id().get_end_record_key()];
     new.bucket.delete_many(&keys, Priority::Log).await.unwrap();
     collect_stream(&new, &old).await;
     assert_eq!(recover_records(&new, "u").await, Some(expected));

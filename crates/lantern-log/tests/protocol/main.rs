@@ -4,6 +4,7 @@ mod append;
 mod collection;
 mod congestion;
 mod corruption;
+mod end_records;
 mod erasure;
 mod format;
 mod gate;

@@ -21,6 +21,18 @@ async fn takeover_finishes_while_listings_hang_or_fail() {
     }
 }
 
+/// The search for an index lists the packs once the newest ones are all missing.
+#[tokio::test(start_paused = true)]
+async fn long_tail_without_packs_is_recovered_while_listings_hang_or_fail() {
+    for rejects_listings in [false, true] {
+        let [old, new] = start_nodes(&MemoryBucket::default());
+        let expected = commit_records(&old.create_tenant("t").await, 300).await;
+        new.backend.add_gate(RequestKind::List, "", Stage::BeforeEffect);
+        new.backend.rejects_listings.store(rejects_listings, Relaxed);
+        assert_eq!(timeout(SETTLE_TIME, new.take_over("t")).await.unwrap().1, expected);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn takeover_without_listings_reports_a_gap_of_up_to_one_pipeline() {
     for length in 1..=64 {
@@ -28,6 +40,7 @@ async fn takeover_without_listings_reports_a_gap_of_up_to_one_pipeline() {
         let [mut old, new] = start_nodes(&bucket);
         old.stream = old.log.create_dedicated_stream();
         commit_records(&old.create_tenant("t").await, length + 3).await;
+        bucket.overwrite_object(&old.stream.get_id().get_end_record_key(), None);
         (2..length + 2).for_each(|slot| bucket.overwrite_object(&old.get_slot_key(slot), None));
         new.backend.rejects_listings.store(true, Relaxed);
         let result = new.claim("t").await.recover().await.map(drop);
@@ -42,6 +55,8 @@ async fn collector_reports_and_keeps_the_segments_that_a_takeover_has_missed() {
     let bucket = MemoryBucket::default();
     let [old, new, third] = start_nodes(&bucket);
     commit_records(&old.create_tenant("t").await, 100).await;
+    // The writers of earlier releases store no end record.
+    bucket.overwrite_object(&old.stream.get_id().get_end_record_key(), None);
     (8..90).for_each(|slot| bucket.overwrite_object(&old.get_slot_key(slot), None));
     new.backend.rejects_listings.store(true, Relaxed);
     let (log, _) = new.take_over("t").await;

@@ -168,7 +168,7 @@ async fn damage_to_any_object_is_named_and_never_changes_an_answer() {
                 "{key}: {report}"
             );
 
-            if key.contains("/packs/") {
+            if key.contains("/packs/") || key.starts_with("ends/") {
                 let expected_count = usize::from(store.inspect_object(key).is_some());
                 assert_eq!(
                     (report.damaged_objects.len(), affected.len()),
@@ -189,7 +189,7 @@ async fn damage_to_any_object_is_named_and_never_changes_an_answer() {
                     failed_kinds.insert(key.split('/').next().unwrap().to_owned());
                 }
             }
-            if !key.starts_with("streams/") {
+            if !key.starts_with("streams/") && !key.starts_with("ends/") {
                 assert!(
                     affected.iter().map(TenantName::as_str).eq(key.split('/').nth(1)),
                     "{report}"

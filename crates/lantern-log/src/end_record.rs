@@ -1,0 +1,122 @@
+//! The *end record* of a stream: a lower bound of its end, and whether it is sealed, at a fixed key.
+//!
+//! An intact stream needs none. After a loss it is the fact that neither a listing nor an empty slot
+//! can give: a search starts at its bound, however long the gap before it, and a writer whose seal
+//! is lost finds in it that its stream has ended. A record that lags, or is missing or damaged,
+//! detects less, but never makes an intact stream look damaged.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use lantern_bucket::{CasOutcome, Etag, Object, Priority};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::{
+    LogError, Slot, StreamId,
+    format::{SlotHeader, decode_end_record, encode_end_record},
+    mutation::Mutation,
+    seal::StreamEnd,
+    store::Store,
+    tail::{SealedStream, SharedResult},
+};
+
+/// For this long after it has sent the previous segment, or a read that finds the end record unsealed,
+/// a writer confirms a stored segment without a further read. It spans a renewal of the read lease,
+/// and is short enough for [`SealedStream::check_seal`] to finish during the wait for that lease.
+pub(crate) const APPEND_LEASE: Duration = Duration::from_millis(600);
+
+/// What a sealer waits, which allows for clocks whose rates differ by 10%.
+pub(crate) const APPEND_LEASE_WAIT: Duration = Duration::from_millis(660);
+
+/// The content of an end record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndRecord {
+    /// Every earlier slot has held a segment.
+    pub min_end: Slot,
+    /// If true, the record is final, and the writer must confirm no slot from `min_end` on.
+    pub is_sealed: bool,
+}
+
+/// An end record as last seen. The default stands for a missing one.
+#[derive(Default)]
+pub(crate) struct EndRecordVersion {
+    pub(crate) record: EndRecord,
+    etag: Option<Etag>,
+}
+
+/// A damaged record counts as the default one, so that it is replaced.
+fn decode_version(stream: StreamId, object: Option<Object>) -> Result<EndRecordVersion, LogError> {
+    let Some(object) = object else { return Ok(EndRecordVersion::default()) };
+    let result = decode_end_record(stream, &object.bytes)
+        .map_err(|error| LogError::from_decode_error(stream.get_end_record_key(), error));
+    let record = match result {
+        Err(LogError::Corruption { .. }) => EndRecord::default(),
+        result => result?,
+    };
+    Ok(EndRecordVersion { record, etag: Some(object.etag) })
+}
+
+impl Store {
+    pub(crate) async fn read_end_record(
+        &self,
+        stream: StreamId,
+    ) -> Result<EndRecordVersion, LogError> {
+        decode_version(stream, self.bucket.get(&stream.get_end_record_key(), Priority::Log).await?)
+    }
+
+    /// Raises both fields of the record of `stream` to at least those of `target`, unless it is sealed.
+    pub(crate) async fn raise_end_record(
+        &self,
+        stream: StreamId,
+        version: &mut EndRecordVersion,
+        target: EndRecord,
+    ) -> Result<(), LogError> {
+        let key = stream.get_end_record_key();
+        while !version.record.is_sealed
+            && (target.is_sealed || version.record.min_end < target.min_end)
+        {
+            let min_end = target.min_end.max(version.record.min_end);
+            let bytes = encode_end_record(stream, EndRecord { min_end, ..target });
+            let write =
+                self.bucket.compare_and_swap(&key, version.etag.as_ref(), bytes, Priority::Log);
+            *version = match write.await? {
+                CasOutcome::Won(etag) => {
+                    EndRecordVersion { record: EndRecord { min_end, ..target }, etag: Some(etag) }
+                }
+                CasOutcome::Lost { current } | CasOutcome::Unknown { current } => {
+                    decode_version(stream, current)?
+                }
+            };
+        }
+        Ok(())
+    }
+}
+
+impl SealedStream {
+    /// Returns whether the seal at `end` has outlasted the writer's [`APPEND_LEASE`]. If so, the
+    /// writer confirms no slot from there on, even if the seal is lost later. All callers share
+    /// one check, which starts with the first call.
+    pub(crate) fn check_seal(self: &Arc<Self>, end: StreamEnd) -> SharedResult<bool> {
+        let mut check = self.seal_check.lock();
+        if let Some((slot, task)) = &*check
+            && *slot == end.slot
+            && matches!(task.clone().now_or_never(), None | Some(Ok(true)))
+        {
+            return task.clone();
+        }
+        let stream = self.clone();
+        let task = self.runtime.spawn(async move {
+            sleep((end.record_time + APPEND_LEASE_WAIT).saturating_sub(stream.runtime.now())).await;
+            let header = stream.store.read_header(stream.id, end.slot).await?;
+            // A late copy of the seal may have replaced a collected segment.
+            let has_seal = matches!(header, Some(SlotHeader::Seal { .. }))
+                && stream.read_trim().await? <= end.slot;
+            if !has_seal {
+                stream.end.lock().take();
+            }
+            Ok(has_seal || Mutation::SkipSealCheck.is_active())
+        });
+        check.insert((end.slot, task.boxed().shared())).1.clone()
+    }
+}
