@@ -12,12 +12,18 @@ use lantern_runtime::AbortOnDrop;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::{Cluster, ClusterError, cluster::State, membership::POLL_INTERVAL};
+use crate::{
+    Cluster, ClusterError, cluster::State, lease::MEMBERSHIP_LEASE, membership::POLL_INTERVAL,
+};
 
 /// A slower request, or a higher percentage of failed attempts within one probe interval, is a
 /// sign of a brown-out.
 const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(500);
 const MAX_HEALTHY_FAILURE_PERCENT: u64 = 50;
+
+/// Hedges hide a store that delays writes. An overdue PUT is a sign of that if this percentage of
+/// those in the last [`ERROR_SAMPLE_COUNT`] samples was overdue.
+const MAX_HEALTHY_OVERDUE_PERCENT: u64 = 15;
 
 /// The status reports failed attempts over this many samples, or 10 s, from this percentage and
 /// count. An idle node makes one request a second.
@@ -40,19 +46,24 @@ pub struct TransferTest {
 pub(crate) struct BucketState {
     /// The start of the first poll since the last successful one.
     pub pending_poll_start: Option<Duration>,
+    /// The start of the latest successful read of the member list.
+    pub last_list_read_start: Duration,
     /// The time of the last sign of a brown-out.
     pub last_trouble_time: Duration,
     /// The stall as of the last sample. It grows by one interval a sample, so that it does not
     /// include a pause of this process.
     pub counted_stall: Duration,
-    /// The totals of attempts and of failures at the latest samples, newest first.
-    totals: VecDeque<[u64; 2]>,
+    /// The totals at the latest samples, newest first.
+    totals: VecDeque<Totals>,
 }
 
 type TestTask = AbortOnDrop<Result<(), BucketError>>;
 
-fn subtract_totals(later: &[u64; 2], earlier: &[u64; 2]) -> [u64; 2] {
-    [0, 1].map(|index| later[index].saturating_sub(earlier[index]))
+/// The numbers of all attempts, the failed ones, the PUTs and the overdue PUTs.
+type Totals = [u64; 4];
+
+fn subtract_totals(later: &Totals, earlier: &Totals) -> Totals {
+    std::array::from_fn(|index| later[index].saturating_sub(earlier[index]))
 }
 
 impl Cluster {
@@ -64,20 +75,23 @@ impl Cluster {
     /// Returns the percentage of this node's recent attempts that have failed, if it is high.
     pub fn find_bucket_error_percent(&self) -> Option<u64> {
         let totals = &self.0.state.lock().bucket.totals;
-        let [attempt_count, failure_count] = subtract_totals(totals.front()?, totals.back()?);
+        let [attempt_count, failure_count, ..] = subtract_totals(totals.front()?, totals.back()?);
         let percent = (100 * failure_count).checked_div(attempt_count.max(failure_count))?;
         (failure_count >= MIN_REPORTED_ERROR_COUNT && percent >= MIN_REPORTED_ERROR_PERCENT)
             .then_some(percent)
     }
 
-    /// A poll that is merely unlucky does not count while other requests succeed.
+    /// A poll that is merely unlucky does not count while other requests succeed, until the
+    /// membership lease is about to end: this node acknowledges nothing without it.
     pub(crate) fn measure_bucket_stall(&self, state: &State) -> Duration {
         let Some(poll_start) = state.bucket.pending_poll_start else { return Duration::ZERO };
         let health = self.0.bucket.get_health();
         let transfers = health.pending_upload.into_iter().chain(health.pending_download);
         let poll_age = self.0.runtime.now().saturating_sub(poll_start);
+        let renewal_deadline = state.bucket.last_list_read_start + MEMBERSHIP_LEASE - POLL_INTERVAL;
         transfers
             .map(|pending| pending.age.min(poll_age).saturating_sub(TRANSFER_GRACE_PERIOD))
+            .chain([self.0.runtime.now().saturating_sub(renewal_deadline).min(poll_age)])
             .fold(health.time_since_success.min(poll_age), Duration::max)
     }
 
@@ -98,16 +112,16 @@ impl Cluster {
             let _ = timeout(POLL_INTERVAL, self.0.poll_request.notified()).await;
             // A new request finds the end of an outage sooner than the backoff of an old one.
             match timeout(2 * POLL_INTERVAL, self.poll_bucket(&mut test_task)).await {
-                Ok(Ok(())) => self.0.state.lock().bucket.pending_poll_start = None,
+                Ok(Ok(true)) => self.0.state.lock().bucket.pending_poll_start = None,
                 Ok(Err(error)) => tracing::warn!(%error, "cannot poll the bucket"),
-                Err(_elapsed) => self.0.poll_request.notify_one(),
+                Ok(Ok(false)) | Err(_) => self.0.poll_request.notify_one(),
             }
         }
     }
 
     /// Reads the member list, and tests a transfer if needed. `test_task` outlives a poll that
-    /// times out, so that a slow link finishes it.
-    async fn poll_bucket(&self, test_task: &mut Option<TestTask>) -> Result<(), ClusterError> {
+    /// times out, so that a slow link finishes it. Returns `false` if the read has timed out.
+    async fn poll_bucket(&self, test_task: &mut Option<TestTask>) -> Result<bool, ClusterError> {
         let test = {
             let mut state = self.0.state.lock();
             state.bucket.pending_poll_start.get_or_insert(self.0.runtime.now());
@@ -126,9 +140,15 @@ impl Cluster {
             *test_task = None;
             result.transpose()
         };
-        let (read_result, test_result) = tokio::join!(self.update_list(|_| {}), finish_test);
+        // A slow read outlives its poll too, for as long as it can renew the lease.
+        let cluster = self.clone();
+        let read = self
+            .0
+            .runtime
+            .spawn(async move { timeout(MEMBERSHIP_LEASE, cluster.update_list(|_| {})).await });
+        let (read_result, test_result) = tokio::join!(read, finish_test);
         test_result?;
-        read_result.map(drop)
+        Ok(read_result.ok().transpose()?.is_some())
     }
 
     /// Must be called once in each probe interval.
@@ -143,13 +163,18 @@ impl Cluster {
         let RequestCounts { put, get, head, list, delete } = metrics.requests;
         // A timeout reports on the bucket as it was seconds ago; the poll shows a present stall.
         let failure_total = metrics.throttled_count + metrics.failure_count - metrics.timeout_count;
-        let totals = [put + get + head + list + delete, failure_total];
-        let [attempt_count, failure_count] =
-            subtract_totals(&totals, state.totals.front().unwrap_or(&[0; 2]));
+        let totals =
+            [put + get + head + list + delete, failure_total, put, metrics.overdue_put_count];
+        let [attempt_count, failure_count, _, new_overdue_count] =
+            subtract_totals(&totals, state.totals.front().unwrap_or(&[0; 4]));
+        let [.., put_count, overdue_count] =
+            subtract_totals(&totals, state.totals.back().unwrap_or(&[0; 4]));
         state.totals.truncate(ERROR_SAMPLE_COUNT);
         state.totals.push_front(totals);
         // The extra attempts keep one failure on an idle node from counting.
         if failure_count * 100 > (attempt_count + 2) * MAX_HEALTHY_FAILURE_PERCENT
+            || (new_overdue_count > 0
+                && overdue_count * 100 > (put_count + 5) * MAX_HEALTHY_OVERDUE_PERCENT)
             || state.pending_poll_start.is_some_and(|start| now - start > MAX_HEALTHY_LATENCY)
         {
             state.last_trouble_time = now;

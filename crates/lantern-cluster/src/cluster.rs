@@ -32,6 +32,10 @@ const RESTART_WINDOW: Duration = Duration::from_millis(2500);
 /// eviction and a takeover after it, it must stay within the 10 s of refused writes.
 const MAX_RESTART_WAIT: Duration = Duration::from_secs(6);
 
+/// How long a new process waits to be reached by every member. It outlasts the usual DNS cache of
+/// 30 s. Afterwards the link counts as broken, and its requests are relayed.
+const SILENT_MEMBER_TIMEOUT: Duration = Duration::from_secs(40);
+
 /// A member that answers again this soon after it became unreachable was only slow.
 const MAX_CONGESTED_ABSENCE: Duration = Duration::from_secs(4);
 
@@ -130,6 +134,8 @@ pub(crate) struct State {
     /// How long [`MemberList::find_next_write_version`] has had its present result.
     pub next_write_version_age: Duration,
     pub has_left: bool,
+    /// The members in the latest list that was known to belong to this node's database.
+    pub verified_members: BTreeSet<NodeId>,
     deposition_expiry: Duration,
     congestion_expiry: Duration,
     /// [`RESTART_WINDOW`] after a process last replaced the member at its address.
@@ -138,6 +144,8 @@ pub(crate) struct State {
     join_time: Option<Duration>,
     /// The members at that time from which no probe has arrived yet.
     pub silent_members: BTreeSet<NodeId>,
+    /// [`SILENT_MEMBER_TIMEOUT`] after this process last joined or rejoined.
+    silent_member_deadline: Duration,
     /// When members became unreachable. An entry outlives an eviction, since the member may rejoin.
     suspicion_times: BTreeMap<NodeId, Duration>,
     plan: Arc<Plan>,
@@ -237,10 +245,12 @@ impl Cluster {
     }
 
     /// Returns whether each node that was a member when this one joined has reached it, or has
-    /// failed. After a restart, DNS caches may hold the previous process's IP address for a while.
+    /// failed, or [`SILENT_MEMBER_TIMEOUT`] has passed. After a restart, DNS caches may hold the
+    /// previous process's IP address for a while.
     pub fn is_reached_by_members(&self) -> bool {
         let (view, state) = (self.get_view(), self.0.state.lock());
-        state.silent_members.iter().all(|id| view.get_health(*id) == Health::Failed)
+        self.0.runtime.now() >= state.silent_member_deadline
+            || state.silent_members.iter().all(|id| view.get_health(*id) == Health::Failed)
     }
 
     /// Completes as soon as `id` is not healthy.
@@ -373,6 +383,9 @@ impl Cluster {
         if state.list.members.iter().any(|member| is_replaced(&member.peer)) {
             state.restart_expiry = self.0.runtime.now() + RESTART_WINDOW;
         }
+        if state.list.find_member(self.0.local.id).is_none() {
+            state.silent_member_deadline = self.0.runtime.now() + SILENT_MEMBER_TIMEOUT;
+        }
         state.peers.retain(|id, _| list.find_member(*id).is_some());
         for member in list.members.iter().filter(|member| member.peer.id != self.0.local.id) {
             let challenge =
@@ -411,6 +424,9 @@ impl Cluster {
         }
         let (suspects, is_draining) = (report.suspects.clone(), report.is_draining);
         let previous = std::mem::replace(&mut peer.observation.report, report);
+        if previous.suspects != suspects {
+            peer.observation.suspicion_age = Duration::ZERO;
+        }
         if previous.suspects != suspects || previous.is_draining != is_draining {
             // Checking a new suspicion at once gathers a majority in one round trip.
             for id in suspects.iter().filter(|id| !previous.suspects.contains(id)) {
@@ -435,6 +451,7 @@ impl Cluster {
         }
         if peer.observation.is_unreachable == is_reachable {
             peer.observation.is_unreachable = !is_reachable;
+            peer.observation.suspicion_age = Duration::ZERO;
             peer.outage = outage;
             if !is_reachable && peer.has_replied {
                 state.suspicion_times.insert(id, now);
@@ -463,6 +480,7 @@ impl Cluster {
                 may_be_restarting: false,
                 last_reply_time: None,
                 was_deposed: self.0.runtime.now() < state.deposition_expiry,
+                suspicion_age: Duration::ZERO,
                 report: self.create_local_report(state),
             },
         };
@@ -477,8 +495,12 @@ impl Cluster {
         loop {
             {
                 let mut state = self.0.state.lock();
-                for outage in state.peers.values_mut().filter_map(|peer| peer.outage.as_mut()) {
-                    outage.counted_age += self.0.options.probe_interval;
+                for peer in state.peers.values_mut() {
+                    let age = match &mut peer.outage {
+                        Some(outage) => &mut outage.counted_age,
+                        None => &mut peer.observation.suspicion_age,
+                    };
+                    *age += self.0.options.probe_interval;
                 }
                 self.sample_bucket_health(&mut state);
                 self.publish_view(&state);

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::{Cluster, membership::POLL_INTERVAL};
 
 /// Outlasts a poll that times out, and the next one.
-const MEMBERSHIP_LEASE: Duration = POLL_INTERVAL.saturating_mul(5);
+pub(crate) const MEMBERSHIP_LEASE: Duration = POLL_INTERVAL.saturating_mul(5);
 
 /// What others wait for the end of a former member's lease. It allows for different clock rates.
 pub const MEMBERSHIP_LEASE_WAIT: Duration = MEMBERSHIP_LEASE.saturating_add(POLL_INTERVAL);
@@ -23,8 +23,15 @@ impl Cluster {
         [self.0.runtime.now(), self.0.runtime.get_unix_time()].map(|time| time.as_millis() as u64)
     }
 
-    /// Records that a read of the list, sent at `start_times_ms`, has named this node.
-    pub(crate) fn renew_lease(&self, start_times_ms: [u64; 2]) {
+    /// Records a read of the list that was sent at `start_times_ms`. It renews the lease if the
+    /// list has named this node, unless a later read has overtaken it.
+    pub(crate) fn record_list_read(&self, start_times_ms: [u64; 2], is_member: bool) {
+        let (state, start_time) =
+            (&mut self.0.state.lock().bucket, Duration::from_millis(start_times_ms[0]));
+        state.last_list_read_start = state.last_list_read_start.max(start_time);
+        if !is_member || start_time < state.last_list_read_start {
+            return;
+        }
         for (end_time_ms, start_time_ms) in self.0.lease_end_times_ms.iter().zip(start_times_ms) {
             end_time_ms.store(start_time_ms + MEMBERSHIP_LEASE.as_millis() as u64, Relaxed);
         }

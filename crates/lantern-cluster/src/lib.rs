@@ -7,9 +7,9 @@
 //!   start-up and removes itself after a drain.
 //! - Every member **probes** every other one. A probe and its reply each carry a [`PeerReport`]
 //!   that names the members which its sender cannot reach.
-//! - A member has **failed** when a majority cannot reach it, when it reports that it has lost the
-//!   bucket while others have not, or when it is no longer in the list. Only a failed member
-//!   loses its tenants.
+//! - A member has **failed** when its links to a majority are broken in either direction, when it
+//!   reports that it has lost the bucket while others have not, or when it is no longer in the
+//!   list. Only a failed member loses its tenants.
 //! - Without a majority, a node **challenges** unreachable members in the list. A live member
 //!   clears the challenge, and one that does not is evicted. So the survivors of a mass failure
 //!   continue, while an isolated node takes nothing from the others.
@@ -20,6 +20,7 @@
 mod bucket_health;
 mod cluster;
 mod identity;
+mod join_requests;
 mod lease;
 mod member_list;
 mod membership;

@@ -145,6 +145,17 @@ impl MemberList {
         }
     }
 
+    /// Adds `member` in place of any earlier process at its address, and with its stream if that
+    /// process had one.
+    pub fn add_joining_member(&mut self, member: &Member) {
+        let had_stream = (self.members.iter())
+            .any(|other| other.peer.address == member.peer.address && other.stream.is_some());
+        self.add_member(&member.peer, member.versions);
+        if let Some(added) = self.find_member_mut(member.peer.id).filter(|_| had_stream) {
+            added.stream.clone_from(&member.stream);
+        }
+    }
+
     /// Evicts all members for one unreachable placeholder, so that none has a majority to rejoin.
     pub fn replace_members(&mut self) {
         let placeholder = Peer { id: NodeId(0), address: "".into() };

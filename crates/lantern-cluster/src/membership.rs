@@ -1,6 +1,9 @@
 //! Reads and changes the member list: joining, leaving, challenges and evictions.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use lantern_bucket::{CasOutcome, Etag, Priority};
@@ -130,13 +133,17 @@ impl Cluster {
             None => (self.create_substitute_list(), None),
         };
         let is_member = list.find_member(self.0.local.id).is_some();
-        // Only the list of this node's database can name it, so a member needs no other request.
-        if etag.is_none() || !is_member {
+        // A process joins only one database, so a list that names this one or a known peer needs no
+        // other request. The id may differ then, because a node has replaced a lost one.
+        let member_ids = list.members.iter().map(|member| member.peer.id);
+        let member_ids = BTreeSet::from_iter(member_ids.filter(|id| *id != NodeId::LOST_MEMBERS));
+        let is_foreign =
+            !is_member && self.0.state.lock().verified_members.is_disjoint(&member_ids);
+        if etag.is_none() || is_foreign {
             self.verify_database_id(etag.is_some()).await?;
         }
-        if is_member {
-            self.renew_lease(start_times_ms);
-        }
+        self.0.state.lock().verified_members = member_ids;
+        self.record_list_read(start_times_ms, is_member);
         Ok((list, etag))
     }
 

@@ -8,7 +8,9 @@ use lantern_runtime::Pool;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Cluster, ClusterError, Peer, TransportError, member_list::MemberList, membership::POLL_INTERVAL,
+    Cluster, ClusterError, Peer, TransportError,
+    member_list::{Member, MemberList},
+    membership::POLL_INTERVAL,
 };
 
 /// The write version rises once all members have supported a higher one for this long. Until then,
@@ -39,20 +41,19 @@ impl Cluster {
             replacement.await?;
             sleep(EVICTION_NOTICE_TIME).await;
         }
-        let addition = self.update_list(|list| {
+        let local = Member {
+            peer: self.0.local.clone(),
+            stream: Some(stream.to_owned()),
+            challenge: None,
+            versions,
+        };
+        let addition = self.join_list(local, |list| {
             if is_obsolete(list) {
                 // A new database has no earlier release to roll back to. One whose list is lost
                 // may have objects of the highest version.
                 let is_unknown = list.write_version == 0;
                 list.evict_members(|_| true);
                 list.write_version = if is_unknown { versions.max } else { versions.min };
-            }
-            let local = &self.0.local;
-            let had_stream = (list.members.iter())
-                .any(|member| member.peer.address == local.address && member.stream.is_some());
-            list.add_member(local, versions);
-            if let Some(member) = list.find_member_mut(local.id).filter(|_| had_stream) {
-                member.stream = Some(stream.to_owned());
             }
         });
         addition.await?;

@@ -15,6 +15,10 @@ const MAJORITY_BUCKET_EVIDENCE: [Duration; 2] = [Duration::from_secs(2), Duratio
 /// With these longer times one witness is enough: no node is lucky for that long in a brown-out.
 const SINGLE_BUCKET_EVIDENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(5)];
 
+/// A member's own suspicions count against it once they have lasted for this long while it answers.
+/// Until then they may date from a partition that has healed, or from a pause of this node.
+const MIN_OUTBOUND_OUTAGE: Duration = Duration::from_secs(2);
+
 /// What this node concludes about a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
@@ -59,6 +63,8 @@ pub(crate) struct Observation {
     pub last_reply_time: Option<Duration>,
     /// Whether another node has recently taken a tenant from it. Known only about this node.
     pub was_deposed: bool,
+    /// How long it has been reachable with its present suspects, counted in timer wake-ups.
+    pub suspicion_age: Duration,
     pub report: PeerReport,
 }
 
@@ -89,14 +95,20 @@ impl ClusterView {
         let members = observations.iter().map(|(member, observation)| {
             let id = member.peer.id;
             let witnesses = (observations.iter())
-                .filter(|(other, seen)| other.peer.id != id && !seen.is_unreachable)
-                .map(|(_, seen)| &seen.report);
-            let vote_count = witnesses.clone().filter(|seen| seen.suspects.contains(&id)).count();
+                .filter(|(other, seen)| other.peer.id != id && !seen.is_unreachable);
+            // A link that is broken in either direction is a vote.
+            let vote_count = (witnesses.clone())
+                .filter(|(other, seen)| {
+                    seen.report.suspects.contains(&id)
+                        || (observation.suspicion_age >= MIN_OUTBOUND_OUTAGE
+                            && observation.report.suspects.contains(&other.peer.id))
+                })
+                .count();
             let count_witnesses = |[min_stall, min_uptime]: [Duration; 2]| {
                 let is_stalled = observation.report.bucket_stall >= min_stall;
                 witnesses
                     .clone()
-                    .filter(|seen| is_stalled && seen.bucket_uptime >= min_uptime)
+                    .filter(|(_, seen)| is_stalled && seen.report.bucket_uptime >= min_uptime)
                     .count()
             };
             let has_lost_bucket = !observation.is_unreachable
@@ -167,6 +179,16 @@ impl ClusterView {
     pub(crate) fn is_reached_by_none(&self, id: NodeId) -> bool {
         let mut reachable_members = self.members.iter().filter(|member| member.is_reachable);
         reachable_members.all(|member| member.report.suspects.contains(&id))
+    }
+
+    /// Returns two healthy members, of which the first cannot reach the second.
+    pub fn find_broken_link(&self) -> Option<[&Peer; 2]> {
+        let healthy_members = self.members.iter().filter(|member| member.is_available());
+        healthy_members.clone().find_map(|source| {
+            let mut targets = healthy_members.clone();
+            let target = targets.find(|target| source.report.suspects.contains(&target.peer.id))?;
+            Some([&source.peer, &target.peer])
+        })
     }
 
     /// Iterates over the members that may be given tenants.

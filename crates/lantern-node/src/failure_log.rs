@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -12,7 +12,7 @@ use lantern_api::{
 };
 use lantern_cluster::{Cluster, ClusterView, Health, MemberView, NodeId};
 use lantern_runtime::Runtime;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -44,7 +44,7 @@ struct TakeoverRecord {
 }
 
 /// The fields of a [`FailureStatus`] that nodes exchange.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct FailureRecord {
     node: String,
     node_id: String,
@@ -53,6 +53,28 @@ struct FailureRecord {
     detected_at_ms: u64,
     /// Empty until [`FailureRecords::join_records`].
     takeovers: Vec<TakeoverStatus>,
+}
+
+impl FailureRecord {
+    /// Returns whether `other` is another node's record of the same failure.
+    fn is_same_failure(&self, other: &Self) -> bool {
+        self.node_id == other.node_id
+            && self.started_at_ms.max(other.started_at_ms)
+                <= self.detected_at_ms.min(other.detected_at_ms) + MAX_CLOCK_SKEW_MS
+    }
+}
+
+/// The part of a node's records that is kept in the bucket.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MemberEvents {
+    failures: VecDeque<FailureRecord>,
+    stops: VecDeque<StoppedNode>,
+}
+
+impl MemberEvents {
+    pub fn has_failure(&self) -> bool {
+        !self.failures.is_empty()
+    }
 }
 
 /// The failures that nodes have observed and the takeovers that they have made.
@@ -91,10 +113,7 @@ impl FailureRecords {
         let mut failures = Vec::<FailureRecord>::new();
         self.failures.make_contiguous().sort_by_key(|failure| failure.detected_at_ms);
         for observed in &self.failures {
-            match failures.iter_mut().find(|failure| {
-                failure.node_id == observed.node_id
-                    && observed.started_at_ms <= failure.detected_at_ms + MAX_CLOCK_SKEW_MS
-            }) {
+            match failures.iter_mut().find(|failure| failure.is_same_failure(observed)) {
                 Some(failure) => {
                     failure.started_at_ms =
                         observed.started_at_ms.clamp(failure.started_at_ms, failure.detected_at_ms);
@@ -164,7 +183,7 @@ fn has_stopped(member: &MemberView, view: &ClusterView) -> bool {
         && (was_draining || !view.evicted_nodes.contains(&member.peer.id))
 }
 
-/// One node's records, newest first. They are in memory only.
+/// One node's records, newest first.
 pub(crate) struct FailureLog {
     runtime: Runtime,
     records: Mutex<FailureRecords>,
@@ -248,12 +267,38 @@ impl FailureLog {
     }
 
     pub fn get_records(&self) -> FailureRecords {
+        self.lock_unexpired_records().clone()
+    }
+
+    fn lock_unexpired_records(&self) -> MutexGuard<'_, FailureRecords> {
         let min_time_ms = self.get_unix_time_ms().saturating_sub(RETENTION_MS);
         let mut records = self.records.lock();
         records.failures.retain(|failure| failure.detected_at_ms >= min_time_ms);
         records.takeovers.retain(|record| record.takeover.finished_at_ms >= min_time_ms);
         records.stops.retain(|stop| stop.stopped_at_ms >= min_time_ms);
-        records.clone()
+        records
+    }
+
+    pub fn get_member_events(&self) -> MemberEvents {
+        let records = self.lock_unexpired_records();
+        MemberEvents { failures: records.failures.clone(), stops: records.stops.clone() }
+    }
+
+    /// Adds the failures that this node lacks, and keeps the latest stop of each URL.
+    pub fn add_member_events(&self, events: MemberEvents) {
+        let FailureRecords { failures, stops, .. } = &mut *self.records.lock();
+        for failure in events.failures {
+            if !failures.iter().any(|known| known.is_same_failure(&failure)) {
+                failures.push_back(failure);
+            }
+        }
+        failures.make_contiguous().sort_by_key(|failure| Reverse(failure.detected_at_ms));
+        failures.truncate(MAX_FAILURE_COUNT);
+        stops.extend(events.stops);
+        stops.make_contiguous().sort_by_key(|stop| Reverse(stop.stopped_at_ms));
+        let mut urls = BTreeSet::new();
+        stops.retain(|stop| urls.insert(stop.url.clone()));
+        stops.truncate(MAX_STOP_COUNT);
     }
 
     fn get_unix_time_ms(&self) -> u64 {

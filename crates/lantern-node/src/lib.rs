@@ -24,6 +24,7 @@ mod encoding;
 mod errors;
 mod execution;
 mod failure_log;
+mod failure_store;
 mod homes;
 mod listing;
 mod memory;

@@ -19,6 +19,7 @@ use crate::{
     collection::Collector,
     context::{Counters, NodeContext, convert_identity},
     failure_log::FailureLog,
+    failure_store::run_failure_store,
     homes::{HomeClient, HomeServer},
     memory::MemoryLimit,
     message::{AttemptResult, Message},
@@ -101,6 +102,7 @@ impl Node {
             Pool::Io,
             context.failures.clone().watch_members(context.cluster.clone()),
         );
+        runtime.spawn_critical(Pool::Io, run_failure_store(context.clone()));
         let admission = Arc::new(Admission::new(context.clone()));
         let ownership = Ownership::start(context.clone(), admission.clone());
         let router = Router::start(context.clone(), admission.clone(), ownership.clone());

@@ -134,6 +134,7 @@ impl Node {
         status.recent_takeovers.sort_by_key(|takeover| Reverse(takeover.finished_at_ms));
         status.recent_takeovers.truncate(MAX_TAKEOVER_COUNT);
         let reporter = ReporterState {
+            broken_link: view.find_broken_link(),
             is_draining: self.0.context.is_draining(),
             has_bucket_stall: self.0.context.cluster.get_bucket_stall() >= MIN_BUCKET_STALL,
         };

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use lantern_api::{ApiError, ErrorCode, UnavailableTenant};
+use lantern_api::UnavailableTenant;
 use lantern_scheduler::MemoryUse;
 
 use super::{Ownership, table::OpenTenant, tail::BandwidthEstimate};
@@ -136,13 +136,12 @@ impl Ownership {
         }
     }
 
-    /// Stops serving a tenant whose manifest may still name this node. It stays unavailable until
+    /// Stops serving a tenant whose manifest may still name this node. It is retried until
     /// some node has opened it again, so its tail is not pinned for want of requests.
     pub fn abandon_tenant(&self, open: &OpenTenant, reason: &str) {
         tracing::info!(tenant = %open.name, reason, "stopped serving a tenant");
         open.tenant.stop();
-        let error = ApiError::new(ErrorCode::Unavailable, reason);
-        self.unavailable.insert_tenant(&open.name, error, self.context.runtime.now());
+        self.unavailable.schedule_attempt(&open.name, self.context.runtime.now());
     }
 
     /// Wakes every waiting request, so that it is routed to this node's successors.

@@ -1,6 +1,7 @@
 //! Reduces the cluster status to one verdict: the most serious finding, causes before symptoms.
 
 use lantern_api::{ClusterStatus, NodeState, RequestStatistics, Verdict, VerdictLevel};
+use lantern_cluster::Peer;
 
 /// The percentages of failed requests for each level.
 const MIN_DEGRADED_PERCENT: f64 = 1.0;
@@ -18,9 +19,11 @@ const MIN_SLOW_QUERIES_PER_SECOND: f64 = 3.0;
 /// A replacement may have another URL, so an evicted node affects the verdict only for this long.
 const EVICTION_RELEVANCE_MS: u64 = 10 * 60 * 1000;
 
-/// The state of the reporting node, which the status lacks while that node is not a member.
+/// What the reporting node knows, and the status lacks, or lacks while that node is not a member.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct ReporterState {
+pub(crate) struct ReporterState<'a> {
+    /// The source and the target of a link between members on which probes fail.
+    pub broken_link: Option<[&'a Peer; 2]>,
     pub is_draining: bool,
     pub has_bucket_stall: bool,
 }
@@ -105,7 +108,12 @@ fn find_degradation(status: &ClusterStatus, reporter: ReporterState) -> Option<S
             node.url
         ))
     };
+    let find_broken_link = || {
+        let [source, target] = reporter.broken_link?;
+        Some(format!("Node {} cannot reach node {}.", source.address, target.address))
+    };
     (find_faulty_member(status, reporter).or_else(find_unavailable_tenant))
+        .or_else(find_broken_link)
         .or_else(find_bucket_errors)
         .or_else(find_errors)
         .or_else(find_overload)

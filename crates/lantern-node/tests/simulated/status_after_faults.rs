@@ -1,4 +1,4 @@
-//! Wrong verdicts of the cluster status. Each test asserts the true one, and is expected to fail.
+//! The cluster status after pauses and restarts.
 
 use std::time::Duration;
 
@@ -12,7 +12,6 @@ use crate::{
 };
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn failed_node_is_reported_after_a_rolling_restart_of_the_others() {
     let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
     let get_summary = async || {
@@ -29,11 +28,22 @@ async fn failed_node_is_reported_after_a_rolling_restart_of_the_others() {
         sleep_seconds(10).await;
     }
     let summary = get_summary().await;
-    assert_eq!(summary, (VerdictLevel::Degraded, 1), "known issue: the failure record is lost");
+    assert_eq!(summary, (VerdictLevel::Degraded, 1), "the failure record is lost");
+
+    for index in [1, 2] {
+        cluster.drain_and_stop_node(index).await;
+    }
+    cluster.start_nodes([1, 2]).await;
+    sleep_seconds(5).await;
+    assert_eq!(get_summary().await, (VerdictLevel::Degraded, 1));
+    cluster.start_nodes([0]).await;
+    sleep_seconds(5).await;
+    cluster.drain_and_stop_node(0).await;
+    sleep_seconds(5).await;
+    assert_eq!(get_summary().await, (VerdictLevel::Healthy, 1));
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn tenants_that_successors_serve_are_not_unavailable_after_a_pause() {
     let (cluster, _traffic) = start_loaded_cluster(3, 1, Layout::Shared).await;
     let list_unavailable_tenants =
@@ -47,7 +57,7 @@ async fn tenants_that_successors_serve_are_not_unavailable_after_a_pause() {
         if let Some(tenant) = list_unavailable_tenants().await.first() {
             let name = tenant.name.as_str();
             let reply = cluster.call_operation(1, name, TenantOperation::Describe).await;
-            assert_ne!(reply.status, 200, "known issue: a tenant that answers is {tenant:?}");
+            assert_ne!(reply.status, 200, "a tenant that answers is {tenant:?}");
         }
     }
 }

@@ -1,5 +1,4 @@
-//! Partial faults that failure detection handles wrongly. Each test asserts the promised behaviour
-//! and is expected to fail, after a control without the trigger has passed.
+//! Failure detection under faults that affect only some requests or links.
 
 use std::time::Duration;
 
@@ -21,15 +20,16 @@ async fn measure_max_latency(traffic: Traffic) -> Duration {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn owner_with_slow_bucket_reads_commits_or_is_replaced() {
-    let measure_outage = async |latency_ms| {
+    let measure_outage = async |latency_ms, slow_node_count| {
         let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
         let owner = cluster.create_tenant(0, "lab").await;
         sleep_seconds(6).await;
         let mut profile = FaultProfile { throttle_probability: 0.0, ..FaultProfile::STANDARD };
         (profile.read_latency.min_ms, profile.read_latency.max_ms) = (latency_ms, latency_ms);
-        cluster.get_node(owner).store.set_client_profile(Some(profile));
+        for offset in 0..slow_node_count {
+            cluster.get_node((owner + offset) % 3).store.set_client_profile(Some(profile));
+        }
         // The load is an open loop, so successful PUTs keep the owner from reporting a stall.
         let send_commit = async |index: u32| {
             sleep(Duration::from_millis(200) * index).await;
@@ -42,13 +42,17 @@ async fn owner_with_slow_bucket_reads_commits_or_is_replaced() {
         times.sort();
         times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
     };
-    assert!(measure_outage(1800.0).await < MAX_OUTAGE);
-    let outage = measure_outage(2100.0).await;
-    assert!(outage < MAX_OUTAGE, "known issue: no acknowledgement for {outage:?}");
+    let slow_owners = [1800.0, 2100.0, 3000.0, 3900.0, 4500.0, 5500.0, 30_000.0].map(|ms| (ms, 1));
+    for (latency_ms, node_count) in slow_owners.into_iter().chain([(2100.0, 3), (4500.0, 3)]) {
+        let outage = measure_outage(latency_ms, node_count).await;
+        assert!(
+            outage < MAX_OUTAGE,
+            "{latency_ms} ms on {node_count} nodes: no acknowledgement for {outage:?}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn node_without_outbound_connections_serves_every_tenant_or_is_unready() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.create_tenant(0, "lab").await;
@@ -58,11 +62,10 @@ async fn node_without_outbound_connections_serves_every_tenant_or_is_unready() {
     sleep_seconds(20).await;
     let reply = cluster.commit_row(3, "lab", "after").await;
     let is_ready = cluster.get_node(3).node.is_ready();
-    assert!(reply.status == 200 || !is_ready, "known issue: a ready node answers {reply:?}");
+    assert!(reply.status == 200 || !is_ready, "a ready node answers {reply:?}");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn node_without_outbound_connections_evicts_no_healthy_node() {
     let (cluster, _traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
     let get_readiness = || [1, 2].map(|index| cluster.get_node(index).node.is_ready());
@@ -70,12 +73,11 @@ async fn node_without_outbound_connections_evicts_no_healthy_node() {
     cluster.network.block_outbound_connections(&get_address(0));
     for _ in 0..30 {
         sleep_seconds(1).await;
-        assert_eq!(get_readiness(), [true; 2], "known issue: the majority is evicted");
+        assert_eq!(get_readiness(), [true; 2], "the majority is evicted");
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn restarted_node_becomes_ready_despite_one_blocked_link() {
     let is_ready_after_restart = async |is_link_blocked| {
         let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
@@ -90,14 +92,15 @@ async fn restarted_node_becomes_ready_despite_one_blocked_link() {
         cluster.start_nodes([0]).await;
         sleep_seconds(120).await;
         assert_eq!(cluster.commit_row(0, "lab", "row").await.status, 200);
+        let verdict = cluster.get_node(2).node.get_cluster_status().await.verdict;
+        assert_eq!(verdict.reason.contains("cannot reach node"), is_link_blocked, "{verdict:?}");
         cluster.get_node(0).node.is_ready()
     };
     assert!(is_ready_after_restart(false).await);
-    assert!(is_ready_after_restart(true).await, "known issue: the node is unready after 120 s");
+    assert!(is_ready_after_restart(true).await, "the node is unready after 120 s");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn brownout_of_delayed_writes_starts_no_takeover() {
     let count_takeovers = async |profile| {
         let (cluster, _traffic) = start_loaded_cluster(5, 0, Layout::Shared).await;
@@ -108,14 +111,13 @@ async fn brownout_of_delayed_writes_starts_no_takeover() {
     };
     let standard = FaultProfile::STANDARD;
     assert_eq!(count_takeovers(standard).await, 0);
-    for held_write_probability in [0.7, 0.6, 0.8] {
+    for held_write_probability in [0.7, 0.6, 0.8, 0.3, 0.4, 0.5, 0.9, 0.97] {
         let count = count_takeovers(FaultProfile { held_write_probability, ..standard }).await;
-        assert_eq!(count, 0, "known issue: takeovers at {held_write_probability}");
+        assert_eq!(count, 0, "takeovers at {held_write_probability}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn full_restart_meets_the_bound_with_one_write_a_second_to_each_key() {
     let measure_outage = async |key_write_interval_ms, seed| {
         let cluster = TestCluster::start_with_seed(15, create_options(Layout::Shared), seed).await;
@@ -129,6 +131,23 @@ async fn full_restart_meets_the_bound_with_one_write_a_second_to_each_key() {
     assert!(measure_outage(0.0, 1).await < MAX_OUTAGE);
     for seed in 1..=10 {
         let outage = measure_outage(1000.0, seed).await;
-        assert!(outage < MAX_OUTAGE, "known issue: seed {seed}: a commit took {outage:?}");
+        assert!(outage < MAX_OUTAGE, "seed {seed}: a commit took {outage:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn evicted_node_rejoins_after_a_lost_database_id_was_replaced() {
+    for pause_seconds in [12, 600] {
+        let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+        cluster.create_tenant(0, "lab").await;
+        cluster.store.overwrite_object("cluster/id", None);
+        cluster.drain_and_stop_node(0).await;
+        cluster.start_nodes([0]).await;
+        cluster.get_node(1).process.pause();
+        sleep_seconds(pause_seconds).await;
+        cluster.get_node(1).process.resume();
+        sleep_seconds(10).await;
+        assert!(cluster.get_node(1).node.is_ready(), "after {pause_seconds} s");
+        assert_eq!(cluster.commit_row(1, "lab", "row").await.status, 200);
     }
 }
