@@ -168,7 +168,11 @@ impl ExportLayout {
         table: &arrow_schema::Schema,
     ) -> Result<Operation> {
         let mut take_key = |name: &String| Some(fields.remove(name)?.as_str()?.to_owned());
-        let keys = (take_key(&self.id_column), self.edge_columns.each_ref().map(take_key));
+        let id = take_key(&self.id_column);
+        // A row has a cell in one of these columns only if the user has added that field.
+        let edge_keys =
+            self.edge_columns.each_ref().map(|name| id.is_none().then(|| take_key(name)).flatten());
+        let keys = (id, edge_keys);
         let overflow = match fields.remove(&self.overflow_column) {
             None => Ok(Fields::new()),
             Some(Value::String(text)) => lantern_api::parse_json(text.as_bytes()),
