@@ -137,3 +137,20 @@ def test_decoded_json_column_with_only_strings_is_an_error_that_names_the_flag(e
 def test_added_column_with_the_name_of_an_edge_key_is_a_field(export, name):
     pd.read_parquet(export.path).iloc[:3].assign(**{name: "added"}).to_parquet(export.path)
     assert export.import_rows() == {row_id: {**fields, name: "added"} for row_id, fields in ROWS.items()}
+
+
+@pytest.mark.parametrize("name", ["id", "flag", "label"])
+def test_partitioned_export_keeps_its_partition_column(export, name):
+    table, export.path = pq.read_table(export.path), export.path.with_name("partitions")
+    pq.write_to_dataset(table, export.path, partition_cols=[name])
+    assert export.import_file() == export.read_tenant()
+
+
+def test_partition_by_a_string_of_digits_needs_a_column_type(export, tenant):
+    tenant.commit(Transaction().patch("a", {"zip": "12345"}))
+    export.write_file()
+    table, export.path = pq.read_table(export.path), export.path.with_name("partitions")
+    pq.write_to_dataset(table, export.path, partition_cols=["zip"])
+    with pytest.raises(ValueError, match='"zip=string"'):
+        export.import_file()
+    assert export.import_file("--column-type=zip=string") == export.read_tenant()

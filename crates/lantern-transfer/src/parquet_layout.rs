@@ -129,6 +129,19 @@ impl ExportLayout {
         }
     }
 
+    /// Fails if `cell`, whose type was inferred from a directory's name, may have had another.
+    pub(crate) fn check_partition(&self, name: &str, cell: &Value) -> Result<()> {
+        let other_type = match self.field_columns.get(name) {
+            Some(ColumnContent::Json) => "json",
+            Some(ColumnContent::Other) if cell.is_number() => "number",
+            _ => return Ok(()),
+        };
+        bail!(
+            "the partition {name:?} has lost the type of the export's column; pass --column-type \
+             \"{name}=string\" or \"{name}={other_type}\""
+        )
+    }
+
     /// Gives `value`, a cell of `column` in `table`, the type that the export wrote.
     pub(crate) fn restore_cell(
         &self,

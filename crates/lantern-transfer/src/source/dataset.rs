@@ -123,7 +123,7 @@ impl Dataset {
         for index in indexes {
             let file = &self.files[index];
             let partition_fields = self.parse_partitions(file).context(file.name.clone())?;
-            let result = self.read_file(index, &mut |mut chunk| {
+            let result = self.read_file(index, &partition_fields, &mut |mut chunk| {
                 chunk.progress = (index as f64 + chunk.progress) / self.files.len() as f64;
                 sink(file, add_fields(chunk, partition_fields.clone()))
             });
@@ -132,11 +132,20 @@ impl Dataset {
         Ok(())
     }
 
-    fn read_file(&self, index: usize, sink: ChunkSink) -> Result<()> {
+    fn read_file(
+        &self,
+        index: usize,
+        partition_fields: &[PartitionField],
+        sink: ChunkSink,
+    ) -> Result<()> {
         let file = &self.files[index];
         match (file.format, &self.tables[index]) {
             (Format::Jsonl, _) => jsonl::read_chunks(file, &self.schema, sink),
-            (Format::Parquet, _) => parquet::read_chunks(file, &self.arguments, &self.schema, sink),
+            (Format::Parquet, _) => {
+                let cells = (partition_fields.iter())
+                    .filter_map(|field| Some((field.name.clone(), field.value.clone()?)));
+                parquet::read_chunks(file, &self.arguments, &self.schema, cells.collect(), sink)
+            }
             (Format::Csv, Some(table)) => table.read_chunks(file, &self.column_types, sink),
             (Format::Csv, None) => Ok(()),
         }

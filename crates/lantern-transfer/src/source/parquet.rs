@@ -189,6 +189,7 @@ pub(super) fn read_chunks(
     file: &InputFile,
     arguments: &ImportArguments,
     schema: &Schema,
+    partition_cells: Fields,
     sink: ChunkSink,
 ) -> Result<()> {
     let metadata = read_metadata(file)?;
@@ -198,7 +199,14 @@ pub(super) fn read_chunks(
         column_types: vector_types.chain(arguments.column_type.iter().cloned()).collect(),
         layout: ExportLayout::read_from_schema(metadata.schema())?,
         generates_ids: arguments.generate_ids,
+        partition_cells,
     });
+    for (name, cell) in &converter.partition_cells {
+        let has_type = converter.column_types.contains_key(name);
+        if let Some(layout) = converter.layout.as_ref().filter(|_| !has_type) {
+            layout.check_partition(name, cell)?;
+        }
+    }
     let columns = metadata.parquet_schema().root_schema().get_fields();
     let column_indexes = (metadata.schema().fields().iter().enumerate())
         .filter(|(index, field)| {
@@ -243,6 +251,8 @@ struct RowConverter {
     /// Present if `lantern export` wrote the file.
     layout: Option<ExportLayout>,
     generates_ids: bool,
+    /// The columns that a writer has moved to the names of directories.
+    partition_cells: Fields,
 }
 
 impl RowConverter {
@@ -262,6 +272,9 @@ impl RowConverter {
         }
         match &self.layout {
             Some(layout) => {
+                for (name, cell) in &self.partition_cells {
+                    fields.entry(name).or_insert_with(|| cell.clone());
+                }
                 layout.restore_operation(fields, batch.schema_ref()).map(Record::Operation)
             }
             None if self.generates_ids => {
