@@ -34,6 +34,7 @@ PendingCommit = TypeVar("PendingCommit", bound=Future[Any] | asyncio.Task[Any])
 BATCH_BYTES = 2 << 20
 DEFAULT_CONCURRENCY = 8
 MAX_OPERATION_COUNT = 10_000
+EDGE_KEYS = ("source", "label", "target")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -125,9 +126,10 @@ class Load:
 
     def _iterate_batches(self) -> Iterator[Batch]:
         batch = Batch()
+        row_keys = () if "id_field" in self._options else ("id",)
         for kind, records, add_record in [
-            ("row", iterate_records(self._rows, self._vector_fields), self._add_row),
-            ("edge", iterate_records(self._options.get("edges", ()), ()), self._add_edge),
+            ("row", iterate_records(self._rows, self._vector_fields, row_keys), self._add_row),
+            ("edge", iterate_records(self._options.get("edges", ()), (), EDGE_KEYS), self._add_edge),
         ]:
             for index, record in enumerate(records):
                 try:

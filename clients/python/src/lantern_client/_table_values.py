@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 # The key under which `lantern export` describes its columns, in Arrow's metadata and in `DataFrame.attrs`.
@@ -13,11 +13,18 @@ JSON_EXTENSION_NAME = "arrow.json"
 class RecordConverter:
     """Converts the records of one table. `types` has the Arrow type of each column, or `None`."""
 
-    def __init__(self, types: Mapping[str, Any], layout_text: str | bytes | None) -> None:
+    def __init__(
+        self, types: Mapping[str, Any], layout_text: str | bytes | None, default_keys: Collection[str]
+    ) -> None:
+        """`default_keys` are the key columns that the caller has not named."""
         layout = json.loads(layout_text or "{}")
         self._json_types = {name: value for name, value in types.items() if JSON_EXTENSION_NAME in str(value)}
         self._exported_contents: dict[str, str] = layout.get("field_columns", {})
         self._overflow_column: str | None = layout.get("overflow_column")
+        for column in (layout.get("id_column", ""), *layout.get("edge_columns", ())):
+            if column in types and column != (key := column.lstrip("_")) and key in default_keys:
+                remedy = f"pass id_field={column!r}" if key == "id" else "use `lantern import`"
+                raise ValueError(f"this export has a field {key!r}, so its key column is {column!r}; {remedy}")
 
     def check_column(self, name: str, cells: Iterable[Any]) -> None:
         """Raises `ValueError` if the strings among the non-missing `cells` may be JSON text or decoded values."""

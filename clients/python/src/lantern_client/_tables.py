@@ -21,13 +21,15 @@ class ArrowStream(Protocol):
 Records = Iterable[Mapping[str, Any]] | ArrowStream
 
 
-def iterate_records(source: Any, vector_fields: Collection[str]) -> Iterator[Mapping[str, Any]]:
+def iterate_records(
+    source: Any, vector_fields: Collection[str], default_keys: Collection[str]
+) -> Iterator[Mapping[str, Any]]:
     """Yields each record of `source`. A table's missing cells are left out."""
     pandas = sys.modules.get("pandas")
     if pandas and isinstance(source, pandas.DataFrame):
-        yield from _iterate_data_frame(pandas, source, vector_fields)
+        yield from _iterate_data_frame(pandas, source, vector_fields, default_keys)
     elif hasattr(source, "__arrow_c_stream__"):
-        yield from _iterate_arrow_stream(source, vector_fields)
+        yield from _iterate_arrow_stream(source, vector_fields, default_keys)
     else:
         yield from source
 
@@ -38,12 +40,14 @@ def _check_column_names(names: list[str]) -> list[str]:
     return names
 
 
-def _iterate_data_frame(pandas: Any, frame: Any, vector_fields: Collection[str]) -> Iterator[dict[str, Any]]:
+def _iterate_data_frame(
+    pandas: Any, frame: Any, vector_fields: Collection[str], default_keys: Collection[str]
+) -> Iterator[dict[str, Any]]:
     if index_names := [name for name in frame.index.names if name is not None and name not in frame.columns]:
         frame = frame.reset_index(index_names)
     names = _check_column_names([str(name) for name in frame.columns])
     types = {name: getattr(dtype, "pyarrow_dtype", None) for name, dtype in zip(names, frame.dtypes, strict=True)}
-    converter = RecordConverter(types, frame.attrs.get(EXPORT_METADATA_KEY))
+    converter = RecordConverter(types, frame.attrs.get(EXPORT_METADATA_KEY), default_keys)
     for name, (_, column) in zip(names, frame.items(), strict=True):
         converter.check_column(name, _iterate_present_cells(column))
     for cells in frame.itertuples(index=False, name=None):
@@ -59,11 +63,13 @@ def _iterate_present_cells(column: Any) -> Iterator[Any]:
     yield from column.dropna()
 
 
-def _iterate_arrow_stream(stream: ArrowStream, vector_fields: Collection[str]) -> Iterator[dict[str, Any]]:
+def _iterate_arrow_stream(
+    stream: ArrowStream, vector_fields: Collection[str], default_keys: Collection[str]
+) -> Iterator[dict[str, Any]]:
     reader = importlib.import_module("pyarrow").RecordBatchReader.from_stream(stream)
     names = _check_column_names(reader.schema.names)
     layout_text = (reader.schema.metadata or {}).get(EXPORT_METADATA_KEY.encode())
-    converter = RecordConverter(dict(zip(names, reader.schema.types, strict=True)), layout_text)
+    converter = RecordConverter(dict(zip(names, reader.schema.types, strict=True)), layout_text, default_keys)
     for batch in reader:
         for offset in range(0, len(batch), SLICE_ROW_COUNT):
             rows = batch.slice(offset, SLICE_ROW_COUNT)
