@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
@@ -21,6 +22,11 @@ class RecordConverter:
         self._json_types = {name: value for name, value in types.items() if JSON_EXTENSION_NAME in str(value)}
         self._exported_contents: dict[str, str] = layout.get("field_columns", {})
         self._overflow_column: str | None = layout.get("overflow_column")
+        if not layout and (names := [name for name in types if re.fullmatch("_+overflow", name)]):
+            raise ValueError(
+                f"column {names[0]!r} shows that this is an export, but the metadata with its column types is "
+                "missing; restore DataFrame.attrs, or decode its JSON columns and drop that column"
+            )
         for column in (layout.get("id_column", ""), *layout.get("edge_columns", ())):
             if column in types and column != (key := column.lstrip("_")) and key in default_keys:
                 remedy = f"pass id_field={column!r}" if key == "id" else "use `lantern import`"

@@ -1,6 +1,7 @@
 """Reads pandas and Arrow tables as rows. Neither library is imported unless the caller passes one of its tables."""
 
 import importlib
+import json
 import sys
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, Protocol
@@ -68,7 +69,9 @@ def _iterate_arrow_stream(
 ) -> Iterator[dict[str, Any]]:
     reader = importlib.import_module("pyarrow").RecordBatchReader.from_stream(stream)
     names = _check_column_names(reader.schema.names)
-    layout_text = (reader.schema.metadata or {}).get(EXPORT_METADATA_KEY.encode())
+    metadata = reader.schema.metadata or {}
+    attributes = json.loads(metadata.get(b"PANDAS_ATTRS", "{}"))
+    layout_text = metadata.get(EXPORT_METADATA_KEY.encode()) or attributes.get(EXPORT_METADATA_KEY)
     converter = RecordConverter(dict(zip(names, reader.schema.types, strict=True)), layout_text, default_keys)
     for batch in reader:
         for offset in range(0, len(batch), SLICE_ROW_COUNT):
