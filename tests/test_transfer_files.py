@@ -118,3 +118,12 @@ def test_unambiguous_csv_file_needs_no_format_flag(run_command, tenant, tmp_path
     (tmp_path / "rows.csv").write_text(content)
     run_command("import", "--generate-ids", "rows.csv")
     assert tenant.query({"type": "count"}, linearizable=True)["results"][0]["count"] == 2
+
+
+def test_column_type_applies_to_key_columns_and_declared_fields(run_command, tenant, tmp_path):
+    tenant.put_schema({"text": {"notes": {}, "authors": {}}})
+    (tmp_path / "rows.csv").write_text("id,notes,authors\n" + 2 * '1,private,"[""Ada""]"\n')
+    flags = [f"--column-type={option}" for option in ("id=skip", "notes=skip", "authors=json")]
+    run_command("import", "--generate-ids", *flags, "rows.csv")
+    lines = run_command("export").splitlines()[1:-1]
+    assert [json.loads(line)["fields"] for line in lines] == 2 * [{"authors": ["Ada"]}]

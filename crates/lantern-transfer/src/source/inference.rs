@@ -35,7 +35,9 @@ const INFERRED_TYPES: [ColumnType; 10] = [
 ];
 
 pub(super) struct TableInference {
-    /// The types that the schema and `--column-type` give.
+    /// The types from `--column-type`, which precede those of keys and declared fields.
+    overrides: Vec<(String, ColumnType)>,
+    /// The types that the schema gives.
     known_types: Vec<(String, ColumnType)>,
     column_indexes: BTreeMap<String, usize>,
     columns: Vec<ColumnInference>,
@@ -47,9 +49,9 @@ impl TableInference {
     pub(super) fn new(schema: &Schema, overrides: &[(String, ColumnType)]) -> Self {
         let known_types = (schema.text.keys().map(|name| (name.clone(), ColumnType::String)))
             .chain(schema.vectors.keys().map(|name| (name.clone(), ColumnType::Vector)))
-            .chain(overrides.iter().cloned())
             .collect();
         Self {
+            overrides: overrides.to_vec(),
             known_types,
             column_indexes: BTreeMap::new(),
             columns: Vec::new(),
@@ -65,10 +67,14 @@ impl TableInference {
         key_names: &[&str],
         delimiter: u8,
     ) -> (String, usize) {
-        let known_column = (key_names.iter().map(|name| (*name, ColumnType::String)))
-            .chain(self.known_types.iter().map(|(name, known_type)| (name.as_str(), *known_type)))
-            .filter(|(known_name, _)| known_name.eq_ignore_ascii_case(name))
-            .min_by_key(|(known_name, _)| *known_name != name);
+        let known_column = (self
+            .overrides
+            .iter()
+            .map(|(name, known_type)| (name.as_str(), *known_type)))
+        .chain(key_names.iter().map(|name| (*name, ColumnType::String)))
+        .chain(self.known_types.iter().map(|(name, known_type)| (name.as_str(), *known_type)))
+        .filter(|(known_name, _)| known_name.eq_ignore_ascii_case(name))
+        .min_by_key(|(known_name, _)| *known_name != name);
         let (known_name, known_type) = known_column.unzip();
         let name = known_name.unwrap_or(name).to_owned();
         let index = *self.column_indexes.entry(name.clone()).or_insert_with(|| {
