@@ -127,3 +127,15 @@ def test_column_type_applies_to_key_columns_and_declared_fields(run_command, ten
     run_command("import", "--generate-ids", *flags, "rows.csv")
     lines = run_command("export").splitlines()[1:-1]
     assert [json.loads(line)["fields"] for line in lines] == 2 * [{"authors": ["Ada"]}]
+
+
+@pytest.mark.parametrize("line_index", [1, 2])
+def test_line_of_an_export_without_its_header_is_refused(run_command, tenant, tmp_path, line_index):
+    tenant.put_schema()
+    tenant.commit(Transaction().upsert("a", {"year": 1}).upsert_edge("a", "cites", "b"))
+    lines = run_command("export").splitlines()
+    (tmp_path / "part.jsonl").write_text(lines[line_index])
+    assert "lacks the export's header" in get_error(run_command, "import", "part.jsonl")
+    (tmp_path / "part.jsonl").write_text("\n".join([lines[0], lines[line_index], '{"lantern_export_end":1}']))
+    run_command("import", "part.jsonl")
+    assert run_command("export").splitlines()[1:] == lines[1:]

@@ -30,7 +30,7 @@ pub(super) fn read_chunks(file: &InputFile, schema: &Schema, sink: ChunkSink) ->
     let (mut reader, handle) = file.open_text()?;
     let mut chunks = ChunkBuilder::new(handle, sink, move |line: Vec<u8>| match is_export {
         true => parse_operation(&line).map(Record::Operation),
-        false => parse_fields(&line, &schema).map(Record::Flat),
+        false => parse_fields(&line, &schema).and_then(reject_operation).map(Record::Flat),
     });
     let (mut record_count, mut trailer) = (0, None);
     let mut line = Vec::new();
@@ -83,6 +83,21 @@ fn split_array(text: &str) -> Result<Vec<(u64, &str)>> {
         (line_offset, &text[start..start + element.len()])
     };
     Ok(elements.into_iter().map(locate_element).collect())
+}
+
+/// Fails for a line of an export, which as a flat record would replace the fields of its row.
+fn reject_operation(fields: Fields) -> Result<Fields> {
+    let keys: &[&str] = match fields.get("op").and_then(Value::as_str) {
+        Some("upsert") => &["op", "id", "fields"],
+        Some("upsert_edge") => &["op", "source", "label", "target", "fields"],
+        _ => return Ok(fields),
+    };
+    ensure!(
+        fields.keys().any(|key| !keys.contains(&key.as_str())),
+        "the record is an operation of an export, but the file lacks the export's header; add that \
+         first line, and a last line {{\"lantern_export_end\":COUNT}} with the number of records"
+    );
+    Ok(fields)
 }
 
 fn parse_operation(line: &[u8]) -> Result<Operation> {
