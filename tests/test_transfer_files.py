@@ -139,3 +139,10 @@ def test_line_of_an_export_without_its_header_is_refused(run_command, tenant, tm
     (tmp_path / "part.jsonl").write_text("\n".join([lines[0], lines[line_index], '{"lantern_export_end":1}']))
     run_command("import", "part.jsonl")
     assert run_command("export").splitlines()[1:] == lines[1:]
+
+
+@pytest.mark.parametrize("log_name", ["_delta_log", ".hoodie"])
+def test_table_with_a_transaction_log_is_refused(run_command, tmp_path, log_name):
+    (tmp_path / "table" / log_name).mkdir(parents=True)
+    (tmp_path / "table/removed.jsonl").write_text('{"id": "deleted"}')
+    assert f"{log_name} is the log of a table" in get_error(run_command, "import", "table")

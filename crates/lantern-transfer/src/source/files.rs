@@ -50,8 +50,16 @@ pub(crate) fn list_files(arguments: &ImportArguments) -> Result<Vec<InputFile>> 
         }
         let earlier_file_count = files.len();
         let entries = WalkDir::new(path).min_depth(1).follow_links(true).sort_by_file_name();
-        for entry in entries.into_iter().filter_entry(|entry| !is_metadata(entry)) {
+        for entry in
+            entries.into_iter().filter_entry(|entry| is_table_log(entry) || !is_metadata(entry))
+        {
             let entry = entry?;
+            ensure!(
+                !is_table_log(&entry),
+                "{} is the log of a table whose files also hold deleted and outdated rows; write \
+                 the table's present rows to a Parquet file, and import that",
+                entry.path().display()
+            );
             if entry.file_type().is_file() {
                 files.push(create_file(entry.path(), entry.path().strip_prefix(path)?, None)?);
             }
@@ -63,6 +71,11 @@ pub(crate) fn list_files(arguments: &ImportArguments) -> Result<Vec<InputFile>> 
         "the input has 0 bytes; the program that wrote it may have failed"
     );
     Ok(files)
+}
+
+/// Returns whether `entry` is the transaction log of Delta Lake or Hudi.
+fn is_table_log(entry: &DirEntry) -> bool {
+    entry.file_name() == "_delta_log" || entry.file_name() == ".hoodie"
 }
 
 fn is_metadata(entry: &DirEntry) -> bool {
