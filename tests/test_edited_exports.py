@@ -154,3 +154,8 @@ def test_partition_by_a_string_of_digits_needs_a_column_type(export, tenant):
     with pytest.raises(ValueError, match='"zip=string"'):
         export.import_file()
     assert export.import_file("--column-type=zip=string") == export.read_tenant()
+
+
+def test_flags_override_the_schema_of_an_export(export):
+    schema, _ = export.import_file("--text=body:german", "--vector=v:2:euclidean")
+    assert (schema["text"]["body"]["language"], schema["vectors"]["v"]["metric"]) == ("german", "euclidean")

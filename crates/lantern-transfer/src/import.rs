@@ -88,13 +88,15 @@ async fn prepare_import(
         (description.iter().flat_map(|description| &description.indexing))
             .filter_map(|(name, progress)| Some((name.clone(), progress.vector?))),
     );
-    let declared_schema = arguments.read_schema(&default_schema)?;
-    let mut required_schema = declared_schema.clone();
+    let mut exported_schema = Schema::default();
     for file in &files {
         if let Some(schema) = read_export_schema(file).context(file.name.clone())? {
-            required_schema = merge_schemas(required_schema, schema);
+            exported_schema = merge_schemas(exported_schema, schema);
         }
     }
+    let declared_schema =
+        arguments.read_schema(&merge_schemas(default_schema, exported_schema.clone()))?;
+    let required_schema = merge_schemas(exported_schema, declared_schema.clone());
     let schema = merge_schemas(existing_schema.clone(), required_schema.clone());
     let dataset = Dataset::scan_files(files, arguments, schema)?;
     check_declared_fields(&dataset, &declared_schema, &existing_schema)?;
