@@ -285,3 +285,18 @@ def test_equal_documents_keep_their_count_if_the_retry_has_another_order(cluster
         proxy.is_delayed = lambda body: False
         row_ids = store.add_texts(["b", "a"]) + store.add_texts(["c", "a"])
     assert len(set(row_ids)) == tenant.describe()["row_count"] == 4
+
+
+@pytest.mark.parametrize("deletes_last", [False, True])
+def test_late_commit_does_not_undo_a_later_addition_or_deletion(cluster, tenant, deletes_last):
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        store = LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings())
+        calls = [lambda: store.delete(["a"]), lambda: store.add_texts(["log"], ids=["a"])]
+        first_call, second_call = reversed(calls) if deletes_last else calls
+        proxy.is_delayed = lambda body: True
+        with pytest.raises(UnknownOutcomeError):
+            first_call()
+        proxy.is_delayed = lambda body: False
+        second_call()
+        proxy.deliver_commits()
+    assert tenant.describe()["row_count"] == (0 if deletes_last else 1)

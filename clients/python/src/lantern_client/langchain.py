@@ -184,6 +184,8 @@ class LanternVectorStore(VectorStore):
         _reject_arguments(kwargs.keys() - {"filter"})
         reject_missing_restrictions(kwargs)
         filter: Filter | None = kwargs.get("filter")
+        commits = LoadCommits(self._tenant, self._tenant._look_up_incarnation())
+        resolve_failed_loads(self._tenant, commits)
         for batch in self._iterate_id_batches(ids, filter):
             transaction = Transaction()
             if filter is None:
@@ -191,7 +193,10 @@ class LanternVectorStore(VectorStore):
                     transaction.delete(row_id)
             else:
                 transaction.delete_where({"$and": [{"$id": {"$in": batch}}, filter]}, max_rows=len(batch))
-            self._tenant.commit(transaction)
+            try:
+                commit_batch(self._tenant, commits, commits.bind_transaction(transaction))
+            finally:
+                commits.record_unknown_outcomes()
         return True
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
