@@ -67,6 +67,7 @@ def _iterate_present_cells(column: Any) -> Iterator[Any]:
 def _iterate_arrow_stream(
     stream: ArrowStream, vector_fields: Collection[str], default_keys: Collection[str]
 ) -> Iterator[dict[str, Any]]:
+    range_index = _find_range_index(stream)
     reader = importlib.import_module("pyarrow").RecordBatchReader.from_stream(stream)
     names = _check_column_names(reader.schema.names)
     metadata = reader.schema.metadata or {}
@@ -79,7 +80,21 @@ def _iterate_arrow_stream(
             columns = [_read_arrow_column(rows[name], name in vector_fields) for name in names]
             for cells in zip(*columns, strict=True):
                 record = {name: cell for name, cell in zip(names, cells, strict=True) if cell is not None}
+                record.update((name, next(values)) for name, values in range_index.items())
                 yield converter.convert_record(record)
+
+
+def _find_range_index(table: Any) -> dict[str, Iterator[int]]:
+    """Returns the values of a named `RangeIndex`, which pandas writes only to the metadata of a pyarrow table."""
+    metadata = getattr(getattr(table, "schema", None), "pandas_metadata", None) or {}
+    match metadata.get("index_columns"):
+        case [{"kind": "range", "name": str(name)} as index] if name not in table.schema.names:
+            if not hasattr(table, "num_rows"):
+                raise ValueError(f"the index {name!r} is only in the metadata of this reader; pass read_all() of it")
+            values = range(index["start"], index["stop"], index["step"])
+            # A selection of rows keeps the metadata, which pandas then ignores too.
+            return {name: iter(values)} if len(values) == table.num_rows else {}
+    return {}
 
 
 def _read_arrow_column(column: Any, is_vector_field: bool) -> Any:

@@ -20,6 +20,7 @@ mod literal;
 mod number;
 mod numeric_codes;
 mod parquet;
+mod range_index;
 mod tokenizer;
 
 use std::{fmt, fs::File, io::Seek};

@@ -20,6 +20,7 @@ use super::{
     Chunk, ChunkSink, ColumnType, ColumnTypes, InputFile, Location, MAX_CHUNK_BYTES,
     MAX_CHUNK_RECORD_COUNT, Record,
     arrow_value::{ColumnConverter, get_list},
+    range_index::RangeIndex,
 };
 use crate::{
     ImportArguments,
@@ -135,6 +136,7 @@ pub(super) fn check_columns(
              --column-type NAME=json for each column that has become JSON text"
         );
     }
+    names.extend(RangeIndex::read_from_metadata(&metadata).map(|index| index.name));
     Ok(names)
 }
 
@@ -200,6 +202,7 @@ pub(super) fn read_chunks(
         layout: ExportLayout::read_from_schema(metadata.schema())?,
         generates_ids: arguments.generate_ids,
         partition_cells,
+        range_index: RangeIndex::read_from_metadata(&metadata),
     });
     for (name, cell) in &converter.partition_cells {
         let has_type = converter.column_types.contains_key(name);
@@ -230,7 +233,8 @@ pub(super) fn read_chunks(
             let (first_row, converter) = (read_row_count + 1, converter.clone());
             read_row_count += rows.num_rows() as u64;
             let parse_records = Box::new(move || {
-                let records = (0..rows.num_rows()).map(|index| converter.convert_row(&rows, index));
+                let records = (0..rows.num_rows())
+                    .map(|index| converter.convert_row(&rows, index, first_row - 1));
                 (first_row..).map(Location::Row).zip(records).collect()
             });
             sink(Chunk {
@@ -253,6 +257,7 @@ struct RowConverter {
     generates_ids: bool,
     /// The columns that a writer has moved to the names of directories.
     partition_cells: Fields,
+    range_index: Option<RangeIndex>,
 }
 
 impl RowConverter {
@@ -260,8 +265,14 @@ impl RowConverter {
         self.column_types.get(field.name()) == Some(&ColumnType::Skip)
     }
 
-    fn convert_row(&self, batch: &RecordBatch, index: usize) -> Result<Record> {
+    /// `batch_offset` is the number of rows in the file before `batch`.
+    fn convert_row(&self, batch: &RecordBatch, index: usize, batch_offset: u64) -> Result<Record> {
         let mut fields = Fields::new();
+        if let Some(range @ RangeIndex { name, .. }) = &self.range_index {
+            let column_type = self.column_types.get(name).unwrap_or(&ColumnType::Number);
+            let text = range.get_value(batch_offset + index as u64).to_string();
+            fields.extend(column_type.parse_cell(name, &text)?.map(|value| (name.clone(), value)));
+        }
         let columns = batch.schema_ref().fields().iter().zip(batch.columns());
         for (field, column) in columns.clone().filter(|(field, _)| !self.is_skipped(field)) {
             let value = (self.convert_cell(field, column, index, batch.schema_ref()))
