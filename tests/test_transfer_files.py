@@ -146,3 +146,10 @@ def test_table_with_a_transaction_log_is_refused(run_command, tmp_path, log_name
     (tmp_path / "table" / log_name).mkdir(parents=True)
     (tmp_path / "table/removed.jsonl").write_text('{"id": "deleted"}')
     assert f"{log_name} is the log of a table" in get_error(run_command, "import", "table")
+
+
+def test_tsv_with_a_quoted_cell_and_escapes_needs_a_quoting(run_command, tmp_path):
+    (tmp_path / "rows.tsv").write_text('id\ttitle\tbody\na\t"Hello, world"\tx\\ny\n')
+    assert "--quoting backslash" in get_error(run_command, "import", "rows.tsv")
+    run_command("import", "--quoting=backslash", "rows.tsv")
+    assert json.loads(run_command("export").splitlines()[1])["fields"] == {"title": '"Hello, world"', "body": "x\ny"}

@@ -108,19 +108,21 @@ impl Dialect {
             }
             Ok(())
         })?;
-        let has_escapes = has_null_marker && !has_invalid_escape && invalid_row_count == 0;
+        let may_have_escapes = (has_null_marker || first_escape_line.is_some())
+            && !has_invalid_escape
+            && invalid_row_count == 0;
         if let Some(line) = first_quote_line {
             match self.classify_quotes(file, invalid_row_count)? {
                 QuoteUsage::Literal => {}
-                QuoteUsage::Enclosing if !has_escapes => return Ok(Quoting::Double),
+                QuoteUsage::Enclosing if !may_have_escapes => return Ok(Quoting::Double),
                 _ => bail!(
                     "line {line}: a quote is ambiguous; pass --quoting double if quotes enclose \
                      cells, as DuckDB and pandas write them, or --quoting {} if they are text",
-                    if has_escapes { "backslash" } else { "none" }
+                    if may_have_escapes { "backslash" } else { "none" }
                 ),
             }
         }
-        if has_escapes {
+        if may_have_escapes && has_null_marker {
             return Ok(Quoting::Backslash);
         }
         if let Some(line) = first_escape_line.filter(|_| !has_invalid_escape) {
