@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from lantern_client import Transaction
+from lantern_client import LoadError, Transaction
 
 
 @pytest.mark.parametrize("path", ["/dev/fd/1", "/proc/self/fd/1", "link"])
@@ -153,3 +153,16 @@ def test_tsv_with_a_quoted_cell_and_escapes_needs_a_quoting(run_command, tmp_pat
     assert "--quoting backslash" in get_error(run_command, "import", "rows.tsv")
     run_command("import", "--quoting=backslash", "rows.tsv")
     assert json.loads(run_command("export").splitlines()[1])["fields"] == {"title": '"Hello, world"', "body": "x\ny"}
+
+
+def test_skip_invalid_skips_exactly_the_records_that_a_node_rejects(run_command, tenant, tmp_path):
+    largest_text = "\n" * ((2**20 - len('{"a":"","b":1}')) // 2)
+    deepest_list = json.loads("[" * 60 + "]" * 60)
+    values = [largest_text + "x", [deepest_list], largest_text, deepest_list]
+    records = [{"id": index, "a": value, "b": 1} for index, value in enumerate(values)]
+    (tmp_path / "rows.jsonl").write_text("\n".join(map(json.dumps, records)))
+    assert "skipped 2 invalid records" in get_error(run_command, "import", "--skip-invalid", "rows.jsonl")
+    assert tenant.describe()["row_count"] == 2
+    for record in records[:2]:
+        with pytest.raises(LoadError, match="limit_exceeded"):
+            tenant.load([record])

@@ -5,8 +5,8 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use lantern_api::{
-    Fields, Operation, Schema, Upsert, UpsertEdge, VectorEncoding, abbreviate_text, check_limit,
-    encode_vector_bytes,
+    Fields, MAX_FIELDS_DEPTH, Operation, Schema, Upsert, UpsertEdge, VectorEncoding,
+    abbreviate_text, check_limit, encode_vector_bytes,
     limits::{MAX_ID_BYTES, MAX_REQUEST_ID_BYTES, MAX_ROW_BYTES},
 };
 use serde_json::Value;
@@ -225,13 +225,12 @@ fn take_id(fields: &mut Fields, key: &str) -> Result<Option<String>> {
     }
 }
 
-/// Checks the declared fields, encodes vectors as base64, and returns a lower bound of the stored
-/// size, so that no row is rejected here that a node would accept.
+/// Checks the declared fields, encodes vectors as base64, and returns the stored size.
 fn prepare_fields(fields: &mut Fields, schema: &Schema) -> Result<usize> {
     for path in schema.text.keys() {
         lantern_api::visit_text_values(path, fields, &mut |_| ())?;
     }
-    let mut row_bytes = 0;
+    let (mut row_bytes, mut member_count) = (0, 0);
     for (name, value) in fields {
         if let Some(field) = schema.vectors.get(name) {
             if let Some(text) = value.as_str().filter(|text| is_number_list(text)) {
@@ -251,9 +250,19 @@ fn prepare_fields(fields: &mut Fields, schema: &Schema) -> Result<usize> {
             }
             continue;
         }
-        row_bytes += name.len() + value.as_str().map_or_else(|| value.to_string().len(), str::len);
+        check_limit("the nesting depth of the record", 1 + measure_depth(value), MAX_FIELDS_DEPTH)?;
+        row_bytes += serde_json::to_vec(name)?.len() + ":".len() + serde_json::to_vec(value)?.len();
+        member_count += 1;
     }
-    Ok(row_bytes)
+    Ok(row_bytes + "{}".len() + member_count.max(1) - 1)
+}
+
+fn measure_depth(value: &Value) -> usize {
+    match value {
+        Value::Array(elements) => 1 + elements.iter().map(measure_depth).max().unwrap_or(0),
+        Value::Object(fields) => 1 + fields.values().map(measure_depth).max().unwrap_or(0),
+        _ => 0,
+    }
 }
 
 /// Tells a list of numbers from base64 by a bracket, sign, point or separator in its first number.
