@@ -1,8 +1,12 @@
 """Values of Parquet files that a conversion could lose or change."""
 
 import json
+import subprocess
+from datetime import UTC, datetime
+from decimal import Decimal
 
 import pandas as pd
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -19,3 +23,17 @@ def test_named_range_index_is_a_field(run_command, tenant, tmp_path, values, use
     tenant.put_schema()
     tenant.load(pq.read_table(path)) if uses_load else run_command("import", path)
     assert read_fields(run_command) == [{"invoice": value} for value in values]
+
+
+def test_timestamp_whose_local_year_is_10000_is_stored_in_utc(run_command, tmp_path):
+    column = pa.array([datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)], pa.timestamp("us", "Europe/Berlin"))
+    pq.write_table(pa.table({"id": ["a"], "valid_to": column}), tmp_path / "rows.parquet")
+    run_command("import", "rows.parquet")
+    assert read_fields(run_command) == [{"valid_to": "9999-12-31T23:59:59Z"}]
+
+
+def test_decimal_that_would_be_read_back_with_other_digits_is_refused(run_command, tmp_path):
+    pq.write_table(pa.table({"id": ["a"], "amount": [Decimal("90071992547409.91")]}), tmp_path / "rows.parquet")
+    with pytest.raises(subprocess.CalledProcessError) as error:
+        run_command("import", "rows.parquet")
+    assert '"amount=string"' in error.value.stderr

@@ -12,7 +12,7 @@ use arrow_schema::{DataType, Field};
 use lantern_api::Fields;
 use serde_json::{Number, Value};
 
-use super::{ColumnType, number::is_exact, parse_exact_json};
+use super::{ColumnType, number::has_same_digits, parse_exact_json};
 
 /// Converts the values of one top-level column.
 pub(super) struct ColumnConverter<'a> {
@@ -128,6 +128,15 @@ impl ColumnConverter<'_> {
                 let date = array.as_primitive::<Date64Type>().value_as_date(index);
                 return Ok(date.context("the date is out of range")?.to_string());
             }
+            DataType::Timestamp(unit, Some(_)) => {
+                let text = format_with_arrow(array, index)?;
+                if !text.starts_with(['+', '-']) {
+                    return Ok(text);
+                }
+                // The local year has more than four digits or a sign, so filters would see no instant.
+                let utc_type = DataType::Timestamp(*unit, Some("+00:00".into()));
+                return format_with_arrow(&arrow_cast::cast(&array.slice(index, 1), &utc_type)?, 0);
+            }
             DataType::Binary => array.as_binary::<i32>().value(index),
             DataType::LargeBinary => array.as_binary::<i64>().value(index),
             DataType::BinaryView => array.as_binary_view().value(index),
@@ -161,7 +170,7 @@ impl ColumnConverter<'_> {
             text
         };
         match digits.parse::<Number>() {
-            Ok(number) if is_exact(&number, digits) => Ok(number.into()),
+            Ok(number) if has_same_digits(&number, digits) => Ok(number.into()),
             _ => bail!(
                 "the decimal {text} has more digits than a 64-bit number; pass --column-type \
                  \"{name}=string\" to keep them, or \"{name}=number\" to round",

@@ -65,6 +65,11 @@ pub(super) fn is_exact(number: &Number, text: &str) -> bool {
         || digits == extract_significant_digits(&format!("{float:.*e}", digits.len() - 1))
 }
 
+/// Like [`is_exact`] for a decimal, which unlike a printed float must be read back with its digits.
+pub(super) fn has_same_digits(number: &Number, text: &str) -> bool {
+    extract_significant_digits(&number.to_string()) == extract_significant_digits(text)
+}
+
 fn extract_significant_digits(text: &str) -> String {
     let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
     let mut digits = mantissa.trim_matches(|digit| !matches!(digit, '1'..='9')).to_owned();
