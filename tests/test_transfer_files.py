@@ -72,6 +72,9 @@ def test_header_with_unnamed_columns_is_not_skipped(run_command, tenant, tmp_pat
         "{'p': [555 1234]}",
         "[[555 1234], [555 9876]]",
         "{'p': [555 1234, 555 9876]}",
+        "[{'zip': 01234}, {'zip': 12345}]",
+        "{'x': inf}",
+        "{'x': 1000000000000000000000000000001}",
         r"{'name': 'O\'Neil', 'p': [555 1234]}",
     ],
 )

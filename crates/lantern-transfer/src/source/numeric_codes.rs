@@ -4,6 +4,7 @@
 use super::{
     ColumnType,
     literal::{is_tuple, split_at_strings},
+    number::is_exact,
 };
 
 /// What the spellings of a column's cells say about their meaning. A field named `*_cell` describes
@@ -114,12 +115,14 @@ fn is_unsigned_number(text: &str) -> bool {
 fn starts_with_code(text: &str) -> bool {
     let terminators: &[char] =
         if text.starts_with(['[', '(']) { &['\'', '}'] } else { &[',', '}'] };
-    let mut elements = text
-        .split(terminators)
-        .next()
-        .unwrap_or_default()
-        .split(['[', ']', '(', ')', ','])
-        .map(str::trim);
+    let value = text.split(terminators).next().unwrap_or_default();
+    // `01234`, `inf` and an integer beyond 64 bits would be strings beside the numbers of other rows.
+    if value.parse::<f64>().is_ok_and(|float| !float.is_nan())
+        && !value.parse().is_ok_and(|number| is_exact(&number, value))
+    {
+        return true;
+    }
+    let mut elements = value.split(['[', ']', '(', ')', ',']).map(str::trim);
     elements.any(|element| {
         is_unsigned_number(element)
             && is_numeric_code(element)
