@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from datetime import date
 
 from lantern_client import Tenant, Transaction
-from lantern_client.types import Explanation, SearchQuery
+from lantern_client.types import Explanation, Filter, SearchQuery
 
 from .embedding import DIMENSIONS, Embedder
 from .papers import Paper, split_text
@@ -27,6 +27,11 @@ class Hit:
     title: str
     passage: str
     cited_titles: list[str]
+
+
+def create_chunk_filter(paper_id: str) -> Filter:
+    """A filter on the field `paper` would also match an id that spells the same timestamp."""
+    return {"$reachable": {"start": f"paper:{paper_id}", "steps": [{"direction": "in", "label": "part_of"}]}}
 
 
 class Library:
@@ -51,7 +56,7 @@ class Library:
         shared_fields = {"paper": paper.id, "authors": authors, "year": paper.year, "groups": groups}
         transaction = (
             Transaction()
-            .delete_where({"paper": paper.id}, max_rows=MAX_ROW_COUNT)
+            .delete_where(create_chunk_filter(paper.id), max_rows=MAX_ROW_COUNT)
             .delete_edges(source=paper_row_id, label="cites")
             .upsert(paper_row_id, {"title": paper.title, "authors": authors, "groups": groups})
         )
@@ -80,7 +85,7 @@ class Library:
             Transaction()
             .patch(f"paper:{paper_id}", increment={"access_revision": 1})
             .patch_where(
-                {"$or": [{"paper": paper_id}, {"$id": f"paper:{paper_id}"}]},
+                {"$or": [create_chunk_filter(paper_id), {"$id": f"paper:{paper_id}"}]},
                 add={"groups": added_groups},
                 remove={"groups": removed_groups},
                 max_rows=MAX_ROW_COUNT,

@@ -6,6 +6,7 @@ import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 # About 200 tokens of English, which fits the model's 256 together with a title.
 MAX_CHUNK_WORD_COUNT = 150
@@ -33,11 +34,18 @@ def read_papers(path: Path) -> Iterator[Paper]:
                 continue
             try:
                 record = json.loads(line)
-                cites = tuple(map(str, record.get("cites", ())))
-                authors, year = tuple(record.get("authors", ())), record.get("year")
+                cites = read_strings(record, "cites")
+                authors, year = read_strings(record, "authors"), record.get("year")
                 yield Paper(str(record["id"]), record.get("title", ""), record["body"], cites, authors, year)
             except (ValueError, KeyError, AttributeError) as error:
                 raise ValueError(f"{path}:{line_number}: expected an object with id and body: {error!r}") from error
+
+
+def read_strings(record: dict[str, Any], key: str) -> tuple[str, ...]:
+    value = record.get(key, [])
+    if not isinstance(value, list):
+        raise ValueError(f"{key} is {value!r}, expected a list")
+    return tuple(map(str, value))
 
 
 def parse_markdown(paper_id: str, text: str) -> Paper:

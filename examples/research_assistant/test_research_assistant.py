@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from lantern_client import Client
 from local_cluster import REPOSITORY
 from research_assistant.__main__ import parse_arguments, run_command
 from research_assistant.embedding import Embedder
@@ -99,6 +100,19 @@ def test_ingestion_fails_if_a_restore_undoes_a_paper(cluster, library, tenant, t
         run_command(parse_arguments())
 
 
+def test_papers_whose_ids_spell_one_timestamp_keep_their_chunks(library):
+    for paper_id in ("2024-03-04", "2024-03-04T00"):
+        library.replace_paper(Paper(paper_id, "Lift", "Wing lift."), ["lab"])
+    library.share_paper("2024-03-04", ["public"], [])
+    assert [library.count_passages("wing", [group])[0] for group in ("lab", "public")] == [2, 1]
+
+
+def test_authors_must_be_a_list(tmp_path):
+    (tmp_path / "a.jsonl").write_text('{"id": "a", "body": "", "authors": "Ada"}')
+    with pytest.raises(ValueError, match="expected a list"):
+        list(read_papers(tmp_path / "a.jsonl"))
+
+
 def test_markdown_with_byte_order_mark_and_crlf(tmp_path):
     (tmp_path / "a.md").write_bytes(b"\xef\xbb\xbf# Title\r\nSee [B](../b.md#part) and [C](https://c.example/c.md).")
     assert list(read_papers(tmp_path / "a.md")) == [Paper("a", "Title", "# Title\nSee B and C.", ("b",))]
@@ -113,6 +127,10 @@ def test_commands_of_the_readme(cluster):
     assert len(paper_ids) == 6
     assert "access" in paper_ids[:3]
     assert all((REPOSITORY / f"docs/{paper_id}.md").exists() for paper_id in paper_ids[:3])
+    page_ids = [f"paper:{page.stem}" for page in REPOSITORY.glob("docs/*.md")]
+    with Client(cluster.urls) as client:
+        reply = client.get_tenant("research").query({"type": "get", "ids": page_ids}, filter={"groups": "public"})
+    assert [row["id"] for row in reply["results"][0]["rows"]] == page_ids
 
 
 @pytest.mark.skipif("LANTERN_TEST_DATA" not in os.environ, reason="LANTERN_TEST_DATA does not name the Cranfield data")
