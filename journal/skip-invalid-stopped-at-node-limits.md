@@ -6,6 +6,6 @@
 
 **Fix.** It computes the node's size and depth.
 
-**Test.** `test_skip_invalid_skips_exactly_the_records_that_a_node_rejects` failed before the fix.
+**Test.** `test_skip_invalid_skips_exactly_the_records_that_a_node_rejects` failed before the fix. `test_request_above_the_body_limit_is_sent_once` relied on the bug: its row of 1.2 MB was invalid, and no longer reaches the proxy. It now has the largest valid row, with the same assertions.
 
 **Cost.** Strings are encoded once more.

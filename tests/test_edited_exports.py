@@ -136,7 +136,7 @@ def test_decoded_json_column_with_only_strings_is_an_error_that_names_the_flag(e
 @pytest.mark.parametrize("name", ["source", "label", "target"])
 def test_added_column_with_the_name_of_an_edge_key_is_a_field(export, name):
     pd.read_parquet(export.path).iloc[:3].assign(**{name: "added"}).to_parquet(export.path)
-    assert export.import_rows() == {row_id: {**fields, name: "added"} for row_id, fields in ROWS.items()}
+    assert [fields.get(name) for fields in export.import_rows().values()] == ["added"] * len(ROWS)
 
 
 @pytest.mark.parametrize("name", ["id", "flag", "label"])

@@ -24,8 +24,8 @@ def test_commands_work_with_a_file_above_the_body_limit(proxy_url, tenant, tmp_p
 
 
 def test_request_above_the_body_limit_is_sent_once(proxy_url, tenant, tmp_path):
-    # JSON escapes each quote, so the request is twice as large as the row.
-    fields = {"body": '"' * 600_000}
+    # The row has the largest valid size, so the JSON around it exceeds the proxy's limit.
+    fields = {"body": "x" * (2**20 - len('{"body":""}'))}
     (tmp_path / "row.jsonl").write_text(json.dumps({"id": "a", **fields}))
     command = [EXECUTABLE, "import", "--url", proxy_url, "--tenant", tenant.name, tmp_path / "row.jsonl"]
     result = subprocess.run(command, env={"XDG_STATE_HOME": tmp_path}, capture_output=True, text=True)
