@@ -300,3 +300,12 @@ def test_late_commit_does_not_undo_a_later_addition_or_deletion(cluster, tenant,
         second_call()
         proxy.deliver_commits()
     assert tenant.describe()["row_count"] == (0 if deletes_last else 1)
+
+
+def test_delete_with_a_filter_removes_documents_without_a_vector(tenant):
+    create_store(tenant)
+    store = LanternVectorStore(tenant, TableEmbeddings(), vector_field="second_embedding")
+    store.delete()
+    assert tenant.describe()["row_count"] == len(VECTORS)
+    store.delete(filter={"$id": "log"})
+    assert get_ids(store.similarity_search("log", hybrid=True)) == ["sealed log"]

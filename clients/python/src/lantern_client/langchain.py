@@ -324,7 +324,8 @@ class LanternVectorStore(VectorStore):
         if ids is not None:
             row_ids = _collect_list("ids", ids)
             return (row_ids[start : start + MAX_ID_COUNT] for start in range(0, len(row_ids), MAX_ID_COUNT))
-        filters = [{self._text_field: {"$exists": True}}, {self._vector_field: {"$exists": True}}, filter or {}]
+        # A hybrid search with `filter` also returns rows without a vector. Without one, they may be another store's.
+        filters = [{self._text_field: {"$exists": True}}, filter or {self._vector_field: {"$exists": True}}]
         scan: ScanQuery = {"type": "scan", "filter": {"$and": filters}, "select": [], "limit": MAX_ID_COUNT}
         # All pages are read first, so that the deletions cannot outlast the cursor.
         return [[row["id"] for row in page["rows"]] for page in self._tenant.query_pages(scan) if page["rows"]]
