@@ -309,3 +309,14 @@ def test_delete_with_a_filter_removes_documents_without_a_vector(tenant):
     assert tenant.describe()["row_count"] == len(VECTORS)
     store.delete(filter={"$id": "log"})
     assert get_ids(store.similarity_search("log", hybrid=True)) == ["sealed log"]
+
+
+def test_error_of_the_embedding_names_the_first_unsaved_document(tenant):
+    with pytest.raises(KeyError, match="at index 2; those before it are saved"):
+        LanternVectorStore(tenant, StrictEmbeddings()).add_texts(["log", "lease", "unknown"], batch_size=2)
+    assert tenant.describe()["row_count"] == 2
+
+
+class StrictEmbeddings(TableEmbeddings):
+    def embed_documents(self, texts):
+        return [VECTORS[text] for text in texts]

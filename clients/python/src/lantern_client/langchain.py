@@ -148,6 +148,7 @@ class LanternVectorStore(VectorStore):
             commits.load_ticket = None
         # The documents whose generated id is in a commit with an unknown outcome, of this call or an earlier one.
         unconfirmed_indexes: set[int] = set()
+        saved_count = 0
         try:
             for index, fields in enumerate(rows):
                 if not ids[index] and (earlier_id := self._unconfirmed_ids.take_id(fields)):
@@ -167,12 +168,16 @@ class LanternVectorStore(VectorStore):
                 except LanternError as error:
                     if error.outcome != "unknown":
                         unconfirmed_indexes -= new_indexes
-                    if unconfirmed_indexes:
-                        error.add_note(RETRY_ADVICE)
-                    status = "may have been removed" if is_generation_error(error) else "are saved"
-                    error.add_note(f"operations[0] is the document at index {start}; those before it {status}")
                     raise
                 unconfirmed_indexes.difference_update(indexes)
+                saved_count = indexes.stop
+        except Exception as error:
+            if unconfirmed_indexes:
+                error.add_note(RETRY_ADVICE)
+            subject = "operations[0] is" if isinstance(error, LanternError) else "the failed batch starts with"
+            status = "may have been removed" if is_generation_error(error) else "are saved"
+            error.add_note(f"{subject} the document at index {saved_count}; those before it {status}")
+            raise
         finally:
             commits.record_unknown_outcomes()
             for index in sorted(unconfirmed_indexes, reverse=True):
