@@ -320,3 +320,19 @@ def test_error_of_the_embedding_names_the_first_unsaved_document(tenant):
 class StrictEmbeddings(TableEmbeddings):
     def embed_documents(self, texts):
         return [VECTORS[text] for text in texts]
+
+
+def test_filter_of_a_retriever_is_applied(tenant):
+    assert get_ids(create_store(tenant).as_retriever(filter={"$id": "lease"}).invoke("log")) == ["lease"]
+
+
+def test_ids_of_none_keep_those_of_the_documents(tenant):
+    store = LanternVectorStore.from_documents([Document("log", id="a")], TableEmbeddings(), tenant=tenant, ids=None)
+    assert store.add_documents([Document("lease", id="a")], ids=None) == ["a"]
+    assert tenant.describe()["row_count"] == 1
+
+
+@pytest.mark.parametrize("arguments", [{"metadatas": {"user": "ada"}}, {"ids": [0]}])
+def test_metadata_or_id_of_a_wrong_type_is_an_error(tenant, arguments):
+    with pytest.raises(TypeError, match=next(iter(arguments))):
+        LanternVectorStore(tenant, TableEmbeddings()).add_texts(["log"], **arguments)

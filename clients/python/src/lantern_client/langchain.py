@@ -1,5 +1,6 @@
 """A LangChain vector store. It needs the extra `lantern-client[langchain]`."""
 
+import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, Self, TypeVar
 
@@ -7,7 +8,7 @@ import numpy as np
 from langchain_core.documents import Document
 from langchain_core.embeddings import Embeddings
 from langchain_core.runnables.config import run_in_executor
-from langchain_core.vectorstores import VectorStore
+from langchain_core.vectorstores import VectorStore, VectorStoreRetriever
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
 from ._blocking import Tenant
@@ -102,14 +103,20 @@ class LanternVectorStore(VectorStore):
     # LangChain's implementations of the next three methods read `documents` several times, which exhausts an iterator.
     @classmethod
     def from_documents(cls, documents: Iterable[Document], embedding: Embeddings, **kwargs: Any) -> Self:
-        return super().from_documents(list(documents), embedding, **kwargs)
+        return super().from_documents(list(documents), embedding, **_omit_missing_ids(kwargs))
 
     @classmethod
     async def afrom_documents(cls, documents: Iterable[Document], embedding: Embeddings, **kwargs: Any) -> Self:
         return await run_in_executor(None, cls.from_documents, documents, embedding, **kwargs)
 
     def add_documents(self, documents: Iterable[Document], **kwargs: Any) -> list[str]:
-        return super().add_documents(list(documents), **kwargs)
+        return super().add_documents(list(documents), **_omit_missing_ids(kwargs))
+
+    def as_retriever(self, **kwargs: Any) -> VectorStoreRetriever:
+        """An argument that the retriever would ignore, such as `filter`, is passed to each search."""
+        search_options = {name: kwargs.pop(name) for name in kwargs.keys() - VectorStoreRetriever.model_fields.keys()}
+        kwargs["search_kwargs"] = dict(**search_options, **kwargs.get("search_kwargs", {}))
+        return super().as_retriever(**kwargs)
 
     def add_texts(
         self,
@@ -131,6 +138,8 @@ class LanternVectorStore(VectorStore):
         if batch_size < 1:
             raise ValueError(f"batch_size is {batch_size}, expected at least 1")
         ids = ids or [None] * len(texts)
+        if invalid_ids := [row_id for row_id in ids if not isinstance(row_id, str | uuid.UUID | None)]:
+            raise TypeError(f"ids contains {invalid_ids[0]!r}, expected a string")
         row_ids = [row_id or generate_request_id() for row_id in ids]
         metadata_fields = [self._encode_metadata(metadata) for metadata in metadatas or [{}] * len(texts)]
         rows = [{self._text_field: text, **fields} for text, fields in zip(texts, metadata_fields, strict=True)]
@@ -336,6 +345,8 @@ class LanternVectorStore(VectorStore):
         return [[row["id"] for row in page["rows"]] for page in self._tenant.query_pages(scan) if page["rows"]]
 
     def _encode_metadata(self, metadata: dict[str, Any]) -> dict[str, Any]:
+        if not isinstance(metadata, Mapping | None):
+            raise TypeError(f"metadatas contains {metadata!r}, expected a list of dicts")
         if self._metadata_field is not None:
             return {self._metadata_field: metadata}
         if names := metadata.keys() & {self._text_field, self._vector_field}:
@@ -358,6 +369,11 @@ def _collect_list(name: str, values: Iterable[T]) -> list[T]:
     if isinstance(values, str):
         raise TypeError(f"{name} is a string, expected a list")
     return list(values)
+
+
+def _omit_missing_ids(arguments: dict[str, Any]) -> dict[str, Any]:
+    """With `ids=None`, LangChain would discard each `Document.id`."""
+    return {name: value for name, value in arguments.items() if name != "ids" or value is not None}
 
 
 def _reject_arguments(names: Iterable[str]) -> None:
