@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import enum
 import socket
 import subprocess
 import sys
@@ -48,6 +49,22 @@ def test_tables_keep_their_values(tenant, source):
     }
     expected_edge = {"source": "1", "label": "cites", "target": "2", "fields": {"weight": 0.5}}
     assert tenant.query({"type": "edges"})["results"][0]["edges"] == [expected_edge]
+
+
+def test_enum_in_a_key_is_stored_as_its_value(tenant):
+    tenant.put_schema()
+    tenant.load([{"id": enum.Enum("Label", {"CITES": "cites"}, type=str).CITES}])
+    assert read_rows(tenant) == {"cites": {}}
+
+
+@pytest.mark.parametrize("uses_pandas", [False, True])
+def test_map_is_stored_as_an_object(tenant, uses_pandas):
+    map_type = pa.map_(pa.string(), pa.int64())
+    columns = {"flat": pa.array([[("k", 1)]], map_type), "nested": pa.array([[[("k", 2)], None]], pa.list_(map_type))}
+    table = pa.table({"id": ["a"], **columns})
+    tenant.put_schema()
+    tenant.load(table.to_pandas(types_mapper=pd.ArrowDtype) if uses_pandas else table)
+    assert read_rows(tenant) == {"a": {"flat": {"k": 1}, "nested": [{"k": 2}, None]}}
 
 
 def test_last_record_of_an_id_wins_although_an_earlier_batch_is_slow(tenant):

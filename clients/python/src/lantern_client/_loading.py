@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable, Collection, Generator, Hashable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from decimal import Decimal
+from enum import Enum
 from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
 
 import numpy as np
@@ -79,6 +80,8 @@ class Batch:
 
 def _pop_id(fields: dict[str, Any], name: str) -> str:
     value = fields.pop(name, None)
+    if isinstance(value, Enum):
+        value = value.value
     if isinstance(value, Decimal) and value.as_tuple().exponent == 0:
         value = int(value)
     if isinstance(value, bool) or not isinstance(value, str | int | np.integer | uuid.UUID):

@@ -19,7 +19,10 @@ class RecordConverter:
     ) -> None:
         """`default_keys` are the key columns that the caller has not named."""
         layout = json.loads(layout_text or "{}")
-        self._json_types = {name: value for name, value in types.items() if JSON_EXTENSION_NAME in str(value)}
+        # pandas returns a map as a list of pairs.
+        self._json_types = {
+            name: value for name, value in types.items() if JSON_EXTENSION_NAME in str(value) or "map<" in str(value)
+        }
         self._exported_contents: dict[str, str] = layout.get("field_columns", {})
         self._overflow_column: str | None = layout.get("overflow_column")
         if not layout and (names := [name for name in types if re.fullmatch("_+overflow", name)]):
@@ -78,6 +81,8 @@ def _parse_json_members(arrow_type: Any, value: Any) -> Any:
         return json.loads(value)
     arrow_type = getattr(arrow_type, "storage_type", arrow_type)
     if value is not None and hasattr(arrow_type, "item_type"):
+        if len(dict(value)) < len(value):
+            raise ValueError("a map has a key twice")
         return {key: _parse_json_members(arrow_type.item_type, member) for key, member in dict(value).items()}
     if isinstance(value, dict):
         return {key: _parse_json_members(arrow_type.field(key).type, member) for key, member in value.items()}
