@@ -169,3 +169,15 @@ def test_skip_invalid_skips_exactly_the_records_that_a_node_rejects(run_command,
     for record in records[:2]:
         with pytest.raises(LoadError, match="limit_exceeded"):
             tenant.load([record])
+
+
+@pytest.mark.parametrize("header", ["\ufeffid,flag", '\ufeff"id","flag"'])
+def test_repeated_header_with_a_byte_order_mark_is_skipped(run_command, tmp_path, header):
+    (tmp_path / "rows.csv").write_text(f"{header}\na,true\n{header}\nb,true\n")
+    run_command("import", "rows.csv")
+    assert [json.loads(line)["fields"] for line in run_command("export").splitlines()[1:-1]] == 2 * [{"flag": True}]
+
+
+def test_repeated_header_in_another_order_is_refused(run_command, tmp_path):
+    (tmp_path / "rows.csv").write_text("id,left,right\na,1,2\nid,right,left\nb,2,1\n")
+    assert "line 3 is either a record or a repeated header" in get_error(run_command, "import", "rows.csv")

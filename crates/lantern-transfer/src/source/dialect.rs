@@ -71,11 +71,11 @@ impl Dialect {
             if row.line <= self.header.line || Some(row.line) == self.total_line {
                 continue;
             }
-            match (row.has_equal_cells(&self.header), self.header.count_used_cells()) {
-                (true, 2..) => {}
+            match (row.repeats_header(&self.header), self.header.count_used_cells()) {
+                (true, 2..) if row.list_column_names() == self.header.list_column_names() => {}
                 (true, _) if !self.has_header_flag => bail!(
                     "line {} is either a record or a repeated header; pass --header-line {} if it \
-                     is a record, or else remove it",
+                     is a record, or else split the file there",
                     row.line,
                     self.header.line
                 ),

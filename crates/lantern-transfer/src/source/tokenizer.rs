@@ -10,6 +10,8 @@ use clap::ValueEnum;
 use lantern_api::limits::MAX_REQUEST_BYTES;
 use memchr::{memchr, memchr2};
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 /// How a cell holds a delimiter or a line break.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub(crate) enum Quoting {
@@ -65,10 +67,24 @@ impl Row {
         self.iterate_cells().any(|cell| cell.bytes.eq_ignore_ascii_case(name.as_bytes()))
     }
 
-    /// Ignores quotes and trailing empty cells.
-    pub(super) fn has_equal_cells(&self, other: &Self) -> bool {
-        self.bytes == other.bytes
-            && self.cell_ends.iter().zip(&other.cell_ends).all(|(left, right)| left.0 == right.0)
+    /// Omits trailing empty cells, and the byte-order mark of a concatenated file.
+    pub(super) fn list_column_names(&self) -> Vec<&[u8]> {
+        let cells = self.iterate_cells().take(self.count_used_cells());
+        let names = cells.map(|cell| match cell.bytes.strip_prefix(BYTE_ORDER_MARK) {
+            Some([b'"', name @ .., b'"'] | name) => name,
+            None => cell.bytes,
+        });
+        names.collect()
+    }
+
+    /// Returns whether this row has the column names of `header`, in any order.
+    pub(super) fn repeats_header(&self, header: &Self) -> bool {
+        if self.bytes.len() != header.bytes.len() && !self.bytes.starts_with(BYTE_ORDER_MARK) {
+            return false;
+        }
+        let mut names = [self, header].map(Self::list_column_names);
+        names.iter_mut().for_each(|names| names.sort_unstable());
+        names[0] == names[1]
     }
 
     pub(super) fn fits_columns(&self, column_count: usize) -> bool {
