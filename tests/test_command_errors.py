@@ -8,7 +8,7 @@ import pytest
 from commit_proxy import start_commit_proxy
 from local_cluster import EXECUTABLE, TIMEOUT_SECONDS
 
-TOKEN_ERROR = b'{"error": {"code": "unauthenticated", "message": "", "outcome": "refused", "retryable": false}}'
+TOKEN_ERROR = b'{"error": {"code": "forbidden", "message": "", "outcome": "refused", "retryable": false}}'
 
 
 def run_failing_command(arguments, url, tenant_name):
@@ -27,7 +27,7 @@ def test_refusal_after_a_lost_reply_is_reported_as_unknown(cluster, tenant, argu
         forward_request = proxy.forward_request
         proxy.forward_request = lambda *request: forward_request(*request) if request[0] == "GET" else replies.pop(0)
         output = run_failing_command(f"{arguments} --timeout {TIMEOUT_SECONDS}s", proxy.url, tenant.name)
-    assert "unauthenticated" in output
+    assert "forbidden" in output
     assert ("outcome unknown" in output) == loses_reply
     assert ("request_id" in output) == (loses_reply and not arguments.startswith("settings"))
 

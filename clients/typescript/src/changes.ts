@@ -66,9 +66,11 @@ export class ChangeSender {
       "lantern-incarnation": `${generation.incarnation}`,
       ...(!hasUnknownAttempt && { "lantern-drop-generation": `${generation.drop_generation ?? 0}` }),
     });
-    // The tenant existed at the lookup, so a proxy's copy of the attempt may have reached it.
+    // The lookup has passed, so a proxy's earlier copy of the attempt may have passed too.
     const reviseError = (details: ErrorDetails): ErrorDetails =>
-      details.code === "tenant_not_found" || mayFollowEffect(details) ? { ...details, outcome: "unknown" } : details;
+      ["tenant_not_found", "unauthenticated"].includes(details.code) || mayFollowEffect(details)
+        ? { ...details, outcome: "unknown" }
+        : details;
     const reply = this.router
       .sendCall<T>({ ...call, hasUnknownAttempt, getHeaders, reviseError }, deadline)
       .finally(() => (this.session.vectorFields = undefined));

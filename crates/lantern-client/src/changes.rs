@@ -141,7 +141,10 @@ impl<'a> Call<'a> {
             CallKind::Change | CallKind::Restore(_) | CallKind::Request(_) if may_follow_effect => {
                 error.outcome = Outcome::Unknown;
             }
-            CallKind::Change | CallKind::Restore(_) if error.code == ErrorCode::TenantNotFound => {
+            // The lookup has passed, so a proxy's earlier copy of the attempt may have passed too.
+            CallKind::Change | CallKind::Restore(_)
+                if matches!(error.code, ErrorCode::TenantNotFound | ErrorCode::Unauthenticated) =>
+            {
                 error.outcome = Outcome::Unknown;
             }
             CallKind::Request(_) if error.code == ErrorCode::TenantNotFound => {

@@ -336,10 +336,11 @@ class RetryState(Generic[T]):
             call.session.vector_fields, self._needs_lookup = VectorFields(), bool(call.array_fields)
             if details["code"] == "schema_conflict" and not call.generation:
                 return {**details, "retryable": True}
+        # The lookup has passed, so a proxy's earlier copy of the attempt may have passed too.
+        if call.kind == "change" and details["code"] in ("tenant_not_found", "unauthenticated"):
+            return {**details, "outcome": "unknown"}
         if details["code"] != "tenant_not_found":
             return details
-        if call.kind == "change":
-            return {**details, "outcome": "unknown"}
         call.session.incarnation = details.get("incarnation")
         if self._has_unknown_attempt or time.monotonic() - self._send_time > details.get("age_ms", 0) / 1000:
             return {**details, "outcome": "unknown"}

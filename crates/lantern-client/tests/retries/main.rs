@@ -395,3 +395,11 @@ async fn unpin_keeps_the_renewed_pin_of_another_caller() {
     let requests = requests.lock();
     assert_eq!(requests[7], requests[1]);
 }
+
+#[tokio::test]
+async fn change_is_unknown_if_the_token_expires_after_its_lookup() {
+    let lookup = create_json_reply(json!({"incarnation": 1, "drop_generation": 0}));
+    let (tenant, _) =
+        start_recording_server(vec![lookup, create_error_reply(ErrorCode::Unauthenticated)]).await;
+    assert_eq!(tenant.delete().await.unwrap_err().get_outcome(), Outcome::Unknown);
+}
