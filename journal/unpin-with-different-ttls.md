@@ -11,3 +11,5 @@
 **Test.** `unpin_keeps_the_pin_that_expires_last` in Rust, and its Python and TypeScript counterparts, failed before the fix. `test_unpin_removes_the_long_pin_of_its_caller` is an expected failure.
 
 **Cost.** No requests. A position can stay pinned until the longest TTL ends.
+
+**Why the rest cannot be fixed.** After `pin_snapshot(600)` and `pin_snapshot(3600)` at one position, both callers' unpins are the same call with the same integer. Removing the long pin is right for one of them, and ends the other's snapshot early. So no rule passes both tests for both orders of pinning, and the SDKs take the safe side.
