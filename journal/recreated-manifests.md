@@ -33,10 +33,9 @@ The protocol's model assumes a store that enforces conditions and loses no manif
 | Time of the last backup | An older time, so the backup looks overdue |
 | A backup's catalog | A restore also lists the manifests |
 | A backup's record | It lacks the newest generations, where the loss alone leaves none |
-| A backup's manifest | **Open:** a restore returns that tenant's state of the earlier run, until the next backup |
+| A backup's manifest | [Fixed later](recreated-manifest-of-a-backup.md) |
 
-Also **open:** on a store without the defect, a late copy of the `If-None-Match` write that first created a name can still replace its lost manifest. Records on every store
-would close that, at the cost below. Both open cases have a test that is expected to fail.
+A [late creation](late-creation-of-a-lost-manifest.md) can replace a lost manifest on any store.
 
 **Tests.** `simulated/tenants/late_manifest_writes.rs`; three failed before the fix. The simulator has the new fault `ignored_if_match_probability`.
 

@@ -22,7 +22,7 @@ use lantern_log::{
 use lantern_tenant::{ErasureScope, TenantContext, format_object_prefix};
 
 use crate::{
-    Database, TENANT_CONCURRENCY, TransferSummary,
+    Database, ManifestVersions, TENANT_CONCURRENCY, TransferSummary,
     adoption::create_empty_tombstone,
     database::{PRIORITY, list_failed_tenants, list_object_keys},
     keys::{format_backup_key, format_source_key},
@@ -178,16 +178,21 @@ async fn back_up_tenants(
         .await?;
     // A later adoption finds these names in the catalog, and its writes fail those of this run.
     backup.verify_target_id().await?;
+    let mut versions = ManifestVersions::default();
     // The tenants of one shared stream go together, so that it is read once and alone in memory.
     for mut group in groups.into_values() {
         for attempt_count in 1..=MAX_ATTEMPT_COUNT {
             backup.attempt_group(&mut group, progress).await;
             let is_last = attempt_count == MAX_ATTEMPT_COUNT;
             for tenant in group.extract_if(.., |tenant| tenant.attempt.is_ok() || is_last) {
+                if let (Ok(_), Some(manifest)) = (&tenant.attempt, &tenant.old_manifest) {
+                    versions.insert_manifest(manifest);
+                }
                 results.push((tenant.name, tenant.attempt.map(|_| tenant.is_written)));
             }
         }
     }
+    backup.target.update_versions(versions).await?;
     let successes = results.iter().filter(|(_, result)| result.is_ok());
     backup.target.mark_finished(successes.map(|(name, _)| name.clone()).collect()).await?;
     Ok(results)

@@ -65,9 +65,13 @@ impl Database {
             [] => &catalog | &self.list_tenants().await?,
             _ => tenants.iter().cloned().collect(),
         };
+        let (versions, _) = self.read_versions().await?;
         let reads = stream::iter(names).map(async |name| {
             let object = self.bucket.get(&get_manifest_key(&name), PRIORITY).await?;
-            anyhow::Ok((name, object.map(|object| object.bytes)))
+            let bytes = object.map(|object| object.bytes).filter(|bytes| {
+                !decode_manifest(&name, bytes).is_ok_and(|manifest| versions.is_reverted(&manifest))
+            });
+            anyhow::Ok((name, bytes))
         });
         let mut objects =
             ManifestObjects(reads.buffer_unordered(TENANT_CONCURRENCY).try_collect().await?);

@@ -19,6 +19,7 @@ mod pending_restores;
 mod record;
 mod restore;
 mod tail;
+mod versions;
 
 pub use adoption::is_empty_tombstone;
 pub use backup::{BackupOptions, back_up_database};
@@ -29,6 +30,7 @@ pub use lantern_cluster::BACKUP_CATALOG_KEY as CATALOG_KEY;
 pub use pending_restores::{PENDING_RESTORES_KEY, check_pending_restores};
 pub use record::{RECORD_KEY, decode_generations, is_record_lost};
 pub use restore::{RestoreOptions, restore_database};
+pub use versions::{ManifestVersions, VERSIONS_KEY};
 
 /// How many tenants are transferred at once.
 const TENANT_CONCURRENCY: usize = 32;

@@ -34,6 +34,9 @@ pub struct LogOptions {
     pub pack_slot_count: u64,
     /// Gives the hashes that packs store for [`crate::Claim::recover_or_defer`].
     pub hash_key: KeyHasher,
+    /// Whether a name's first two manifests get a version record on every store. Reading the first then also
+    /// writes the record, so nodes set this, and tools that may have only read access do not.
+    pub records_creations: bool,
 }
 
 impl Default for LogOptions {
@@ -47,6 +50,7 @@ impl Default for LogOptions {
             trim_interval: Duration::from_secs(2),
             pack_slot_count: 24,
             hash_key: |_| None,
+            records_creations: false,
         }
     }
 }
@@ -96,7 +100,8 @@ impl Log {
         identity: NodeIdentity,
         options: LogOptions,
     ) -> Self {
-        let store = Store::new(bucket, runtime.clone(), options.pack_slot_count);
+        let mut store = Store::new(bucket, runtime.clone(), options.pack_slot_count);
+        store.records_creations = options.records_creations;
         Self::from_store(store, runtime, identity, options)
     }
 

@@ -13,7 +13,7 @@ use crate::{
     format::{self, BlobReference, HEADER_BYTES, SlotHeader, SlotObject},
     get_manifest_key,
     mutation::Mutation,
-    version_record::confirm_manifest,
+    version_record::{CREATION_COUNTER, confirm_manifest},
 };
 
 const FIRST_SEAL_POLL_DELAY: Duration = Duration::from_millis(150);
@@ -58,6 +58,7 @@ pub(crate) struct Store {
     pub(crate) pack_slot_count: u64,
     /// Replaces the priority of every download of a segment or a pack, but not that of a header.
     pub(crate) download_priority: Option<Priority>,
+    pub(crate) records_creations: bool,
     pub(crate) encode_manifest: fn(&Manifest) -> Bytes,
     runtime: Runtime,
 }
@@ -81,6 +82,7 @@ impl Store {
             bucket,
             pack_slot_count,
             download_priority: None,
+            records_creations: false,
             encode_manifest: format::encode_manifest,
             runtime,
         }
@@ -108,7 +110,8 @@ impl Store {
         let object = self.bucket.get(&get_manifest_key(tenant), priority).await?;
         let Some(object) = object else { return Ok(None) };
         let manifest = decode_stored_manifest(tenant, object)?;
-        confirm_manifest(&self.bucket, &manifest, priority).await?;
+        let is_new = self.records_creations && manifest.counter == CREATION_COUNTER;
+        confirm_manifest(&self.bucket, &manifest, is_new, priority).await?;
         Ok(Some(manifest))
     }
 
@@ -130,10 +133,25 @@ impl Store {
         let (key, bytes) = (get_manifest_key(&next.tenant), (self.encode_manifest)(&next));
         let expected = current.map(|current| &current.etag);
         let mut backoff = Backoff::new(&self.runtime);
+        let is_new = self.records_creations && next.counter == CREATION_COUNTER + 1;
         loop {
             match self.bucket.compare_and_swap(&key, expected, bytes.clone(), priority).await {
                 Ok(CasOutcome::Won(etag)) => {
-                    while let Err(error) = confirm_manifest(&self.bucket, &next, priority).await {
+                    if self.records_creations
+                        && next.counter == CREATION_COUNTER
+                        && !self.bucket.recreates_missing_keys()
+                    {
+                        // A creation does not wait. After a failure, the next read or write stores the record.
+                        let (bucket, manifest) = (self.bucket.clone(), next.clone());
+                        self.runtime.spawn(async move {
+                            let _ =
+                                confirm_manifest(&bucket, &manifest, true, Priority::Checkpoint)
+                                    .await;
+                        });
+                    }
+                    while let Err(error) =
+                        confirm_manifest(&self.bucket, &next, is_new, priority).await
+                    {
                         if !matches!(&error, LogError::Bucket(error) if error.is_retryable()) {
                             return Err(error);
                         }

@@ -4,6 +4,9 @@
 //! *version record*, which names the newest version of its manifest that a node has acted on. A node
 //! raises it before it uses a manifest that it has written or read. A manifest below it is damage.
 //! A record that lags or is missing detects less, but never rejects a valid manifest.
+//!
+//! On any store, `If-None-Match` holds for a lost key, so a late creation can recreate it. The other
+//! stores therefore have a record too, which stops at the first version after the creation.
 
 use lantern_api::{Epoch, TenantName};
 use lantern_bucket::{Bucket, BucketError, CasOutcome, Priority};
@@ -41,6 +44,9 @@ impl ManifestVersion {
     }
 }
 
+/// The counter of a name's first manifest, which alone is written with `If-None-Match`.
+pub(crate) const CREATION_COUNTER: u64 = 1;
+
 pub(crate) const VERSION_RECORD_PREFIX: &str = "versions/";
 
 /// It is outside the manifest's directory, so that deleting the directory does not remove both.
@@ -67,13 +73,14 @@ pub async fn is_reverted_manifest(
 }
 
 /// Call before `manifest`, which has just been read or written, is used. Fails with `Corruption` if
-/// it is reverted. It makes no request on a store that needs no version records.
+/// it is reverted. Without `is_new`, it makes no request on a store that enforces `If-Match`.
 pub(crate) async fn confirm_manifest(
     bucket: &Bucket,
     manifest: &Manifest,
+    is_new: bool,
     priority: Priority,
 ) -> Result<(), LogError> {
-    if bucket.recreates_missing_keys()
+    if (is_new || bucket.recreates_missing_keys())
         && !Box::pin(raise_record(bucket, manifest, priority)).await?
         && Box::pin(is_reverted_manifest(bucket, manifest, priority)).await?
     {

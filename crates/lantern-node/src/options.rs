@@ -84,7 +84,11 @@ impl Default for NodeOptions {
             min_pause: Duration::from_secs(1),
             is_rebalancing_enabled: true,
             cluster: ClusterOptions::default(),
-            log: LogOptions { hash_key: lantern_tenant::hash_record_key, ..LogOptions::default() },
+            log: LogOptions {
+                hash_key: lantern_tenant::hash_record_key,
+                records_creations: true,
+                ..LogOptions::default()
+            },
             tenant: TenantOptions::default(),
         }
     }

@@ -22,11 +22,14 @@ use std::{
 use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use lantern_api::TenantName;
-use lantern_backup::{PENDING_RESTORES_KEY, check_pending_restores};
+use lantern_backup::{
+    ManifestVersions, PENDING_RESTORES_KEY, VERSIONS_KEY, check_pending_restores,
+};
 use lantern_bucket::{Bucket, BucketError, Priority};
 use lantern_cluster::{MEMBER_LIST_KEY, MemberListError, check_member_list};
 use lantern_log::{
-    Manifest, ManifestState, get_manifest_key, has_tenant_objects, list_all_tenants,
+    Manifest, ManifestState, REVERTED_MANIFEST_PROBLEM, get_manifest_key, has_tenant_objects,
+    list_all_tenants,
 };
 pub use report::{Damage, Report};
 
@@ -114,6 +117,7 @@ pub async fn verify_bucket(
         verified_keys: BTreeMap::new(),
         cataloged_tenants: BTreeSet::new(),
         unfinished_tenants: BTreeSet::new(),
+        backup_versions: ManifestVersions::default(),
         checks_whole_bucket: false,
     };
     let start_bytes = bucket.get_metrics().downloaded_bytes;
@@ -121,6 +125,14 @@ pub async fn verify_bucket(
         verifier.list_tenants().await?;
     } else if let Some(catalog) = bucket.get(lantern_backup::CATALOG_KEY, PRIORITY).await? {
         verifier.unfinished_tenants = lantern_backup::decode_unfinished_tenants(&catalog.bytes);
+    }
+    if let Some(object) = bucket.get(VERSIONS_KEY, PRIORITY).await? {
+        match serde_json::from_slice(&object.bytes) {
+            Ok(versions) => verifier.backup_versions = versions,
+            Err(error) => {
+                verifier.report.add_finding(Finding::new_invalid(VERSIONS_KEY, error), None)
+            }
+        }
     }
     progress.set_length(verifier.suspects.len() as u64);
     verifier.verified_keys.extend(verifier.suspects.keys().map(|name| (name.clone(), [].into())));
@@ -146,6 +158,8 @@ struct Verifier<'a> {
     cataloged_tenants: BTreeSet<TenantName>,
     /// The tenants that a backup marked as unfinished before their manifests were read.
     unfinished_tenants: BTreeSet<TenantName>,
+    /// The versions of a backup's manifests before those were read.
+    backup_versions: ManifestVersions,
     checks_whole_bucket: bool,
 }
 
@@ -263,6 +277,12 @@ impl Verifier<'_> {
                 }
             }
             match result.unwrap_or_else(|| Err(Finding::new_missing(get_manifest_key(&tenant)))) {
+                Ok(manifest) if self.backup_versions.is_reverted(&manifest) => {
+                    let finding =
+                        Finding::new_invalid(get_manifest_key(&tenant), REVERTED_MANIFEST_PROBLEM);
+                    self.report.add_finding(finding, Some(&tenant));
+                    self.count_tenant(0);
+                }
                 Ok(manifest)
                     if manifest.state == ManifestState::Deleted
                         && !lantern_tenant::has_history(&manifest) =>

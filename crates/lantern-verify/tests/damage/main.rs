@@ -189,7 +189,9 @@ async fn damage_to_any_object_is_named_and_never_changes_an_answer() {
                     failed_kinds.insert(key.split('/').next().unwrap().to_owned());
                 }
             }
-            if !key.starts_with("streams/") && !key.starts_with("ends/") {
+            if key.starts_with("versions/") {
+                assert!(affected.is_empty(), "{report}");
+            } else if !key.starts_with("streams/") && !key.starts_with("ends/") {
                 assert!(
                     affected.iter().map(TenantName::as_str).eq(key.split('/').nth(1)),
                     "{report}"

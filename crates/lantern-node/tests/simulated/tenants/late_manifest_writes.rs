@@ -23,7 +23,8 @@ const LENIENT_PROFILE: FaultProfile =
     FaultProfile { ignored_if_match_probability: 1.0, ..STRICT_PROFILE };
 
 /// Returns a stopped cluster in which `lab` has two commits, and the manifest that covered the
-/// first. The first node runs on `first_profile`, so with a strict one it stores no version record.
+/// first. The first node runs on `first_profile`, and with a strict one it leaves no version
+/// record, like an earlier release.
 async fn write_database(first_profile: FaultProfile) -> (TestCluster, Manifest) {
     let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
     cluster.store.set_profile(first_profile);
@@ -32,9 +33,10 @@ async fn write_database(first_profile: FaultProfile) -> (TestCluster, Manifest) 
     assert_eq!(cluster.commit_row(0, "lab", "first").await.status, 200);
     assert_eq!(cluster.call_operation(0, "lab", Checkpoint).await.status, 200);
     let object = cluster.store.inspect_object(MANIFEST_KEY).unwrap();
-    let has_record = !cluster.store.inspect_keys("versions/").is_empty();
-    assert!(!has_record || first_profile == LENIENT_PROFILE);
     cluster.kill_node(0);
+    if first_profile == STRICT_PROFILE {
+        cluster.store.overwrite_object("versions/lab/manifest", None);
+    }
 
     cluster.store.set_profile(LENIENT_PROFILE);
     cluster.start_nodes([0]).await;
@@ -150,9 +152,8 @@ async fn owner_rewrites_its_lost_manifest_after_a_read_on_another_node() {
     assert_eq!(reply.body["row_count"], 3, "{reply:?}");
 }
 
-/// `If-None-Match` holds for a lost key on every store, and a strict store has no version records.
+/// `If-None-Match` holds for a lost key on every store.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a late creation replaces a lost manifest")]
 async fn late_creation_on_a_strict_store_is_damage() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.store.set_profile(STRICT_PROFILE);
@@ -167,13 +168,11 @@ async fn late_creation_on_a_strict_store_is_damage() {
     let reply = cluster.call_operation(0, "lab", Describe).await;
     assert!(
         reply.body["error"]["code"] == "corruption" || reply.body["row_count"] == 1,
-        "known issue: a late creation replaces a lost manifest: {reply:?}"
+        "a late creation replaces a lost manifest: {reply:?}"
     );
 }
 
-/// A backup has no version records.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a late write replaces a backup's lost manifest")]
 async fn recreated_manifest_of_a_backup_is_not_restored() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.store.set_profile(STRICT_PROFILE);
@@ -193,11 +192,55 @@ async fn recreated_manifest_of_a_backup_is_not_restored() {
     backup_store.overwrite_object(MANIFEST_KEY, None);
     let condition = Condition::Matches(Etag::new("replaced"));
     backup_store.put(MANIFEST_KEY, manifests[1].clone().into(), condition).await.unwrap();
+    let bucket = backup_store.open_bucket(&cluster.runtime);
+    let list_damaged_keys = async || {
+        let report = lantern_verify::verify_bucket(&bucket, Vec::new(), progress).await.unwrap();
+        Vec::from_iter(report.damaged_objects.into_keys())
+    };
+    assert_eq!(list_damaged_keys().await, [MANIFEST_KEY]);
     if restore_database(backup, target, &Default::default(), progress).await.is_ok() {
         restored_cluster.start_nodes([0]).await;
         let reply = restored_cluster.call_operation(0, "lab", Describe).await;
         assert_eq!(reply.status, 200);
         let row_count = &reply.body["row_count"];
-        assert_eq!(row_count, 3, "known issue: a late write replaces a backup's lost manifest");
+        assert_eq!(row_count, 3, "a late write replaces a backup's lost manifest");
     }
+
+    // The next run repairs the manifest. After a loss, it restarts the counter, and may then be killed.
+    back_up_database(source, backup, &Default::default(), progress).await.unwrap();
+    assert_eq!(list_damaged_keys().await, [""; 0]);
+    let versions = backup_store.inspect_object("versions.json");
+    backup_store.overwrite_object(MANIFEST_KEY, None);
+    back_up_database(source, backup, &Default::default(), progress).await.unwrap();
+    backup_store.overwrite_object("versions.json", versions);
+    restore_database(backup, target, &Default::default(), progress).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn strict_store_gets_no_version_record_after_the_first_checkpoint() {
+    let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
+    cluster.store.set_profile(STRICT_PROFILE);
+    cluster.start_nodes([0]).await;
+    cluster.create_tenant(0, "lab").await;
+    let mut records = Vec::new();
+    for id in ["first", "second"] {
+        assert_eq!(cluster.commit_row(0, "lab", id).await.status, 200);
+        assert_eq!(cluster.call_operation(0, "lab", Checkpoint).await.status, 200);
+        records.push(cluster.store.inspect_object("versions/lab/manifest").unwrap());
+    }
+    assert_eq!(records[0], records[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tools_report_a_manifest_that_a_strict_store_loses_before_the_first_checkpoint() {
+    let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
+    cluster.store.set_profile(STRICT_PROFILE);
+    cluster.start_nodes([0]).await;
+    cluster.create_tenant(0, "lab").await;
+    assert_eq!(cluster.commit_row(0, "lab", "first").await.status, 200);
+    sleep_seconds(1).await;
+    cluster.kill_node(0);
+    assert!(cluster.store.inspect_keys("runs/").is_empty());
+    cluster.store.overwrite_object(MANIFEST_KEY, None);
+    assert_tools_report_manifest(&cluster).await;
 }

@@ -66,7 +66,10 @@ async fn generation_is_restorable_until_its_retention_ends_and_then_erased() {
     assert_eq!(backup.inspect_object(&first_keys.unwrap()[0]), None);
     assert_eq!(tenant.restore_generation(&backup, times_ms[1]).await, Ok(json!(["a", "b"])));
     tenant.write_generation(&backup, Some(0)).await.unwrap();
-    assert_eq!(backup.inspect_keys(""), ["backup", "backup.json", "tenants/tenant/manifest"]);
+    assert_eq!(
+        backup.inspect_keys(""),
+        ["backup", "backup.json", "tenants/tenant/manifest", "versions.json"]
+    );
 }
 
 #[tokio::test(start_paused = true)]
