@@ -41,8 +41,8 @@ pub(crate) fn is_valid_path(path: &str) -> bool {
 }
 
 /// A predicate on rows. `$ne`, `$nin` and `$exists: false` are parsed as [`Filter::Not`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(try_from = "Verbatim<Value>", into = "Value")]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "Verbatim<Value>")]
 pub enum Filter {
     /// Holds if every member holds. The empty list is the filter `{}`.
     And(Vec<Filter>),
@@ -277,7 +277,7 @@ fn parse_field(path: &str, value: Value) -> Result<Filter, String> {
     }
 }
 
-fn parse_operator(path: &str, operator: &str, operand: Value) -> Result<Filter, String> {
+pub(crate) fn parse_operator(path: &str, operator: &str, operand: Value) -> Result<Filter, String> {
     let create = |condition| Filter::Field { path: path.to_owned(), condition };
     let reject = |expected: &str, operand: Value| {
         Err(format!("{operator} on field {path:?} takes {expected}, found {operand}"))
@@ -333,7 +333,21 @@ impl From<Filter> for Value {
             Filter::And(members) => json!({"$and": Value::from(members)}),
             Filter::Or(members) => json!({"$or": Value::from(members)}),
             Filter::Not(negated) => json!({"$not": Value::from(*negated)}),
-            Filter::Reachable(reachable) => json!({"$reachable": reachable}),
+            Filter::Reachable(Reachable { start, steps }) => {
+                // Fingerprints hash the normal form, which `Serialize` does not always give.
+                let steps = steps.into_iter().map(|mut step| {
+                    let filters =
+                        [("filter", step.filter.take()), ("edge_filter", step.edge_filter.take())];
+                    let mut value = json!(step);
+                    for (key, filter) in filters {
+                        if let Some(filter) = filter {
+                            value[key] = filter.into();
+                        }
+                    }
+                    value
+                });
+                json!({"$reachable": {"start": start, "steps": Value::from_iter(steps)}})
+            }
             Filter::TextMatch { path, query } => encode_operator(path, "$match", query.into()),
             Filter::ElementMatch { path, filter } => {
                 encode_operator(path, "$elemMatch", Value::from(*filter))

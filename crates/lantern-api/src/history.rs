@@ -200,6 +200,7 @@ pub struct CommittedChange {
 /// An operation as it was sent, and the range of its change's `operations` that it was resolved to.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Resolution {
+    #[serde(deserialize_with = "crate::stored_filter::deserialize_stored_operation")]
     pub operation: Operation,
     pub start: usize,
     /// Exclusive.

@@ -13,6 +13,7 @@ mod error;
 mod explain;
 mod field_updates;
 mod filter;
+mod filter_encoding;
 mod gate;
 mod history;
 mod identifiers;
@@ -27,6 +28,7 @@ mod query_validation;
 mod schema;
 mod search_options;
 mod settings;
+mod stored_filter;
 mod tenant;
 mod vector;
 

@@ -6,13 +6,13 @@ mod access;
 mod commands;
 mod documentation;
 mod harness;
-mod known_issues_changes;
 mod limits;
 mod log_output;
 mod pins;
 mod recovery;
 mod shutdown;
 mod slow_queries;
+mod stored_filters;
 #[path = "../support/mod.rs"]
 mod support;
 mod transfer;

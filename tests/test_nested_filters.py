@@ -1,4 +1,4 @@
-"""Expected failures of the command line with a filter that is within the API's depth limit."""
+"""The command line accepts a filter that is within the API's depth limit."""
 
 import json
 import subprocess
@@ -9,16 +9,9 @@ from lantern_client import Transaction
 from local_cluster import EXECUTABLE
 
 
-class DepthError(Exception):
-    """A command failed because of the nesting depth of its JSON."""
-
-
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=DepthError, reason="normalization triples a filter's depth")
-
-
 @pytest.mark.parametrize(
     ("command", "depth"),
-    [("query", 10), pytest.param("query", 50, marks=KNOWN_ISSUE), ("changes", 10), ("changes", 50)],
+    [("query", 10), ("query", 50), ("changes", 10), ("changes", 50)],
 )
 def test_command_accepts_a_deeply_nested_filter(cluster, tenant, command, depth):
     tenant.put_schema()
@@ -30,6 +23,4 @@ def test_command_accepts_a_deeply_nested_filter(cluster, tenant, command, depth)
     flags = ["--filter", json.dumps(row_filter)] if command == "query" else []
     arguments = [EXECUTABLE, command, "--url", cluster.urls[0], "--tenant", tenant.name, *flags]
     result = subprocess.run(arguments, capture_output=True, text=True)
-    if "recursion limit" in result.stderr or "depth" in result.stderr:
-        raise DepthError(result.stderr)
     assert result.returncode == 0, result.stderr
