@@ -73,8 +73,8 @@ struct Backup<'a> {
     adopts_target: bool,
     /// The target's objects at the start, with those that an interrupted run has left.
     listed_keys: BTreeSet<String>,
-    /// The objects of the generations.
-    retained_keys: BTreeSet<String>,
+    /// The objects of the generations. While one is unreadable, it may need any object.
+    retained_keys: Result<BTreeSet<String>>,
 }
 
 /// Copies tenants from `source` to the backup `target`. Each is at one position, which includes
@@ -141,7 +141,10 @@ pub async fn back_up_database(
     }
     // A tenant that has failed stays at its old state, and must not cost the others a generation.
     let completion = backup.record.finish_run(source, target, &backup.record_etag).await;
-    summary.and_then(|summary| completion.map(|()| summary))
+    let summary = summary.and_then(|summary| completion.map(|()| summary))?;
+    backup.retained_keys.map(|_| summary).map_err(|damage| {
+        anyhow!("{damage:#}\nthe tenants are copied, but no run deletes objects until that generation is put back or has expired")
+    })
 }
 
 /// Returns whether each tenant was written. With `requires_source`, the source must have each.
@@ -439,7 +442,9 @@ impl Backup<'_> {
         let (keys, listed_keys) =
             (list_object_keys(&manifest)?, self.iterate_listed_keys(&tenant.name));
         let stored_keys = BTreeSet::from_iter(listed_keys.chain(&tenant.copied_keys).cloned());
-        let unused_keys = Vec::from_iter(&(&stored_keys - &keys) - &self.retained_keys);
+        let unused_keys = Vec::from_iter(
+            &(&stored_keys - &keys) - self.retained_keys.as_ref().unwrap_or(&stored_keys),
+        );
         if !is_changed && unused_keys.is_empty() {
             return Ok(());
         }

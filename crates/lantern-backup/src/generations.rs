@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::TenantName;
+use lantern_bucket::BucketError;
 use lantern_log::{Manifest, format::decode_manifest, get_manifest_key};
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +60,7 @@ impl ManifestObjects {
 impl Database {
     /// Reads the present manifests of `tenants` in this backup, or of all if that is empty.
     pub(crate) async fn read_manifests(&self, tenants: &[TenantName]) -> Result<ManifestObjects> {
-        let (catalog, _) = self.read_catalog().await?.context("the source is not a backup")?;
+        let catalog = self.read_catalog().await?.context("the source is not a backup")?;
         // The catalog has no checksum and a listing may lag, so each completes the other.
         let names = match tenants {
             [] => &catalog | &self.list_tenants().await?,
@@ -89,7 +90,7 @@ impl Database {
         &self,
         known_names: &BTreeSet<TenantName>,
     ) -> Result<BTreeSet<TenantName>> {
-        let (catalog, _) = self.read_catalog().await?.context("the catalog is missing")?;
+        let catalog = self.read_catalog().await?.context("the catalog is missing")?;
         let names = &(&catalog | &self.list_tenants().await?) - known_names;
         if names.is_subset(&catalog) {
             return Ok(names);
@@ -97,13 +98,24 @@ impl Database {
         Ok(self.read_manifests(&Vec::from_iter(names)).await?.list_names())
     }
 
-    /// Stores the present manifests of this backup of `source`.
-    pub(crate) async fn write_generation(&self, source: &Database) -> Result<Generation> {
+    /// Stores the present manifests of this backup of `source`. With `min_time_ms`, the generation
+    /// is dated at the end of the run that copied them, if that is known and no earlier.
+    pub(crate) async fn write_generation(
+        &self,
+        source: &Database,
+        min_time_ms: Option<u64>,
+    ) -> Result<Generation> {
         let objects = self.read_manifests(&[]).await?;
         self.raise_manifest_formats(&objects, source.select_manifest_format().await?).await?;
         let bytes = postcard::to_extend(&objects.0, Vec::new())?;
         let checksum = twox_hash::XxHash3_64::oneshot(&bytes);
-        let generation = Generation { time_ms: self.get_unix_time_ms(), checksum };
+        let mut generation = Generation { time_ms: self.get_unix_time_ms(), checksum };
+        if let Some(min_time_ms) = min_time_ms
+            && let Some(time_ms) = self.read_versions().await?.0.find_completion_time(&objects)
+            && (min_time_ms..generation.time_ms).contains(&time_ms)
+        {
+            generation.time_ms = time_ms;
+        }
         self.bucket.create_unique(&generation.format_key(), bytes, PRIORITY).await?;
         Ok(generation)
     }
@@ -115,22 +127,23 @@ impl Database {
         generation.decode_object(&bytes).with_context(|| format!("object {key} is damaged"))
     }
 
-    /// Returns the objects that `generations` need.
+    /// Returns the objects that `generations` need. The inner error names a lost or damaged generation.
     pub(crate) async fn list_retained_keys(
         &self,
         generations: &[Generation],
-    ) -> Result<BTreeSet<String>> {
+    ) -> Result<Result<BTreeSet<String>>> {
         let mut keys = BTreeSet::new();
         for generation in generations {
-            let objects = self
-                .read_generation(generation)
-                .await
-                .context("cannot read a generation; a shorter --keep removes it")?;
+            let objects = match self.read_generation(generation).await {
+                Ok(objects) => objects,
+                Err(error) if error.is::<BucketError>() => return Err(error),
+                Err(damage) => return Ok(Err(damage)),
+            };
             // A missing or damaged manifest cannot be restored, so it needs no objects.
             for manifest in objects.0.keys().flat_map(|name| objects.decode_manifest(name)) {
                 keys.extend(list_object_keys(&manifest)?);
             }
         }
-        Ok(keys)
+        Ok(Ok(keys))
     }
 }

@@ -15,7 +15,7 @@ use lantern_cluster::{MEMBER_LIST_KEY, read_database_id, refuse_incomplete_resto
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupOptions, CATALOG_KEY, Database,
+    BackupOptions, Database,
     database::PRIORITY,
     generations::{GENERATION_PREFIX, Generation},
     lineage::continues_backup,
@@ -54,9 +54,9 @@ impl BackupRecord {
         target: &Database,
         options: &BackupOptions,
     ) -> Result<(Self, Etag)> {
+        let is_backup = target.read_catalog().await?.is_some();
         ensure!(
-            (target.contains_key(CATALOG_KEY).await?
-                || target.bucket.find_first_object("", PRIORITY).await?.is_none())
+            (is_backup || target.bucket.find_first_object("", PRIORITY).await?.is_none())
                 && !target.contains_key(MEMBER_LIST_KEY).await?,
             "the target is neither empty nor a backup, or a node has started on it"
         );
@@ -85,8 +85,7 @@ impl BackupRecord {
             ),
         }
         let is_same_database = database_id.is_some() && record.database_id == database_id;
-        let replaces_backup =
-            adopts_all && !is_same_database && target.contains_key(CATALOG_KEY).await?;
+        let replaces_backup = adopts_all && !is_same_database && is_backup;
         if replaces_backup && source.list_tenants().await?.is_empty() {
             tokio::time::sleep(options.listing_lag).await;
             ensure!(!source.list_tenants().await?.is_empty(), EMPTY_SOURCE_MESSAGE);
@@ -98,8 +97,17 @@ impl BackupRecord {
         }
         record.nonce = target.runtime.random_u64();
         record.start_time_ms = target.get_unix_time_ms();
-        if let Some(retention) = options.retention {
-            record.retention_ms = retention.as_millis().try_into()?;
+        let retention_ms = match options.retention {
+            Some(retention) => retention.as_millis().try_into()?,
+            None => record.retention_ms,
+        };
+        // The last run stored no generation. Its state gets one, in the same write as the retention.
+        let starts_retention = record.retention_ms == 0
+            && retention_ms > 0
+            && is_backup
+            && target.read_manifests(&[]).await?.0.values().any(Option::is_some);
+        if !starts_retention {
+            record.retention_ms = retention_ms;
         }
         let unfiltered_record = record;
         let mut record = unfiltered_record.filter_generations(source, target).await?;
@@ -112,12 +120,17 @@ impl BackupRecord {
                 etag = target.write_record(&record, Some(&etag)).await?;
             }
         }
-        if replaces_backup {
+        if replaces_backup || starts_retention {
             if !record.is_adopting() {
-                record.generations.push(target.write_generation(source).await?);
+                let min_time_ms = starts_retention
+                    .then(|| record.generations.last().map_or(0, |old| old.time_ms + 1));
+                record.generations.push(target.write_generation(source, min_time_ms).await?);
             }
-            record.database_id =
-                Some(format!("{ADOPTION_PREFIX}{}", database_id.unwrap_or_default()));
+            record.retention_ms = retention_ms;
+            if replaces_backup {
+                record.database_id =
+                    Some(format!("{ADOPTION_PREFIX}{}", database_id.unwrap_or_default()));
+            }
             etag = target.write_record(&record, Some(&etag)).await?;
         }
         for generation in &record.generations {
@@ -145,7 +158,7 @@ impl BackupRecord {
         etag: &Etag,
     ) -> Result<()> {
         if self.retention_ms > 0 {
-            self.generations.push(target.write_generation(source).await?);
+            self.generations.push(target.write_generation(source, None).await?);
         } else if !self.is_adopting() {
             return Ok(());
         }
@@ -189,29 +202,27 @@ impl BackupRecord {
 
     /// Returns the generation that was the newest at `time_ms`.
     pub fn find_generation(&self, time_ms: u64) -> Result<&Generation> {
-        // The successors of an expired generation may be gone, so only its own range selects it.
-        let (expired, generations) = self.generations.split_at(self.count_expired_generations());
-        if let Some(generation) = expired.iter().rfind(|old| old.time_ms <= time_ms)
-            && generations.first().is_none_or(|next| time_ms < next.time_ms)
-        {
-            ensure!(
-                time_ms
-                    <= *self
-                        .retained_ranges
-                        .get(&generation.time_ms)
-                        .unwrap_or(&generation.time_ms),
-                "the backup has no generation for --at; an earlier one is at {}",
-                format_time_ms(generation.time_ms)
-            );
-            return Ok(generation);
-        }
         let oldest = self
             .generations
             .first()
             .context("the backup has no generations; see --keep of `lantern backup`")?;
-        self.generations.iter().rfind(|generation| generation.time_ms <= time_ms).with_context(
-            || format!("--at precedes the oldest generation, {}", format_time_ms(oldest.time_ms)),
-        )
+        let index =
+            self.generations.iter().rposition(|old| old.time_ms <= time_ms).with_context(|| {
+                format!("--at precedes the oldest generation, {}", format_time_ms(oldest.time_ms))
+            })?;
+        let generation = &self.generations[index];
+        // The successors of a generation that has expired may be gone, so only its own range selects it.
+        let is_expired = index < self.count_expired_generations();
+        let end_ms = self
+            .retained_ranges
+            .get(&generation.time_ms)
+            .or(is_expired.then_some(&generation.time_ms));
+        ensure!(
+            end_ms.is_none_or(|end_ms| time_ms <= *end_ms),
+            "the backup has no generation for --at; an earlier one is at {}",
+            format_time_ms(generation.time_ms)
+        );
+        Ok(generation)
     }
 }
 

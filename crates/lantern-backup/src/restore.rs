@@ -16,7 +16,7 @@ use lantern_log::{Manifest, ManifestState, format::decode_manifest, get_manifest
 use lantern_tenant::{format_copied_key, has_history};
 
 use crate::{
-    CATALOG_KEY, Database, ManifestObjects, TENANT_CONCURRENCY, TransferSummary,
+    Database, ManifestObjects, TENANT_CONCURRENCY, TransferSummary,
     claim::{RestoreClaim, format_hash},
     database::{PRIORITY, list_failed_tenants, list_object_keys},
     holds::{HOLD_DURATION, Hold},
@@ -75,7 +75,7 @@ pub async fn restore_database(
         backup.read_record().await.ok().and_then(|(record, _)| record.database_id) == database_id,
         "the backup's database has changed meanwhile; run the restore again"
     );
-    ensure!(!target.contains_key(CATALOG_KEY).await?, "the target is a backup");
+    ensure!(target.read_catalog().await?.is_none(), "the target is a backup");
     let selected_names = BTreeSet::from_iter(tenants.iter().cloned());
     for name in &selected_names {
         let state = manifests.decode_manifest(name).with_context(|| name.clone())?.state;

@@ -7,28 +7,44 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use lantern_api::{Position, TenantName};
-use lantern_bucket::Etag;
+use lantern_bucket::{CasOutcome, Etag};
 use lantern_log::Manifest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Database, database::PRIORITY};
+use crate::{Database, ManifestObjects, database::PRIORITY};
 
 /// The key of a backup's [`ManifestVersions`].
 pub const VERSIONS_KEY: &str = "versions.json";
 
 /// The counter and the position of each tenant's manifest.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct ManifestVersions(BTreeMap<TenantName, (u64, Position)>);
+pub struct ManifestVersions {
+    /// When `tenants` last changed.
+    time_ms: u64,
+    tenants: BTreeMap<TenantName, (u64, Position)>,
+}
 
 impl ManifestVersions {
     pub(crate) fn insert_manifest(&mut self, manifest: &Manifest) {
-        self.0.insert(manifest.tenant.clone(), (manifest.counter, manifest.checkpoint_position));
+        self.tenants
+            .insert(manifest.tenant.clone(), (manifest.counter, manifest.checkpoint_position));
+    }
+
+    /// Returns the time since which `objects` have had their positions, if these versions cover them all.
+    pub(crate) fn find_completion_time(&self, objects: &ManifestObjects) -> Option<u64> {
+        let mut manifests = objects.0.keys().flat_map(|name| objects.decode_manifest(name));
+        let is_covered = |manifest: Manifest| {
+            self.tenants
+                .get(&manifest.tenant)
+                .is_some_and(|(_, position)| *position == manifest.checkpoint_position)
+        };
+        manifests.all(is_covered).then_some(self.time_ms)
     }
 
     /// Returns whether `manifest`, which was read after these versions, precedes its entry. Both
     /// values must be lower: a repair restarts the counter, and an adoption may lower the position.
     pub fn is_reverted(&self, manifest: &Manifest) -> bool {
-        self.0.get(&manifest.tenant).is_some_and(|&(counter, position)| {
+        self.tenants.get(&manifest.tenant).is_some_and(|&(counter, position)| {
             manifest.counter < counter && manifest.checkpoint_position < position
         })
     }
@@ -45,12 +61,19 @@ impl Database {
 
     /// Replaces the stored entries of the tenants in `versions`.
     pub(crate) async fn update_versions(&self, versions: ManifestVersions) -> Result<()> {
-        let (old, etag) = self.read_versions().await?;
-        let mut new = old.clone();
-        new.0.extend(versions.0);
-        if new != old {
-            self.replace_object(VERSIONS_KEY, etag.as_ref(), serde_json::to_vec(&new)?).await?;
+        loop {
+            let (old, etag) = self.read_versions().await?;
+            let mut new = old.clone();
+            new.tenants.extend(versions.tenants.clone());
+            if new == old {
+                return Ok(());
+            }
+            new.time_ms = self.get_unix_time_ms();
+            let bytes = serde_json::to_vec(&new)?.into();
+            let write = self.bucket.compare_and_swap(VERSIONS_KEY, etag.as_ref(), bytes, PRIORITY);
+            if let CasOutcome::Won(_) = write.await? {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 }

@@ -46,7 +46,7 @@ impl Verifier<'_> {
             let error = refuse_incomplete_restore(&id).err();
             return Ok(error.map(|error| Finding::new_invalid(DATABASE_ID_KEY, error)));
         };
-        let names = decode_catalog(&catalog.bytes).unwrap_or_default();
+        let names = decode_catalog(&catalog.bytes);
         for tenant in self.verified_keys.keys().filter(|tenant| !names.contains(*tenant)) {
             if read_object(&get_manifest_key(tenant)).await?.is_some() {
                 let problem = format!("the catalog lacks tenant {tenant}");

@@ -83,7 +83,7 @@ async fn overlapping_runs_leave_every_acknowledged_generation_restorable() {
         tenant.write_generation(&backup, Some(3600)).await.map(|time_ms| (time_ms, row_count))
     };
     let results = join_all((0..30).map(write_generation)).await;
-    assert!(results.iter().any(Result::is_ok) && results.iter().any(Result::is_err));
+    assert!(results.iter().any(Result::is_ok) && results.iter().any(Result::is_err), "{results:?}");
     sleep_seconds(61).await;
     for (time_ms, min_row_count) in results.into_iter().flatten() {
         let ids = tenant.restore_generation(&backup, time_ms).await.unwrap();
@@ -205,4 +205,62 @@ async fn verify_reports_an_unfinished_tenant_of_a_generation() {
         is_restorable || report.to_string().contains("UNFINISHED new"),
         "verify ignores a generation's unfinished tenant"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_run_with_a_retention_keeps_the_state_that_it_replaces() {
+    for kill_delay_ms in (0..).step_by(50) {
+        let tenant = TestTenant::start(0).await;
+        let backup = MemoryBucket::new(FaultProfile::STANDARD, 2);
+        tenant.upsert_row("a", "x").await;
+        tenant.write_backup(&backup).await.unwrap();
+        let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        let run = tenant.write_generation(&backup, Some(3600));
+        let result = timeout(Duration::from_millis(kill_delay_ms), run).await;
+        sleep_seconds(60).await;
+        tenant.write_generation(&backup, Some(3600)).await.unwrap();
+        assert_eq!(tenant.restore_generation(&backup, time_ms).await, Ok(json!(["a"])));
+        if result.is_ok() {
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreadable_generation_stops_no_copy_and_keeps_its_objects_until_it_expires() {
+    for content in [None, Some("damaged".into())] {
+        let (tenant, backup) = create_generation().await;
+        let old_time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
+        let [key, run_key] =
+            ["generations/", "runs/"].map(|prefix| backup.inspect_keys(prefix).remove(0));
+        let original = backup.inspect_object(&key);
+        backup.overwrite_object(&key, content.clone());
+        tenant.upsert_row("b", "x").await;
+        tenant.call_operation(Compact, json!({})).await;
+        assert!(tenant.write_backup(&backup).await.unwrap_err().contains(&key));
+        assert_eq!(tenant.restore_generation(&backup, u64::MAX).await, Ok(json!(["a", "b"])));
+        backup.overwrite_object(&key, original);
+        assert_eq!(tenant.restore_generation(&backup, old_time_ms).await, Ok(json!(["a"])));
+
+        backup.overwrite_object(&key, content);
+        sleep_seconds(RETENTION_SECONDS).await;
+        tenant.write_backup(&backup).await.unwrap();
+        assert_eq!(backup.inspect_object(&run_key), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_or_lost_catalog_stops_no_restore_and_is_rewritten() {
+    for content in [None, Some("ten\0nt\n".into())] {
+        let (mut tenant, backup) = create_generation().await;
+        backup.overwrite_object("backup", content.clone());
+        assert_eq!(tenant.list_damaged_keys(&backup).await, ["backup"]);
+        assert_eq!(tenant.restore_generation(&backup, u64::MAX).await, Ok(json!(["a"])));
+        tenant.write_backup(&backup).await.unwrap();
+        assert_eq!(tenant.list_damaged_keys(&backup).await, [""; 0]);
+        backup.overwrite_object("backup", content);
+        tenant.lose_bucket(&backup).await;
+        assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+    }
 }
