@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::BucketError;
-use lantern_log::{LogError, Manifest, ManifestState};
+use lantern_log::{LogError, Manifest, ManifestState, StoredManifest};
 
 use crate::{
     Database, Generation, TENANT_CONCURRENCY,
@@ -75,6 +75,35 @@ impl Database {
                 resets.push((name, current));
             }
         }
+        self.write_empty_tombstones(resets, format).await
+    }
+
+    /// Resets the tenants that an abandoned adoption has written since `generation`, which the next
+    /// adoption would otherwise take for its own copies.
+    pub(crate) async fn reset_adopted_tenants(
+        &self,
+        generation: &Generation,
+        format: ManifestFormat,
+    ) -> Result<()> {
+        let (replaced, mut resets) = (self.read_generation(generation).await?, Vec::new());
+        let manifests = self.read_manifests(&[]).await?;
+        for manifest in manifests.0.keys().flat_map(|name| manifests.decode_manifest(name)) {
+            let name = &manifest.tenant;
+            if !replaced
+                .decode_manifest(name)
+                .is_ok_and(|old| get_content(&old) == get_content(&manifest))
+            {
+                resets.push((name.clone(), self.log.read_manifest(name).await?));
+            }
+        }
+        self.write_empty_tombstones(resets, format).await
+    }
+
+    async fn write_empty_tombstones(
+        &self,
+        resets: Vec<(TenantName, Option<StoredManifest>)>,
+        format: ManifestFormat,
+    ) -> Result<()> {
         self.mark_unfinished(resets.iter().map(|(name, _)| name.clone()).collect()).await?;
         let writes = stream::iter(resets).map(async |(name, old)| {
             self.write_raised_manifest(old.as_ref(), create_empty_tombstone(&name), format).await?;

@@ -23,7 +23,7 @@ use lantern_tenant::{ErasureScope, TenantContext, format_object_prefix};
 
 use crate::{
     Database, ManifestVersions, TENANT_CONCURRENCY, TransferSummary,
-    adoption::create_empty_tombstone,
+    adoption::{create_empty_tombstone, is_empty_tombstone},
     database::{PRIORITY, list_failed_tenants, list_object_keys},
     keys::{format_backup_key, format_source_key},
     manifest_format::ManifestFormat,
@@ -419,7 +419,7 @@ impl Backup<'_> {
             }
         }
         if let Some(old) = &tenant.old_manifest
-            && old.state != ManifestState::Deleted
+            && (old.state != ManifestState::Deleted || is_empty_tombstone(old))
             && (is_deleted || source.incarnation != old.incarnation)
         {
             self.source.refuse_pending_restore(source, old).await?;

@@ -20,7 +20,7 @@ pub(crate) const HOLD_DURATION: Duration = Duration::from_hours(24);
 pub(crate) struct Hold {
     pub command_hash: String,
     pub expiry_time_ms: u64,
-    /// The names in the backup's newest state that the command was refused for.
+    /// The names in the backup's newest state that the command needs, and that no tombstone guards.
     pub tenants: BTreeSet<TenantName>,
     pub generation: Option<Generation>,
 }

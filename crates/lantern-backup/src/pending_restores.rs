@@ -117,7 +117,7 @@ impl Database {
             && (is_deleted || !self.context.is_restored_since(manifest, copy.checkpoint_position))
         {
             bail!(
-                "a refused `lantern restore` needs it, so the backup keeps it until {}; repeat that command, or delete the source's object {PENDING_RESTORES_KEY} to abandon it",
+                "a refused or unfinished `lantern restore` needs it, so the backup keeps it until {}; repeat that command, or delete the source's object {PENDING_RESTORES_KEY} to abandon it",
                 format_time_ms(hold.expiry_time_ms)
             );
         }

@@ -125,6 +125,12 @@ impl BackupRecord {
                 let min_time_ms = starts_retention
                     .then(|| record.generations.last().map_or(0, |old| old.time_ms + 1));
                 record.generations.push(target.write_generation(source, min_time_ms).await?);
+            } else if record.get_source_id() != database_id.as_deref()
+                && let Some(generation) = record.generations.last()
+            {
+                target
+                    .reset_adopted_tenants(generation, source.select_manifest_format().await?)
+                    .await?;
             }
             record.retention_ms = retention_ms;
             if replaces_backup {

@@ -167,8 +167,12 @@ pub async fn restore_database(
             _ => None,
         }));
         if generation.is_none() {
-            let refusals = plans.iter().filter(|(_, plan)| matches!(plan, TenantPlan::Refused));
-            hold.tenants.extend(refusals.map(|(name, _)| name.clone()));
+            let unguarded_plans = plans.iter().filter(|(_, plan)| match plan {
+                TenantPlan::Pending(restore) => restore.tombstone_positions.is_empty(),
+                TenantPlan::Finished => false,
+                TenantPlan::Refused => true,
+            });
+            hold.tenants.extend(unguarded_plans.map(|(name, _)| name.clone()));
         }
         let update = target.update_pending_restores(|stored| {
             stored.insert_restores(&restores);

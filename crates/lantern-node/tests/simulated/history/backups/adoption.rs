@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use indicatif::ProgressBar;
 use lantern_api::{TenantOperation::*, parse_time_ms};
-use lantern_backup::{BackupOptions, RestoreOptions};
+use lantern_backup::{BackupOptions, RestoreOptions, restore_database};
 use lantern_bucket::{FaultProfile, MemoryBucket, Priority};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::{TestTenant, read_objects};
+use super::{TestTenant, read_faults::ReadFault, read_objects};
 use crate::harness::sleep_seconds;
 
 /// Returns two stopped databases, which have the tenant `common` at the same position.
@@ -250,4 +250,51 @@ async fn record_with_a_last_copy_is_refused_by_earlier_releases() {
             || record.as_object().unwrap().len() > 5,
         "an earlier release accepts a partial adoption"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn partial_adoption_keeps_no_tenant_of_an_abandoned_adoption() {
+    let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
+    first.write_backup(backup).await.unwrap();
+    let options =
+        BackupOptions { listing_lag: Duration::from_secs(30), ..create_adoption_options() };
+    timeout(Duration::from_secs(20), second.write_backup_with(backup, &options)).await.unwrap_err();
+    first.cluster.store.overwrite_object(COMMON_MANIFEST_KEY, Some("damaged".into()));
+    let advice = first.write_backup_with(backup, &options).await.unwrap_err();
+    first.write_backup(backup).await.unwrap_err();
+
+    let mut restored = first.with_name("common");
+    restored.cluster.store = MemoryBucket::default();
+    let message = restored.restore_backup(backup, &[]).await.unwrap_err();
+    assert!(message.contains("common: no backup run has finished"), "{message}");
+    assert_eq!(restore_last_copy(&restored, backup, &advice).await, json!(["first"]));
+}
+
+/// Restores `common` with the `--at` in `advice`, starts a node, and returns the tenant's row ids.
+async fn restore_last_copy(target: &TestTenant, backup: &MemoryBucket, advice: &str) -> Value {
+    let time_ms = Some(parse_time_ms("--at", advice.rsplit_once("--at ").unwrap().1).unwrap());
+    let options =
+        RestoreOptions { tenants: vec!["common".parse().unwrap()], time_ms, new_name: None };
+    target.restore_backup_with(backup, &options).await.unwrap();
+    target.cluster.start_nodes([0]).await;
+    target.with_name("common").list_ids(json!({})).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_copy_stays_while_its_restore_into_the_adopter_is_incomplete() {
+    let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
+    first.write_backup(backup).await.unwrap();
+    second.cluster.start_nodes([0]).await;
+    second.with_name("common").call_operation(Delete, json!({"purge": true})).await;
+    second.cluster.kill_node(0);
+    let source = second.open_with_fault(backup, ReadFault::delay_prefix("runs/", 15));
+    let ([target, _], progress) = (second.open_databases(backup), ProgressBar::hidden());
+    let options = RestoreOptions { tenants: vec!["common".parse().unwrap()], ..Default::default() };
+    let restore = restore_database(&source, &target, &options, &progress);
+    timeout(Duration::from_secs(5), restore).await.unwrap_err();
+    let advice = second.write_backup_with(backup, &create_adoption_options()).await.unwrap_err();
+    for _ in 0..2 {
+        second.write_backup(backup).await.unwrap_err();
+    }
+    assert_eq!(restore_last_copy(second, backup, &advice).await, json!(["first"]));
 }

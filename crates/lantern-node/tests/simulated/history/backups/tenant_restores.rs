@@ -218,3 +218,15 @@ async fn verify_reports_a_damaged_record_of_pending_restores() {
     assert_eq!(damaged_counts[0], 1);
     assert_eq!(damaged_counts[1], 1, "verify does not check cluster/restores");
 }
+
+#[tokio::test(start_paused = true)]
+async fn backup_keeps_a_recreated_tenant_while_it_is_restored_under_another_name() {
+    let (tenant, backup) = back_up_and_purge().await;
+    tenant.call_operation(PutSchema, json!({})).await;
+    let options = create_options(&["tenant"], Some("copy"));
+    timeout(KILL_DELAY, restore_with_delay(&tenant, &backup, &options)).await.unwrap_err();
+    tenant.write_backup(&backup).await.unwrap_err();
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    assert_eq!(tenant.with_name("copy").list_ids(json!({})).await, json!(["a"]));
+    tenant.write_backup(&backup).await.unwrap();
+}
