@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use lantern_bucket::Priority;
-use lantern_snapshot::PartKind;
+use lantern_snapshot::{PartKind, verify_new_objects};
 
 use super::PreparedRestore;
 use crate::{
     checkpointer::group_parts, collection::create_object_key, engine::Engine, error::Result,
+    view::View,
 };
 
 /// A tenant whose checkpoints stay slow for this long is restored all the same. Its commits may outpace
@@ -16,6 +17,23 @@ use crate::{
 const RELEASE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Engine {
+    /// Without a history, a restore cannot be undone. It then fails if `encoded_snapshot` has a
+    /// missing or damaged run that `present_view` does not need.
+    pub(super) async fn verify_restore_source(
+        &self,
+        encoded_snapshot: &[u8],
+        present_view: &View,
+    ) -> Result<()> {
+        if self.checkpointer.get_history().is_some() {
+            return Ok(());
+        }
+        let mut present_keys =
+            present_view.objects.iterate_keys().map(|key| key.to_string()).collect();
+        let bucket = self.scope.get_context().store.cache.get_bucket();
+        let mut errors = verify_new_objects(bucket, encoded_snapshot, &mut present_keys).await;
+        errors.pop().map_or(Ok(()), |error| Err(error.into()))
+    }
+
     /// Stores the replayed records of `restore` as runs, and checkpoints the tenant.
     pub async fn store_restore_source(&self, restore: &mut PreparedRestore) -> Result<()> {
         let (source, objects) = (&restore.source, self.scope.get_objects());

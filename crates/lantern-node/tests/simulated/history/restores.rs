@@ -224,3 +224,22 @@ async fn abandoned_restore_does_not_undo_the_commits_after_its_rerun() {
     assert_eq!([&error["code"], &error["outcome"]], ["schema_conflict", "refused"]);
     assert_eq!(tenant.send_change(&rerun, &conditions).await, reply);
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_to_a_pin_with_a_missing_run_keeps_the_present_state() {
+    let tenant = TestTenant::start(0).await;
+    let position = tenant.upsert_row("old", "text").await;
+    tenant.call_operation(CreatePin { id: "pin".into() }, json!({})).await;
+    let runs = tenant.replace_objects("runs/", None);
+    tenant.write_objects(runs.clone());
+    tenant.commit_operations([json!({"op": "delete", "id": "old"})]).await;
+    tenant.upsert_row("new", "text").await;
+    tenant.call_operation(Compact, json!({})).await;
+    tenant.write_objects(runs.iter().map(|(key, _)| (key.clone(), None)));
+    let restore = json!({"request_id": "restore", "position": position});
+    assert_eq!(tenant.get_error_code(Restore, restore.clone()).await, "corruption");
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["new"]));
+    tenant.write_objects(runs);
+    tenant.call_operation(Restore, restore).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["old"]));
+}
