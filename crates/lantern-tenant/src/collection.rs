@@ -101,6 +101,9 @@ impl TenantContext {
         let (context, tenant) = (self.clone(), tenant.clone());
         self.store.runtime.spawn(async move {
             context.store.cache.remove_prefix(&format_object_prefix(&tenant)).await;
+            if let Err(error) = context.repair_erasure_reminder(&tenant, &state).await {
+                tracing::warn!(%tenant, %error, "cannot store the reminder of an overdue tombstone");
+            }
             // Later passes find what a stale listing has missed and what was still being uploaded.
             let delay = context.options.orphan_collection_delay;
             for delay in [Duration::ZERO, delay].into_iter().chain(FINAL_LISTING_DELAYS) {

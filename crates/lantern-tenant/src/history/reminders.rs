@@ -12,7 +12,9 @@ use lantern_log::Manifest;
 use lantern_run::RunError;
 
 use super::History;
-use crate::{TenantContext, objects::DeletionRequest, scope::TenantScope};
+use crate::{
+    TenantContext, checkpoint_state::CheckpointState, objects::DeletionRequest, scope::TenantScope,
+};
 
 /// The prefix of every reminder's key.
 pub const REMINDER_PREFIX: &str = "expiry/";
@@ -40,6 +42,23 @@ pub(crate) async fn store_reminder(scope: &TenantScope, time_ms: u64) -> Result<
 impl TenantContext {
     /// A running copy stores reminders this far ahead. Once the last is due, it counts as abandoned.
     pub const COPY_REMINDER_DELAY: Duration = Duration::from_secs(180);
+
+    /// Stores the reminder again if a history in the tombstone `state` is overdue, as it may be lost.
+    pub(crate) async fn repair_erasure_reminder(
+        &self,
+        tenant: &TenantName,
+        state: &[u8],
+    ) -> Result<(), RunError> {
+        let state = CheckpointState::decode(state)?;
+        let deadlines_ms = state.get_predecessors().iter().map(|other| other.erasure_time_ms);
+        match deadlines_ms.chain(state.history.as_ref().map(History::get_erasure_time_ms)).min() {
+            Some(time_ms) if !self.is_in_future(time_ms) => {
+                let (scope, _guard) = self.create_scope(tenant, None);
+                store_reminder(&scope, time_ms).await
+            }
+            _ => Ok(()),
+        }
+    }
 
     /// Runs `copy`, which writes objects of the epoch after `tombstone`, so that they are deleted if
     /// no tenant comes to use them.

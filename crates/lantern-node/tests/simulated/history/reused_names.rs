@@ -353,3 +353,17 @@ async fn purge_of_a_damaged_manifest_keeps_nothing_that_an_operator_has_purged()
         assert!(!tenant.is_stored(OLD_ID) && !tenant.is_stored(NEW_ID));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn daily_sweep_erases_a_deleted_tenant_whose_reminder_is_lost() {
+    let (tenant, _) = TestTenant::start_with_old_row(20).await;
+    tenant.call_operation(Delete, json!({})).await;
+    tenant.replace_objects("expiry/", None);
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert!(tenant.is_stored(OLD_ID));
+    let next_day =
+        tenant.cluster.runtime.get_unix_time() + std::time::Duration::from_secs(DAY_SECONDS);
+    tenant.cluster.get_node(0).process.set_unix_time(next_day);
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert!(!tenant.is_stored(OLD_ID));
+}
