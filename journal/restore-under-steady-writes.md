@@ -8,4 +8,17 @@ The restore repeated checkpoints until one was short, for up to 60 s. At that ra
 The first attempt stopped once a checkpoint was no shorter than the one before, and had no timeout. That was worse: the restore ended only after the writes
 did, at 125 s. The timeout is now 10 s, which took the simulated restore from 85 to 36 s. Test: `restore_under_steady_writes_ends_within_a_minute`.
 
-**Open.** As many commits fail as before, 143 against 136: `restore_under_steady_writes_fails_no_commit`. Throttling the tenant during the preparation was not tried.
+**Open.** As many commits fail as before, 143 against 136: `restore_under_steady_writes_fails_no_commit`.
+
+The second attempt delayed commits once the preparation had taken 3 s:
+
+| Share of the commit rate | Failed commits with a timeout of 20 s | Of 40 s |
+|---|---|---|
+| All | 161 | 147 |
+| 1/2 | 148 | 139 |
+| 1/3 | 140 | 49 |
+| 1/4 | 120 | 30 |
+| 1/8 | 111 | 21 |
+
+It was dropped: commits still failed, and an eighth of the rate is nearly the same stall. A restore discards the rows of its last checkpoint, so writing only their
+archive and request ids would about halve the final upload. That was not tried.
