@@ -65,6 +65,7 @@ def serve_replies(*replies, owner_url="", database_id="first"):
         ([create_error(503, "refused", retryable=True), create_error(401, "refused")], UnknownOutcomeError),
         ([create_error(401, "refused")], RefusedError),
         ([DISCONNECT, create_error(401, "refused")], UnknownOutcomeError),
+        ([(200, {"status": "maintenance"}), create_error(401, "refused")], UnknownOutcomeError),
         ([(502, "Bad Gateway"), create_error(401, "refused")], UnknownOutcomeError),
         ([create_error(504, "unknown", retryable=True), create_error(401, "refused")], UnknownOutcomeError),
         ([DISCONNECT, create_error(412, "aborted")], AbortedError),

@@ -72,6 +72,15 @@ function decodeReply(reply: Reply): { error?: ErrorDetails; position?: number } 
   return undefined;
 }
 
+/** Tells the result of a write, a query or a lookup from a gateway's page with status 200. */
+function isValidResult(method: string, path: string, result: object): boolean {
+  const route = path.split("/")[4] ?? "";
+  if (method === "GET") return !["incarnation", "generation"].includes(route) || "incarnation" in result;
+  if (method === "DELETE" && route === "pins") return "id" in result;
+  if (route === "settings") return "quotas" in result;
+  return (route === "resolve" ? "outcome" : "position") in result;
+}
+
 function createTransportFailure(url: string, error: TransportError, retryable = true): AttemptFailure {
   const message = `no valid reply from ${url}: ${error.message}`;
   const outcome = error.wasSent ? "unknown" : "refused";
@@ -219,7 +228,9 @@ export class Router {
         throw new TransportError(new Error(`the server is not a node of database ${expectedDatabaseId}`), true);
       }
       const result = decodeReply(reply);
-      if (!result) return createProxyFailure(url, reply.status, body);
+      if (!result || !(result.error || isValidResult(method, path, result))) {
+        return createProxyFailure(url, reply.status, body);
+      }
       if (result.error) {
         result.error.message += describeFailedOperation(result.error.message, body);
         const retryAfterMs = 1000 * (Number(reply.headers["retry-after"]) || 0);

@@ -37,6 +37,7 @@ for (const [name, replies, expectedClass] of [
   ["a final refusal", [createError(401, "refused")], RefusedError],
   ["a refusal after a disconnection", [DISCONNECT, createError(401, "refused")], UnknownOutcomeError],
   ["a refusal after a proxy's error", [[502, "Bad Gateway"], createError(401, "refused")], UnknownOutcomeError],
+  ["a refusal after a foreign page", [[200, { status: "down" }], createError(401, "refused")], UnknownOutcomeError],
   ["a refusal after a timeout", [createError(504, "unknown", true), createError(401, "refused")], UnknownOutcomeError],
   ["an abort after a disconnection", [DISCONNECT, createError(412, "aborted")], AbortedError],
 ]) {

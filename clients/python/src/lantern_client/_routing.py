@@ -94,6 +94,22 @@ class TransportError(Exception):
         self.is_retryable = is_retryable
 
 
+def is_valid_result(call: Call[Any], body: Mapping[str, Any]) -> bool:
+    """Tells the result of a write, a query or a lookup from a gateway's page with status 200."""
+    match call.method, call.path.split("/")[4:]:
+        case "GET", ["incarnation" | "generation"]:
+            return "incarnation" in body
+        case "GET", _:
+            return True
+        case "DELETE", ["pins", _]:
+            return "id" in body
+        case _, ["settings"]:
+            return "quotas" in body
+        case _, ["resolve"]:
+            return "outcome" in body
+    return "position" in body
+
+
 def is_valid_url(url: str) -> bool:
     try:
         parts = urlsplit(url)
@@ -266,7 +282,7 @@ class RetryState(Generic[T]):
             case {"error": {"code": str(), "message": str(), "outcome": "refused" | "aborted" | "unknown"} as details}:
                 details["message"] += describe_failed_operation(details["message"], self._call.body)
                 raise AttemptError(self._revise_error(details), reply.headers)
-            case dict() if 200 <= reply.status < 300:
+            case dict() if 200 <= reply.status < 300 and is_valid_result(self._call, body):
                 if self._call.session:
                     self._update_session(self._call.session, body, reply.headers)
                 self._set_pending(False)
