@@ -86,6 +86,31 @@ class Batch {
   }
 }
 
+/**
+ * @internal Requests the first record of an asynchronous source before `load` sends its first request, because a
+ * `readline` interface discards the lines that precede its iteration.
+ */
+export async function startSource<T>(records: Records, load: (records: Records) => Promise<T>): Promise<T> {
+  if (!(Symbol.asyncIterator in records)) return load(records);
+  const iterator = (async function* () {
+    yield* records;
+  })();
+  const firstResult = iterator.next();
+  // `load` reports the failure; until then it must not count as unhandled.
+  firstResult.catch(() => undefined);
+  async function* continueSource(): AsyncGenerator<Fields> {
+    const result = await firstResult;
+    if (!result.done) yield result.value;
+    yield* iterator;
+  }
+  try {
+    return await load(continueSource());
+  } finally {
+    // A source that has not produced its first record would block this.
+    iterator.return().catch(() => undefined);
+  }
+}
+
 async function* iterateBatches(
   rows: Records,
   vectorFields: readonly string[],
@@ -97,8 +122,11 @@ async function* iterateBatches(
     let index = 0;
     for await (const record of records) {
       try {
-        if (kind === "row") batch.addRow(record, idField, vectorFields);
-        else batch.addEdge(record);
+        // The model of an ORM has no own properties for its fields.
+        const { toJSON } = record as { toJSON?: unknown };
+        const fields = typeof toJSON === "function" ? (toJSON.call(record) as Fields) : record;
+        if (kind === "row") batch.addRow({ [idField]: record[idField], ...fields }, idField, vectorFields);
+        else batch.addEdge(fields);
       } catch (cause) {
         throw new TypeError(`the ${kind} at index ${index} is invalid: ${String(cause)}`, { cause });
       }

@@ -4,7 +4,7 @@ import { ChangeSender } from "./changes.js";
 import type { Client } from "./client.js";
 import { encodeJson, encodeQueryVector, rejectMissingRestrictions } from "./encoding.js";
 import { LoadCommits } from "./load-commits.js";
-import { type LoadOptions, type LoadProgress, type Records, runLoad } from "./loading.js";
+import { type LoadOptions, type LoadProgress, type Records, runLoad, startSource } from "./loading.js";
 import { type Call, NODE_TIMEOUT_MS, type Router } from "./routing.js";
 import { addCopyTarget, addSnapshotPin, recordPinRenewal } from "./sessions.js";
 import type { PendingRequests, TenantGeneration, TenantSession } from "./sessions.js";
@@ -143,9 +143,11 @@ export class Tenant {
 
   /** Upserts any number of rows in parallel commits. Throws `LoadError`. */
   async load(rows: Records, options: LoadOptions = {}): Promise<LoadProgress> {
-    const generation = await this.#sendCall<TenantGeneration>("GET", "/incarnation");
-    this.#session.incarnation = generation.incarnation;
-    return runLoad(new LoadCommits(this, this.#router.listUrls(), generation), rows, options);
+    return startSource(rows, async (startedRows) => {
+      const generation = await this.#sendCall<TenantGeneration>("GET", "/incarnation");
+      this.#session.incarnation = generation.incarnation;
+      return runLoad(new LoadCommits(this, this.#router.listUrls(), generation), startedRows, options);
+    });
   }
 
   /** Decides `requestId`: unless it has committed, it is aborted and can never commit. */

@@ -2,6 +2,8 @@ import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import http from "node:http";
+import { createInterface } from "node:readline";
+import { Readable } from "node:stream";
 import { buffer } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -107,6 +109,24 @@ for (const [loadCount, expectedAttemptCount] of [[0, 1], [1, 2], [100, 5]]) {
     assert.deepEqual([attemptCount, (await tenant.describe()).row_count], [expectedAttemptCount, 2]);
   });
 }
+
+test("a load keeps the leading lines of a readline interface", async () => {
+  const tenant = await createTenant();
+  const input = new Readable({ read() {} });
+  async function* parseRows(lines) {
+    setImmediate(() => input.push(null));
+    for await (const id of lines) yield { id };
+  }
+  input.push("a\nb\n");
+  assert.equal((await tenant.load(parseRows(createInterface({ input })))).rowCount, 2);
+});
+
+test("a load stores the result of a record's toJSON", async () => {
+  const tenant = await createTenant();
+  await tenant.load([Object.create({ id: "a", toJSON: () => ({ title: "Fencing" }) })]);
+  const [{ rows }] = (await tenant.query([{ type: "get", ids: ["a"] }])).results;
+  assert.deepEqual(rows[0].fields, { title: "Fencing" });
+});
 
 function* generateRows(rowCount, createRow) {
   for (let id = 0; id < rowCount; id++) yield createRow(id);
