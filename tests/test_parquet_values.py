@@ -37,3 +37,12 @@ def test_decimal_that_would_be_read_back_with_other_digits_is_refused(run_comman
     with pytest.raises(subprocess.CalledProcessError) as error:
         run_command("import", "rows.parquet")
     assert '"amount=string"' in error.value.stderr
+
+
+@pytest.mark.parametrize("extension", ["parquet", "csv"])
+def test_list_of_an_edge_with_the_name_of_a_vector_field_stays_a_list(run_command, tenant, tmp_path, extension):
+    tenant.put_schema({"vectors": {"v": {"dimensions": 2}}})
+    frame = pd.DataFrame([{"source": "a", "label": "cites", "target": "b", "v": [0.1, 0.25]}])
+    getattr(frame, f"to_{extension}")(tmp_path / f"edges.{extension}", index=False)
+    run_command("import", f"edges.{extension}")
+    assert read_fields(run_command) == [{"v": [0.1, 0.25]}]

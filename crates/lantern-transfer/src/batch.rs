@@ -13,7 +13,11 @@ use serde_json::Value;
 
 use crate::{
     ImportArguments,
-    source::{Chunk, Dataset, InputFile, Location, MAX_CHUNK_RECORD_COUNT, Record, parse_vector},
+    file_type::Format,
+    source::{
+        Chunk, Dataset, InputFile, Location, MAX_CHUNK_RECORD_COUNT, Record, parse_exact_json,
+        parse_vector,
+    },
 };
 
 pub(crate) const EDGE_KEYS: [&str; 3] = ["source", "label", "target"];
@@ -164,6 +168,9 @@ pub(crate) fn convert_record(
     let (key, row_bytes) = match &mut operation {
         Operation::Upsert(Upsert { id, fields }) => (vec![&*id], prepare_fields(fields, schema)?),
         Operation::UpsertEdge(UpsertEdge { source, label, target, fields }) => {
+            if file.format == Format::Csv {
+                parse_vector_columns(fields, schema);
+            }
             (vec![&*source, label, target], prepare_fields(fields, &Schema::default())?)
         }
         _ => bail!("an export holds only `upsert` and `upsert_edge` operations"),
@@ -173,6 +180,18 @@ pub(crate) fn convert_record(
     check_limit("the size of the record in bytes", row_bytes, MAX_ROW_BYTES)?;
     let key_hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
     Ok(ConvertedRecord { operation, key_hash, legacy_id })
+}
+
+/// The CSV reader leaves the cells of a declared vector as text, but an edge stores them as lists.
+fn parse_vector_columns(fields: &mut Fields, schema: &Schema) {
+    for (_, value) in fields.iter_mut().filter(|(name, _)| schema.vectors.contains_key(*name)) {
+        let text = value.as_str().filter(|text| text.starts_with(['[', '{', '(']));
+        if let Some(list) =
+            text.and_then(|text| parse_exact_json(text).ok().or_else(|| parse_vector(text)))
+        {
+            *value = list;
+        }
+    }
 }
 
 fn convert_flat_record(

@@ -26,7 +26,7 @@ pub(crate) struct InputFile {
     /// The path inside the imported directory, or else the file name.
     pub(crate) shard_name: String,
     pub(crate) path: PathBuf,
-    pub(super) format: Format,
+    pub(crate) format: Format,
     /// The keys and values of the enclosing Hive partitions, such as `year=2024/`.
     pub(super) partitions: Vec<(String, String)>,
     /// The copy of a stream, which `path` refers to.

@@ -201,6 +201,7 @@ pub(super) fn read_chunks(
         column_types: vector_types.chain(arguments.column_type.iter().cloned()).collect(),
         layout: ExportLayout::read_from_schema(metadata.schema())?,
         generates_ids: arguments.generate_ids,
+        id_key: arguments.id_key.clone(),
         partition_cells,
         range_index: RangeIndex::read_from_metadata(&metadata),
     });
@@ -255,6 +256,7 @@ struct RowConverter {
     /// Present if `lantern export` wrote the file.
     layout: Option<ExportLayout>,
     generates_ids: bool,
+    id_key: String,
     /// The columns that a writer has moved to the names of directories.
     partition_cells: Fields,
     range_index: Option<RangeIndex>,
@@ -274,8 +276,17 @@ impl RowConverter {
             fields.extend(column_type.parse_cell(name, &text)?.map(|value| (name.clone(), value)));
         }
         let columns = batch.schema_ref().fields().iter().zip(batch.columns());
+        let has_cell = |name: &str| {
+            (columns.clone()).any(|(field, column)| {
+                field.name().eq_ignore_ascii_case(name) && column.is_valid(index)
+            })
+        };
+        let may_be_edge = self.layout.is_none()
+            && !has_cell(&self.id_key)
+            && has_cell("source")
+            && has_cell("target");
         for (field, column) in columns.clone().filter(|(field, _)| !self.is_skipped(field)) {
-            let value = (self.convert_cell(field, column, index, batch.schema_ref()))
+            let value = (self.convert_cell(field, column, index, batch.schema_ref(), may_be_edge))
                 .with_context(|| format!("column {:?}", field.name()))?;
             if !value.is_null() {
                 fields.insert(field.name().clone(), value);
@@ -300,16 +311,18 @@ impl RowConverter {
         }
     }
 
-    /// A declared vector goes straight to base64.
+    /// A row's declared vector goes straight to base64.
     fn convert_cell(
         &self,
         field: &Field,
         column: &dyn Array,
         index: usize,
         table: &arrow_schema::Schema,
+        may_be_edge: bool,
     ) -> Result<Value> {
         let mut column_type = self.column_types.get(field.name()).copied();
         if column_type.take_if(|column_type| *column_type == ColumnType::Vector).is_some()
+            && !may_be_edge
             && column.is_valid(index)
             && let Some((_, elements)) = get_list(column, index)
         {
