@@ -181,3 +181,11 @@ def test_repeated_header_with_a_byte_order_mark_is_skipped(run_command, tmp_path
 def test_repeated_header_in_another_order_is_refused(run_command, tmp_path):
     (tmp_path / "rows.csv").write_text("id,left,right\na,1,2\nid,right,left\nb,2,1\n")
     assert "line 3 is either a record or a repeated header" in get_error(run_command, "import", "rows.csv")
+
+
+def test_file_that_fits_two_separators_is_refused(run_command, tmp_path):
+    (tmp_path / "rows.csv").write_text("Name, Vorname;Alter\nLovelace, Ada;36\n")
+    assert "the separator is either ',' or ';'" in get_error(run_command, "import", "--generate-ids", "rows.csv")
+    (tmp_path / "rows.csv").write_text('"Name, Vorname";"Alter"\nLovelace, Ada;36\n')
+    run_command("import", "--generate-ids", "rows.csv")
+    assert json.loads(run_command("export").splitlines()[1])["fields"]["Alter"] == 36

@@ -46,6 +46,25 @@ pub(super) fn find_header(
             arguments.id_key
         )
     })?;
+    let count_fitting_rows = |table: &Table| {
+        let rows = table.rows.iter().skip_while(|row| row.line != header.line);
+        let has_header = rows.clone().next()?.count_cells() == header.count_cells();
+        has_header.then(|| rows.filter(|row| row.fits_columns(header.count_cells())).count())
+    };
+    let has_key = find_key_row(std::slice::from_ref(header), &arguments.id_key).is_some();
+    if !has_key && header.count_cells() > 1 {
+        let (chosen, others): (Vec<_>, Vec<_>) =
+            tables.iter().partition(|table| table.delimiter == delimiter);
+        let row_count = count_fitting_rows(chosen[0]);
+        if let Some(other) = others.iter().find(|table| count_fitting_rows(table) >= row_count) {
+            bail!(
+                "line {}: the separator is either {:?} or {:?}; enclose the column names in quotes",
+                header.line,
+                char::from(delimiter),
+                char::from(other.delimiter)
+            );
+        }
+    }
     let earlier_header = tables.iter().find_map(|table| {
         find_earlier_header(
             &table.rows,
