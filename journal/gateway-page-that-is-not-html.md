@@ -1,11 +1,13 @@
-# A gateway's page that is not HTML is reported as corruption (open)
+# A gateway's page that is not HTML was reported as corruption
 
 **Found by** a model tester of the history's fixes. While a gateway answered with status 200, an ETag and JSON, an intact tenant reported `corruption`, and a
 plain `DELETE` advised `purge=true`. No commit was lost.
 
-**Cause.** The validation of a read rejects only `text/html`, so the page is decoded as the manifest.
+**Cause.** The validation of a read rejected only `text/html`, so the page was decoded as the manifest.
 
-**Not fixed,** and no fix was tried. Rejecting more content types is unsafe: objects are stored without one, so a store or a copying tool chooses it, and an intact bucket could
-become unreadable. A sound fix passes the type on to the decoders, which report undecodable content of a foreign type as `unavailable`.
+**Fix.** A read is `unavailable` if its key is that of a binary object, its content type is text, JSON or XML, and its body has no control character. The type alone would not do:
+objects are stored without one, so a copying tool may choose any. The body alone would hide an object that was overwritten with text.
 
-**Test.** `static_json_page_is_not_read_as_a_manifest` is expected to fail.
+**Tests.** `static_json_page_is_not_read_as_a_manifest` was an expected failure. `read_fails_only_if_type_and_content_are_text_and_the_object_is_binary` has the other cases.
+
+**Cost.** An object that someone overwrites with text *and* a text type gives `unavailable` instead of `corruption`, as with HTML before. A page without such a type still looks like damage.

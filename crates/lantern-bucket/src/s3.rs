@@ -14,7 +14,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use lantern_runtime::Runtime;
 use object_store::{
-    GetOptions, ObjectMeta, ObjectStore, PutMode, RetryConfig, UpdateVersion,
+    Attribute, GetOptions, ObjectMeta, ObjectStore, PutMode, RetryConfig, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
@@ -25,6 +25,7 @@ use self::{
     connector::StoreConnector,
     credentials::RefreshingProvider,
     errors::{RedactedError, classify_error, is_missing_key, is_not_implemented},
+    validation::is_text_page,
 };
 use crate::{
     Backend, BackendError, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
@@ -213,11 +214,21 @@ impl Backend for S3Backend {
         let request = self.run_request(|store| async move {
             let result =
                 store.get_opts(&path, GetOptions { range, ..GetOptions::default() }).await?;
-            Ok((result.meta.e_tag.clone(), result.meta.size, result.bytes().await?))
+            let content_type = result.attributes.get(&Attribute::ContentType).cloned();
+            Ok((result.meta.e_tag.clone(), result.meta.size, content_type, result.bytes().await?))
         });
-        let Some((etag, size, bytes)) = allow_missing_key(request.await?, RequestKind::Get)? else {
+        let Some((etag, size, content_type, bytes)) =
+            allow_missing_key(request.await?, RequestKind::Get)?
+        else {
             return Ok(None);
         };
+        // A part of a binary object may be text.
+        if bytes.len() as u64 == size
+            && content_type.is_some_and(|content_type| is_text_page(key, &content_type, &bytes))
+        {
+            let reason = "the response is a text document, but the object is binary";
+            return Err(BackendError::new(ErrorKind::Unavailable, reason));
+        }
         Ok(Some(Object { bytes, etag: require_etag(etag)?, size }))
     }
 
@@ -371,7 +382,5 @@ fn allow_missing_key<T>(
 
 #[cfg(test)]
 mod foreign_response_tests;
-#[cfg(test)]
-mod known_issues_gateway;
 #[cfg(test)]
 mod tests;

@@ -47,6 +47,41 @@ async fn static_page_is_no_result_of_any_method() {
     }
 }
 
+/// The caller cannot decode a page that is returned as the object, and would report `corruption`.
+#[tokio::test]
+async fn static_json_page_is_not_read_as_a_manifest() {
+    let get_error_kind = async |content_type| {
+        let headers = format!(
+            "etag: \"1\"\r\nlast-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\ncontent-type: {content_type}\r\n"
+        );
+        let responses = std::iter::repeat((200, r#"{"status": "maintenance"}"#));
+        let backend = create_static_backend(&serve_with_headers(headers, responses).await);
+        backend.get("tenants/lab/manifest", None).await.err().map(|error| error.kind)
+    };
+    assert_eq!(get_error_kind("text/html").await, Some(ErrorKind::Unavailable));
+    assert!(get_error_kind("application/json").await.is_some());
+}
+
+#[tokio::test]
+async fn read_fails_only_if_type_and_content_are_text_and_the_object_is_binary() {
+    for (key, content_type, body, is_page) in [
+        ("tenants/lab/manifest", "text/plain; charset=utf-8", "Back soon\r\n", true),
+        ("cluster/members", "application/problem+json", "{}", true),
+        ("streams/1/trim", "Application/XML", "<Error/>", true),
+        ("tenants/lab/manifest", "text/plain", "", true),
+        // A copying tool may give an object any type.
+        ("tenants/lab/manifest", "text/plain", "LNMF\x02\0\0\0", false),
+        ("tenants/lab/manifest", "binary/octet-stream", "damaged", false),
+        ("backup.json", "application/json", "{}", false),
+        ("cluster/id", "text/plain", "0123abcd", false),
+    ] {
+        let headers = format!("{OBJECT_HEADERS}content-type: {content_type}\r\n");
+        let backend = create_static_backend(&serve_repeatedly(200, &headers, body).await);
+        let error_kind = backend.get(key, None).await.err().map(|error| error.kind);
+        assert_eq!(error_kind, is_page.then_some(ErrorKind::Unavailable), "{key} {content_type}");
+    }
+}
+
 #[tokio::test]
 async fn put_needs_an_etag_and_no_checksum_of_another_payload() {
     // The CRC-64/NVME of an empty payload is 0.

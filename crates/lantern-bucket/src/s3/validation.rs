@@ -13,6 +13,20 @@ const CHECKSUM_HEADER: &str = "x-amz-checksum-crc64nvme";
 
 const MAX_ERROR_CODE_LENGTH: usize = 64;
 
+/// Every object under these prefixes has a control character, such as a byte of its format version.
+const BINARY_KEY_PREFIXES: [&str; 10] = [
+    "tenants/",
+    "runs/",
+    "blobs/",
+    "streams/",
+    "ends/",
+    "bindings/",
+    "versions/",
+    "quotas/",
+    "cluster/members",
+    "cluster/plan",
+];
+
 #[derive(Debug)]
 pub(super) struct ValidatingClient(pub(super) reqwest::Client);
 
@@ -106,6 +120,15 @@ struct PageEnd {
 #[serde(rename_all = "PascalCase")]
 struct ErrorDocument {
     code: String,
+}
+
+/// Returns whether a read of the binary object `key` has returned text that is also declared as text.
+/// `content_type` alone may be a copying tool's choice, and `body` alone may be damage.
+pub(super) fn is_text_page(key: &str, content_type: &str, body: &[u8]) -> bool {
+    let content_type = content_type.to_ascii_lowercase();
+    BINARY_KEY_PREFIXES.iter().any(|prefix| key.starts_with(prefix))
+        && ["text/", "json", "xml"].iter().any(|name| content_type.contains(name))
+        && body.iter().all(|byte| !byte.is_ascii_control() || byte.is_ascii_whitespace())
 }
 
 /// Returns the `Code` of `body`, if that is an S3 error document.
