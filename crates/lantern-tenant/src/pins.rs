@@ -259,13 +259,16 @@ impl Pins {
         let old_expires_at = holders.get(&id).copied().unwrap_or(0);
         let expires_at = old_expires_at.max(now_seconds.saturating_add(ttl_seconds) + 1);
         holders.insert(id.clone(), expires_at);
-        self.check_pin_count(&pins, &id)?;
+        if old_expires_at == 0 {
+            self.check_pin_count(&pins, &id)?;
+        }
         self.publish_pins(checkpoint, pins, call, position).await?;
         self.start_expiry();
         Ok(PinnedSnapshot { id, position, expires_at })
     }
 
     /// The pins of copies end by themselves, so a limit that they have a part in is `overloaded`.
+    /// One copy may exceed the limits, so that the clients' pins cannot prevent all copies.
     fn check_pin_count(
         &self,
         pins: &BTreeMap<Position, Pin>,
@@ -273,13 +276,17 @@ impl Pins {
     ) -> Result<(), ApiError> {
         let mut other_ids =
             pins.values().flat_map(|pin| pin.holders.keys()).filter(|id| *id != new_id).flatten();
+        let has_other_copy = other_ids.any(|id| id.starts_with(COPY_PIN_PREFIX));
+        if !has_other_copy && new_id.as_ref().is_some_and(|id| id.starts_with(COPY_PIN_PREFIX)) {
+            return Ok(());
+        }
         check_limit(
             "the count of pinned snapshots",
             pins.len(),
             self.scope.get_options().max_pin_count,
         )
         .and(check_limit("the count of pins", count_holders(pins), MAX_HOLDER_COUNT))
-        .map_err(|error| match other_ids.any(|id| id.starts_with(COPY_PIN_PREFIX)) {
+        .map_err(|error| match has_other_copy {
             true => ApiError::overloaded(Gate::Operations, error.message + ", with running copies"),
             false => error,
         })

@@ -72,3 +72,15 @@ async fn copy_of_a_damaged_run_is_refused_until_the_source_is_repaired() {
     }
     assert_eq!(tenant.list_copied_ids(false, json!({})).await, expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn tenant_at_its_pin_limit_can_be_copied() {
+    let tenant = TestTenant::start(0).await;
+    for index in 0..33 {
+        tenant.upsert_row(&index.to_string(), "text").await;
+        let code = tenant.get_error_code(CreatePin { id: index.to_string() }, json!({})).await;
+        assert_eq!(code.as_str(), (index == 32).then_some("limit_exceeded"));
+    }
+    assert_eq!(tenant.list_copied_ids(false, json!({"position": 1})).await, json!(["0"]));
+    assert_eq!(tenant.list_copied_ids(false, json!({})).await, tenant.list_ids(json!({})).await);
+}
