@@ -74,21 +74,28 @@ async fn generation_is_restorable_until_its_retention_ends_and_then_erased() {
 
 #[tokio::test(start_paused = true)]
 async fn overlapping_runs_leave_every_acknowledged_generation_restorable() {
-    let tenant = TestTenant::start(0).await;
-    let backup = MemoryBucket::new(FaultProfile::HOSTILE, 2);
-    let write_generation = async |index: u64| {
-        tokio::time::sleep(Duration::from_millis(40 * index * index)).await;
-        let row_count = tenant.upsert_row(&index.to_string(), "x").await;
-        tenant.call_operation(Compact, json!({})).await;
-        tenant.write_generation(&backup, Some(3600)).await.map(|time_ms| (time_ms, row_count))
-    };
-    let results = join_all((0..30).map(write_generation)).await;
-    assert!(results.iter().any(Result::is_ok) && results.iter().any(Result::is_err), "{results:?}");
-    sleep_seconds(61).await;
-    for (time_ms, min_row_count) in results.into_iter().flatten() {
-        let ids = tenant.restore_generation(&backup, time_ms).await.unwrap();
-        assert!(ids.as_array().unwrap().len() as u64 >= min_row_count);
+    // Each overlapping run may lose, so with some seeds no generation is acknowledged.
+    let mut has_both_outcomes = false;
+    for seed in 0..8 {
+        let tenant = TestTenant::start(0).await;
+        let backup = MemoryBucket::new(FaultProfile::HOSTILE, seed);
+        let write_generation = async |index: u64| {
+            tokio::time::sleep(Duration::from_millis(40 * index * index)).await;
+            let row_count = tenant.upsert_row(&index.to_string(), "x").await;
+            tenant.call_operation(Compact, json!({})).await;
+            tenant.write_generation(&backup, Some(3600)).await.map(|time_ms| (time_ms, row_count))
+        };
+        let results = join_all((0..30).map(write_generation)).await;
+        has_both_outcomes |=
+            results.iter().any(Result::is_ok) && results.iter().any(Result::is_err);
+        sleep_seconds(61).await;
+        for (time_ms, min_row_count) in results.into_iter().flatten() {
+            let ids = tenant.restore_generation(&backup, time_ms).await.unwrap();
+            assert!(ids.as_array().unwrap().len() as u64 >= min_row_count);
+        }
+        tenant.cluster.kill_node(0);
     }
+    assert!(has_both_outcomes);
 }
 
 #[tokio::test(start_paused = true)]
