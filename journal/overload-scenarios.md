@@ -27,6 +27,7 @@ and C is one of "Run builds above queries". No reply was wrong.
   The cause is still unknown, and no fix was attempted. The parameters came from a search of 13 combinations and are near the capacity: seeds 2 to 4 fail 526, 0 and 516
   queries with the surge, and 4, 0 and 674 without. The test therefore skips seeds whose control fails more than 1%.
   Other changes of the code alter which seed shows it: on a later build the first was seed 3, with 62 failed queries.
+  Later still, some runs of seeds 1 to 10 showed nothing, while 5 of seeds 11 to 30 did. The test now runs seeds 1 to 40, with the same limits, in parallel.
 - Every build refuses commits in the first seconds after a restart in `run-growth`, and the new ones refuse more. The scenario allows that.
 
 ## What failed

@@ -114,20 +114,26 @@ async fn count_failures_after_surge(seed: u64, surge_factor: u32) -> usize {
     failure_count
 }
 
-#[tokio::test(start_paused = true)]
+#[test]
 #[should_panic(expected = "known issue: ")]
-async fn queries_succeed_30_seconds_after_a_surge_on_full_caches() {
+#[expect(clippy::disallowed_methods, reason = "each thread runs a separate simulation")]
+fn queries_succeed_30_seconds_after_a_surge_on_full_caches() {
     // The load is near the capacity. A seed whose control fails says nothing about the surge.
-    let mut checked_seed_count = 0;
-    for seed in 1..=10 {
-        if count_failures_after_surge(seed, 1).await <= MAX_FAILURE_COUNT {
-            let failure_count = count_failures_after_surge(seed, 3).await;
-            assert!(
-                failure_count <= MAX_FAILURE_COUNT,
-                "known issue: {failure_count} queries failed with seed {seed}"
-            );
-            checked_seed_count += 1;
-        }
-    }
-    assert!(checked_seed_count > 0, "the control failed with every seed");
+    let check_seed = async |seed| match count_failures_after_surge(seed, 1).await {
+        ..=MAX_FAILURE_COUNT => Some((seed, count_failures_after_surge(seed, 3).await)),
+        _ => None,
+    };
+    // About a quarter of all seeds show the bug, and any change of timing alters which.
+    let threads = Vec::from_iter((1..=40).map(|seed| {
+        std::thread::spawn(move || {
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            builder.enable_all().start_paused(true).build().unwrap().block_on(check_seed(seed))
+        })
+    }));
+    let results = Vec::from_iter(threads.into_iter().filter_map(|thread| thread.join().unwrap()));
+    assert!(!results.is_empty(), "the control failed with every seed");
+    assert!(
+        results.iter().all(|(_, failure_count)| *failure_count <= MAX_FAILURE_COUNT),
+        "known issue: failed queries by seed: {results:?}"
+    );
 }
