@@ -22,7 +22,8 @@ These were rejected by reasoning, and not built.
 `binding_overrides_an_earlier_end_that_the_collector_has_found` and `collector_reports_and_keeps_the_segments_that_a_takeover_has_missed` need a search
 that finds a false end, so their setup also removes the record; their assertions are the same. `damage_to_any_object_is_named_and_never_changes_an_answer` took every key
 outside `streams/` for a tenant's. It now requires of an end record what it requires of a pack: `verify` names it, and no tenant is affected.
-The record also hid the mutation `DeleteAfterContradictedEnd`. So `sweep_keeps_the_segments_that_are_listed_only_after_the_seal` and
+The record also hid the mutations `DeleteAfterContradictedEnd` and `LeaseOutsidePrefix`. So `segment_after_the_seal_does_not_renew_the_lease`,
+`sweep_keeps_the_segments_that_are_listed_only_after_the_seal` and
 `takeover_without_listings_reports_a_gap_of_up_to_one_pipeline` remove it, and `check_lost_slots` runs with and without it.
 
 **Cost.** The `flush_policy` example on virtual time, one node of 15, 120 s, seeds 1 to 3:

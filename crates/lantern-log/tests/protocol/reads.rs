@@ -103,6 +103,8 @@ async fn segment_after_the_seal_does_not_renew_the_lease() {
     old.hold_slot(0);
     assert!(is_blocked(commit_text(&log, "stale")).await);
     let _new_log = new.take_over("t").await;
+    // The successors of earlier releases store no end record.
+    bucket.overwrite_object(&old.stream.get_id().get_end_record_key(), None);
     append_text(&log, "after the seal");
     sleep(Duration::from_millis(100)).await;
     assert!(bucket.inspect_object(&old.get_slot_key(1)).is_some());
