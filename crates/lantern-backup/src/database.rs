@@ -116,9 +116,15 @@ impl Database {
         let run_objects = BTreeMap::from_iter(runs.iter().flat_map(|run| {
             run.get_object_keys().enumerate().map(move |(index, key)| (key, (run, index)))
         }));
+        let objects = TenantContext::list_checkpoint_objects(&manifest.checkpoint_state)?;
+        let sizes = BTreeMap::from_iter(
+            objects.iter().map(|object| (object.handle.get_key(), object.handle.get_size())),
+        );
         let copy_object = async |key: String| {
             let _permit = self.copy_permits.acquire().await?;
-            let object = source.bucket.get(&key, PRIORITY).await?;
+            // A range tells the scheduler the size, so it limits the bytes in flight to what the link carries.
+            let object =
+                source.bucket.get_range(&key, 0..sizes[key.as_str()] + 1, PRIORITY).await?;
             let bytes = object.with_context(|| format!("object {key} is missing"))?.bytes;
             match run_objects.get(&key) {
                 Some((run, object_index)) => run.verify_object(*object_index, &bytes)?,

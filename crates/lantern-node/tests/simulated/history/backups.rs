@@ -371,3 +371,21 @@ async fn damaged_download_of_dead_marks_is_not_stored_in_the_backup() {
         tenant.lose_bucket(backup).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_succeeds_over_a_link_on_which_concurrent_downloads_would_time_out() {
+    let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    for index in 0..32 {
+        let other = tenant.with_name(format!("tenant-{index}").leak());
+        other.call_operation(PutSchema, json!({})).await;
+        let words = (0..20_000).map(|_| format!("{:x}", tenant.cluster.runtime.random_u128()));
+        for id in 0..8 {
+            other.upsert_row(&id.to_string(), &words.clone().collect::<String>()).await;
+        }
+        other.call_operation(Compact, json!({})).await;
+    }
+    let size = tenant.write_backup(&backup).await.unwrap().uploaded_bytes;
+    let shared_link_bytes_per_second = size as f64 / 45.0;
+    backup.set_profile(FaultProfile { shared_link_bytes_per_second, ..FaultProfile::NONE });
+    tenant.lose_bucket(&backup).await;
+}

@@ -1,0 +1,11 @@
+# A restore could not finish over a link of 100 Mbit/s
+
+**Found by** a model tester of the operator's tools. Three of three restores of 830 MiB timed out without storing an object.
+
+**Cause.** Backup and restore started 32 GETs without a size, so the scheduler did not limit their bytes. Together they needed 43 s, and each ended after 30.
+
+**Fix.** They read each object as a range of its known size.
+
+**Cost.** The fixed limit on background reads in flight now applies to them. The effect on a fast link was not measured.
+
+**Test.** `restore_succeeds_over_a_link_on_which_concurrent_downloads_would_time_out` failed before the fix.
