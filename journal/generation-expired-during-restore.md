@@ -13,3 +13,4 @@ killed restore be repeated with the same `--at`. A hold in `backup.json` was rej
 **Cost.** Four GETs for a run in which a generation expires. A refused or killed restore keeps its generation, erased data included, for up to 24 hours after its start.
 
 **Tests.** `generation_stays_while_a_restore_reads_it` failed before the fix; `expired_generation_stays_until_its_killed_restore_is_repeated_or_abandoned`.
+The remaining case is the expected failure `generation_stays_while_a_restore_with_read_access_reads_it`.

@@ -11,3 +11,4 @@
 **Cost.** One more traversal of a serialized filter.
 
 **Tests.** `test_command_accepts_a_deeply_nested_filter` failed before the fix; `deeply_nested_filter_of_a_resolution_keeps_its_terms`.
+The remaining case is the expected failure `deep_normal_form_of_an_earlier_build_is_parsed`.

@@ -12,3 +12,4 @@
 **Cost.** Two GETs for each run, and once a GET and a PUT for each old tombstone. After the upgrade, the tools of `4e462dd` fail for the deleted names of such a backup.
 
 **Tests.** `tombstone_beside_generations_is_not_in_manifest_version_2` failed before the fix; `tombstone_of_an_earlier_run_is_raised_and_restored_in_manifest_version_2`.
+The remaining case is the expected failure `tombstone_beside_generations_is_guarded_at_write_version_3`.

@@ -4,7 +4,7 @@
 
 **Cause.** Backup and restore started 32 GETs without a size, so the scheduler did not limit their bytes. Together they needed 43 s, and each ended after 30.
 
-**Fix.** They read each object as a range of its known size.
+**Fix.** They read each object as a range of its known size. So do `verify` for runs and blobs, and `backup` for blobs, which had the same mistake.
 
 **Cost.** The fixed limit on background reads in flight now applies to them. The effect on a fast link was not measured.
 

@@ -1,6 +1,9 @@
-# `verify` does not check `cluster/id`
+# `verify` did not check `cluster/id`
 
-A model tester of the core removed that object, and `verify` exited 0. It checks the id only for an incomplete restore.
+**Found by** a model tester of the core, who removed that object. `verify` exited 0, since it read the id only to detect an incomplete restore.
 
-No fix was attempted. A damaged id fails its checksum. A missing one is legal before write version 3, and in another tool's copy of a stopped
-database, so it should count only if the member list has members. Expected failure: `verify_reports_a_lost_or_damaged_database_id`.
+**Fix.** It reports a wrong checksum, and a missing id if the member list has members at write version 3 or later. Another tool's copy of a stopped database needs none.
+
+**Cost.** Two GETs.
+
+**Test.** `verify_reports_a_lost_or_damaged_database_id` failed before the fix.

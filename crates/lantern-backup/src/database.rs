@@ -122,9 +122,7 @@ impl Database {
         );
         let copy_object = async |key: String| {
             let _permit = self.copy_permits.acquire().await?;
-            // A range tells the scheduler the size, so it limits the bytes in flight to what the link carries.
-            let object =
-                source.bucket.get_range(&key, 0..sizes[key.as_str()] + 1, PRIORITY).await?;
+            let object = source.bucket.get_with_size(&key, sizes[key.as_str()], PRIORITY).await?;
             let bytes = object.with_context(|| format!("object {key} is missing"))?.bytes;
             match run_objects.get(&key) {
                 Some((run, object_index)) => run.verify_object(*object_index, &bytes)?,

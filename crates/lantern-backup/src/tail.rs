@@ -12,7 +12,7 @@ use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::Bucket;
 use lantern_log::{
     LogError, LogReader, Manifest,
-    format::{StoredRecord, decode_blob},
+    format::{StoredRecord, decode_blob, get_blob_size},
     get_blob_key,
 };
 
@@ -56,7 +56,8 @@ impl Tails {
                 StoredRecord::Inline(record) => record,
                 StoredRecord::Blob(reference) => {
                     let key = get_blob_key(&manifest.tenant, epoch, position);
-                    let object = bucket.get(&key, PRIORITY).await?;
+                    let object =
+                        bucket.get_with_size(&key, get_blob_size(reference), PRIORITY).await?;
                     let bytes = object.with_context(|| format!("object {key} is missing"))?.bytes;
                     decode_blob(reference, &bytes).context(key)?
                 }

@@ -87,6 +87,22 @@ impl Bucket {
         self.run_with_retries(key, demand, start_attempt).await
     }
 
+    /// Like [`Self::get`], but the scheduler knows the size, and so limits concurrent reads of large
+    /// objects to what the link carries. An object of another size is still returned whole.
+    pub async fn get_with_size(
+        &self,
+        key: &str,
+        expected_size: u64,
+        priority: Priority,
+    ) -> Result<Option<Object>, BucketError> {
+        match self.get_range(key, 0..expected_size.max(1), priority).await {
+            Err(error) if error.get_kind() == ErrorKind::InvalidRange => {}
+            Ok(Some(object)) if object.size > object.bytes.len() as u64 => {}
+            result => return result,
+        }
+        self.get(key, priority).await
+    }
+
     /// Reads a non-empty `range` of an object. The result is shorter if the object ends earlier.
     pub async fn get_range(
         &self,

@@ -4,7 +4,7 @@ use futures::future::try_join_all;
 use lantern_bucket::{Bucket, BucketError, CreateOutcome, Priority};
 use lantern_runtime::Runtime;
 
-use crate::{Cluster, ClusterError, MEMBER_LIST_KEY};
+use crate::{Cluster, ClusterError, MEMBER_LIST_KEY, member_list::MemberList};
 
 /// Holds 32 random hex digits and 8 of their checksum. It sorts before the member list, so a
 /// recursive delete takes it first.
@@ -19,6 +19,9 @@ pub const BACKUP_CATALOG_KEY: &str = "backup";
 
 /// Holds the Unix time in milliseconds, in decimal, at which the last complete backup started.
 pub const BACKUP_TIME_KEY: &str = "cluster/backup-time";
+
+/// The first write version in which every node stores an id at its start.
+const DATABASE_ID_WRITE_VERSION: u8 = 3;
 
 /// The marker of a database that has been restored from a backup.
 const RESTORED_KEY: &str = "restored";
@@ -100,6 +103,17 @@ pub(crate) async fn load_or_create_database_id(
 }
 
 impl Cluster {
+    /// Returns whether the id in `bucket` has a wrong checksum, or is missing although a member must
+    /// have stored it. A copy of a stopped database has no members, and needs no id.
+    pub async fn is_database_id_damaged(bucket: &Bucket) -> Result<bool, BucketError> {
+        let object = bucket.get(MEMBER_LIST_KEY, Priority::Background).await?;
+        let list = object.and_then(|object| MemberList::decode(&object.bytes).ok());
+        let requires_id = list.is_some_and(|list| {
+            list.write_version >= DATABASE_ID_WRITE_VERSION && !list.members.is_empty()
+        });
+        Ok(read_database_id(bucket).await?.map_or(requires_id, |id| !is_intact(&id)))
+    }
+
     /// Makes this node fail for good unless the prefix still holds its database. Its bucket handle
     /// is closed too, so it confirms no segment and deletes no object of another database.
     pub(crate) async fn verify_database_id(

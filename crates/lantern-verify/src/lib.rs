@@ -26,7 +26,9 @@ use lantern_backup::{
     ManifestVersions, PENDING_RESTORES_KEY, VERSIONS_KEY, check_pending_restores,
 };
 use lantern_bucket::{Bucket, BucketError, Priority};
-use lantern_cluster::{MEMBER_LIST_KEY, MemberListError, check_member_list};
+use lantern_cluster::{
+    Cluster, DATABASE_ID_KEY, MEMBER_LIST_KEY, MemberListError, check_member_list,
+};
 use lantern_log::{
     Manifest, ManifestState, REVERTED_MANIFEST_PROBLEM, get_manifest_key, has_tenant_objects,
     list_all_tenants,
@@ -189,6 +191,10 @@ impl Verifier<'_> {
             && let Err(error) = check_pending_restores(&object.bytes)
         {
             self.report.add_finding(Finding::new_invalid(PENDING_RESTORES_KEY, error), None);
+        }
+        if Cluster::is_database_id_damaged(self.bucket).await? {
+            let problem = "the id is missing or has a wrong checksum";
+            self.report.add_finding(Finding::new_invalid(DATABASE_ID_KEY, problem), None);
         }
         match self.bucket.get(MEMBER_LIST_KEY, PRIORITY).await? {
             None if self.suspects.is_empty() => return Err(VerifyError::NoDatabase),

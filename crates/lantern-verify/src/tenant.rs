@@ -10,7 +10,7 @@ use lantern_bucket::{Bucket, BucketError};
 use lantern_log::{
     Binding, LogError, LogReader, Manifest, ManifestState, REVERTED_MANIFEST_PROBLEM, Slot,
     StreamId,
-    format::{BlobReference, StoredRecord, decode_blob, decode_manifest},
+    format::{BlobReference, StoredRecord, decode_blob, decode_manifest, get_blob_size},
     get_blob_key, get_manifest_key, is_reverted_manifest,
 };
 use lantern_run::RunError;
@@ -212,7 +212,9 @@ impl TenantCheck {
     ) -> Result<(), BucketError> {
         for &(epoch, position, reference) in &self.blobs {
             let key = get_blob_key(tenant, epoch, position);
-            let Some(object) = bucket.get(&key, PRIORITY).await? else {
+            let Some(object) =
+                bucket.get_with_size(&key, get_blob_size(reference), PRIORITY).await?
+            else {
                 self.findings.push(Finding::new_missing(key));
                 continue;
             };

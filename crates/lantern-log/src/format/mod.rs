@@ -193,6 +193,11 @@ pub fn encode_blob(record: Bytes) -> ([Bytes; 2], BlobReference) {
     ([encode_envelope(BLOB_FORMAT, checksum).into(), record], reference)
 }
 
+/// Returns the size of the blob object that `reference` describes.
+pub fn get_blob_size(reference: BlobReference) -> u64 {
+    reference.length.saturating_add(ENVELOPE_BYTES as u64)
+}
+
 /// Returns the record in the blob object that `reference` describes.
 pub fn decode_blob(reference: BlobReference, object: &Bytes) -> Result<Bytes, DecodeError> {
     let (record, checksum) = unwrap_payload(BLOB_FORMAT, object)?;

@@ -28,7 +28,9 @@ async fn verify_object(
     key: String,
     descriptor: ObjectDescriptor,
 ) -> Result<(), RunError> {
-    let Some(object) = bucket.get(&key, Priority::Background).await? else {
+    let Some(object) =
+        bucket.get_with_size(&key, descriptor.get_length(), Priority::Background).await?
+    else {
         return Err(RunError::NotFound { key });
     };
     verify_content(key, descriptor, &object.bytes)

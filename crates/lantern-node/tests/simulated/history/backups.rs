@@ -6,6 +6,7 @@ mod generations;
 mod holds;
 mod identity;
 mod indexing;
+mod known_issues_generations;
 mod known_issues_verify;
 mod positions;
 mod read_faults;

@@ -173,3 +173,13 @@ async fn last_segment_of_a_deleted_database_counts_as_a_leftover() {
     let error = lantern_cluster::refuse_leftover_objects(&bucket).await.unwrap_err();
     assert!(error.to_string().contains("streams/"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn verify_reports_a_lost_or_damaged_database_id() {
+    for content in [None, Some("damaged".into())] {
+        let tenant = TestTenant::start(0).await;
+        tenant.cluster.store.overwrite_object("cluster/id", content);
+        let keys = tenant.list_damaged_keys(&tenant.cluster.store).await;
+        assert_eq!(keys, ["cluster/id"], "verify does not check cluster/id");
+    }
+}

@@ -9,17 +9,6 @@ use serde_json::json;
 
 use super::{TestTenant, read_objects};
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: verify does not check cluster/id")]
-async fn verify_reports_a_lost_or_damaged_database_id() {
-    for content in [None, Some("damaged".into())] {
-        let tenant = TestTenant::start(0).await;
-        tenant.cluster.store.overwrite_object("cluster/id", content);
-        let keys = tenant.list_damaged_keys(&tenant.cluster.store).await;
-        assert_eq!(keys, ["cluster/id"], "known issue: verify does not check cluster/id");
-    }
-}
-
 /// Build `f51facf` reports an unknown record type inside type 4 as damage.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: type 4 wraps a type that format 2 lacks")]

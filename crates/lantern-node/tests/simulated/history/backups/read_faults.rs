@@ -4,8 +4,8 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use lantern_backup::Database;
 use lantern_bucket::{
-    Backend, BackendError, Bucket, Condition, Etag, ListPage, ListRequest, MemoryBucket, Object,
-    ObjectMetadata, Payload,
+    Backend, BackendError, Bucket, Condition, ErrorKind, Etag, ListPage, ListRequest, MemoryBucket,
+    Object, ObjectMetadata, Payload,
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -14,6 +14,8 @@ use super::TestTenant;
 pub(super) enum ReadFault {
     /// GETs of keys with this prefix start no earlier than this instant.
     Delay(&'static str, Instant),
+    /// Allows only reads.
+    DenyWrites,
     /// Changes each response.
     Change(Box<dyn Fn(&mut Object) + Send + Sync>),
 }
@@ -41,6 +43,9 @@ impl Backend for FaultyBackend {
         payload: Payload,
         condition: Condition,
     ) -> Result<Etag, BackendError> {
+        if let ReadFault::DenyWrites = self.1 {
+            return Err(BackendError::new(ErrorKind::Rejected, "access denied"));
+        }
         self.0.put(key, payload, condition).await
     }
 
