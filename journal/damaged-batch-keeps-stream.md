@@ -5,7 +5,12 @@ under `streams/` after 15 minutes, in segments without any record of the damaged
 
 **Cause.** Collection only raises the trim, which cannot pass a batch that no checkpoint covers.
 
-**Not fixed.** Covered segments above the trim would have to be emptied, or the damaged tenant's batches moved. Either changes the log protocol and its model, where a mistake
-loses commits, and neither was tried for lack of time. Repairing or deleting the damaged tenant frees the stream.
+**Rejected attempt.** The collector rewrote each segment of the sealed tail without its covered batches, by CAS. That passed the test and 400 simulation seeds, but a model
+reviewer found two losses in it, by reading; neither was run:
+
+- A backup, also an earlier release's, that has read a manifest before the covering checkpoint finds that tenant's last batches gone. No missing slot or trim reveals that, so it can exit 0 without them.
+- One bad GET of a needed batch is written back for good.
+
+So segments stay immutable. Repairing or deleting the damaged tenant frees the stream.
 
 **Test.** `damaged_batch_keeps_no_segment_of_another_tenant` is an expected failure. It first passes without the damage.

@@ -12,5 +12,8 @@ which the simulated store delivers half of the held requests. It now uses a 503.
 
 **Cost.** Two listings for each blob that was hedged or retried, and a read of the manifest for each that finds a blob.
 
-**Still open.** The timers end with the process, and the blob then waits for a compaction, a reopening or the daily sweep: `late_blob_of_a_stopped_node_is_erased` is an expected failure.
-A PUT that lands in the 15th minute is erased in the 17th.
+**Second fix.** The timers end with the process (`late_blob_of_a_stopped_node_is_erased`, an expected failure before). So one node lists all blobs every 3 minutes while the member list names a former
+member or its stream, and for 18 minutes after that. Each pass costs one listing, and a read of the manifest of each tenant with a blob. A permanent sweep would have replaced the timers, but
+an idle cluster must send no listings. A sweep every minute took a takeover of 300 tenants from 52 to 62 listings, above its test's bound of 60.
+
+A PUT that lands in the 15th minute is erased within about 3 more.

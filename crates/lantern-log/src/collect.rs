@@ -275,7 +275,34 @@ impl Log {
         max_delay: Duration,
     ) -> Result<(), LogError> {
         let sizes = self.0.blob_listing.list_sizes(&get_blob_prefix(tenant), max_delay).await?;
-        let (store, mut keys) = (&self.0.store, Vec::from_iter(sizes.into_keys()));
+        self.delete_unreferenced_blobs(tenant, sizes.into_keys().collect()).await
+    }
+
+    /// Deletes the unreferenced blobs of all tenants, which takes one listing and the manifests of
+    /// the tenants that have a blob. An abandoned PUT may recreate a blob after its sender has exited.
+    pub async fn sweep_all_blobs(&self) -> Result<(), LogError> {
+        let mut tenant_keys = BTreeMap::<TenantName, Vec<String>>::new();
+        for key in self.0.store.list_keys("blobs/").await? {
+            if let Some(tenant) = key.split('/').nth(1).and_then(|name| name.parse().ok()) {
+                tenant_keys.entry(tenant).or_default().push(key);
+            }
+        }
+        let deletions = futures::stream::iter(tenant_keys).map(|(tenant, keys)| async move {
+            self.delete_unreferenced_blobs(&tenant, keys).await
+        });
+        // One damaged manifest must not cancel the other deletions.
+        let results: Vec<_> =
+            deletions.buffer_unordered(MAX_MANIFEST_READ_COUNT).boxed().collect().await;
+        results.into_iter().collect()
+    }
+
+    /// Deletes those of the listed `keys` that the stored manifest of `tenant` can no longer refer to.
+    async fn delete_unreferenced_blobs(
+        &self,
+        tenant: &TenantName,
+        mut keys: Vec<String>,
+    ) -> Result<(), LogError> {
+        let store = &self.0.store;
         if !keys.is_empty()
             && let Some(manifest) = store.read_manifest(tenant, Priority::Background).await?
         {

@@ -48,6 +48,7 @@ impl Collector {
         runtime.spawn_critical(Pool::Io, collector.clone().run_collection());
         runtime.spawn_critical(Pool::Io, collector.clone().run_reminders());
         runtime.spawn_critical(Pool::Io, collector.clone().run_daily_sweeps());
+        runtime.spawn_critical(Pool::Io, collector.clone().run_blob_sweeps());
         runtime.spawn_critical(Pool::Io, collector.run_manifest_sweeps());
     }
 

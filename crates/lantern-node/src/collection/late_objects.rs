@@ -11,7 +11,35 @@ use crate::errors::create_retryable_error;
 
 const SWEEP_PERIOD: Duration = Duration::from_secs(24 * 3600);
 
+/// Shorter than [`SWEEP_DELAY`], for which the member list names a former member or its stream.
+const DEPARTURE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+const CHECKS_PER_BLOB_SWEEP: u64 = 3;
+
+/// The sweeps go on for this many checks, which outlasts the 15 minutes for which S3 accepts a
+/// signed PUT, and the lag of listings.
+const BLOB_SWEEP_CHECK_COUNT: u64 = 18;
+
 impl Collector {
+    /// Only a blob's sender knows of its abandoned PUTs, so one node sweeps all blobs for a while
+    /// after a member has left or has been evicted.
+    pub(super) async fn run_blob_sweeps(self: Arc<Self>) {
+        let mut last_sweep_index = 0;
+        for check_index in 1_u64.. {
+            tokio::time::sleep(DEPARTURE_CHECK_INTERVAL).await;
+            let view = self.context.cluster.get_view();
+            if !view.evicted_nodes.is_empty() || !view.orphaned_streams.is_empty() {
+                last_sweep_index = check_index + BLOB_SWEEP_CHECK_COUNT;
+            }
+            if check_index <= last_sweep_index
+                && check_index.is_multiple_of(CHECKS_PER_BLOB_SWEEP)
+                && view.choose_home("sweep") == Some(self.context.get_local())
+                && let Err(error) = self.context.log.sweep_all_blobs().await
+            {
+                tracing::warn!(%error, "cannot sweep the blobs of former members");
+            }
+        }
+    }
+
     /// One node sweeps at the start of each UTC day, so restarts do not postpone it.
     pub(super) async fn run_daily_sweeps(self: Arc<Self>) {
         let get_day = || self.context.runtime.get_unix_time().as_secs() / SWEEP_PERIOD.as_secs();

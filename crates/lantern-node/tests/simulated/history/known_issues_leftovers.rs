@@ -48,23 +48,6 @@ async fn damaged_batch_keeps_no_segment_of_another_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a restart cancels the sweeps for a late blob")]
-async fn late_blob_of_a_stopped_node_is_erased() {
-    let is_erased = async |delay_seconds| {
-        let tenant = TestTenant::start(0).await;
-        let objects = tenant.erase_resent_blob().await;
-        tenant.crash_node().await;
-        tenant.commit_periodically(delay_seconds).await;
-        tenant.write_objects(objects.clone());
-        tenant.commit_periodically(900 - delay_seconds).await;
-        tenant.cluster.kill_node(0);
-        !tenant.has_any_object(&objects)
-    };
-    assert!(is_erased(10).await);
-    assert!(is_erased(420).await, "known issue: a restart cancels the sweeps for a late blob");
-}
-
-#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a run of an earlier database counts as a lost manifest")]
 async fn late_run_of_an_emptied_prefix_leaves_its_name_usable() {
     let get_creation_error = async |is_run_late| {

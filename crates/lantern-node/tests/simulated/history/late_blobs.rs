@@ -51,3 +51,19 @@ async fn blob_that_lands_after_the_sweep_of_a_compaction_is_erased() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn late_blob_of_a_stopped_node_is_erased() {
+    let is_erased = async |delay_seconds| {
+        let tenant = TestTenant::start(0).await;
+        let objects = tenant.erase_resent_blob().await;
+        tenant.crash_node().await;
+        tenant.commit_periodically(delay_seconds).await;
+        tenant.write_objects(objects.clone());
+        tenant.commit_periodically(900 - delay_seconds).await;
+        tenant.cluster.kill_node(0);
+        !tenant.has_any_object(&objects)
+    };
+    assert!(is_erased(10).await);
+    assert!(is_erased(420).await);
+}
