@@ -50,7 +50,18 @@ impl<'a> Replay<'a> {
 
     pub(crate) async fn read_closed_extent(&mut self, extent: &Extent) -> Result<(), LogError> {
         let stream = self.log.0.tails.get_stream(extent.binding.stream);
-        self.read_extent(&stream, extent.binding, extent.end_slot).await?;
+        let record_count = self.records.len();
+        if let Err(error) = self.read_extent(&stream, extent.binding, extent.end_slot).await {
+            // The pack with the extent's last slots ends after it, and may have the damaged records.
+            let pack = stream.store.round_to_pack(extent.end_slot) + stream.store.pack_slot_count;
+            if !matches!(error, LogError::Corruption { .. })
+                || stream.read_packed_tail(pack).await?.index.end_slot < pack
+            {
+                return Err(error);
+            }
+            self.records.truncate(record_count);
+            self.read_extent(&stream, extent.binding, pack).await?;
+        }
         let (expected, actual) = (extent.last_position, self.get_last_position());
         if actual != expected {
             let reason = format!("the extent ends at position {actual} instead of {expected}");
@@ -98,8 +109,8 @@ impl<'a> Replay<'a> {
         scan.damage.map_or(Ok(scan.extent), Err)
     }
 
-    /// Like [`Self::read_extent`] from the checkpoint on, but downloads no fragment or blob whose key
-    /// hashes are enough. Returns `None` if that would save nothing.
+    /// Like [`Self::read_extent`] from the checkpoint on, but downloads no fragment whose key hashes
+    /// the index has, nor its blobs. Returns `None` if that would save nothing.
     pub(crate) async fn summarize_extent(
         mut self,
         stream: &Arc<SealedStream>,
@@ -149,20 +160,15 @@ impl<'a> Replay<'a> {
         let (log, tenant, mut reads) = (&self.log.0, &self.manifest.tenant, Vec::new());
         for (epoch, position, record) in self.records.drain(..) {
             reads.push(async move {
-                let (key, reference) = match record {
-                    StoredRecord::Inline(record) => return Ok(RecordSummary::Loaded(record)),
+                match record {
+                    StoredRecord::Inline(record) => Ok(RecordSummary::Loaded(record)),
+                    // Only the whole blob has a checksum, and a damaged key would hide a retry.
                     StoredRecord::Blob(reference) => {
-                        (get_blob_key(tenant, epoch, position), reference)
+                        let key = get_blob_key(tenant, epoch, position);
+                        let record = log.store.read_blob(&key, reference).boxed().await?;
+                        let hash = (log.options.hash_key)(&record);
+                        Ok(hash.map_or(RecordSummary::Loaded(record), RecordSummary::Deferred))
                     }
-                };
-                match (log.options.hash_key)(&log.store.read_blob_prefix(&key).boxed().await?) {
-                    Some(hash) => Ok(RecordSummary::Deferred(hash)),
-                    None => log
-                        .store
-                        .read_blob(&key, reference)
-                        .boxed()
-                        .await
-                        .map(RecordSummary::Loaded),
                 }
             });
         }

@@ -18,9 +18,6 @@ use crate::{
 
 const FIRST_SEAL_POLL_DELAY: Duration = Duration::from_millis(150);
 
-/// Enough of a blob for the key of nearly every record.
-const BLOB_PREFIX_BYTES: u64 = 1024;
-
 /// Paces the repetitions of an operation that has already used up the bucket's own retries.
 pub(crate) struct Backoff {
     runtime: Runtime,
@@ -317,12 +314,6 @@ impl Store {
         let bytes = bytes.await?.ok_or(LogError::new_corruption(key, "it is missing"))?;
         format::decode_blob(reference, &bytes)
             .map_err(|error| LogError::from_decode_error(key, error))
-    }
-
-    /// Returns the first bytes of the record in a blob. No checksum covers them.
-    pub(crate) async fn read_blob_prefix(&self, key: &str) -> Result<Bytes, LogError> {
-        let range = format::ENVELOPE_BYTES as u64..BLOB_PREFIX_BYTES;
-        Ok(self.read_range(key, range, Priority::Segment).await?.unwrap_or_default())
     }
 
     pub(crate) async fn list_keys(&self, prefix: &str) -> Result<Vec<String>, LogError> {

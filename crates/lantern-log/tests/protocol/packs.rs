@@ -264,3 +264,40 @@ async fn records_are_not_deferred_past_a_damaged_segment() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn second_takeover_uses_the_pack_that_ends_after_its_closed_extent() {
+    let bucket = MemoryBucket::default();
+    let [old, first, second] = [1, 2, 3].map(|id| start_node(&bucket, id));
+    let logs = [old.create_tenant("t").await, old.create_tenant("u").await];
+    let expected = commit_in_turn(&logs, 4).await;
+    bucket.overwrite_object(&old.get_slot_key(4), None);
+    let (_log, texts) = first.take_over("t").await;
+    assert_eq!(texts, expected[0]);
+    assert_eq!(second.take_over("t").await.1, expected[0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_does_not_open_with_a_key_hash_from_a_damaged_blob() {
+    for is_damaged in [false, true] {
+        let bucket = MemoryBucket::default();
+        let hash_key = |record: &[u8]| record.first_chunk().copied();
+        let options = LogOptions { pack_slot_count: 4, hash_key, ..LogOptions::default() };
+        let [old, new] = [1, 2].map(|id| TestNode::start(&bucket, id, options.clone()));
+        start_packing(&old.stream, 1);
+        let logs = [old.create_tenant("t").await];
+        let large_text = "x".repeat(1 << 20);
+        commit_texts(&logs[0], &[large_text.as_str(); 5]).await;
+        wait_until_settled().await;
+        let mut blob = bucket.inspect_object("blobs/t/1-5").unwrap().to_vec();
+        blob[12] ^= u8::from(is_damaged);
+        bucket.overwrite_object("blobs/t/1-5", Some(blob.into()));
+        new.backend.add_gate(RequestKind::Get, "blobs/t/1-1", Stage::BeforeEffect);
+        // The full recovery stops here, before it reads any blob.
+        let claim = new.claim("t").await;
+        new.log.seal_stream(old.stream.get_id(), Slot(0)).await.unwrap();
+        new.backend.add_gate(RequestKind::Get, "/packs/", Stage::BeforeEffect);
+        let result = tokio::time::timeout(SETTLE_TIME, claim.recover_or_defer()).await;
+        assert_eq!(matches!(result, Ok(Ok(_))), !is_damaged);
+    }
+}
