@@ -29,7 +29,6 @@ def test_applied_call_is_not_refused_if_the_token_expires_before_its_copy(create
         pytest.fail(f"the outcome is {failure.value.outcome}")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a copy names only its target's incarnation")
 def test_late_copy_does_not_read_a_recreated_source(create_client, cluster, tenant):
     tenant.put_schema()
     target = create_client(cluster.urls).get_tenant(f"{tenant.name}-copy")

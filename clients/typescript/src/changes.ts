@@ -46,8 +46,9 @@ export class ChangeSender {
   /**
    * Sends a change other than a commit, with the generation that the tenant has now. If the tenant is absent,
    * `absentIncarnationKey` of that error names the incarnation. A request id with an unknown outcome keeps its own.
+   * A copy also names the incarnation of the tenant at `sourcePath`.
    */
-  async sendWithGeneration<T>(call: Call, absentIncarnationKey?: string): Promise<T> {
+  async sendWithGeneration<T>(call: Call, absentIncarnationKey?: string, sourcePath?: string): Promise<T> {
     const deadline = performance.now() + call.timeoutMs;
     const [{ requestId }, { pendingRequests }] = [call, this.session];
     const pendingIncarnation = pendingRequests.get(requestId ?? "");
@@ -60,10 +61,12 @@ export class ChangeSender {
           return { incarnation };
         });
     if (!hasUnknownAttempt) this.session.incarnation = generation.incarnation;
+    const sourceIncarnation = sourcePath && (await this.#lookUpSource(sourcePath, call, deadline, hasUnknownAttempt));
     const idempotencyKey = generateRequestId();
     const getHeaders = (): Record<string, string> => ({
       "idempotency-key": idempotencyKey,
       "lantern-incarnation": `${generation.incarnation}`,
+      ...(sourceIncarnation !== undefined && { "lantern-source-incarnation": `${sourceIncarnation}` }),
       ...(!hasUnknownAttempt && { "lantern-drop-generation": `${generation.drop_generation ?? 0}` }),
     });
     // The lookup has passed, so a proxy's earlier copy of the attempt may have passed too.
@@ -134,9 +137,29 @@ export class ChangeSender {
     return recordOutcome(reply, pendingRequests, requestId, () => incarnation);
   }
 
-  #lookUp(path: string, call: Call, callDeadline: number): Promise<Generation> {
+  /** Returns the incarnation that the copy `call` may read. */
+  async #lookUpSource(
+    sourcePath: string,
+    call: Call,
+    deadline: number,
+    hasUnknownAttempt: boolean,
+  ): Promise<number | undefined> {
+    try {
+      const lookup = { ...call, session: undefined, hasUnknownAttempt };
+      return (await this.#lookUp("/incarnation", lookup, deadline, sourcePath)).incarnation;
+    } catch (error) {
+      const code = error instanceof LanternError && error.code;
+      // The target can still answer a repeated copy, and an operator can copy a deleted tenant.
+      if (code === "tenant_not_found" || code === "corruption") return 0;
+      // A node that requires `write` for the lookup also ignores the condition.
+      if (code === "forbidden") return undefined;
+      throw error;
+    }
+  }
+
+  #lookUp(path: string, call: Call, callDeadline: number, tenantPath = this.tenantPath): Promise<Generation> {
     const deadline = Math.min(callDeadline, performance.now() + this.router.getClientTimeoutMs());
-    const lookup = { ...call, path: this.tenantPath + path, body: undefined, nodeTimeoutMs: NODE_TIMEOUT_MS };
+    const lookup = { ...call, path: tenantPath + path, body: undefined, nodeTimeoutMs: NODE_TIMEOUT_MS };
     return this.router.sendCall({ ...lookup, method: "GET" }, deadline);
   }
 }

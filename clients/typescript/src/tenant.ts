@@ -81,14 +81,14 @@ export class Tenant {
 
   /** Makes the state at `position` or `time` the present one. With neither, it undeletes the tenant. */
   async restore(options: api.RestoreOptions = {}): Promise<api.PositionResponse> {
-    return this.#sendRestore(`${this.#path}/restore`, options);
+    return this.#sendRestore(options);
   }
 
   /** Creates the independent tenant `target` with the present state, or that at `position` or `time`. */
   async copy(target: string, options: api.RestoreOptions = {}): Promise<api.PositionResponse> {
     const { requestId = generateRequestId() } = options;
     addCopyTarget(this.#session, requestId, target);
-    return this.#client.getTenant(target).#sendRestore(`${this.#path}/copy`, { ...options, requestId, target });
+    return this.#client.getTenant(target).#sendRestore({ ...options, requestId, target }, this.#path);
   }
 
   /** Returns the changes after the position `after`. It waits up to `waitMs` if there are none. */
@@ -266,12 +266,13 @@ export class Tenant {
     return target && !this.#session.pendingRequests.has(requestId) ? this.#client.getTenant(target) : this;
   }
 
-  /** Sends a request that replaces the state of this tenant. That of a copy has the `path` of its source. */
-  #sendRestore<T>(path: string, options: api.RestoreOptions & { target?: string }): Promise<T> {
+  /** Sends a request that replaces the state of this tenant. With `sourcePath`, it is a copy of that tenant. */
+  #sendRestore<T>(options: api.RestoreOptions & { target?: string }, sourcePath?: string): Promise<T> {
+    const path = sourcePath ? `${sourcePath}/copy` : `${this.#path}/restore`;
     const { requestId = generateRequestId(), ...request } = options;
     const body = encodeJson({ request_id: requestId, ...request });
     const call = this.#createCall("POST", "", { path, body, requestId, timeoutMs: this.#client.maintenanceTimeoutMs });
-    return this.#changes.sendWithGeneration(call, "next_incarnation");
+    return this.#changes.sendWithGeneration(call, "next_incarnation", sourcePath);
   }
 
   #runMaintenance<T>(path: string, body?: string): Promise<T> {

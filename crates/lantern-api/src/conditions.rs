@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 use crate::{ApiError, Epoch, abbreviate_text, check_request_id};
 
 pub const INCARNATION_HEADER: &str = "lantern-incarnation";
+pub const SOURCE_INCARNATION_HEADER: &str = "lantern-source-incarnation";
 pub const DROP_GENERATION_HEADER: &str = "lantern-drop-generation";
 pub const CLOCK_HEADER: &str = "lantern-clock";
 pub const DATABASE_HEADER: &str = "lantern-database";
@@ -34,6 +35,10 @@ pub struct RequestConditions {
     /// Identifies a call that changes a pin. Nodes of protocol version 2 do not forward it.
     #[serde(skip)]
     pub idempotency_key: Option<String>,
+    /// A copy reads only the source that this epoch created. Zero matches no tenant. Nodes before
+    /// protocol version 4 ignore it.
+    #[serde(skip)]
+    pub source_incarnation: Option<Epoch>,
 }
 
 impl RequestConditions {
@@ -69,6 +74,7 @@ impl RequestConditions {
             drop_generation: parse_integer(DROP_GENERATION_HEADER)?,
             clock_echoes: find_header(CLOCK_HEADER).map(parse_echoes).transpose()?,
             is_operator: false,
+            source_incarnation: parse_integer(SOURCE_INCARNATION_HEADER)?.map(Epoch),
             idempotency_key: find_header(IDEMPOTENCY_KEY_HEADER).map(parse_key).transpose()?,
         };
         if conditions.drop_generation.is_some() && conditions.incarnation.is_none() {
@@ -86,6 +92,7 @@ impl RequestConditions {
         };
         let headers = [
             (INCARNATION_HEADER, self.incarnation.map(|value| value.to_string())),
+            (SOURCE_INCARNATION_HEADER, self.source_incarnation.map(|value| value.to_string())),
             (DROP_GENERATION_HEADER, self.drop_generation.map(|value| value.to_string())),
             (CLOCK_HEADER, self.clock_echoes.as_deref().map(format_echoes)),
             (IDEMPOTENCY_KEY_HEADER, self.idempotency_key.clone()),

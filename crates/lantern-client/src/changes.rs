@@ -1,7 +1,7 @@
 //! Ties all attempts of a change to one incarnation of its tenant, so that it takes effect at most
 //! once.
 
-use lantern_api::{ErrorCode, Outcome, TenantGeneration, TenantIncarnation};
+use lantern_api::{Epoch, ErrorCode, Outcome, TenantGeneration, TenantIncarnation};
 use parking_lot::Mutex;
 use reqwest::Method;
 use serde::de::DeserializeOwned;
@@ -37,6 +37,9 @@ impl Client {
         match request_id.and_then(|id| session.lock().pending_requests.get(id).copied()) {
             None => self.look_up_conditions(&mut call, session, deadline).await?,
             pending => (call.conditions.incarnation, call.has_unknown_attempt) = (pending, true),
+        }
+        if call.target.is_some() {
+            call.conditions.source_incarnation = self.look_up_source(&call, deadline).await?;
         }
         let result = self.send_attempts(&mut call, deadline).await;
         if result.as_ref().is_err_and(|error| error.get_outcome() == Outcome::Unknown) {
@@ -90,6 +93,32 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// Returns the incarnation that the copy `call` may read.
+    async fn look_up_source(
+        &self,
+        call: &Call<'_>,
+        deadline: Instant,
+    ) -> Result<Option<Epoch>, Error> {
+        let mut lookup = self
+            .create_call(Method::GET, vec!["v1", "tenants", call.path_segments[2], "incarnation"]);
+        let deadline = deadline.min(Instant::now() + lookup.timeout);
+        match self.send_attempts::<TenantIncarnation>(&mut lookup, deadline).await {
+            Ok(source) => Ok(Some(source.incarnation)),
+            Err(mut error) => match error.get_code() {
+                // The target can still answer a repeated copy, and an operator can copy a deleted tenant.
+                Some(ErrorCode::TenantNotFound | ErrorCode::Corruption) => Ok(Some(Epoch(0))),
+                // A node that requires `write` for the lookup also ignores the condition.
+                Some(ErrorCode::Forbidden) => Ok(None),
+                _ => {
+                    if call.has_unknown_attempt {
+                        error.merge_unknown_attempt();
+                    }
+                    Err(error)
+                }
+            },
+        }
     }
 
     async fn send_lookup<T: DeserializeOwned>(

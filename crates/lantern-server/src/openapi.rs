@@ -60,6 +60,11 @@ fn describe_headers(route_name: &str) -> impl Iterator<Item = Value> {
         "create_pin" | "renew_pin" | "delete_pin" | "pin_snapshot" | "unpin_snapshot" => {
             Some(("Idempotency-Key", "string", "Requests with the same key take effect once"))
         }
+        "copy" => Some((
+            "Lantern-Source-Incarnation",
+            "integer",
+            "Read only this incarnation of the source",
+        )),
         "query" => Some(("Lantern-Clock", "string", "The client's estimates of the nodes' clocks")),
         _ => None,
     };
@@ -94,7 +99,9 @@ pub fn create_openapi_document() -> Value {
         let response = route.response.register(&mut schemas);
         let mut operation =
             describe_operation(route.name, route.summary, JSON_CONTENT_TYPE, response);
-        operation["description"] = format!("Needs the scope `{}`.", route.scope).into();
+        let alternative = route.find_alternative_scope().map(|scope| format!(" or `{scope}`"));
+        operation["description"] =
+            format!("Needs the scope `{}`{}.", route.scope, alternative.unwrap_or_default()).into();
         let path = route.get_path();
         let names =
             path.split('/').filter_map(|segment| segment.strip_prefix('{')?.strip_suffix('}'));

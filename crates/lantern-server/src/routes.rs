@@ -129,7 +129,12 @@ async fn execute_route(
         Route::Tenant(route) => {
             let [tenant, parameter] = decode_parameters(route, request.uri.path())?;
             let tenant = TenantName::new(&tenant)?;
-            claims.authorize(route.scope, Some(&tenant))?;
+            claims.authorize(route.scope, Some(&tenant)).or_else(|error| {
+                route
+                    .find_alternative_scope()
+                    .and_then(|scope| claims.authorize(scope, Some(&tenant)).ok())
+                    .ok_or(error)
+            })?;
             let operation = (route.create_operation)(&parameter)?;
             let find_header = |name| Some(request.headers.get(name)?.to_str().unwrap_or_default());
             let conditions = RequestConditions::parse_headers(find_header)?;

@@ -21,6 +21,11 @@ pub(crate) struct TenantRoute {
 }
 
 impl TenantRoute {
+    /// Returns a scope that suffices instead of `scope`. A copy looks up its source with `read`.
+    pub(crate) fn find_alternative_scope(&self) -> Option<Scope> {
+        (self.name == "get_incarnation").then_some(Scope::Read)
+    }
+
     pub(crate) fn get_path(&self) -> String {
         format!("/v1/tenants/{{tenant}}{}", self.path_suffix)
     }
@@ -57,7 +62,7 @@ define_routes! {
         (Schema) -> TenantDescription, |_| Ok(TenantOperation::PutSchema);
     "get_tenant": GET "", Read, "Describe a tenant",
         () -> TenantDescription, |_| Ok(TenantOperation::Describe);
-    "get_incarnation": GET "/incarnation", Write, "Look up the incarnation for commits",
+    "get_incarnation": GET "/incarnation", Write, "Look up the incarnation for commits or a copy",
         () -> TenantIncarnation, |_| Ok(TenantOperation::GetIncarnation);
     "get_generation": GET "/generation", Admin, "Look up the generation for one other change",
         () -> TenantGeneration, |_| Ok(TenantOperation::GetGeneration);

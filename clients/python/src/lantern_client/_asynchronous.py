@@ -61,7 +61,7 @@ class AsyncClient(BaseClient, AsyncInterface):
     async def _send(self, call: Call[T]) -> T:
         with RetryState(self._router, call, self.timeout) as state:
             while True:
-                if lookup := state.create_lookup():
+                while lookup := state.create_lookup():
                     try:
                         state.set_generation(await self._send(lookup))
                     except LanternError as error:

@@ -57,7 +57,7 @@ class Client(BaseClient, BlockingInterface):
     def _send(self, call: Call[T]) -> T:
         with RetryState(self._router, call, self.timeout) as state:
             while True:
-                if lookup := state.create_lookup():
+                while lookup := state.create_lookup():
                     try:
                         state.set_generation(self._send(lookup))
                     except LanternError as error:

@@ -205,7 +205,7 @@ class BaseTenant:
         request_id = request_id or generate_request_id()
         request = {"request_id": request_id, "target": target, "position": position, "time": time}
         call = self._create_maintenance_call("/copy", encode_json(request), "change")
-        call.session = BaseTenant(self._client, target)._session
+        call.source_path, call.session = self._session.path, BaseTenant(self._client, target)._session
         call.request_id, call.absent_incarnation_key = request_id, "next_incarnation"
         call.pending_requests = call.session.pending_requests
         self._session.add_copy_target(request_id, target)

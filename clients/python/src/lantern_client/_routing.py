@@ -40,6 +40,9 @@ MIN_UPLOAD_BYTES_PER_SECOND = 16 << 10
 MAX_REQUEST_BYTES = 32 << 20
 # Like a retryable refusal, these can precede the check whether a copy of the request has taken effect.
 UNREADABLE_DATA_CODES = ("corruption", "newer_format")
+# Without a readable source, the target can still answer a repeated copy, and an operator can copy a deleted tenant.
+# A node that requires `write` for the lookup also ignores the condition.
+SOURCE_INCARNATIONS_BY_ERROR = {"tenant_not_found": 0, "corruption": 0, "forbidden": None}
 
 _ERROR_CLASSES = {error.outcome: error for error in (RefusedError, AbortedError, UnknownOutcomeError)}
 
@@ -64,6 +67,8 @@ class Call(Generic[T]):
     node_timeout: float = math.inf
     # The key that names the incarnation if the lookup finds the tenant absent. Without it, the call fails then.
     absent_incarnation_key: str | None = None
+    # The path of the tenant that a copy reads.
+    source_path: str | None = None
     # Receives the body of the successful reply.
     record_reply: Callable[[dict[str, Any]], None] | None = None
     # Runs if the call fails or is cancelled.
@@ -178,7 +183,7 @@ class Router:
 class RetryState(Generic[T]):
     """The attempts of one call. Send `prepare_attempt()`, then call `decode_reply`, or `get_retry_delay` on failure.
 
-    Each attempt first needs the reply to `create_lookup()`. That ties a change to one incarnation of the tenant.
+    Each attempt first needs the replies to `create_lookup()`. That ties a change to one incarnation of the tenant.
     """
 
     def __init__(self, router: Router, call: Call[T], client_timeout: float) -> None:
@@ -199,6 +204,8 @@ class RetryState(Generic[T]):
         if self._incarnation is None and call.kind == "request" and call.session:
             self._incarnation = call.session.incarnation
         self._previous_error: LanternError | None = None
+        self._needs_source_lookup = call.source_path is not None
+        self._source_incarnation: int | None = None
         self._vector_fields = call.session.vector_fields if call.session else VectorFields()
         self._idempotency_key = generate_request_id() if call.kind == "change" else None
         if call.generation:
@@ -215,13 +222,19 @@ class RetryState(Generic[T]):
     def create_lookup(self) -> Call[dict[str, Any]] | None:
         """Returns the call whose reply `set_generation` needs before the next attempt, if there is one."""
         call = self._call
+        timeout = min(self._client_timeout, self.deadline - time.monotonic())
+        if self._needs_source_lookup:
+            path = f"{call.source_path}/incarnation"
+            return Call("GET", path, timeout, request_id=call.request_id, node_timeout=NODE_TIMEOUT_SECONDS)
         if not call.session or call.generation or call.kind not in ("request", "change") or not self._needs_lookup:
             return None
         path = call.session.path + ("/incarnation" if call.kind == "request" else "/generation")
-        timeout = min(self._client_timeout, self.deadline - time.monotonic())
         return Call("GET", path, timeout, b"", call.session, call.request_id, node_timeout=NODE_TIMEOUT_SECONDS)
 
     def set_generation(self, generation: Mapping[str, Any]) -> None:
+        if self._needs_source_lookup:
+            self._source_incarnation, self._needs_source_lookup = generation["incarnation"], False
+            return
         incarnation, self._needs_lookup = generation.get("incarnation"), False
         if not (self._has_unknown_attempt or self._previous_error):
             self._incarnation, self._drop_generation = incarnation, generation.get("drop_generation")
@@ -233,6 +246,9 @@ class RetryState(Generic[T]):
 
     def handle_lookup_error(self, error: LanternError) -> None:
         """Raises the call's error, unless `error` says that the tenant is absent and this call creates or purges it."""
+        if self._needs_source_lookup and error.details["code"] in SOURCE_INCARNATIONS_BY_ERROR:
+            self.set_generation({"incarnation": SOURCE_INCARNATIONS_BY_ERROR[error.details["code"]]})
+            return
         key = self._call.absent_incarnation_key
         if key is None or key not in error.details:
             raise self._end_before_attempt(error.details, error.trace_id) from error.__cause__
@@ -257,6 +273,8 @@ class RetryState(Generic[T]):
         self._send_time = time.monotonic()
         if self._incarnation is not None:
             headers["Lantern-Incarnation"] = str(self._incarnation)
+        if self._source_incarnation is not None:
+            headers["Lantern-Source-Incarnation"] = str(self._source_incarnation)
         if self._drop_generation is not None:
             headers["Lantern-Drop-Generation"] = str(self._drop_generation)
         if self._call.kind == "query" and session:

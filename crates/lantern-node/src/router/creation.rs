@@ -13,7 +13,7 @@ use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
 use lantern_tenant::{CopySource, RestorePlan, TenantError, has_history};
 
 use super::{Router, absent_tenants::create_json_reply, fencing::parse_error};
-use crate::{NodeRequest, ownership::Creation};
+use crate::{NodeRequest, errors::create_incarnation_error, ownership::Creation};
 
 /// A copy pins its source. After a crash, that keeps replaced data in the bucket for this long.
 const PIN_TTL_SECONDS: u64 = 300;
@@ -112,6 +112,13 @@ impl Router {
         };
         let copy_source = async {
             let source = read_source(pin.position).await?.ok_or(TenantError::NotOwner)?;
+            // An operator's position or time selects one of the name's tenants by itself.
+            if let Some(expected) = request.conditions.source_incarnation
+                && expected != source.manifest.incarnation
+                && !includes_predecessors
+            {
+                return Err(create_incarnation_error(&source.manifest.tenant, expected).into());
+            }
             self.copy_source(source, copy, tombstone).await.map(CreationPlan::Create)
         };
         let renew_pin = async {

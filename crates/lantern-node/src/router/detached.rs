@@ -38,6 +38,7 @@ struct CallKey {
     operation: TenantOperation,
     body: Bytes,
     incarnation: Option<Epoch>,
+    source_incarnation: Option<Epoch>,
     is_operator: bool,
     /// An attempt that was relayed must not join one that relays, which may be waiting for it.
     unusable_owner: Option<NodeId>,
@@ -76,6 +77,7 @@ fn create_call_key(request: &NodeRequest, routing: RoutingContext) -> Option<Cal
         operation: request.operation.clone(),
         body: Bytes::copy_from_slice(body),
         incarnation: request.conditions.incarnation,
+        source_incarnation: request.conditions.source_incarnation,
         is_operator: request.conditions.is_operator,
         unusable_owner: routing.unusable_owner,
     })

@@ -69,8 +69,9 @@ impl Router {
                 },
             };
             let Some(generation) = generation else { return reply };
-            let is_operator = request.conditions.is_operator;
-            let mut conditions = RequestConditions { is_operator, ..generation.into() };
+            let RequestConditions { is_operator, source_incarnation, .. } = request.conditions;
+            let mut conditions =
+                RequestConditions { is_operator, source_incarnation, ..generation.into() };
             // Only a client's own lookup makes a restore conditional on other restores.
             conditions.drop_generation.take_if(|_| request.operation == TenantOperation::Restore);
             let change = NodeRequest { conditions, ..request.clone() };

@@ -7,6 +7,7 @@ use lantern_cluster::{Peer, TransportError};
 use lantern_scheduler::MemoryAccount;
 use tokio::time::timeout;
 
+use super::copy_conditions::encode_forwarded_body;
 use super::{Router, unscoped_purges::depends_on_operator};
 use crate::{
     NodeRequest,
@@ -38,27 +39,25 @@ impl Router {
             routing,
         };
         // An older node keeps no predecessors apart, so it does for everyone what an operator may do.
-        let supports_version_3 = || {
+        let get_peer_version = || {
             let view = self.context.cluster.get_view();
-            view.find_member(target.id).is_none_or(|member| member.versions.max >= 3)
+            view.find_member(target.id).map_or(u8::MAX, |member| member.versions.max)
         };
         let (is_operator, idempotency_key) =
             (request.conditions.is_operator, request.conditions.idempotency_key.clone());
         let needs_extension =
             is_operator || idempotency_key.is_some() || depends_on_operator(request);
-        let message = match needs_extension && supports_version_3() {
+        let message = match needs_extension && get_peer_version() >= 3 {
             true => Message::ServeExtended { header, is_operator, idempotency_key },
             false => Message::Serve(header),
         };
+        let body = encode_forwarded_body(request, get_peer_version);
         let max_wait = match classify_operation(&request.operation).has_commit_timeout() {
             true => self.context.options.commit_timeout + FORWARD_TIMEOUT_MARGIN,
             false => Duration::MAX,
         };
-        match timeout(
-            max_wait,
-            self.context.call_peer::<AttemptResult>(target, &message, &request.body),
-        )
-        .await
+        match timeout(max_wait, self.context.call_peer::<AttemptResult>(target, &message, &body))
+            .await
         {
             Ok(Ok((attempt, body))) => attempt.attach_body(body),
             // An attempt that only asks for the fence's value has no effect, whatever happened to it.

@@ -7,6 +7,7 @@
 //! join a long attempt there.
 
 mod absent_tenants;
+mod copy_conditions;
 mod creation;
 mod detached;
 mod fencing;

@@ -190,3 +190,22 @@ async fn every_spelling_of_the_backups_endpoint_and_region_overrides_the_databas
         }
     }
 }
+
+#[tokio::test]
+async fn copy_reads_only_the_named_source_incarnation_through_every_node() {
+    let cluster = TestCluster::start_in(tempfile::tempdir().unwrap(), 3, Vec::new()).await;
+    for route in ["PUT /v1/tenants/a", "DELETE /v1/tenants/a", "PUT /v1/tenants/a"] {
+        assert_eq!(cluster.call_route(route, json!({})).await.0 / 100, 2);
+    }
+    let (_, source) = cluster.call_route("GET /v1/tenants/a/incarnation", json!(null)).await;
+    for (incarnation, expected_status) in
+        [(1, 404), (source["incarnation"].as_u64().unwrap(), 200), (0, 200)]
+    {
+        for node in 0..3 {
+            let body = json!({"request_id": "copy", "target": "b"});
+            let request = cluster.create_request(node, "POST /v1/tenants/a/copy", &body);
+            let response = request.header("lantern-source-incarnation", incarnation).send().await;
+            assert_eq!(response.unwrap().status(), expected_status, "{incarnation} through {node}");
+        }
+    }
+}
