@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::OptionFuture, stream};
 use lantern_bucket::{Bucket, Payload, Priority};
 use lantern_runtime::Runtime;
 use lantern_scheduler::Counter;
@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use crate::{
     BlockRange, CacheError, CacheHomes, ObjectHandle,
     disk::{DiskTier, PAGE_SIZE},
+    disk_queue::DiskQueue,
     fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WHOLE_OBJECT_SIZE},
     memory::MemoryTier,
 };
@@ -85,6 +86,9 @@ pub(crate) struct CacheState {
     pub(crate) downloads: Mutex<Downloads>,
     pub(crate) memory: MemoryTier,
     pub(crate) disk: Option<DiskTier>,
+    pub(crate) disk_reads: Arc<DiskQueue>,
+    /// Separate from `disk_reads`, so that slow writes leave the cached data readable.
+    disk_writes: Arc<DiskQueue>,
     pub(crate) homes: OnceLock<Arc<dyn CacheHomes>>,
     /// The objects built here that have a home on another node, oldest first.
     pub(crate) remote_objects: Mutex<VecDeque<ObjectHandle>>,
@@ -109,6 +113,8 @@ impl Cache {
         });
         Self(Arc::new(CacheState {
             bucket,
+            disk_reads: DiskQueue::new(&runtime),
+            disk_writes: DiskQueue::new(&runtime),
             runtime,
             downloads: Mutex::default(),
             memory: MemoryTier::new(options.memory_limit),
@@ -249,10 +255,9 @@ impl Cache {
     /// Removes every object whose key starts with `prefix` from both tiers.
     pub async fn remove_prefix(&self, prefix: &str) {
         let (cache, prefix) = (self.clone(), prefix.to_owned());
-        let remove = move || {
-            cache.0.disk.iter().for_each(|disk| disk.remove_prefix(&prefix));
-            cache.0.memory.remove_matching(|key| key.starts_with(&prefix));
-        };
+        let disk_prefix = prefix.clone();
+        self.run_on_disk(move |disk| disk.remove_prefix(&disk_prefix)).await;
+        let remove = move || cache.0.memory.remove_matching(|key| key.starts_with(&prefix));
         self.0.runtime.run_blocking(remove).await;
     }
 
@@ -294,18 +299,19 @@ impl Cache {
 
     /// Keeps a page-aligned range on disk or, failing that, a whole small object in memory.
     async fn write_range(&self, object: &ObjectHandle, offset: u64, payload: Payload) {
-        let (handle, chunks) = (object.clone(), payload.clone());
-        let write = move |disk: &DiskTier| {
-            let result = disk.write(&handle, offset, chunks.get_chunks());
-            result.inspect_err(|_| disk.remove_object(&handle.key))
-        };
-        match self.run_on_disk(write).await {
-            Some(Ok(())) => return self.0.failed_write_count.store(0, Relaxed),
-            Some(Err(error)) => {
-                self.0.failed_write_count.fetch_add(1, Relaxed);
-                self.report_disk_error(object, &error);
-            }
-            None => {}
+        if self.0.disk.is_some() {
+            let (cache, handle, chunks) = (self.clone(), object.clone(), payload.clone());
+            let write = move || {
+                cache.0.disk.iter().try_for_each(|disk| {
+                    let result = disk.write(&handle, offset, chunks.get_chunks());
+                    result.inspect_err(|_| disk.remove_object(&handle.key))
+                })
+            };
+            let Err(error) = self.0.disk_writes.try_operation(write).await.flatten() else {
+                return self.0.failed_write_count.store(0, Relaxed);
+            };
+            self.0.failed_write_count.fetch_add(1, Relaxed);
+            self.report_disk_error(object, &error);
         }
         if payload.get_size() == object.size
             && !MAX_WHOLE_OBJECT_SIZE.is_exceeded_by(object.size as usize)
@@ -314,13 +320,16 @@ impl Cache {
         }
     }
 
-    pub(crate) async fn run_on_disk<T: Send + 'static>(
+    /// Starts a removal. It is never skipped, since the data may be erased, but the future does not
+    /// wait for a hung disk.
+    pub(crate) fn run_on_disk(
         &self,
-        function: impl FnOnce(&DiskTier) -> T + Send + 'static,
-    ) -> Option<T> {
-        self.0.disk.as_ref()?;
+        remove: impl FnOnce(&DiskTier) + Send + 'static,
+    ) -> impl Future<Output = ()> {
         let cache = self.clone();
-        self.0.runtime.run_blocking(move || cache.0.disk.as_ref().map(function)).await
+        let operation = move || cache.0.disk.as_ref().map(remove);
+        let removal = self.0.disk.is_some().then(|| self.0.disk_writes.start_operation(operation));
+        OptionFuture::from(removal).map(drop)
     }
 
     pub(crate) fn report_disk_error(&self, object: &ObjectHandle, error: &io::Error) {

@@ -140,7 +140,10 @@ impl DiskTier {
         let file = self.files.read().get(&object.id).filter(|file| file.contains(&range)).cloned();
         let Some(file) = file else { return Ok(None) };
         file.is_referenced.store(true, Ordering::Relaxed);
-        let descriptor = self.open_descriptor(&file)?;
+        let descriptor = match may_block {
+            true => self.open_descriptor(&file)?,
+            false => self.descriptors.get(&file.number).ok_or(io::ErrorKind::WouldBlock)?,
+        };
         let mut buffer = vec![0; (range.end - range.start) as usize];
         if may_block {
             descriptor.read_exact_at(&mut buffer, range.start)?;
@@ -423,3 +426,6 @@ fn read_from_page_cache(file: &File, buffer: &mut [u8], offset: u64) -> io::Resu
 fn read_from_page_cache(_: &File, _: &mut [u8], _: u64) -> io::Result<()> {
     Err(io::ErrorKind::WouldBlock.into())
 }
+
+#[cfg(test)]
+mod tests;

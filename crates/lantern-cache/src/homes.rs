@@ -139,7 +139,7 @@ impl Cache {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 let (cache, object) = (self.clone(), object.clone());
                 let read = move || cache.read_local_blocks(&object, &ranges, true);
-                self.0.runtime.run_blocking(read).await
+                self.0.disk_reads.try_operation(read).await.ok()?
             }
             result => result,
         };

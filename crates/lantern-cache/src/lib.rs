@@ -7,6 +7,7 @@
 mod block;
 mod cache;
 mod disk;
+mod disk_queue;
 mod fetch;
 mod homes;
 mod mask;

@@ -111,7 +111,8 @@ impl Cache {
     pub(crate) fn discard_local_copy(&self, object: &ObjectHandle, error: &io::Error) {
         self.report_disk_error(object, error);
         self.0.memory.remove_whole_object(object);
-        self.0.disk.iter().for_each(|disk| disk.remove_object(&object.key));
+        let key = object.key.clone();
+        drop(self.run_on_disk(move |disk| disk.remove_object(&key)));
     }
 
     /// Returns unverified bytes from the disk tier or from a whole object in memory.
@@ -170,13 +171,21 @@ impl BlockRead<'_> {
 
     async fn read_from_device(&mut self, spans: Vec<Span>) {
         let (cache, object) = (self.cache.clone(), self.object.clone());
+        let blocks = Vec::from_iter(spans.iter().map(|span| span.blocks.clone()));
         let read_spans = move || {
             let read =
                 |span: Span| (cache.read_local_range(&object, span.bytes.clone(), true), span);
             spans.into_iter().map(read).collect::<Vec<_>>()
         };
-        for (result, span) in self.cache.0.runtime.run_blocking(read_spans).await {
-            self.accept_span(&span, result);
+        match self.cache.0.disk_reads.try_operation(read_spans).await {
+            Ok(reads) => {
+                reads.into_iter().for_each(|(result, span)| self.accept_span(&span, result))
+            }
+            Err(error) => {
+                self.cache.report_disk_error(self.object, &error);
+                self.missing_indexes
+                    .extend(blocks.into_iter().flat_map(|range| &self.absent_indexes[range]));
+            }
         }
     }
 
