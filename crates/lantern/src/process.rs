@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rustix::process::{Resource, getrlimit, setrlimit};
+use rustix::process::{Resource, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Raises the soft limit, often 1,024, to the hard one: each request in flight holds a socket.
@@ -19,6 +19,12 @@ pub fn grow_descriptor_table() {
     let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 16);
     // After a failure the table grows on demand.
     let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), descriptor_count as i32 - 1);
+}
+
+/// Makes a write beyond `RLIMIT_FSIZE` fail with `EFBIG`, instead of ending the process with SIGXFSZ.
+pub fn ignore_file_size_signal() -> io::Result<()> {
+    // Tokio's handler stays installed after its stream is dropped.
+    signal(SignalKind::from_raw(Signal::XFSZ.as_raw())).map(drop)
 }
 
 /// Installs the handler at once, and returns a future that completes on SIGINT.

@@ -15,7 +15,7 @@ use lantern_runtime::{Runtime, ThreadPools};
 use lantern_server::{Server, ServerOptions, TlsFiles};
 use tracing_subscriber::EnvFilter;
 
-use crate::process::{listen_for_interrupt, listen_for_termination};
+use crate::process::{ignore_file_size_signal, listen_for_interrupt, listen_for_termination};
 
 /// Below this, the buffers of one build do not fit beside the memtables and the cache.
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(128);
@@ -235,6 +235,7 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
     pools.run_to_completion(async {
         let mut termination = std::pin::pin!(listen_for_termination()?);
         let interrupt = listen_for_interrupt()?;
+        ignore_file_size_signal()?;
         let bucket = arguments.bucket.create_bucket(&runtime)?;
         let server = tokio::select! {
             server = Server::start(options, runtime, bucket) => server?,

@@ -5,6 +5,8 @@
 mod access;
 mod commands;
 mod documentation;
+#[cfg(target_os = "linux")]
+mod file_size_limit;
 mod harness;
 mod limits;
 mod log_output;
