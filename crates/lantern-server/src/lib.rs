@@ -16,6 +16,7 @@ mod metrics;
 mod openapi;
 mod peer;
 mod peer_connections;
+mod peer_secret;
 mod reply;
 mod route_table;
 mod routes;
@@ -39,7 +40,9 @@ use lantern_node::{ClusterError, Node, NodeOptions};
 use lantern_runtime::Runtime;
 pub use openapi::create_openapi_document;
 
-use crate::{credentials::Credentials, listener::Listener, metrics::HttpMetrics, peer::PeerSecret};
+use crate::{
+    credentials::Credentials, listener::Listener, metrics::HttpMetrics, peer_secret::PeerSecret,
+};
 
 /// The settings of a [`Server`].
 #[derive(Clone, Debug)]
@@ -76,7 +79,7 @@ pub(crate) struct ServerState {
     node: Node,
     database_id: axum::http::HeaderValue,
     credentials: Arc<Credentials>,
-    peer_secret: PeerSecret,
+    peer_secret: Arc<PeerSecret>,
     metrics: HttpMetrics,
     advertise_url: reqwest::Url,
     is_on_loopback: bool,
@@ -134,6 +137,7 @@ impl Server {
         let node_options = NodeOptions { advertise_url, ..options.node_options };
         let node =
             Node::start(node_options, runtime.clone(), bucket.clone(), Arc::new(transport)).await?;
+        peer_secret.enable_reloads(node.get_database_id());
         let state = Arc::new(ServerState {
             database_id: access::encode_database_id(node.get_database_id()),
             node,

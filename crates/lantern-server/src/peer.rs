@@ -15,23 +15,21 @@ use axum::{
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use lantern_api::{ApiError, ErrorCode, limits::MAX_REQUEST_BYTES};
-use lantern_bucket::{Bucket, Priority};
 use lantern_node::{PeerTransport, TransportError, select_connection};
 use lantern_runtime::Runtime;
 use lantern_scheduler::{MemoryAccount, MemoryUse, ReservedBuffer};
-use subtle::ConstantTimeEq;
 
 use crate::{
     ServerError, ServerState,
     body::{attach_body, discard_body, read_body},
     credentials::Credentials,
     peer_connections::PeerConnections,
+    peer_secret::PeerSecret,
     reply::{convert_error, create_response, format_error_chain},
     tls,
 };
 
 pub(crate) const PEER_PATH: &str = "/internal/peer";
-const SECRET_KEY: &str = "cluster/peer-secret";
 const SECRET_HEADER: HeaderName = HeaderName::from_static("lantern-peer-secret");
 /// The key of the tenant whose request a message carries, so that its memory is reserved as it arrives.
 const TENANT_KEY_HEADER: HeaderName = HeaderName::from_static("lantern-tenant-key");
@@ -39,31 +37,9 @@ const TENANT_KEY_HEADER: HeaderName = HeaderName::from_static("lantern-tenant-ke
 const MAX_UNRESERVED_REPLY_BYTES: u64 = 64 << 10;
 const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + (1 << 20);
 
-pub(crate) struct PeerSecret(HeaderValue);
-
-impl PeerSecret {
-    pub(crate) async fn load_or_create(bucket: &Bucket) -> Result<Self, ServerError> {
-        let mut object = bucket.get(SECRET_KEY, Priority::Log).await?;
-        if object.is_none() {
-            let secret = base64_simd::STANDARD.encode_to_string(rand::random::<[u8; 32]>());
-            bucket.create(SECRET_KEY, Bytes::from(secret), Priority::Log).await?;
-            object = bucket.get(SECRET_KEY, Priority::Log).await?;
-        }
-        let mut value = (object.filter(|object| object.bytes.len() >= 32))
-            .and_then(|object| HeaderValue::from_maybe_shared(object.bytes).ok())
-            .ok_or_else(|| {
-                ServerError::Configuration(format!(
-                    "the object {SECRET_KEY} is damaged: stop all nodes and delete it"
-                ))
-            })?;
-        value.set_sensitive(true);
-        Ok(Self(value))
-    }
-}
-
 pub(crate) async fn handle_peer_request(state: &ServerState, request: Request) -> Response {
     let secret = request.headers().get(SECRET_HEADER).map_or(&[][..], HeaderValue::as_bytes);
-    if !bool::from(secret.ct_eq(state.peer_secret.0.as_bytes())) {
+    if !state.peer_secret.verify_secret(secret).await {
         let message = "only nodes of this cluster may use this route";
         return convert_error(ApiError::new(ErrorCode::Unauthenticated, message));
     }
@@ -85,19 +61,19 @@ pub(crate) async fn handle_peer_request(state: &ServerState, request: Request) -
 }
 
 pub(crate) struct HttpTransport {
-    secret: HeaderValue,
+    secret: Arc<PeerSecret>,
     connections: PeerConnections,
 }
 
 impl HttpTransport {
     pub(crate) fn new(
         runtime: &Runtime,
-        secret: &PeerSecret,
+        secret: &Arc<PeerSecret>,
         credentials: &Arc<Credentials>,
     ) -> Result<Self, ServerError> {
         let tls_config = tls::create_peer_config(credentials)?;
         let connections = PeerConnections::new(runtime.clone(), tls_config);
-        Ok(Self { secret: secret.0.clone(), connections })
+        Ok(Self { secret: secret.clone(), connections })
     }
 }
 
@@ -107,13 +83,14 @@ impl PeerTransport for HttpTransport {
         let convert_error =
             |error: hyper::Error| TransportError::Unknown(format_error_chain(&error));
         let connection_index = select_connection(&message);
+        let secret = self.secret.get_value();
         let mut request =
-            Request::post([address, PEER_PATH].concat()).header(SECRET_HEADER, &self.secret);
+            Request::post([address, PEER_PATH].concat()).header(SECRET_HEADER, &secret);
         let account = MemoryAccount::get_current();
         if let Some(tenant) = account.get_tenant() {
             request = request.header(TENANT_KEY_HEADER, u64::from(tenant));
         }
-        let request = (request.body(message.into()))
+        let request = (request.body(message.clone().into()))
             .map_err(|error| TransportError::NotSent(format!("address {address:?}: {error}")))?;
         let (response, mut body) =
             self.connections.send_request(request, connection_index).await?.into_parts();
@@ -137,7 +114,15 @@ impl PeerTransport for HttpTransport {
                 reason: format!("the tenant has used up its share of the memory of {address}"),
                 is_processed: false,
             }),
-            401 => Err(TransportError::NotSent(format!("{address} belongs to another cluster"))),
+            401 => {
+                self.secret.reload_value().await;
+                if self.secret.get_value() != secret {
+                    return self.send(address, message).await;
+                }
+                Err(TransportError::NotSent(format!(
+                    "{address} belongs to another cluster, or has another peer secret"
+                )))
+            }
             status => {
                 Err(TransportError::Unknown(format!("{address} replied with status {status}")))
             }

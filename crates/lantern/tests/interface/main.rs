@@ -10,6 +10,7 @@ mod file_size_limit;
 mod harness;
 mod limits;
 mod log_output;
+mod peer_secret;
 mod pins;
 mod recovery;
 mod shutdown;

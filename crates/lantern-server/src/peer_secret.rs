@@ -1,0 +1,105 @@
+//! The secret of the messages between nodes.
+//!
+//! The bucket's object is authoritative. Both sides of a mismatch read it again, so the nodes agree
+//! after it has been lost, damaged or replaced.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use arc_swap::ArcSwap;
+use axum::http::HeaderValue;
+use bytes::Bytes;
+use lantern_bucket::{Bucket, Priority};
+use lantern_cluster::read_database_id;
+use subtle::ConstantTimeEq;
+use tokio::{sync::Mutex, time::Instant};
+
+use crate::ServerError;
+
+const SECRET_KEY: &str = "cluster/peer-secret";
+
+/// Limits the bucket requests that senders without the secret can cause.
+const MIN_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+const RELOAD_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct PeerSecret {
+    bucket: Bucket,
+    value: ArcSwap<HeaderValue>,
+    database_id: OnceLock<String>,
+    next_reload_time: Mutex<Instant>,
+}
+
+fn parse_secret(bytes: Bytes) -> Result<HeaderValue, ServerError> {
+    let value = HeaderValue::from_maybe_shared(bytes).ok().filter(|value| value.len() >= 32);
+    let mut value = value.ok_or_else(|| {
+        ServerError::Configuration(format!("the object {SECRET_KEY} is damaged: delete it"))
+    })?;
+    value.set_sensitive(true);
+    Ok(value)
+}
+
+impl PeerSecret {
+    pub(crate) async fn load_or_create(bucket: &Bucket) -> Result<Arc<Self>, ServerError> {
+        let mut object = bucket.get(SECRET_KEY, Priority::Log).await?;
+        if object.is_none() {
+            let secret = base64_simd::STANDARD.encode_to_string(rand::random::<[u8; 32]>());
+            bucket.create(SECRET_KEY, Bytes::from(secret), Priority::Log).await?;
+            object = bucket.get(SECRET_KEY, Priority::Log).await?;
+        }
+        let value = parse_secret(object.map(|object| object.bytes).unwrap_or_default())?;
+        Ok(Arc::new(Self {
+            bucket: bucket.clone(),
+            value: ArcSwap::from_pointee(value),
+            database_id: OnceLock::new(),
+            next_reload_time: Mutex::new(Instant::now()),
+        }))
+    }
+
+    /// Allows reloads while the bucket has `database_id`. A node must not adopt the secret of
+    /// another database that has taken its prefix.
+    pub(crate) fn enable_reloads(&self, database_id: &str) {
+        self.database_id.get_or_init(|| database_id.to_owned());
+    }
+
+    pub(crate) fn get_value(&self) -> HeaderValue {
+        HeaderValue::clone(&self.value.load())
+    }
+
+    /// Returns whether `candidate` is the secret, if necessary after a reload.
+    pub(crate) async fn verify_secret(&self, candidate: &[u8]) -> bool {
+        let is_equal = || bool::from(candidate.ct_eq(self.value.load().as_bytes()));
+        if is_equal() {
+            return true;
+        }
+        self.reload_value().await;
+        is_equal()
+    }
+
+    /// Reads the secret again, unless a read has ended within [`MIN_RELOAD_INTERVAL`].
+    pub(crate) async fn reload_value(&self) {
+        let mut next_reload_time = self.next_reload_time.lock().await;
+        if Instant::now() < *next_reload_time {
+            return;
+        }
+        match tokio::time::timeout(RELOAD_TIMEOUT, Box::pin(self.adopt_stored_value())).await {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => tracing::warn!(%error, "cannot reload {SECRET_KEY}"),
+            Err(error) => tracing::warn!(%error, "cannot reload {SECRET_KEY}"),
+        }
+        *next_reload_time = Instant::now() + MIN_RELOAD_INTERVAL;
+    }
+
+    async fn adopt_stored_value(&self) -> Result<(), ServerError> {
+        if let Some(object) = self.bucket.get(SECRET_KEY, Priority::Log).await?
+            && object.bytes != self.get_value().as_bytes()
+            && let Some(database_id) = read_database_id(&self.bucket).await?
+            && self.database_id.get() == Some(&database_id)
+        {
+            self.value.store(Arc::new(parse_secret(object.bytes)?));
+            tracing::warn!("{SECRET_KEY} has changed; this node now uses the new secret");
+        }
+        Ok(())
+    }
+}
