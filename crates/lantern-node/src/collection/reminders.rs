@@ -20,10 +20,15 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(300);
 /// landed, and the tenant's next owner agrees by its own clock.
 const REMINDER_DELAY: Duration = Duration::from_secs(60);
 
+/// The first listing after a start finds the reminders that this node stored when it stopped.
+const FIRST_LISTING_DELAY: Duration = Duration::from_secs(REMINDER_DELAY.as_secs() + 30);
+
 impl Collector {
     pub(super) async fn run_reminders(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(REMINDER_INTERVAL).await;
+        for delay in
+            std::iter::once(FIRST_LISTING_DELAY).chain(std::iter::repeat(REMINDER_INTERVAL))
+        {
+            tokio::time::sleep(delay).await;
             if self.context.cluster.get_view().choose_home("sweep")
                 == Some(self.context.get_local())
                 && let Err(error) = self.handle_due_reminders().await

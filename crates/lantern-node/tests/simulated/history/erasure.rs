@@ -227,3 +227,18 @@ async fn purged_row_is_erased_after_a_crash_at_the_release_of_its_idle_tenant() 
     sleep_seconds(ERASURE_SECONDS).await;
     assert!(!tenant.is_stored(SECRET_ID));
 }
+
+#[tokio::test(start_paused = true)]
+async fn purged_row_is_erased_in_time_despite_two_restarts() {
+    for interval_seconds in [150, 250, 400, 450] {
+        let tenant = create_tenant_with_secret(DAY_SECONDS).await;
+        tenant.call_operation(Purge, json!({})).await;
+        for seconds in [100, interval_seconds] {
+            sleep_seconds(seconds).await;
+            tenant.cluster.drain_and_stop_node(0).await;
+            tenant.cluster.start_nodes([0]).await;
+        }
+        sleep_seconds(ERASURE_SECONDS - 100 - interval_seconds).await;
+        assert!(!tenant.is_stored(SECRET_ID), "restarts {interval_seconds} s apart");
+    }
+}
