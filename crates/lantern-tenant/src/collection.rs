@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use lantern_api::{Epoch, TenantName};
 use lantern_bucket::{BucketError, Priority};
 use lantern_log::TenantLog;
@@ -47,19 +47,50 @@ pub(crate) fn get_object_name(key: &str) -> &str {
     strip_key_suffix(key).rsplit('/').next().unwrap_or(key)
 }
 
-/// Returns the name of every object that `history` or one of `predecessors` needs.
+/// Returns the epoch that wrote the object `name`.
+pub(crate) fn parse_object_epoch(name: &str) -> Option<Epoch> {
+    name.split_once('-')?.0.parse().ok().map(Epoch)
+}
+
+/// The objects that a collection must keep.
+#[derive(Default)]
+pub(crate) struct RetainedNames {
+    names: BTreeSet<String>,
+    /// An unreadable predecessor may need any object up to this epoch once it is repaired.
+    max_damaged_epoch: Option<Epoch>,
+}
+
+impl RetainedNames {
+    pub fn contains_key(&self, key: &str) -> bool {
+        let name = get_object_name(key);
+        self.names.contains(name)
+            || self.max_damaged_epoch.is_some_and(|epoch| parse_object_epoch(name) <= Some(epoch))
+    }
+}
+
+/// Returns the objects that `history` or one of `predecessors` may need.
 pub(crate) async fn list_retained_names(
     reader: &ValueReader,
     history: Option<&History>,
     predecessors: &[Predecessor],
-) -> Result<BTreeSet<String>, RunError> {
+) -> Result<RetainedNames, RunError> {
     let reads = Vec::from_iter(predecessors.iter().map(|other| other.list_object_names(reader)));
-    let names = stream::iter(reads).buffered(PREDECESSOR_READ_CONCURRENCY).try_concat().await?;
-    let mut names = BTreeSet::from_iter(names);
-    if let Some(history) = history {
-        names.extend(history.list_object_names(reader).await?);
+    let results: Vec<_> =
+        stream::iter(reads).buffered(PREDECESSOR_READ_CONCURRENCY).collect().await;
+    let mut retained = RetainedNames::default();
+    for (predecessor, result) in predecessors.iter().zip(results) {
+        match (result, predecessor.find_epoch_bound()) {
+            (Err(RunError::NotFound { .. } | RunError::Corrupt { .. }), Some((name, epoch))) => {
+                retained.names.insert(name.to_owned());
+                retained.max_damaged_epoch = retained.max_damaged_epoch.max(Some(epoch));
+            }
+            (result, _) => retained.names.extend(result?),
+        }
     }
-    Ok(names)
+    if let Some(history) = history {
+        retained.names.extend(history.list_object_names(reader).await?);
+    }
+    Ok(retained)
 }
 
 impl TenantContext {
@@ -72,8 +103,8 @@ impl TenantContext {
     ) -> Result<BTreeMap<String, u64>, BucketError> {
         let prefix = format_object_prefix(tenant);
         let mut sizes = self.object_listing.list_sizes(&prefix, max_delay).await?;
-        let parse_epoch = |key: &str| key.strip_prefix(&prefix)?.split_once('-')?.0.parse().ok();
-        sizes.retain(|key, _| parse_epoch(key).is_some_and(|epoch| Epoch(epoch) <= max_epoch));
+        let parse_epoch = |key: &str| parse_object_epoch(key.strip_prefix(&prefix)?);
+        sizes.retain(|key, _| parse_epoch(key).is_some_and(|epoch| epoch <= max_epoch));
         Ok(sizes)
     }
 
@@ -86,13 +117,13 @@ impl TenantContext {
     ) -> Result<Vec<String>, RunError> {
         let state = CheckpointState::decode(state)?;
         let reader = ValueReader::new(self.store.cache.get_bucket(), tenant, Priority::Background);
-        let mut names =
+        let mut retained =
             list_retained_names(&reader, state.history.as_ref(), state.get_predecessors()).await?;
         for object in list_state_objects(&state.snapshot)? {
-            names.insert(get_object_name(object.handle.get_key()).to_owned());
+            retained.names.insert(get_object_name(object.handle.get_key()).to_owned());
         }
         let keys = self.list_objects(tenant, epoch, Duration::ZERO).await?.into_keys();
-        Ok(keys.filter(|key| !names.contains(get_object_name(key))).collect())
+        Ok(keys.filter(|key| !retained.contains_key(key)).collect())
     }
 
     /// Removes `tenant` from this node's cache, and deletes the objects up to `epoch` that `state`

@@ -13,8 +13,7 @@ use crate::{
     checkpoint::Checkpoint,
     checkpoint_state::CheckpointState,
     collection::{
-        collect_orphaned_blobs, format_object_prefix, get_object_name, list_orphan_candidates,
-        list_retained_names,
+        collect_orphaned_blobs, format_object_prefix, list_orphan_candidates, list_retained_names,
     },
     error::Result,
     history::{
@@ -236,14 +235,15 @@ impl Checkpointer {
                 list_retained_names(&reader, None, &predecessors)
             );
             if !matches!(result, Err(RunError::Bucket(_))) {
-                let (history_names, mut retained_names) = result?;
+                let (history_names, predecessor_names) = result?;
                 if let Some(history) = history.filter(|_| !sizes.is_empty()) {
                     let (keys, sizes) = (held_keys.iter().chain(&keys), std::mem::take(&mut sizes));
-                    let keys = keys.filter(|key| history_names.contains(get_object_name(key)));
+                    let keys = keys.filter(|key| history_names.contains_key(key));
                     self.correct_history_bytes(&history, keys.map(|key| sizes[key]).sum()).await;
                 }
-                retained_names.extend(history_names);
-                let is_orphan = |key: &String| !retained_names.contains(get_object_name(key));
+                let is_orphan = |key: &String| {
+                    !history_names.contains_key(key) && !predecessor_names.contains_key(key)
+                };
                 keys.retain(is_orphan);
                 if !keys.is_empty() {
                     let objects = self.scope.get_objects();

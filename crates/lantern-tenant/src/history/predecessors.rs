@@ -6,7 +6,8 @@
 
 use std::ops::Range;
 
-use lantern_api::Position;
+use lantern_api::{Epoch, Position};
+use lantern_bucket::Priority;
 use lantern_run::RunError;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +16,34 @@ use super::{
     predecessor_copy::extend_predecessor_copy,
     store::{ValueLocation, write_value_object},
 };
-use crate::scope::TenantScope;
+use crate::{
+    collection::{create_object_key, parse_object_epoch},
+    scope::TenantScope,
+};
+
+/// In the name of a predecessor's object, this precedes the highest epoch of the objects that it names.
+const LAST_EPOCH_PREFIX: &str = "-last";
+const LAST_EPOCH_WRITE_VERSION: u8 = 4;
+
+/// Returns a new key for `history`. Its last epoch is in the key, which outlasts damage to the object.
+async fn create_history_key(scope: &TenantScope, history: &History) -> Result<String, RunError> {
+    let mut key = create_object_key(scope);
+    if scope.get_context().get_write_version() < LAST_EPOCH_WRITE_VERSION {
+        return Ok(key);
+    }
+    match history.list_object_names(&ValueReader::from_scope(scope, Priority::Checkpoint)).await {
+        Ok(names) => {
+            let epoch =
+                names.iter().filter_map(|name| parse_object_epoch(name)).max().unwrap_or_default();
+            let offset = key.rfind('-').expect("a hyphen follows the epoch of a key");
+            key.insert_str(offset, &format!("{LAST_EPOCH_PREFIX}{epoch}"));
+        }
+        Err(error @ RunError::Bucket(_)) => return Err(error),
+        // A damaged history must not prevent the reuse of its name.
+        Err(_) => {}
+    }
+    Ok(key)
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Predecessor {
@@ -35,11 +63,12 @@ impl Predecessor {
         end_time_ms: u64,
     ) -> Result<Self, RunError> {
         let (start_position, start_time_ms) = history.get_start();
+        let key = Box::pin(create_history_key(scope, history)).await?;
         let predecessor = Self {
             positions: start_position..end_position,
             times_ms: start_time_ms..end_time_ms,
             erasure_time_ms: history.get_erasure_time_ms(),
-            history: write_value_object(scope, history).await?,
+            history: write_value_object(scope, key, history).await?,
         };
         Box::pin(extend_predecessor_copy(scope, vec![predecessor.clone()])).await?;
         Ok(predecessor)
@@ -57,6 +86,13 @@ impl Predecessor {
 
     pub async fn read_history(&self, reader: &ValueReader) -> Result<History, RunError> {
         reader.read_value(&self.history).await
+    }
+
+    /// Returns the name of the history's object, and an upper bound of the epochs of those that it names.
+    pub fn find_epoch_bound(&self) -> Option<(&str, Epoch)> {
+        let ValueLocation::Object { name, .. } = &self.history else { return None };
+        let suffix = name.split_once(LAST_EPOCH_PREFIX).map_or(name.as_str(), |(_, suffix)| suffix);
+        Some((name, parse_object_epoch(suffix)?))
     }
 
     /// Returns the name of every object that this predecessor needs.

@@ -63,20 +63,25 @@ pub(super) async fn write_value(
     if !MAX_INLINE_VALUE_BYTES.is_exceeded_by(object.len()) {
         return Ok(ValueLocation::new_inline(value));
     }
-    write_object(scope, object).await
+    write_object(scope, create_object_key(scope), object).await
 }
 
 /// Like [`write_value`], but the result never contains `value`.
 pub(super) async fn write_value_object(
     scope: &TenantScope,
+    key: String,
     value: &impl Serialize,
 ) -> Result<ValueLocation, RunError> {
-    write_object(scope, encode_value(value, OBJECT_PREFIX.to_vec())).await
+    write_object(scope, key, encode_value(value, OBJECT_PREFIX.to_vec())).await
 }
 
-async fn write_object(scope: &TenantScope, mut object: Vec<u8>) -> Result<ValueLocation, RunError> {
+async fn write_object(
+    scope: &TenantScope,
+    key: String,
+    mut object: Vec<u8>,
+) -> Result<ValueLocation, RunError> {
     finish_block(&mut object, 0);
-    let (key, size) = (create_object_key(scope), object.len() as u64);
+    let size = object.len() as u64;
     let bucket = scope.get_context().store.cache.get_bucket();
     bucket.create_unique(&key, object, Priority::Checkpoint).await?;
     Ok(ValueLocation::Object { name: get_object_name(&key).to_owned(), size })

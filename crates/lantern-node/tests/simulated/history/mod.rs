@@ -5,6 +5,7 @@ mod backups;
 mod clock_jumps;
 mod copies;
 mod copy_cleaning;
+mod damaged_predecessors;
 mod deletions;
 mod erasure;
 mod failed_copies;
