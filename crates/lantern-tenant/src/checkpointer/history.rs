@@ -1,12 +1,13 @@
 //! Carries the history from one manifest to the next, and deletes the objects that none names.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::Position;
 use lantern_bucket::Priority;
 use lantern_run::RunError;
 use lantern_scheduler::Class;
+use lantern_snapshot::verify_new_objects;
 
 use super::Checkpointer;
 use crate::{
@@ -79,6 +80,16 @@ impl Checkpointer {
         self.progress.lock().predecessors.iter().map(|other| other.erasure_time_ms).min()
     }
 
+    /// Reads the runs of the last checkpoint without blocking the next. Returns their keys if all
+    /// are intact.
+    async fn list_verified_runs(self: &Arc<Self>) -> Result<BTreeSet<String>> {
+        let snapshot = self.lock_checkpoint().await.encode_snapshot(&self.scope).await?;
+        let (bucket, mut keys) =
+            (self.scope.get_context().store.cache.get_bucket(), BTreeSet::new());
+        let errors = verify_new_objects(bucket, &snapshot, &mut keys).await;
+        Ok(if errors.is_empty() { keys } else { BTreeSet::new() })
+    }
+
     /// Finishes the purge at `position`: erases the pins, the history, and the predecessors if
     /// `scope` has them. One manifest write does all that, and no later one if this fails.
     pub async fn purge_before(
@@ -86,6 +97,12 @@ impl Checkpointer {
         position: Position,
         scope: ErasureScope,
     ) -> Result<()> {
+        // A pin or the history can replace a damaged present state, which the compaction may not have read.
+        let verified_keys =
+            match self.get_history().is_some() || !self.get_unexpired_pins().is_empty() {
+                true => Some(self.list_verified_runs().await?),
+                false => None,
+            };
         let mut checkpoint = self.lock_checkpoint().await;
         // Even a history or a pin from after `position` has the runs from before the compaction. Only
         // the late copy of a finished purge keeps it.
@@ -98,6 +115,12 @@ impl Checkpointer {
         let result = self.create_manifest_state(&mut checkpoint, &pins).await;
         checkpoint.purge_position = None;
         let mut state = result?;
+        let bucket = self.scope.get_context().store.cache.get_bucket();
+        if let Some(mut keys) = verified_keys
+            && let Some(error) = verify_new_objects(bucket, &state.snapshot, &mut keys).await.pop()
+        {
+            return Err(error.into());
+        }
         let trailer = state.trailer.get_or_insert_default();
         trailer.finished_purge_position = Some(position);
         if scope == ErasureScope::Name {

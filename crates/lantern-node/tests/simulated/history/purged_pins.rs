@@ -60,3 +60,24 @@ async fn retry_of_an_interrupted_purge_ends_the_pins_created_meanwhile() {
     sleep_seconds(ERASURE_SECONDS).await;
     assert!(!tenant.is_stored(OLD_ID));
 }
+
+#[tokio::test(start_paused = true)]
+async fn purge_keeps_the_pins_if_the_present_run_is_missing() {
+    let tenant = TestTenant::start(0).await;
+    let position = tenant.upsert_row("a", "text").await;
+    tenant
+        .call_operation(CreatePin { id: "pin".into() }, json!({"ttl_seconds": DAY_SECONDS}))
+        .await;
+    let pinned_keys = tenant.cluster.store.inspect_keys("runs/");
+    tenant.upsert_row("b", "text").await;
+    tenant.call_operation(Compact, json!({})).await;
+    for key in tenant.cluster.store.inspect_keys("runs/") {
+        if !pinned_keys.contains(&key) {
+            tenant.replace_objects(&key, None);
+        }
+    }
+    assert_eq!(tenant.send_request(Purge, json!({})).await["error"]["code"], "corruption");
+    sleep_seconds(ERASURE_SECONDS).await;
+    tenant.restore_position(position).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+}
