@@ -4,5 +4,4 @@ A model tester of those fixes found these. No fix was attempted. The changes sta
 
 | How it showed, on a node of 1 GiB | Cause | Idea | Expected failure |
 |---|---|---|---|
-| A quiet tenant's commit of 15 MB of Chinese got 429 in 20 of 20 attempts, beside eight busy tenants | They refill the space that its refusal has freed | Keep that space for the retry | `large_commit_of_a_quiet_tenant_passes_beside_busy_ones` |
 | A stalled head behind a complete request stays open, as before the head timeout | Hyper has buffered it, so no read starts the timer | Unknown | `stalled_head_behind_a_complete_request_times_out` |

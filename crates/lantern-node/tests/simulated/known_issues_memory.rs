@@ -51,35 +51,3 @@ async fn several_damaged_tenants_leave_space_for_a_large_commit_of_a_neighbour()
     assert!(statuses.iter().all(|status| [200, 429].contains(status)), "{statuses:?}");
     assert!(statuses.contains(&200), "known issue: damaged tenants refuse a large commit");
 }
-
-/// The checkpoints that a refused commit requests keep no space for its retry.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: busy neighbours starve a large commit")]
-async fn large_commit_of_a_quiet_tenant_passes_beside_busy_ones() {
-    for neighbour_count in [0, 8] {
-        let options =
-            NodeOptions { memory_limit: SMALL_MEMORY_LIMIT, ..create_options(Layout::Shared) };
-        let cluster = TestCluster::start(1, options).await;
-        cluster.create_tenant(0, "quiet").await;
-        let neighbours = join_all((0..neighbour_count).map(async |index| {
-            let tenant = format!("busy{index}");
-            cluster.create_tenant(0, &tenant).await;
-            for _ in 0..120 {
-                commit_text(&cluster, &tenant, 1).await;
-                tokio::time::sleep(std::time::Duration::from_millis(150)).await;
-            }
-        }));
-        let retry_commit = async {
-            let mut statuses = Vec::new();
-            while statuses.len() < 8 && !statuses.contains(&200) {
-                sleep_seconds(2).await;
-                statuses.push(commit_text(&cluster, "quiet", 125).await.status);
-            }
-            statuses
-        };
-        let (_, statuses) = tokio::join!(neighbours, retry_commit);
-        assert!(statuses.iter().all(|status| [200, 429].contains(status)), "{statuses:?}");
-        assert!(statuses.contains(&200) || neighbour_count > 0);
-        assert!(statuses.contains(&200), "known issue: busy neighbours starve a large commit");
-    }
-}

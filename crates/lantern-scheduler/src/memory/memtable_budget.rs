@@ -11,11 +11,15 @@ use crate::TenantKey;
 /// tables add about a half to typical records.
 pub const MEMTABLE_MEMORY_FACTOR: u64 = 2;
 
+/// The calls of `take_shortage_bytes`, 100 ms apart, for which checkpoints keep space for a retry.
+const SHORTAGE_POLL_COUNT: u64 = 50;
+
 pub(super) struct BudgetState {
     capacity_bytes: AtomicU64,
     guaranteed_bytes: AtomicU64,
-    /// The most that checkpoints had to free for a refused record.
-    shortage_bytes: AtomicU64,
+    /// The free space that the largest refused record needs, until it passes or its polls run out.
+    required_bytes: AtomicU64,
+    remaining_poll_count: AtomicU64,
 }
 
 impl Default for BudgetState {
@@ -23,7 +27,8 @@ impl Default for BudgetState {
         Self {
             capacity_bytes: u64::MAX.into(),
             guaranteed_bytes: 0.into(),
-            shortage_bytes: 0.into(),
+            required_bytes: 0.into(),
+            remaining_poll_count: 0.into(),
         }
     }
 }
@@ -48,9 +53,15 @@ impl<'a> MemtableBudget<'a> {
         self.state.guaranteed_bytes.store(byte_count, Relaxed);
     }
 
-    /// Returns the bytes that checkpoints must free for the records refused since the last call.
+    /// Returns the bytes that checkpoints must free for the retry of a refused record. Other
+    /// tenants refill the space, so a refusal counts for `SHORTAGE_POLL_COUNT` calls.
     pub fn take_shortage_bytes(&self) -> u64 {
-        self.state.shortage_bytes.swap(0, Relaxed)
+        let decrement_count = |count: u64| count.checked_sub(1);
+        if self.state.remaining_poll_count.fetch_update(Relaxed, Relaxed, decrement_count).is_err()
+        {
+            self.state.required_bytes.store(0, Relaxed);
+        }
+        self.state.required_bytes.load(Relaxed).saturating_sub(self.get_free_bytes())
     }
 
     fn get_free_bytes(&self) -> u64 {
@@ -94,15 +105,27 @@ impl<'a> MemtableBudget<'a> {
                 MEMTABLE_MEMORY_FACTOR * max_bytes
             )));
         }
+        // A busy node is never empty, so a quiet tenant's record needs at most 3/4 of the capacity
+        // to be free. That still leaves 1/12 of it beside the largest record.
+        let share_bytes = record_bytes + record_bytes / 2 + 1;
+        let required_bytes = share_bytes.min(self.state.capacity_bytes.load(Relaxed) / 4 * 3);
+        let waived_bytes = if held_bytes == 0 { share_bytes - required_bytes } else { 0 };
         // The first check keeps a refused record out of the total that other tenants see. The
         // second one detects concurrent reservations.
         let (new_bytes, free_bytes) = (held_bytes + record_bytes, self.get_free_bytes());
-        self.check_share(new_bytes, free_bytes.saturating_sub(record_bytes)).inspect_err(|_| {
-            let required_bytes = record_bytes + record_bytes / 2 + 1;
-            self.state.shortage_bytes.fetch_max(required_bytes.saturating_sub(free_bytes), Relaxed);
+        let remaining_bytes = (free_bytes + waived_bytes).saturating_sub(record_bytes);
+        self.check_share(new_bytes, remaining_bytes).inspect_err(|_| {
+            if self.state.required_bytes.load(Relaxed) <= required_bytes {
+                self.state.remaining_poll_count.store(SHORTAGE_POLL_COUNT, Relaxed);
+                self.state.required_bytes.fetch_max(required_bytes, Relaxed);
+            }
         })?;
         let account = self.ledger.open_account(TenantKey::NODE, MemoryUse::Memtable);
         let reservation = account.record_bytes((MEMTABLE_MEMORY_FACTOR * record_bytes) as usize);
-        self.check_share(new_bytes, self.get_free_bytes()).map(|()| reservation)
+        self.check_share(new_bytes, self.get_free_bytes() + waived_bytes)?;
+        if (1..=required_bytes).contains(&self.state.required_bytes.load(Relaxed)) {
+            self.state.required_bytes.store(0, Relaxed);
+        }
+        Ok(reservation)
     }
 }
