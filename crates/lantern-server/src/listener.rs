@@ -13,7 +13,10 @@ use std::{
     time::Duration,
 };
 
-use axum::{body::Body, response::Response};
+use axum::{
+    body::{Body, HttpBody},
+    response::Response,
+};
 use futures::{FutureExt, future::BoxFuture};
 use hyper::{Request, Version, body::Incoming, service::Service};
 use hyper_util::{
@@ -173,6 +176,7 @@ impl Service<Request<Incoming>> for RequestService {
         }
         self.phase.finish_head();
         let phase = (request.version() < Version::HTTP_2).then(|| self.phase.clone());
+        phase.iter().for_each(|phase| phase.record_body_length(request.body().size_hint().exact()));
         let database_id = self.state.database_id.clone();
         dispatch_request(self.state.clone(), request.map(Body::new))
             .map(move |mut response| {

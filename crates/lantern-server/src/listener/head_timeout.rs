@@ -7,7 +7,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicU8, Ordering::Relaxed},
+        atomic::{AtomicI64, AtomicU8, Ordering::Relaxed},
     },
     task::{Context, Poll},
     time::Duration,
@@ -23,21 +23,52 @@ const AWAITING_HEAD: u8 = 0;
 const READING_HEAD: u8 = 1;
 const SERVING: u8 = 2;
 
+const HEAD_END: &[u8] = b"\r\n\r\n";
+
 /// What the next bytes of a connection are. With HTTP/2, only the preface counts as a head.
 #[derive(Clone, Default)]
-pub(crate) struct ConnectionPhase(Arc<AtomicU8>);
+pub(crate) struct ConnectionPhase(Arc<PhaseState>);
+
+#[derive(Default)]
+struct PhaseState {
+    phase: AtomicU8,
+    /// The bytes read after the last head, less the length of its body. If this is positive, Hyper
+    /// may have buffered the start of the next head, for which no further read starts the timer.
+    surplus_bytes: AtomicI64,
+}
 
 impl ConnectionPhase {
+    /// Records the `length` of an HTTP/1 request's body, which is `None` if that is chunked.
+    pub(crate) fn record_body_length(&self, length: Option<u64>) {
+        let length = length.unwrap_or(u64::MAX);
+        let surplus_bytes = self.0.surplus_bytes.load(Relaxed).saturating_sub_unsigned(length);
+        self.0.surplus_bytes.store(surplus_bytes, Relaxed);
+    }
+
+    fn record_read(&self, bytes: &[u8]) {
+        if self.0.phase.load(Relaxed) == SERVING {
+            self.0.surplus_bytes.fetch_add(bytes.len() as i64, Relaxed);
+        } else {
+            let offset = bytes.windows(HEAD_END.len()).position(|window| window == HEAD_END);
+            let byte_count = offset.map_or(0, |offset| bytes.len() - offset - HEAD_END.len());
+            self.0.surplus_bytes.store(byte_count as i64, Relaxed);
+        }
+    }
+
+    fn has_pipelined_head(&self) -> bool {
+        self.0.phase.load(Relaxed) == AWAITING_HEAD && self.0.surplus_bytes.load(Relaxed) > 0
+    }
+
     pub(crate) fn finish_head(&self) {
-        self.0.store(SERVING, Relaxed);
+        self.0.phase.store(SERVING, Relaxed);
     }
 
     pub(crate) fn await_head(&self) {
-        self.0.store(AWAITING_HEAD, Relaxed);
+        self.0.phase.store(AWAITING_HEAD, Relaxed);
     }
 
     fn change_phase(&self, old_phase: u8, new_phase: u8) -> bool {
-        self.0.compare_exchange(old_phase, new_phase, Relaxed, Relaxed).is_ok()
+        self.0.phase.compare_exchange(old_phase, new_phase, Relaxed, Relaxed).is_ok()
     }
 }
 
@@ -77,7 +108,12 @@ impl<S> HeadTimeoutStream<S> {
     /// The server answers the HTTP/2 preface, or is still sending the previous response.
     fn record_write(&mut self) {
         self.phase.change_phase(READING_HEAD, SERVING);
-        self.pending_head = None;
+        match &mut self.pending_head {
+            Some((timer, _)) if self.phase.has_pipelined_head() => {
+                timer.as_mut().reset(Instant::now() + self.timeout)
+            }
+            pending_head => *pending_head = None,
+        }
     }
 }
 
@@ -87,8 +123,15 @@ impl<S: AsyncRead + Unpin> AsyncRead for HeadTimeoutStream<S> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        let offset = buffer.filled().len();
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
-        if result.is_pending() && self.phase.0.load(Relaxed) == READING_HEAD {
+        if result.is_ready() {
+            self.phase.record_read(&buffer.filled()[offset..]);
+        } else if self.phase.has_pipelined_head() {
+            self.deadline = Instant::now() + self.timeout;
+            return self.poll_timeout(context);
+        }
+        if result.is_pending() && self.phase.0.phase.load(Relaxed) == READING_HEAD {
             return self.poll_timeout(context);
         }
         if result.is_ready() && self.phase.change_phase(AWAITING_HEAD, READING_HEAD) {
@@ -159,6 +202,22 @@ mod tests {
         server.get_phase().await_head();
         client.write_all(b"GET").await.unwrap();
         assert_eq!(measure_failure_time(&mut server).await, Some(TIMEOUT));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_bytes_beyond_the_body_start_the_next_head() {
+        for (body_length, expected) in [(Some(4), None), (None, None), (Some(3), Some(TIMEOUT))] {
+            let (mut client, server) = duplex(64);
+            let mut server = HeadTimeoutStream::new(server, TIMEOUT, None);
+            client.write_all(b"PUT\r\n\r\nab").await.unwrap();
+            server.read_exact(&mut [0; 9]).await.unwrap();
+            server.get_phase().finish_head();
+            server.get_phase().record_body_length(body_length);
+            client.write_all(b"cd").await.unwrap();
+            assert_eq!(measure_failure_time(&mut server).await, None);
+            server.get_phase().await_head();
+            assert_eq!(measure_failure_time(&mut server).await, expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]

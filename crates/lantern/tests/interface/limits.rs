@@ -145,7 +145,6 @@ async fn connection_beyond_the_memory_share_is_closed_if_its_request_head_stalls
 
 /// Hyper has buffered the start of the second head, so no read starts its timer.
 #[tokio::test]
-#[should_panic(expected = "known issue: a pipelined head has no timeout")]
 async fn stalled_head_behind_a_complete_request_times_out() {
     let cluster = TestCluster::start_in(tempfile::tempdir().unwrap(), 1, Vec::new()).await;
     let address = cluster.processes.get_node_url(0).replace("http://", "");
@@ -161,5 +160,5 @@ async fn stalled_head_behind_a_complete_request_times_out() {
         is_closed_after(format!("{head}\r\n{head}"))
     );
     assert!(is_plain_closed);
-    assert!(is_pipelined_closed, "known issue: a pipelined head has no timeout");
+    assert!(is_pipelined_closed, "a pipelined head has no timeout");
 }
