@@ -11,3 +11,6 @@
 **Later objects.** That listing comes 2 to 3 minutes after the creation, and what the losing copy stored later stayed until the tenant was compacted or reopened.
 A running copy keeps storing reminders, so the checkpoint request of a reminder now also starts a collection on the owner. Owners of earlier releases ignore that mark.
 Test: `late_object_of_a_failed_copy_is_erased_under_an_open_tenant`. It costs up to two more listings for each reminder.
+
+The set-up of these tests needs a creation that overtakes the copy. It lost that race once a creation stored a version record, so the copy now reads a large row
+over a slow link. The assertions are the same.

@@ -132,7 +132,7 @@ impl Bucket {
         priority: Priority,
     ) -> Result<ListPage, BucketError> {
         let service_time = LIST_TIME_PER_KEY * request.max_keys as u32;
-        let demand = Demand { kind: RequestKind::List, priority, size: Some(0), service_time };
+        let demand = Demand { service_time, ..Demand::new(RequestKind::List, priority, Some(0)) };
         let start_attempt = || self.send(demand.kind, self.0.backend.list_page(request));
         self.run_with_retries(&request.prefix, demand, start_attempt).await
     }
@@ -203,7 +203,7 @@ impl Bucket {
             };
             let service_time = DELETE_TIME_PER_KEY * keys.len() as u32;
             let demand =
-                Demand { kind: RequestKind::Delete, priority, size: Some(0), service_time };
+                Demand { service_time, ..Demand::new(RequestKind::Delete, priority, Some(0)) };
             *keys = self.run_with_retries(key, demand, start_attempt).await?;
         }
         Ok(())

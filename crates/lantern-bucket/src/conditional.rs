@@ -205,7 +205,7 @@ impl Bucket {
         }
     }
 
-    async fn send_create(
+    pub(crate) async fn send_create(
         &self,
         key: &str,
         payload: &Payload,

@@ -55,7 +55,7 @@ const STALLED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 /// It bounds how long a request stays stuck after a fault has ended. A large one adds its transfer
 /// time on a very slow link.
 const MAX_OVERDUE_DELAY: Duration = Duration::from_secs(2);
-const SLOWEST_BYTES_PER_SECOND: f64 = 32e3;
+pub(crate) const SLOWEST_BYTES_PER_SECOND: f64 = 32e3;
 const MAX_SLOW_TRANSFER_TIME: Duration = Duration::from_secs(30);
 
 /// Returns the overdue delay for `size` bytes if their expected latency is `latency`, and the

@@ -48,7 +48,7 @@ impl Bucket {
     ) -> Result<T, BucketError> {
         let report_error = |cause| BucketError::new(demand.kind, key, cause);
         let (runtime, retry_timeout) = (&self.0.runtime, self.0.options.retry_timeout);
-        let mut min_hedge_delay = demand.priority.get_policy().min_hedge_delay;
+        let mut min_hedge_delay = demand.min_hedge_delay;
         // The time that the first attempt waits for its permit does not count.
         let mut deadline = None;
         let mut failure_count = 0;

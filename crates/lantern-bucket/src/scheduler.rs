@@ -73,11 +73,14 @@ pub(crate) struct Demand {
     pub(crate) size: Option<u64>,
     /// The time that the store may need in addition to its usual latency.
     pub(crate) service_time: Duration,
+    /// A hedge waits for this long, even if the first attempt is overdue sooner.
+    pub(crate) min_hedge_delay: Duration,
 }
 
 impl Demand {
     pub(crate) fn new(kind: RequestKind, priority: Priority, size: Option<u64>) -> Self {
-        Self { kind, priority, size, service_time: Duration::ZERO }
+        let min_hedge_delay = priority.get_policy().min_hedge_delay;
+        Self { kind, priority, size, service_time: Duration::ZERO, min_hedge_delay }
     }
 }
 

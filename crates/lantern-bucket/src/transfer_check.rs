@@ -4,7 +4,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 
-use crate::{Bucket, BucketError, Priority};
+use crate::{
+    Bucket, BucketError, Payload, Priority, RequestKind, congestion::SLOWEST_BYTES_PER_SECOND,
+    scheduler::Demand,
+};
 
 /// Larger transfers count as this size. It spans many packets and exceeds common socket and proxy
 /// buffers, and a test of this size still takes only 0.1 s at 10 Mbit/s.
@@ -52,8 +55,14 @@ impl Bucket {
         includes_download: bool,
     ) -> Result<(), BucketError> {
         let key = format!("probes/{id:032x}");
-        let body = vec![0; (size.min(MAX_CHECKED_BYTES) + HEADER_MARGIN_BYTES) as usize];
-        self.create(&key, Bytes::from(body), Priority::Log).await?;
+        let size = size.min(MAX_CHECKED_BYTES) + HEADER_MARGIN_BYTES;
+        let payload = Payload::from(Bytes::from(vec![0; size as usize]));
+        // Tests mostly run on a congested link, where an early hedge would displace the log.
+        let demand = Demand {
+            min_hedge_delay: Duration::from_secs_f64(size as f64 / SLOWEST_BYTES_PER_SECOND),
+            ..Demand::new(RequestKind::Put, Priority::Log, Some(size))
+        };
+        self.run_with_retries(&key, demand, || self.send_create(&key, &payload)).await?;
         if includes_download {
             self.get(&key, Priority::Log).await?;
         }

@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lantern_runtime::AbortOnDrop;
+use futures::FutureExt;
 
 use crate::{
     LogError, Slot,
@@ -17,13 +17,15 @@ use crate::{
 /// With less of the lease left when an upload starts, the record is read beside the PUT.
 const MIN_REMAINING_LEASE: Duration = Duration::from_millis(150);
 
+/// The start time and the result of a writer's latest read of its end record. Uploads share reads,
+/// since one for each would add to the congestion that has made their PUTs slow.
+pub(crate) type LastEndRecordRead = tokio::sync::Mutex<Option<(Duration, EndRecord)>>;
+
 /// The lease of one upload.
 pub(crate) struct AppendLease {
     writer: Arc<StreamWriter>,
     slot: Slot,
     expiry_time: Duration,
-    /// A read that started with the upload, and the expiry time that it gives.
-    renewal: Option<(AbortOnDrop<UploadOutcome>, Duration)>,
 }
 
 impl AppendLease {
@@ -33,14 +35,12 @@ impl AppendLease {
         slot: Slot,
         previous_issue_time: Option<Duration>,
     ) -> Self {
-        let runtime = &writer.log.0.runtime;
-        let now = runtime.now();
+        let min_expiry_time = writer.log.0.runtime.now() + MIN_REMAINING_LEASE;
         let expiry_time = previous_issue_time.map_or(Duration::ZERO, |time| time + APPEND_LEASE);
-        let renewal = (expiry_time < now + MIN_REMAINING_LEASE).then(|| {
-            let read = runtime.spawn(classify_stored_slot(writer.clone(), slot));
-            (read.abort_on_drop(), now + APPEND_LEASE)
-        });
-        Self { writer, slot, expiry_time, renewal }
+        if expiry_time < min_expiry_time {
+            writer.spawn_until_stopped(read_end_record(writer.clone(), min_expiry_time).map(drop));
+        }
+        Self { writer, slot, expiry_time }
     }
 
     /// Call once the segment is known to be stored. Returns `Sealed` if it must not be confirmed.
@@ -49,28 +49,34 @@ impl AppendLease {
         if now < self.expiry_time || Mutation::ConfirmWithoutAppendLease.is_active() {
             return UploadOutcome::Stored;
         }
-        match self.renewal {
-            Some((read, expiry_time)) if now < expiry_time => read.await,
-            _ => classify_stored_slot(self.writer, self.slot).await,
+        match read_end_record(self.writer, now).await {
+            Ok(EndRecord { min_end, is_sealed: true }) if min_end <= self.slot => {
+                UploadOutcome::Sealed
+            }
+            Ok(_) => UploadOutcome::Stored,
+            Err(error) => UploadOutcome::Damaged(error),
         }
     }
 }
 
-/// Reads the end record until the bucket answers, and returns what a segment in `slot` counts as.
-async fn classify_stored_slot(writer: Arc<StreamWriter>, slot: Slot) -> UploadOutcome {
+/// Returns the result of a read whose lease covers `time`. It retries until the bucket answers.
+async fn read_end_record(writer: Arc<StreamWriter>, time: Duration) -> Result<EndRecord, LogError> {
+    let mut last_read = writer.last_end_record_read.lock().await;
+    if let Some((start_time, record)) = *last_read
+        && time < start_time + APPEND_LEASE
+    {
+        return Ok(record);
+    }
     let mut backoff = Backoff::new(&writer.log.0.runtime);
     loop {
-        let read = Box::pin(writer.log.0.store.read_end_record(writer.id));
-        match read.await.map(|version| version.record) {
-            Ok(EndRecord { min_end, is_sealed: true }) if min_end <= slot => {
-                return UploadOutcome::Sealed;
-            }
-            Ok(_) => return UploadOutcome::Stored,
+        let start_time = writer.log.0.runtime.now();
+        match Box::pin(writer.log.0.store.read_end_record(writer.id)).await {
+            Ok(version) => return Ok(last_read.insert((start_time, version.record)).1),
             Err(LogError::Bucket(error)) => {
                 tracing::debug!(%error, "reading an end record failed");
                 backoff.wait_before_retry().await;
             }
-            Err(error) => return UploadOutcome::Damaged(error),
+            Err(error) => return Err(error),
         }
     }
 }

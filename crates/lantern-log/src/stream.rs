@@ -9,7 +9,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Log, LogError, Slot, StreamId, StreamTail,
-    append_lease::AppendLease,
+    append_lease::{AppendLease, LastEndRecordRead},
     barrier::ProofDemand,
     collect::SWEEP_DELAY,
     end_record::{EndRecord, EndRecordVersion},
@@ -63,6 +63,7 @@ impl Stream {
             state: Mutex::new(state),
             wakeup: Notify::new(),
             confirmation: Notify::new(),
+            last_end_record_read: LastEndRecordRead::default(),
             stopped: CancellationToken::new(),
         });
         writer.spawn_until_stopped(writer.clone().run_flush_loop());
@@ -132,6 +133,7 @@ pub(crate) struct StreamWriter {
     pub(crate) wakeup: Notify,
     /// Tells the tasks that store packs and the end record that a slot has been stored or confirmed.
     pub(crate) confirmation: Notify,
+    pub(crate) last_end_record_read: LastEndRecordRead,
     pub(crate) stopped: CancellationToken,
 }
 

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use lantern_api::TenantOperation::*;
+use lantern_bucket::FaultProfile;
 use serde_json::json;
 
 use super::TestTenant;
@@ -11,8 +12,13 @@ impl TestTenant {
     /// Returns a tenant whose creation has made a copy fail, and the objects of that copy.
     pub(super) async fn create_during_copy() -> (Self, Vec<(String, Option<Bytes>)>) {
         let source = Self::start(0).await;
-        source.upsert_row("row", "text").await;
+        let text =
+            String::from_iter((0..20_000).map(|_| source.cluster.runtime.random_u64().to_string()));
+        source.upsert_row("row", &text).await;
+        source.call_operation(Checkpoint, json!({})).await;
         let (target, store) = (source.with_name("target"), &source.cluster.store);
+        // The copy needs seconds for this row, so the creation always overtakes it.
+        store.set_profile(FaultProfile { link_bytes_per_second: 200e3, ..FaultProfile::STANDARD });
         let request = json!({"request_id": "copy", "target": target.name});
         let copy =
             target.get_error_code(CopyFrom { source: source.name.parse().unwrap() }, request);
@@ -23,6 +29,7 @@ impl TestTenant {
             target.call_operation(PutSchema, json!({})).await
         };
         assert_eq!(tokio::join!(copy, create).0, "tenant_exists");
+        store.set_profile(FaultProfile::STANDARD);
         let keys = store.inspect_keys("runs/target/");
         assert!(!keys.is_empty());
         (target, keys.iter().map(|key| (key.clone(), store.inspect_object(key))).collect())

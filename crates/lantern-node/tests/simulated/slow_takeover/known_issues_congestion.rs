@@ -2,7 +2,7 @@
 
 use super::*;
 
-/// About one seed in 20 fails. Any change of timing alters which, so the test names none of them.
+/// About one seed in 100 fails. Any change of timing alters which, so the test names none of them.
 #[test]
 #[should_panic(expected = "known issue: ")]
 fn congested_link_fails_no_commit_with_any_seed() {

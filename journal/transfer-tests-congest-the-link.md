@@ -1,0 +1,24 @@
+# Transfer tests congested a slow link
+
+**Found by** `blind_write_passes_a_tail_that_a_congested_link_left_unpacked`, after several fixes were combined.
+
+**Symptom.** With commits of 80 kB/s on a link of 100 kB/s, some got 504 on 22 of 60 seeds. Before those fixes, that was 10 of 200.
+
+**Cause.** A segment that is pending for 0.5 s starts a test transfer of its size, which has the log's priority and was hedged as early as a small request.
+In one run, attempts with that priority asked for 5 MB, half of it in hedges, beside 4 MB of segments. Each slow segment also read the
+[end record](end-record.md) by itself.
+
+**Fix.** A test's hedge waits for its transfer time on the slowest link. Uploads share the reads of the end record, one at a time.
+
+| Variant | Seeds with a failed commit |
+|---|---|
+| Shared reads alone | 30 of 100 |
+| And later hedges (chosen) | 1 of 136 |
+| Shared reads, and tests only after 1, 1.5 or 2 s on a congested link | 20, 38 and 70 of 100 |
+| All three, with those delays | 3, 13 and 15 of 100 |
+
+Later tests were the first guess. They caused takeovers of the congested node.
+
+**Still open.** `congested_link_fails_no_commit_with_any_seed` remains an expected failure.
+
+**Cost.** A lost test of 128 KiB is repeated after 4 s. A slow segment can wait for two reads of the end record instead of one.
