@@ -10,19 +10,64 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from lantern_client import LoadError
+
 
 def read_fields(run_command):
     return [json.loads(line)["fields"] for line in run_command("export").splitlines()[1:-1]]
 
 
-@pytest.mark.parametrize("uses_load", [False, True])
+def create_indexed_table():
+    return pa.Table.from_pandas(pd.DataFrame({"title": list("cba")}, index=pd.RangeIndex(1, 4, name="id")))
+
+
+@pytest.mark.parametrize("remedy", ["number", "string", "reset_index"])
 @pytest.mark.parametrize("values", [range(7001, 10_000), range(10, 1, -4)])
-def test_named_range_index_is_a_field(run_command, tenant, tmp_path, values, uses_load):
+def test_named_range_index_is_a_field(run_command, tenant, tmp_path, values, remedy):
     ids, path = [f"{index:04}" for index in range(len(values))], tmp_path / "rows.parquet"
-    pd.DataFrame({"id": ids}, index=pd.RangeIndex(values, name="invoice")).to_parquet(path)
+    frame = pd.DataFrame({"id": ids}, index=pd.RangeIndex(values, name="invoice"))
     tenant.put_schema()
-    tenant.load(pq.read_table(path)) if uses_load else run_command("import", path)
-    assert read_fields(run_command) == [{"invoice": value} for value in values]
+    if remedy == "reset_index":
+        tenant.load(pa.Table.from_pandas(frame.reset_index()))
+    else:
+        frame.to_parquet(path)
+        run_command("import", path, "--column-type", f"invoice={remedy}")
+    assert read_fields(run_command) == [{"invoice": str(value) if remedy == "string" else value} for value in values]
+
+
+@pytest.mark.parametrize(
+    ("row_indexes", "flags"),
+    [
+        ([2, 1, 0], []),
+        ([0, 1, 2], ["--generate-ids"]),
+        ([0, 1, 2], ["--column-type", "id=boolean"]),
+        ([1, 2], ["--generate-ids"]),
+        ([1, 2], ["--column-type", "id=number"]),
+    ],
+)
+def test_import_refuses_an_ambiguous_range_index(run_command, tmp_path, row_indexes, flags):
+    pq.write_table(create_indexed_table().take(row_indexes), tmp_path / "rows.parquet")
+    with pytest.raises(subprocess.CalledProcessError) as error:
+        run_command("import", "rows.parquet", *flags)
+    assert '"id=skip"' in error.value.stderr
+
+
+def test_shards_with_a_skipped_range_index_get_distinct_ids(run_command, tmp_path):
+    for name in ("a.parquet", "b.parquet"):
+        pq.write_table(create_indexed_table(), tmp_path / name)
+    run_command("import", "a.parquet", "b.parquet", "--generate-ids", "--column-type", "id=skip")
+    assert sorted(fields["title"] for fields in read_fields(run_command)) == list("aabbcc")
+
+
+@pytest.mark.parametrize("row_indexes", [[2, 1, 0], [1, 2]])
+def test_load_refuses_an_ambiguous_range_index(tenant, row_indexes):
+    table = create_indexed_table().take(row_indexes)
+    tenant.put_schema()
+    for source in (table, table.to_reader()):
+        with pytest.raises(LoadError, match=r"reset_index\(\)"):
+            tenant.load(source)
+    assert tenant.describe()["row_count"] == 0
+    assert tenant.load(table.replace_schema_metadata(), id_field="title").row_count == len(row_indexes)
 
 
 def test_timestamp_whose_local_year_is_10000_is_stored_in_utc(run_command, tmp_path):

@@ -67,9 +67,9 @@ def _iterate_present_cells(column: Any) -> Iterator[Any]:
 def _iterate_arrow_stream(
     stream: ArrowStream, vector_fields: Collection[str], default_keys: Collection[str]
 ) -> Iterator[dict[str, Any]]:
-    range_index = _find_range_index(stream)
     reader = importlib.import_module("pyarrow").RecordBatchReader.from_stream(stream)
     names = _check_column_names(reader.schema.names)
+    _reject_range_index(reader.schema)
     metadata = reader.schema.metadata or {}
     attributes = json.loads(metadata.get(b"PANDAS_ATTRS", "{}"))
     layout_text = metadata.get(EXPORT_METADATA_KEY.encode()) or attributes.get(EXPORT_METADATA_KEY)
@@ -80,21 +80,17 @@ def _iterate_arrow_stream(
             columns = [_read_arrow_column(rows[name], name in vector_fields) for name in names]
             for cells in zip(*columns, strict=True):
                 record = {name: cell for name, cell in zip(names, cells, strict=True) if cell is not None}
-                record.update((name, next(values)) for name, values in range_index.items())
                 yield converter.convert_record(record)
 
 
-def _find_range_index(table: Any) -> dict[str, Iterator[int]]:
-    """Returns the values of a named `RangeIndex`, which pandas writes only to the metadata of a pyarrow table."""
-    metadata = getattr(getattr(table, "schema", None), "pandas_metadata", None) or {}
-    match metadata.get("index_columns"):
-        case [{"kind": "range", "name": str(name)} as index] if name not in table.schema.names:
-            if not hasattr(table, "num_rows"):
-                raise ValueError(f"the index {name!r} is only in the metadata of this reader; pass read_all() of it")
-            values = range(index["start"], index["stop"], index["step"])
-            # A selection of rows keeps the metadata, which pandas then ignores too.
-            return {name: iter(values)} if len(values) == table.num_rows else {}
-    return {}
+def _reject_range_index(schema: Any) -> None:
+    """pandas writes a named `RangeIndex` only to the metadata, which is kept when rows are sorted or filtered."""
+    match (schema.pandas_metadata or {}).get("index_columns"):
+        case [{"kind": "range", "name": str(name)}] if name not in schema.names:
+            raise ValueError(
+                f"the pandas index {name!r} is only a range in the table's metadata, which may not match its rows; "
+                "call reset_index() before the conversion to Arrow, or omit the index with replace_schema_metadata()"
+            )
 
 
 def _read_arrow_column(column: Any, is_vector_field: bool) -> Any:

@@ -136,7 +136,11 @@ pub(super) fn check_columns(
              --column-type NAME=json for each column that has become JSON text"
         );
     }
-    names.extend(RangeIndex::read_from_metadata(&metadata).map(|index| index.name));
+    if let Some(index) = RangeIndex::read_from_metadata(&metadata) {
+        let row_count = metadata.metadata().file_metadata().num_rows() as u64;
+        index.check_column_type(&arguments.column_type, row_count)?;
+        names.insert(index.name);
+    }
     Ok(names)
 }
 
