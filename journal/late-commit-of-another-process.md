@@ -27,4 +27,4 @@ only the first fix. `test_late_commit_of_a_repeatedly_overtaken_load_overwrites_
 and its counterparts for TypeScript and the import cover concurrent loads.
 
 **Cost.** A running load uploads its commits in flight once more whenever another load starts in its tenant, or the tenant is reopened or moved.
-Those refusals count towards `commits_per_second`.
+At first those refusals counted towards `commits_per_second`: see [the regression](ticket-refusals-exhaust-commit-quota.md).

@@ -172,6 +172,10 @@ impl HeadState {
         self.meter.charge_abort(&self.schema, runtime)
     }
 
+    pub fn refund_commit(&mut self, runtime: &Runtime) {
+        self.meter.refund_commit(&self.schema, runtime);
+    }
+
     pub fn add_answered_queries(&mut self, query_count: u64) {
         self.meter.answered_query_count += query_count;
     }

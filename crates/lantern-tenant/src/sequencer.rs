@@ -372,7 +372,8 @@ impl Sequencer {
                 });
                 if matches!(verdict, Some(StorageVerdict::Fits)) {
                     if let Some(ticket) = request.and_then(|request| request.load_ticket.as_ref()) {
-                        self.load_fence.lock().use_ticket(ticket, self.log.get_epoch())?;
+                        (self.load_fence.lock().use_ticket(ticket, self.log.get_epoch()))
+                            .inspect_err(|_| state.refund_commit(self.scope.get_runtime()))?;
                     }
                     let position = self.append_record(&mut state, record, Some(key))?;
                     return Ok(Decision { position, outcome, first_fingerprint: None });

@@ -122,6 +122,24 @@ async fn rate_quota_admits_a_burst_of_one_second_and_then_its_rate() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn four_ticket_refusals_for_each_commit_use_no_rate_quota() {
+    let cluster = start_cluster().await;
+    set_quotas(&cluster, json!({"commits_per_second": 1})).await;
+    let send_commit = async |ticket: Option<&str>| {
+        let mut commit = create_commit(&cluster.runtime.random_u64().to_string());
+        commit["load_ticket"] = json!(ticket);
+        send_request(&cluster, Commit, commit).await.status
+    };
+    for (refusal_count, expected_status) in [(4, 200), (5, 429)] {
+        sleep(Duration::from_secs(2)).await;
+        for _ in 0..refusal_count {
+            assert_eq!(send_commit(Some("0.0")).await, 412);
+        }
+        assert_eq!(send_commit(None).await, expected_status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn concurrent_commits_fill_the_storage_quota_exactly_and_deletions_always_work() {
     let cluster = start_cluster().await;
     set_quotas(&cluster, json!({"logical_bytes": 2000})).await;
