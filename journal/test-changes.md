@@ -601,3 +601,19 @@ The expected failures were read, apart from those of the last commits. The Rust 
 
 A model tester of the import fixes, who wrote none of them, read the last two changes. `test_import_is_resumed_after_other_imports_have_aborted_its_commits` had asserted that a
 resumed import keeps another import's rows, and its replacement is as strict. One case of `test_command_accepts_a_deeply_nested_filter` must now pass.
+
+## Changes that came with the end record, holds and load tickets
+
+A model reviewer who wrote none of these changes read the Rust and Python tests, and ran none. The TypeScript tests, the reference model and
+the bodies of renamed tests were not read.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Fixture::wait_for_standbys` | Waits 2 s more after a move | Weaker, and not restored: any earlier move gives every tenant that time |
+| `test_generated_ids_equal_the_released_ones` | Stores the released rows first | Narrower: an empty tenant need not get the released ids |
+| Both `pages_of_a_hybrid_search…` | Another reference ranking | Narrower: pages need not equal the search without `offset` |
+| `drop_of_a_dotted_text_path…` | Replaced | The requirement is reversed, so this fixes no erasure |
+| `test_decoded_json_column…` | A refusal, then the exact value | A changed requirement, since the input is ambiguous |
+| Five log tests, two clock tests | No end record; no `Date` header | The same assertions, for that case only |
+| `create_during_copy`, `damage_to_any_object…` and four tests of imports and replies | Other inputs or stored forms | As strict |
+| The surge, the overlapping backups | 40 and 8 seeds | Stricter |

@@ -9,6 +9,6 @@
 **Fix.** The sequencer refunds a commit that it refuses for its ticket. Refunds are limited to four times the quota, since an invalid ticket would
 otherwise get unlimited evaluations.
 
-**Test.** `four_ticket_refusals_for_each_commit_use_no_rate_quota`.
+**Test.** `four_ticket_refusals_for_each_commit_use_no_rate_quota` fails without refunds.
 
 **Cost.** A tenant can have five times its quota of commits evaluated. It cannot have more appended.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lantern_api::TenantOperation::*;
+use lantern_runtime::SimulatedProcess;
 use serde_json::json;
 
 use super::{DAY_SECONDS, TestTenant};
@@ -16,6 +17,31 @@ impl TestTenant {
         process.set_unix_time(runtime.get_unix_time() + offset);
         request.await;
         process.set_unix_time(runtime.get_unix_time() - offset);
+    }
+
+    /// Awaits `request` while the store's clock is `offset_seconds` behind, and then corrects it.
+    pub(super) async fn run_with_slow_store_clock<T>(
+        &mut self,
+        offset_seconds: u64,
+        request: impl AsyncFnOnce(&Self) -> T,
+    ) -> T {
+        let (store, offset) = (SimulatedProcess::new(99), Duration::from_secs(offset_seconds));
+        store.set_unix_time(self.cluster.runtime.get_unix_time());
+        self.cluster.runtime = store.get_runtime();
+        self.crash_node().await;
+        let get_true_time = || self.cluster.runtime.get_unix_time() + offset;
+        self.cluster.get_node(0).process.set_unix_time(get_true_time());
+        let output = request(self).await;
+        store.set_unix_time(get_true_time());
+        sleep_seconds(20).await;
+        output
+    }
+
+    /// Commits `a` and `b`, and returns the position of `a`.
+    pub(super) async fn upsert_two_rows(&self) -> u64 {
+        let position = self.upsert_row("a", "text").await;
+        self.upsert_row("b", "text").await;
+        position
     }
 
     /// Commits `a` to `d` with `text`, and `b` with a clock offset. Returns a time before `a`

@@ -3,7 +3,11 @@
 use lantern_api::TenantOperation::*;
 use serde_json::json;
 
-use super::{TestTenant, reused_names::OLD_ID};
+use super::{
+    TestTenant,
+    reused_names::{ERASURE_SECONDS, NEW_ID, OLD_ID},
+};
+use crate::harness::sleep_seconds;
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: an old owner drops a separated predecessor")]
@@ -15,4 +19,66 @@ async fn predecessor_survives_a_tenants_purge_and_an_owner_of_version_2() {
     tenant.restart_without_trailer(2).await;
     let ids = tenant.list_copied_ids(true, json!({"position": 1})).await;
     assert_eq!(ids, json!([OLD_ID]), "known issue: an old owner drops a separated predecessor");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a damaged predecessor of version 3 retains its successor")]
+async fn deleted_tenant_is_erased_although_its_predecessor_of_version_3_is_damaged() {
+    let is_erased = async |is_damaged| {
+        let tenant = TestTenant::start_at_version(3).await;
+        tenant.reuse_name().await;
+        if is_damaged {
+            tenant.replace_objects("runs/", None);
+        }
+        tenant.upsert_row(NEW_ID, "new").await;
+        tenant.call_operation(Checkpoint, json!({})).await;
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        sleep_seconds(ERASURE_SECONDS).await;
+        !tenant.is_stored(NEW_ID)
+    };
+    assert!(is_erased(false).await);
+    assert!(
+        is_erased(true).await,
+        "known issue: a damaged predecessor of version 3 retains its successor"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: records keep the timestamps of a slow store clock")]
+async fn history_from_a_slow_store_clock_survives_a_restart() {
+    let list_past_ids = async |offset_seconds| {
+        let mut tenant = TestTenant::start(300).await;
+        let position =
+            tenant.run_with_slow_store_clock(offset_seconds, TestTenant::upsert_two_rows).await;
+        tenant.crash_node().await;
+        tenant.list_ids(json!({"at_position": position})).await
+    };
+    assert_eq!(list_past_ids(0).await, json!(["a"]));
+    let ids = list_past_ids(600).await;
+    assert_eq!(ids, json!(["a"]), "known issue: records keep the timestamps of a slow store clock");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a slow store clock makes a time select a later state")]
+async fn time_selects_no_later_commit_with_a_slow_store_clock() {
+    let list_past_ids = async |offset_seconds| {
+        let mut tenant = TestTenant::start(super::DAY_SECONDS).await;
+        let commit_rows = async |tenant: &TestTenant| {
+            tenant.upsert_row("a", "text").await;
+            sleep_seconds(5).await;
+            let time = tenant.format_present_time();
+            sleep_seconds(5).await;
+            tenant.upsert_row("b", "text").await;
+            time
+        };
+        let time = tenant.run_with_slow_store_clock(offset_seconds, commit_rows).await;
+        tenant.list_ids(json!({"at_time": time})).await
+    };
+    assert_eq!(list_past_ids(0).await, json!(["a"]));
+    let ids = list_past_ids(600).await;
+    assert_eq!(
+        ids,
+        json!(["a"]),
+        "known issue: a slow store clock makes a time select a later state"
+    );
 }

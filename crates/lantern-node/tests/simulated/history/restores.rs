@@ -243,3 +243,25 @@ async fn restore_to_a_pin_with_a_missing_run_keeps_the_present_state() {
     tenant.call_operation(Restore, restore).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["old"]));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a second restore skips the verification of a run")]
+async fn restore_verifies_a_run_that_the_present_state_keeps_only_for_request_ids() {
+    let tenant = TestTenant::start(0).await;
+    let first_position = tenant.upsert_row("a", "text").await;
+    tenant.call_operation(CreatePin { id: "first".into() }, json!({})).await;
+    let (store, old_keys) = (&tenant.cluster.store, tenant.cluster.store.inspect_keys("runs/"));
+    let position = tenant.upsert_row("b", "text").await;
+    tenant.call_operation(CreatePin { id: "second".into() }, json!({})).await;
+    let key = store.inspect_keys("runs/").into_iter().find(|key| !old_keys.contains(key)).unwrap();
+    tenant.restore_position(first_position).await;
+    tenant.upsert_row("c", "text").await;
+    let originals = tenant.replace_objects(&key, None);
+    let restore = json!({"request_id": "restore", "position": position});
+    let code = tenant.get_error_code(Restore, restore.clone()).await;
+    assert_eq!(code, "corruption", "known issue: a second restore skips the verification of a run");
+    tenant.write_objects(originals);
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "c"]));
+    tenant.call_operation(Restore, restore).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
+}

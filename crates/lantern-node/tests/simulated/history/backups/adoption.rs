@@ -298,3 +298,19 @@ async fn last_copy_stays_while_its_restore_into_the_adopter_is_incomplete() {
     }
     assert_eq!(restore_last_copy(second, backup, &advice).await, json!(["first"]));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a lost catalog drops a last copy")]
+async fn last_copy_survives_the_loss_of_the_catalog() {
+    let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
+    first.write_backup(backup).await.unwrap();
+    second.cluster.store.overwrite_object(COMMON_MANIFEST_KEY, Some("damaged".into()));
+    second.write_backup_with(backup, &create_adoption_options()).await.unwrap_err();
+    let generation_key = backup.inspect_keys("generations/").remove(0);
+    backup.overwrite_object("backup", None);
+    for _ in 0..2 {
+        second.write_backup(backup).await.unwrap_err();
+    }
+    let generation = backup.inspect_object(&generation_key);
+    assert!(generation.is_some(), "known issue: a lost catalog drops a last copy");
+}

@@ -271,3 +271,20 @@ async fn damaged_or_lost_catalog_stops_no_restore_and_is_rewritten() {
         assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
     }
 }
+
+/// Build `4e462dd` writes no `versions.json`, which has the time of the previous run.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the replaced state is dated too late")]
+async fn first_run_with_a_retention_dates_the_state_of_an_earlier_release() {
+    let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    tenant.upsert_row("a", "x").await;
+    tenant.write_backup(&backup).await.unwrap();
+    assert!(backup.inspect_object("versions.json").is_some());
+    backup.overwrite_object("versions.json", None);
+    let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
+    sleep_seconds(60).await;
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.write_generation(&backup, Some(3600)).await.unwrap();
+    let result = tenant.restore_generation(&backup, time_ms).await;
+    assert_eq!(result, Ok(json!(["a"])), "known issue: the replaced state is dated too late");
+}

@@ -144,3 +144,35 @@ async fn expired_generation_stays_until_its_killed_restore_is_repeated_or_abando
         assert_eq!(backup.inspect_object(&held_key), None);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a backup overwrites a held copy")]
+async fn held_copy_keeps_the_rows_that_the_live_tenant_has_lost() {
+    let (tenant, backup) = create_backup(0).await;
+    let deletion = json!({"request_id": "deletion", "operations": [{"op": "delete", "id": "a"}]});
+    tenant.call_operation(Commit, deletion).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    // A backup that fails for the tenant would be correct too.
+    let _ = tenant.write_backup(&backup).await;
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    let ids = tenant.list_ids(json!({})).await;
+    assert_eq!(ids, json!(["a"]), "known issue: a backup overwrites a held copy");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a hold outlives its restore")]
+async fn restore_under_a_new_name_releases_the_hold_of_its_refusal() {
+    let (tenant, backup) = create_backup(0).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    let options = RestoreOptions {
+        tenants: vec![tenant.name.parse().unwrap()],
+        new_name: Some("renamed".parse().unwrap()),
+        time_ms: None,
+    };
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    let message = tenant.write_backup(&backup).await.err();
+    assert!(message.as_ref().is_none_or(|text| text.contains("keeps it until")), "{message:?}");
+    assert_eq!(message, None, "known issue: a hold outlives its restore");
+}
