@@ -33,3 +33,34 @@ def test_generated_ids_equal_the_released_ones(run_command, tenant, tmp_path, ar
         rows = [json.loads(line) for line in run_command("export").splitlines()[1:-1]]
         assert len(rows) == len(RELEASED_IDS[arguments])
         assert {row["id"] for row in rows if row["fields"]} >= set(stored_ids)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the legacy id hashes the newly parsed values")
+@pytest.mark.parametrize(
+    ("text", "flags", "released_ids"),
+    [
+        ('name,phones\na,"[555 1234, 555 9876]"\n', [], ["34bb98411a2a9e4b3771e40ecce5f901"]),
+        (
+            "\ufeffname,year\na,1\n\ufeffname,year\nb,2\n",
+            [],
+            [
+                "49d22536b07e03f51b66a06aa98897ef",
+                "da82b7449e9390947c1322710e71b128",
+                "e55036d8c65515f78ded82ff761de6f3",
+            ],
+        ),
+        (
+            'name,body\na,"[""x"",""y""]"\n',
+            ["--text", "body", "--column-type", "body=json"],
+            ["4d498405f75d20678a32ca26123145fb"],
+        ),
+    ],
+    ids=["list", "byte_order_mark", "column_type"],
+)
+def test_generated_ids_survive_a_change_of_parsing(run_command, tenant, tmp_path, text, flags, released_ids):
+    (tmp_path / "rows.csv").write_text(text)
+    tenant.put_schema()
+    for row_id in released_ids:
+        tenant.commit(Transaction().upsert(row_id, {}))
+    run_command("import", "rows.csv", "--generate-ids", *flags)
+    assert len(run_command("export").splitlines()[1:-1]) == len(released_ids)

@@ -302,6 +302,26 @@ def test_late_commit_does_not_undo_a_later_addition_or_deletion(cluster, tenant,
     assert tenant.describe()["row_count"] == (0 if deletes_last else 1)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one of the two calls uses no load ticket")
+@pytest.mark.parametrize("ids", [["a"], None], ids=["empty_match", "generated_ids"])
+def test_late_commit_of_another_process_does_not_undo_a_deletion_by_filter(cluster, tenant, monkeypatch, ids):
+    store = LanternVectorStore(tenant, TableEmbeddings())
+    if ids is None:
+        store.add_texts(["log"])
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        proxy.is_delayed = lambda body: True
+        with monkeypatch.context() as patch:
+            # Another process has its own record of unresolved commits.
+            patch.setattr("lantern_client._load_commits._unresolved_commits", {})
+            with pytest.raises(UnknownOutcomeError):
+                LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings()).add_texts(["log"], ids=ids)
+        store.delete(filter={"text": {"$exists": True}})
+        assert tenant.describe()["row_count"] == 0
+        proxy.deliver_commits()
+    if tenant.describe()["row_count"]:
+        pytest.fail("the late commit stored its document after the deletion")
+
+
 def test_delete_with_a_filter_removes_documents_without_a_vector(tenant):
     create_store(tenant)
     store = LanternVectorStore(tenant, TableEmbeddings(), vector_field="second_embedding")

@@ -121,6 +121,19 @@ test("a load keeps the leading lines of a readline interface", async () => {
   assert.equal((await tenant.load(parseRows(createInterface({ input })))).rowCount, 2);
 });
 
+test("known issue: a load loses the leading lines of a readline interface in edges", async () => {
+  const tenant = await createTenant();
+  const input = new Readable({ read() {} });
+  async function* parseEdges(lines) {
+    setImmediate(() => input.push(null));
+    for await (const target of lines) yield { source: "a", label: "cites", target };
+  }
+  input.push("b\nc\n");
+  const { edgeCount } = await tenant.load([], { edges: parseEdges(createInterface({ input })) });
+  // A strict expected failure: the inner assertion is the correct behavior.
+  assert.throws(() => assert.equal(edgeCount, 2), assert.AssertionError);
+});
+
 test("a load stores the result of a record's toJSON", async () => {
   const tenant = await createTenant();
   await tenant.load([Object.create({ id: "a", toJSON: () => ({ title: "Fencing" }) })]);
