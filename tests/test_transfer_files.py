@@ -151,14 +151,12 @@ def test_table_with_a_transaction_log_is_refused(run_command, tmp_path, log_name
     assert f"{log_name} is the log of a table" in get_error(run_command, "import", "table")
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="an ambiguity check is too broad")
 def test_tsv_with_doubled_quotes_and_escapes_needs_no_quoting(run_command, tmp_path):
     (tmp_path / "rows.tsv").write_text('id\tmetadata\na\t"{""note"": ""x\\ny""}"\n')
     run_command("import", "rows.tsv")
     assert json.loads(run_command("export").splitlines()[1])["fields"] == {"metadata": {"note": "x\ny"}}
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="an ambiguity check is too broad")
 def test_record_whose_fields_are_not_an_object_is_not_an_operation(run_command, tmp_path):
     fields = {"op": "upsert", "fields": ["title"]}
     (tmp_path / "audit.jsonl").write_text(json.dumps({"id": "1", **fields}))

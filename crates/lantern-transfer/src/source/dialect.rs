@@ -63,7 +63,17 @@ impl Dialect {
     pub(super) fn visit_rows(
         &self,
         input: impl std::io::BufRead,
+        visit_row: impl FnMut(&Row) -> Result<()>,
+    ) -> Result<()> {
+        self.visit_rows_and_headers(input, visit_row, |_| ())
+    }
+
+    /// Also calls `visit_header` with each repeated header.
+    pub(super) fn visit_rows_and_headers(
+        &self,
+        input: impl std::io::BufRead,
         mut visit_row: impl FnMut(&Row) -> Result<()>,
+        mut visit_header: impl FnMut(&Row),
     ) -> Result<()> {
         let mut reader = RowReader::new(input, self.delimiter, self.quoting);
         let mut row = Row::default();
@@ -72,7 +82,9 @@ impl Dialect {
                 continue;
             }
             match (row.repeats_header(&self.header), self.header.count_used_cells()) {
-                (true, 2..) if row.list_column_names() == self.header.list_column_names() => {}
+                (true, 2..) if row.list_column_names() == self.header.list_column_names() => {
+                    visit_header(&row)
+                }
                 (true, _) if !self.has_header_flag => bail!(
                     "line {} is either a record or a repeated header; pass --header-line {} if it \
                      is a record, or else split the file there",
@@ -90,7 +102,7 @@ impl Dialect {
         let column_count = self.header.count_cells();
         let (mut invalid_row_count, mut first_escape_line) = (0, None);
         let (mut first_quote_line, mut has_null_marker) = (None, false);
-        let mut has_invalid_escape = false;
+        let (mut has_invalid_escape, mut has_doubled_quote) = (false, false);
         let unquoted = Self { quoting: Quoting::None, ..self.clone() };
         unquoted.visit_rows(file.open_text()?.0, |row| {
             invalid_row_count += u64::from(!row.fits_columns(column_count));
@@ -98,6 +110,9 @@ impl Dialect {
             for mut text in row.iterate_cells().map(|cell| cell.bytes) {
                 if text.starts_with(b"\"") {
                     first_quote_line.get_or_insert(row.line);
+                }
+                if let [b'"', content @ .., b'"'] = text {
+                    has_doubled_quote |= content.windows(2).any(|pair| pair == b"\"\"");
                 }
                 while let Some(index) = memchr(b'\\', text) {
                     first_escape_line.get_or_insert(row.line);
@@ -115,6 +130,10 @@ impl Dialect {
             match self.classify_quotes(file, invalid_row_count)? {
                 QuoteUsage::Literal => {}
                 QuoteUsage::Enclosing if !may_have_escapes => return Ok(Quoting::Double),
+                // A writer that doubles quotes does not escape with backslashes.
+                QuoteUsage::Enclosing if has_doubled_quote && !has_null_marker => {
+                    return Ok(Quoting::Double);
+                }
                 _ => bail!(
                     "line {line}: a quote is ambiguous; pass --quoting double if quotes enclose \
                      cells, as DuckDB and pandas write them, or --quoting {} if they are text",

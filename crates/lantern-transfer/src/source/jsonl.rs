@@ -93,7 +93,8 @@ fn reject_operation(fields: Fields) -> Result<Fields> {
         _ => return Ok(fields),
     };
     ensure!(
-        fields.keys().any(|key| !keys.contains(&key.as_str())),
+        fields.keys().any(|key| !keys.contains(&key.as_str()))
+            || fields.get("fields").is_some_and(|value| !value.is_object()),
         "the record is an operation of an export, but the file lacks the export's header; add that \
          first line, and a last line {{\"lantern_export_end\":COUNT}} with the number of records"
     );
