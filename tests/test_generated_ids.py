@@ -35,7 +35,6 @@ def test_generated_ids_equal_the_released_ones(run_command, tenant, tmp_path, ar
         assert {row["id"] for row in rows if row["fields"]} >= set(stored_ids)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the legacy id hashes the newly parsed values")
 @pytest.mark.parametrize(
     ("text", "flags", "released_ids"),
     [

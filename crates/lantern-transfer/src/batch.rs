@@ -157,10 +157,11 @@ pub(crate) fn convert_record(
     let mut operation = match record {
         Record::Operation(operation) => operation,
         Record::Flat(fields) => convert_flat_record(fields, arguments, schema, generate_id)?,
-        Record::Converted { fields, id_fields } => {
+        Record::Converted { fields, id_fields, legacy_fields } => {
             convert_flat_record(fields, arguments, schema, |fields| {
                 let id = generate_id(&id_fields);
-                legacy_id = Some(generate_id(fields)).filter(|legacy_id| *legacy_id != id);
+                let legacy_fields = legacy_fields.as_ref().unwrap_or(fields);
+                legacy_id = Some(generate_id(legacy_fields)).filter(|legacy_id| *legacy_id != id);
                 id
             })?
         }

@@ -20,14 +20,17 @@ pub(super) struct CsvTable {
     column_names: Vec<String>,
     /// With `--generate-ids`, the columns as this file alone gives them.
     id_columns: Vec<(String, ColumnType)>,
+    /// With `--generate-ids`, the names that releases up to format 3 gave the columns.
+    legacy_names: Vec<String>,
 }
 
 impl CsvTable {
-    /// Passes all cells of `file` to `inference`. Returns `None` for an empty file.
+    /// Passes all cells of `file` to both inferences. Returns `None` for an empty file.
     pub(super) fn scan_file(
         file: &InputFile,
         arguments: &ImportArguments,
         inference: &mut TableInference,
+        legacy_inference: &mut TableInference,
     ) -> Result<Option<Self>> {
         let Some(mut dialect) = Dialect::detect_in_file(file, arguments)? else { return Ok(None) };
         let has_column = |name| dialect.header.has_cell(name);
@@ -37,6 +40,7 @@ impl CsvTable {
             false => &[],
         };
         let (mut column_names, mut column_indexes) = (Vec::new(), Vec::new());
+        let (mut legacy_names, mut legacy_indexes) = (Vec::new(), Vec::new());
         let mut id_inference =
             arguments.generate_ids.then(|| TableInference::new(&Schema::default(), &[]));
         for (number, cell) in (1..).zip(dialect.header.iterate_cells()) {
@@ -46,6 +50,9 @@ impl CsvTable {
             };
             if let Some(id_inference) = &mut id_inference {
                 id_inference.add_column(name, key_names, dialect.delimiter);
+                let (name, index) = legacy_inference.add_column(name, key_names, dialect.delimiter);
+                legacy_names.push(name);
+                legacy_indexes.push(index);
             }
             let (name, index) = inference.add_column(name, key_names, dialect.delimiter);
             column_names.push(name);
@@ -56,8 +63,13 @@ impl CsvTable {
             bail!("the header row has the column {name:?} twice");
         }
 
+        let is_valid =
+            |row: &Row| row.fits_columns(column_indexes.len()) && !row.has_text_after_quote;
         let mut observe_row = |row: &Row| {
-            if row.fits_columns(column_indexes.len()) && !row.has_text_after_quote {
+            if is_valid(row) {
+                for (index, cell) in legacy_indexes.iter().zip(row.iterate_cells()) {
+                    legacy_inference.observe_cell(*index, cell, &file.name, row.line);
+                }
                 for (index, cell) in column_indexes.iter().zip(row.iterate_cells()) {
                     inference.observe_cell(*index, cell, &file.name, row.line);
                 }
@@ -71,13 +83,20 @@ impl CsvTable {
         };
         // A row that is labelled as a total is observed once it has turned out to be a record.
         let mut labelled_row = None;
-        dialect.visit_rows(file.open_text()?.0, |row| {
+        let visit_row = |row: &Row| {
             labelled_row.take().inspect(&mut observe_row);
             match has_total_label(row) {
                 true => labelled_row = Some(row.clone()),
                 false => observe_row(row),
             }
             Ok(())
+        };
+        // Releases up to format 3 took a repeated header with a byte-order mark for a record.
+        let mut marked_header = None;
+        dialect.visit_rows_and_headers(file.open_text()?.0, visit_row, |row| {
+            if row.bytes != dialect.header.bytes && is_valid(row) {
+                marked_header = Some(row.clone());
+            }
         })?;
         if let Some(row) = labelled_row {
             let location = format!("{}: line {}", file.name, row.line);
@@ -91,22 +110,32 @@ impl CsvTable {
                 observe_row(&row);
             }
         }
+        if let Some(row) = marked_header {
+            for (index, cell) in legacy_indexes.iter().zip(row.iterate_cells()) {
+                legacy_inference.observe_cell(*index, cell, &file.name, row.line);
+            }
+        }
         let id_columns = id_inference.map(TableInference::resolve_id_types).unwrap_or_default();
-        Ok(Some(Self { dialect, column_names, id_columns }))
+        Ok(Some(Self { dialect, column_names, id_columns, legacy_names }))
     }
 
     pub(super) fn read_chunks(
         &self,
         file: &InputFile,
         column_types: &ColumnTypes,
+        legacy_types: &ColumnTypes,
         sink: ChunkSink,
     ) -> Result<()> {
         let columns: Arc<[(String, ColumnType)]> =
             self.column_names.iter().map(|name| (name.clone(), column_types[name])).collect();
         let id_columns: Arc<[(String, ColumnType)]> = self.id_columns.as_slice().into();
+        let legacy_columns: Arc<[(String, ColumnType)]> =
+            self.legacy_names.iter().map(|name| (name.clone(), legacy_types[name])).collect();
+        let legacy_columns = (legacy_columns != columns).then_some(legacy_columns);
         let (input, handle) = file.open_text()?;
-        let mut chunks =
-            ChunkBuilder::new(handle, sink, move |row| parse_row(&columns, &id_columns, &row));
+        let mut chunks = ChunkBuilder::new(handle, sink, move |row| {
+            parse_row(&columns, &id_columns, legacy_columns.as_deref(), &row)
+        });
         self.dialect.visit_rows(input, |row| {
             chunks.push_record(row.line, row.clone(), row.bytes.len() + row.count_cells())
         })?;
@@ -153,6 +182,7 @@ fn holds_column_sums(last_row: &Row, dialect: &Dialect, file: &InputFile) -> Res
 fn parse_row(
     columns: &[(String, ColumnType)],
     id_columns: &[(String, ColumnType)],
+    legacy_columns: Option<&[(String, ColumnType)]>,
     row: &Row,
 ) -> Result<Record> {
     ensure!(
@@ -166,6 +196,18 @@ fn parse_row(
         row.count_cells(),
         columns.len()
     );
+    let fields = parse_fields(columns, row)?;
+    Ok(match id_columns {
+        [] => Record::Flat(fields),
+        _ => Record::Converted {
+            fields,
+            id_fields: parse_id_fields(id_columns, row)?,
+            legacy_fields: legacy_columns.and_then(|columns| parse_fields(columns, row).ok()),
+        },
+    })
+}
+
+fn parse_fields(columns: &[(String, ColumnType)], row: &Row) -> Result<Fields> {
     let mut fields = Fields::new();
     for ((name, column_type), cell) in columns.iter().zip(row.iterate_cells()) {
         let value = decode_utf8(cell.bytes).and_then(|text| column_type.parse_cell(name, text));
@@ -173,10 +215,7 @@ fn parse_row(
             fields.insert(name.clone(), value);
         }
     }
-    Ok(match id_columns {
-        [] => Record::Flat(fields),
-        _ => Record::Converted { fields, id_fields: parse_id_fields(id_columns, row)? },
-    })
+    Ok(fields)
 }
 
 fn parse_id_fields(columns: &[(String, ColumnType)], row: &Row) -> Result<Fields> {

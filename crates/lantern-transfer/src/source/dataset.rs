@@ -27,6 +27,8 @@ pub(crate) struct Dataset {
     tables: Vec<Option<CsvTable>>,
     /// The types of the CSV columns and of the partition keys.
     column_types: ColumnTypes,
+    /// With `--generate-ids`, the types that releases up to format 3 chose.
+    legacy_types: ColumnTypes,
 }
 
 /// Returns the schema in `file`, if `lantern export` wrote it.
@@ -50,11 +52,15 @@ impl Dataset {
         schema: Schema,
     ) -> Result<Self> {
         let mut inference = TableInference::new(&schema, &arguments.column_type);
+        let mut legacy_inference =
+            TableInference::with_legacy_rules(&schema, &arguments.column_type);
         let (mut tables, mut column_names) = (Vec::new(), BTreeSet::new());
         for file in &files {
             let table = match file.format {
                 Format::Jsonl => Ok(None),
-                Format::Csv => CsvTable::scan_file(file, &arguments, &mut inference),
+                Format::Csv => {
+                    CsvTable::scan_file(file, &arguments, &mut inference, &mut legacy_inference)
+                }
                 Format::Parquet => parquet::check_columns(file, &arguments).map(|names| {
                     column_names.extend(names);
                     None
@@ -63,6 +69,7 @@ impl Dataset {
             tables.push(table.context(file.name.clone())?);
             for (key, value) in &file.partitions {
                 inference.observe_partition(key, value, &file.name);
+                legacy_inference.observe_partition(key, value, &file.name);
             }
         }
         let column_types = inference.resolve_types()?;
@@ -83,7 +90,9 @@ impl Dataset {
         }
         let files = files.into_iter().map(Arc::new).collect();
         let id_generator = IdGenerator::default();
-        let mut dataset = Self { arguments, schema, files, id_generator, tables, column_types };
+        let legacy_types = legacy_inference.resolve_id_types().into_iter().collect();
+        let mut dataset =
+            Self { arguments, schema, files, id_generator, tables, column_types, legacy_types };
         if dataset.arguments.generate_ids {
             dataset.id_generator = dataset.create_id_generator()?;
         }
@@ -146,7 +155,9 @@ impl Dataset {
                     .filter_map(|field| Some((field.name.clone(), field.value.clone()?)));
                 parquet::read_chunks(file, &self.arguments, &self.schema, cells.collect(), sink)
             }
-            (Format::Csv, Some(table)) => table.read_chunks(file, &self.column_types, sink),
+            (Format::Csv, Some(table)) => {
+                table.read_chunks(file, &self.column_types, &self.legacy_types, sink)
+            }
             (Format::Csv, None) => Ok(()),
         }
     }
@@ -154,6 +165,7 @@ impl Dataset {
     fn parse_partitions(&self, file: &InputFile) -> Result<Vec<PartitionField>> {
         let parse_partition = |(name, text): &(String, String)| {
             let column_type = self.column_types.get(name).unwrap_or(&ColumnType::String);
+            let legacy_type = self.legacy_types.get(name).unwrap_or(&ColumnType::String);
             let id_value = self.arguments.generate_ids.then(|| {
                 let mut inference = TableInference::new(&Schema::default(), &[]);
                 inference.observe_partition(name, text, &file.name);
@@ -164,6 +176,7 @@ impl Dataset {
                 name: name.clone(),
                 value: column_type.parse_cell(name, text)?,
                 id_value,
+                legacy_value: legacy_type.parse_cell(name, text).unwrap_or_default(),
             })
         };
         file.partitions.iter().map(parse_partition).collect()
@@ -176,6 +189,8 @@ struct PartitionField {
     value: Option<Value>,
     /// With `--generate-ids`, the value that this partition alone gives.
     id_value: Option<Value>,
+    /// The value that releases up to format 3 gave it.
+    legacy_value: Option<Value>,
 }
 
 impl PartitionField {
@@ -186,12 +201,21 @@ impl PartitionField {
             }
         };
         if let (Record::Flat(fields), Some(_)) = (&mut *record, &self.id_value) {
-            *record =
-                Record::Converted { id_fields: fields.clone(), fields: std::mem::take(fields) };
+            *record = Record::Converted {
+                id_fields: fields.clone(),
+                fields: std::mem::take(fields),
+                legacy_fields: None,
+            };
         }
         match record {
             Record::Flat(fields) => add_default(fields, &self.value),
-            Record::Converted { fields, id_fields } => {
+            Record::Converted { fields, id_fields, legacy_fields } => {
+                if self.legacy_value != self.value {
+                    legacy_fields.get_or_insert_with(|| fields.clone());
+                }
+                if let Some(legacy_fields) = legacy_fields {
+                    add_default(legacy_fields, &self.legacy_value);
+                }
                 add_default(fields, &self.value);
                 add_default(id_fields, &self.id_value);
             }

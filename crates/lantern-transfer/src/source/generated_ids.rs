@@ -4,8 +4,8 @@
 //! are read from that file alone, without a schema or `--column-type`, and with each list of floats
 //! in the form of a declared vector. Stored rows have these ids, so that reading must not change.
 //!
-//! Releases up to format 3 hashed the converted fields instead. Where that *legacy id* differs, a
-//! record keeps it if the tenant has such a row.
+//! Releases up to format 3 hashed the fields as they converted them. Where that *legacy id*
+//! differs, a record keeps it if the tenant has such a row.
 
 use std::{collections::HashMap, path::PathBuf};
 

@@ -39,6 +39,7 @@ pub(super) struct TableInference {
     overrides: Vec<(String, ColumnType)>,
     /// The types that the schema gives.
     known_types: Vec<(String, ColumnType)>,
+    inferred_types: [ColumnType; 10],
     column_indexes: BTreeMap<String, usize>,
     columns: Vec<ColumnInference>,
     /// Unless some cell is unquoted, quotes do not tell strings from numbers.
@@ -53,10 +54,21 @@ impl TableInference {
         Self {
             overrides: overrides.to_vec(),
             known_types,
+            inferred_types: INFERRED_TYPES,
             column_indexes: BTreeMap::new(),
             columns: Vec::new(),
             has_unquoted_cell: false,
         }
+    }
+
+    /// Follows the rules of releases up to format 3, in which the schema preceded `overrides`.
+    pub(super) fn with_legacy_rules(schema: &Schema, overrides: &[(String, ColumnType)]) -> Self {
+        let mut inference = Self::new(schema, &[]);
+        inference.inferred_types = INFERRED_TYPES.map(ColumnType::to_legacy_type);
+        inference.known_types.extend(
+            overrides.iter().map(|(name, known_type)| (name.clone(), known_type.to_legacy_type())),
+        );
+        inference
     }
 
     /// Returns the field name and the index of the column `name`. `key_names` and the columns of
@@ -79,8 +91,7 @@ impl TableInference {
         let name = known_name.unwrap_or(name).to_owned();
         let index = *self.column_indexes.entry(name.clone()).or_insert_with(|| {
             self.columns.push(ColumnInference {
-                candidates: INFERRED_TYPES.into(),
-
+                candidates: self.inferred_types.into(),
                 ..Default::default()
             });
             self.columns.len() - 1
@@ -111,6 +122,9 @@ impl TableInference {
         let mut names: Vec<_> = self.column_indexes.into_iter().collect();
         names.sort_by_key(|(_, index)| *index);
         let resolve_type = |column: &ColumnInference| {
+            if let Some(known_type) = column.known_type {
+                return known_type;
+            }
             let has_quoted_string = self.has_unquoted_cell && column.has_optional_quotes;
             match column.candidates.first().filter(|_| column.value_count > 0) {
                 Some(Boolean | Number | DecimalComma) if has_quoted_string => ColumnType::String,

@@ -4,11 +4,11 @@ use lantern_api::{Fields, limits::MAX_JSON_DEPTH};
 use serde_json::{Number, Value};
 
 /// Parses a list, tuple, set or dict of Python, or an array of NumPy, which has no commas.
-pub(super) fn parse_python_literal(text: &str) -> Option<Value> {
+pub(super) fn parse_python_literal(text: &str, allows_mixed_separators: bool) -> Option<Value> {
     if !(is_tuple(text) || text.starts_with(['[', '{']) || matches!(text, "()" | "set()")) {
         return None;
     }
-    let mut parser = Parser { remainder: text };
+    let mut parser = Parser { remainder: text, allows_mixed_separators };
     parser.parse_python_value(0).filter(|_| parser.remainder.is_empty())
 }
 
@@ -20,7 +20,7 @@ pub(super) fn is_tuple(text: &str) -> bool {
 /// Parses PostgreSQL's `{a,"b c"}` or DuckDB's `[a, 'b,c']`. `parse_element` receives the text of
 /// each element and whether it was quoted.
 pub(super) fn parse_sql_array(text: &str, parse_element: ElementParser) -> Option<Value> {
-    let mut parser = Parser { remainder: text };
+    let mut parser = Parser::new(text);
     parser.parse_sql_array(parse_element, 0).filter(|_| parser.remainder.is_empty())
 }
 
@@ -30,12 +30,12 @@ pub(crate) fn parse_vector(text: &str) -> Option<Value> {
         .filter(|element| !element.is_empty())
         .map(|element| element.parse().ok().and_then(Number::from_f64))
         .collect::<Option<Value>>()
-        .or_else(|| parse_python_literal(text))
+        .or_else(|| parse_python_literal(text, false))
 }
 
 /// Returns the parts of a Python literal that are outside its strings.
 pub(super) fn split_at_strings(text: &str) -> impl Iterator<Item = &str> {
-    let mut parser = Parser { remainder: text };
+    let mut parser = Parser::new(text);
     std::iter::from_fn(move || {
         if let Some(quote) = ["'", "\""].into_iter().find(|quote| parser.consume_token(quote)) {
             parser.parse_string(quote)?;
@@ -49,9 +49,15 @@ type ElementParser = fn(&str, bool) -> Option<Value>;
 
 struct Parser<'a> {
     remainder: &'a str,
+    /// Whether `[1 2, 3]` has three elements, as in releases up to format 3.
+    allows_mixed_separators: bool,
 }
 
 impl<'a> Parser<'a> {
+    fn new(text: &'a str) -> Self {
+        Self { remainder: text, allows_mixed_separators: false }
+    }
+
     /// Consumes whitespace, and then `token` if it is next.
     fn consume_token(&mut self, token: &str) -> bool {
         self.remainder = self.remainder.trim_ascii_start();
@@ -123,7 +129,7 @@ impl<'a> Parser<'a> {
         let (mut uses_commas, mut follows_comma) = (None, None);
         while !self.consume_token(closing_bracket) {
             uses_commas = uses_commas.or(follows_comma);
-            if uses_commas != follows_comma {
+            if uses_commas != follows_comma && !self.allows_mixed_separators {
                 return None;
             }
             elements.push(self.parse_python_value(depth + 1)?);
@@ -152,13 +158,13 @@ impl<'a> Parser<'a> {
 
     /// DuckDB prints a struct like a dict, but quotes a string only where it must.
     fn parse_member_value(&mut self, depth: usize) -> Option<Value> {
-        let mut lookahead = Parser { remainder: self.remainder };
+        let mut lookahead = Parser { ..*self };
         let text = lookahead.consume_until(|character| ",[]{}()\"'".contains(character)).trim();
         if text.is_empty() || !lookahead.remainder.starts_with([',', '}']) {
             return self.parse_python_value(depth);
         }
         *self = lookahead;
-        let mut parser = Parser { remainder: text };
+        let mut parser = Parser { remainder: text, ..*self };
         let value = parser.parse_python_word(depth).filter(|_| parser.remainder.is_empty());
         Some(value.unwrap_or_else(|| text.into()))
     }

@@ -58,7 +58,8 @@ pub(crate) enum Record {
     /// A row or an edge, told apart by its keys.
     Flat(Fields),
     /// The same, if `fields` depend on the schema, the flags or other files, and it may need an id.
-    Converted { fields: Fields, id_fields: Fields },
+    /// `legacy_fields` is how releases up to format 3 read it, if that may differ from `fields`.
+    Converted { fields: Fields, id_fields: Fields, legacy_fields: Option<Fields> },
     /// A line of an export.
     Operation(Operation),
 }

@@ -309,7 +309,11 @@ impl RowConverter {
                         (field.name().clone(), convert_id_cell(field, column, index))
                     })
                     .filter(|(_, value)| !value.is_null());
-                Ok(Record::Converted { fields, id_fields: id_fields.collect() })
+                Ok(Record::Converted {
+                    fields,
+                    id_fields: id_fields.collect(),
+                    legacy_fields: None,
+                })
             }
             None => Ok(Record::Flat(fields)),
         }
