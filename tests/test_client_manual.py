@@ -8,6 +8,9 @@ import sys
 import time
 from datetime import UTC, datetime
 
+import numpy as np
+import pytest
+
 from lantern_client import Transaction
 from local_cluster import REPOSITORY, TIMEOUT_SECONDS
 
@@ -112,18 +115,48 @@ def test_recipe_for_a_bad_deploy_keeps_preconditions_and_returns_every_failure(t
     version = tenant.commit(Transaction().require_version("new", None).upsert("new", {"n": 1}))["position"]
     position = tenant.commit(Transaction().require_version("new", version).upsert("new", {"n": 2}))["position"]
     tenant.commit(Transaction("total").require_position(position).upsert("total", {"balance": 0}))
-    tenant.restore(position=position)
+    restore_position = tenant.restore(position=position)["position"]
     tenant.commit(Transaction("large").upsert("large", {"padding": "x" * 2000}))
     tenant.commit(Transaction().upsert("last", {}))
     tenant.put_settings({"quotas": {"logical_bytes": 1000}})
 
-    assert [change.get("request_id") for change, _ in undo_positions([bad_position])] == [
-        "create",
-        "total",
-        None,
-        "large",
-    ]
+    with pytest.raises(ValueError, match=f"position {restore_position} is a restore"):
+        undo_positions([bad_position])
+    failures = undo_positions([bad_position, restore_position])
+    assert [change["request_id"] for change, _ in failures] == ["create", "total", "large"]
     assert read_rows(tenant) == {"account": {"balance": 500}, "last": {}, "new": {"n": 2}}
+
+
+def test_recipe_for_a_bad_deploy_applies_no_commit_twice_in_a_second_run(tenant):
+    undo_positions = start_bad_deploy(tenant, {})
+    bad_positions = [tenant.commit(Transaction().upsert(name, {}))["position"] for name in ("first", "second")]
+    last_position = tenant.commit(Transaction().patch("account", increment={"balance": 1}))["position"]
+    assert undo_positions(bad_positions[:1]) == []
+    first_run_positions = range(last_position + 1, tenant.describe()["position"] + 1)
+    position = tenant.commit(Transaction().patch("account", increment={"balance": 10}))["position"]
+
+    with pytest.raises(ValueError, match=f"position {last_position + 1} is a restore"):
+        undo_positions(bad_positions)
+    assert tenant.describe()["position"] == position
+    assert undo_positions([*bad_positions, *first_run_positions]) == []
+    assert read_rows(tenant) == {"account": {"balance": 511}}
+
+
+@pytest.mark.parametrize("is_declaration_bad", [False, True])
+def test_recipe_for_a_bad_deploy_repeats_a_patch_with_a_vector(tenant, is_declaration_bad):
+    undo_positions = start_bad_deploy(tenant, {})
+    position = tenant.put_schema({"vectors": {"point": {"dimensions": 2, "metric": "euclidean"}}})["position"]
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while tenant.describe().get("indexing"):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+    declaration_positions = range(position, tenant.describe()["position"] + 1)
+    fields = {"point": np.array([1.5, 2.5], np.float32)}
+    tenant.commit(Transaction().patch("new", fields, create=True).patch_where({"balance": 500}, fields))
+
+    assert undo_positions(declaration_positions if is_declaration_bad else []) == []
+    rows = tenant.query({"type": "scan", "select": ["point"]})["results"][0]["rows"]
+    assert [row["fields"] for row in rows] == [{"point": [1.5, 2.5]}] * 2
 
 
 def test_wheel_runs_the_python_samples(cluster, tmp_path):
