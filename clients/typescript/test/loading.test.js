@@ -134,6 +134,22 @@ test("known issue: a load loses the leading lines of a readline interface in edg
   assert.throws(() => assert.equal(edgeCount, 2), assert.AssertionError);
 });
 
+test("an asynchronous source of edges starts after the last row", async () => {
+  const seenIds = new Set();
+  async function* generateRows() {
+    for (const id of ["a", "b"]) {
+      await sleep(1);
+      seenIds.add(id);
+      yield { id };
+    }
+  }
+  async function* filterEdges() {
+    for (const source of ["b", "c", "a"]) if (seenIds.has(source)) yield { source, label: "cites", target: "a" };
+  }
+  const tenant = await createTenant();
+  assert.deepEqual(await tenant.load(generateRows(), { edges: filterEdges() }), { rowCount: 2, edgeCount: 2 });
+});
+
 test("a load stores the result of a record's toJSON", async () => {
   const tenant = await createTenant();
   await tenant.load([Object.create({ id: "a", toJSON: () => ({ title: "Fencing" }) })]);
