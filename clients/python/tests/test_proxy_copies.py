@@ -9,10 +9,9 @@ from lantern_client import LanternError, Transaction
 
 TOKEN_ERROR = b'{"error": {"code": "unauthenticated", "message": "", "outcome": "refused", "retryable": false}}'
 INTERNAL_ERROR = b'{"error": {"code": "internal", "message": "", "outcome": "unknown", "retryable": false}}'
-LACKS_LOOKUP = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a commit has no lookup of its own")
 
 
-@pytest.mark.parametrize("call_name", ["delete", pytest.param("commit", marks=LACKS_LOOKUP)])
+@pytest.mark.parametrize("call_name", ["delete", "commit"])
 def test_applied_call_is_not_refused_if_the_token_expires_before_its_copy(create_client, cluster, tenant, call_name):
     tenant.put_schema()
     with start_commit_proxy(cluster.urls[0]) as proxy:

@@ -11,10 +11,10 @@ interface Generation extends TenantGeneration {
 
 /**
  * Returns whether a node can give this refusal without checking for another copy of the request. A proxy may have sent
- * one to another node first.
+ * one to another node first, which may have accepted the token: earlier, by another clock, or with another key file.
  */
 function mayFollowEffect({ outcome, retryable, code }: ErrorDetails): boolean {
-  return outcome === "refused" && (retryable || code === "corruption" || code === "newer_format");
+  return outcome === "refused" && (retryable || ["corruption", "newer_format", "unauthenticated"].includes(code));
 }
 
 /** Awaits `reply`, and leaves `requestId` in `requests` only if its outcome is unknown. */
@@ -71,9 +71,7 @@ export class ChangeSender {
     });
     // The lookup has passed, so a proxy's earlier copy of the attempt may have passed too.
     const reviseError = (details: ErrorDetails): ErrorDetails =>
-      ["tenant_not_found", "unauthenticated"].includes(details.code) || mayFollowEffect(details)
-        ? { ...details, outcome: "unknown" }
-        : details;
+      details.code === "tenant_not_found" || mayFollowEffect(details) ? { ...details, outcome: "unknown" } : details;
     const reply = this.router
       .sendCall<T>({ ...call, hasUnknownAttempt, getHeaders, reviseError }, deadline)
       .finally(() => (this.session.vectorFields = undefined));

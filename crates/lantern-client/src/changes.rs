@@ -162,18 +162,20 @@ impl<'a> Call<'a> {
     /// new incarnation only if no such copy can have reached the old one.
     pub(crate) fn revise_error(&mut self, error: &mut Error, send_time: Instant) {
         let (Error::Api(error), Some(session)) = (error, self.session) else { return };
-        // A node can give these refusals without checking for another copy.
+        // A node can give these refusals without checking for another copy. Another node may have
+        // accepted the token: earlier, by another clock, or with another key file.
         let may_follow_effect = error.outcome == Outcome::Refused
             && (error.retryable
-                || matches!(error.code, ErrorCode::Corruption | ErrorCode::NewerFormat));
+                || matches!(
+                    error.code,
+                    ErrorCode::Corruption | ErrorCode::NewerFormat | ErrorCode::Unauthenticated
+                ));
         match self.kind {
             CallKind::Change | CallKind::Restore(_) | CallKind::Request(_) if may_follow_effect => {
                 error.outcome = Outcome::Unknown;
             }
             // The lookup has passed, so a proxy's earlier copy of the attempt may have passed too.
-            CallKind::Change | CallKind::Restore(_)
-                if matches!(error.code, ErrorCode::TenantNotFound | ErrorCode::Unauthenticated) =>
-            {
+            CallKind::Change | CallKind::Restore(_) if error.code == ErrorCode::TenantNotFound => {
                 error.outcome = Outcome::Unknown;
             }
             CallKind::Request(_) if error.code == ErrorCode::TenantNotFound => {

@@ -38,8 +38,9 @@ NODE_TIMEOUT_SECONDS = 20.0
 REPLY_MARGIN_SECONDS = 3.0
 MIN_UPLOAD_BYTES_PER_SECOND = 16 << 10
 MAX_REQUEST_BYTES = 32 << 20
-# Like a retryable refusal, these can precede the check whether a copy of the request has taken effect.
-UNREADABLE_DATA_CODES = ("corruption", "newer_format")
+# Like a retryable refusal, these can precede the check whether a copy of the request has taken effect. Another node
+# may have accepted the token: earlier, by another clock, or with another key file.
+INCONCLUSIVE_ERROR_CODES = ("corruption", "newer_format", "unauthenticated")
 # Without a readable source, the target can still answer a repeated copy, and an operator can copy a deleted tenant.
 # A node that requires `write` for the lookup also ignores the condition.
 SOURCE_INCARNATIONS_BY_ERROR = {"tenant_not_found": 0, "corruption": 0, "forbidden": None}
@@ -360,7 +361,8 @@ class RetryState(Generic[T]):
         if call.kind not in ("change", "request") or not call.session:
             return details
         # A proxy may have sent this attempt to another node first.
-        if details["outcome"] == "refused" and (details.get("retryable") or details["code"] in UNREADABLE_DATA_CODES):
+        is_inconclusive = details.get("retryable") or details["code"] in INCONCLUSIVE_ERROR_CODES
+        if details["outcome"] == "refused" and is_inconclusive:
             return {**details, "outcome": "unknown"}
         # If the arrays had no vector field when the request id was first used, only the same lists equal them.
         if details["code"] == "request_id_reused" and call.array_fields and call.encode_for_schema:
@@ -371,7 +373,7 @@ class RetryState(Generic[T]):
             if details["code"] == "schema_conflict" and not call.generation:
                 return {**details, "retryable": True}
         # The lookup has passed, so a proxy's earlier copy of the attempt may have passed too.
-        if call.kind == "change" and details["code"] in ("tenant_not_found", "unauthenticated"):
+        if call.kind == "change" and details["code"] == "tenant_not_found":
             return {**details, "outcome": "unknown"}
         if details["code"] != "tenant_not_found":
             return details

@@ -86,6 +86,7 @@ async fn outcome_covers_every_attempt() {
         ([Forbidden, Forbidden], Outcome::Refused),
         ([Overloaded, Forbidden], Outcome::Unknown),
         ([Corruption, Corruption], Outcome::Unknown),
+        ([Unauthenticated, Unauthenticated], Outcome::Unknown),
         ([Timeout, Forbidden], Outcome::Unknown),
         ([Timeout, PreconditionFailed], Outcome::Aborted),
     ] {
