@@ -18,8 +18,7 @@ or peer message changes. Tickets are issued from write version 4 on, since earli
 | Refuse a commit if one of its rows is newer than the sender's position | Blind writes would read key tables, and one frequently written row would starve a load |
 | Keep the keys of recent loads, and refuse only on an overlap | 8 bytes for each row in flight, and a bound on that memory brings the starvation back |
 
-**Still open.** A steady stream of short loads would refuse a slow one forever. So after four refusals of one commit, a load goes on without a ticket, and has
-only the first fix. `test_late_commit_of_a_repeatedly_overtaken_load_overwrites_no_row` is an expected failure. Plain commits, such as those of the example's
+**Limits.** A steady stream of short loads would refuse a slow one forever, which [a later fix](late-commit-of-overtaken-load.md) prevents. Plain commits, such as those of the example's
 `ingest`, have no ticket: their unknown outcome needs a `resolve`.
 
 **Tests.** `test_late_commit_does_not_overwrite_the_load_of_another_process`, `test_late_commit_of_a_load_has_no_effect_after_a_takeover` and

@@ -247,7 +247,6 @@ def test_load_completes_although_other_loads_overtake_its_commit(
     assert len(attempt_bodies) == expected_attempt_count
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a load drops its ticket to avoid starvation")
 def test_late_commit_of_a_repeatedly_overtaken_load_overwrites_no_row(create_client, cluster, tenant, delaying_proxy):
     attempt_bodies = []
 
@@ -262,3 +261,33 @@ def test_late_commit_of_a_repeatedly_overtaken_load_overwrites_no_row(create_cli
     delaying_proxy.deliver_commits()
     if read_rows(tenant)["a"] != {"revision": 2}:
         pytest.fail("the late commit overwrote row 'a'")
+
+
+def test_overtaken_load_precedes_the_later_load_of_its_row(create_client, tenant, delaying_proxy):
+    attempt_bodies = []
+
+    def run_other_load(body):
+        attempt_bodies.append(body)
+        tenant.load([{"id": "a", "revision": len(attempt_bodies)}])
+        return False
+
+    delaying_proxy.is_delayed = run_other_load
+    create_client(delaying_proxy.url).get_tenant(tenant.name).load([{"id": "a"}, {"id": "b"}])
+    assert read_rows(tenant) == {"a": {"revision": 5}, "b": {}}
+    headers = {"Content-Type": "application/json"}
+    _, reply = delaying_proxy.forward_request("POST", f"/v1/tenants/{tenant.name}/commit", attempt_bodies[-1], headers)
+    assert b'"replayed":true' in reply
+
+
+def test_only_one_commit_of_an_overtaken_load_is_repeated(create_client, tenant, delaying_proxy):
+    attempt_sizes = []
+
+    def run_other_load(body):
+        attempt_sizes.append(len(body))
+        tenant.load([{"id": "other"}])
+        return False
+
+    delaying_proxy.is_delayed = run_other_load
+    rows = ({"id": index} for index in range(30_001))
+    create_client(delaying_proxy.url).get_tenant(tenant.name).load(rows, concurrency=1)
+    assert (len(attempt_sizes), tenant.describe()["row_count"]) == (5 + 3, 30_002)

@@ -7,8 +7,6 @@ import type { Transaction } from "./transaction.js";
 
 /** The errors of `resolve` after which the request id can no longer commit. */
 const FINAL_ERROR_CODES = ["tenant_not_found", "request_expired"];
-/** After this many refusals of one commit, a load goes on without a ticket, so that shorter loads cannot starve it. */
-const MAX_REFUSAL_COUNT = 4;
 
 /** A commit of a failed load. Other URLs may belong to its database or to another, so each resolves it once. */
 interface UnresolvedCommit {
@@ -61,7 +59,7 @@ export class LoadCommits {
   }
 
   async #commitWithTicket(transaction: Transaction): Promise<void> {
-    for (let refusalCount = 1; ; refusalCount++) {
+    for (;;) {
       const sentTicket = this.#loadTicket;
       transaction.generation = { ...this.generation, load_ticket: sentTicket };
       try {
@@ -70,8 +68,7 @@ export class LoadCommits {
       } catch (error) {
         const validTicket = error instanceof LanternError && error.details.load_ticket;
         if (!sentTicket || typeof validTicket !== "string") throw error;
-        if (refusalCount >= MAX_REFUSAL_COUNT) this.#loadTicket = undefined;
-        else if (this.#loadTicket === sentTicket) this.#loadTicket = validTicket;
+        this.#loadTicket = validTicket;
       }
     }
   }

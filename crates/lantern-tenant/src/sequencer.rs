@@ -8,6 +8,7 @@
 mod append_gate;
 mod indexing;
 mod load_fence;
+mod load_writes;
 mod quota_copy;
 mod revalidation;
 mod schema_change;
@@ -30,7 +31,7 @@ use lantern_threshold::Threshold;
 
 use self::append_gate::{AppendGate, ExclusiveGuard};
 use self::indexing::Indexing;
-use self::load_fence::{LOAD_TICKET_WRITE_VERSION, LoadFence};
+use self::load_fence::{LOAD_TICKET_WRITE_VERSION, LoadFence, omit_operations};
 use self::revalidation::{
     MAX_EXCLUSIVE_RECORD_BYTES, MIN_REVALIDATED_EVALUATION_TIME, advance_reads,
 };
@@ -313,16 +314,21 @@ impl Sequencer {
         }
         let mut exclusive_guard = None;
         let (mut conflict_count, mut is_after_checkpoint) = (0, false);
+        // The operations that later loads have superseded, and the request without them.
+        let (mut omitted_indexes, mut reduced_request) = (Vec::new(), None);
+        let complete_request = request;
         loop {
-            let (record, outcome, reads) = match request {
-                Some(request) => {
+            let request = reduced_request.as_ref().or(complete_request);
+            let (record, outcome, reads) = match request.zip(complete_request) {
+                Some((request, complete_request)) => {
                     let runtime = self.scope.get_runtime();
                     let start_time =
                         (conflict_count == 0 && has_filter(request)).then(|| runtime.now());
                     let mut reads = self.collect_reads(request, &base, conflict_count).await?;
                     check_fields_kept(&reads.schema, drop_generation)?;
-                    let Some((record, outcome)) =
-                        self.encode_commit(request, &mut reads, is_after_checkpoint).await?
+                    let Some((record, outcome)) = self
+                        .encode_commit(request, complete_request, &mut reads, is_after_checkpoint)
+                        .await?
                     else {
                         drop((reads, exclusive_guard.take()));
                         self.checkpoint_head().boxed().await?;
@@ -371,12 +377,28 @@ impl Sequencer {
                     })
                 });
                 if matches!(verdict, Some(StorageVerdict::Fits)) {
-                    if let Some(ticket) = request.and_then(|request| request.load_ticket.as_ref()) {
-                        (self.load_fence.lock().use_ticket(ticket, self.log.get_epoch()))
-                            .inspect_err(|_| state.refund_commit(self.scope.get_runtime()))?;
+                    let runtime = self.scope.get_runtime();
+                    let admission = (complete_request.and_then(|request| {
+                        let ticket = request.load_ticket.as_ref()?;
+                        let (epoch, now) = (self.log.get_epoch(), runtime.now());
+                        Some(self.load_fence.lock().check_ticket(ticket, request, epoch, now))
+                    }))
+                    .transpose()
+                    .inspect_err(|_| state.refund_commit(runtime))?;
+                    match admission {
+                        Some(admission) if admission.superseded_indexes != omitted_indexes => {
+                            omitted_indexes = admission.superseded_indexes;
+                        }
+                        _ => {
+                            let position = self.append_record(&mut state, record, Some(key))?;
+                            if let Some((admission, request)) = admission.zip(request)
+                                && matches!(outcome, RequestOutcome::Committed { .. })
+                            {
+                                self.load_fence.lock().record_commit(admission.number, request);
+                            }
+                            return Ok(Decision { position, outcome, first_fingerprint: None });
+                        }
                     }
-                    let position = self.append_record(&mut state, record, Some(key))?;
-                    return Ok(Decision { position, outcome, first_fingerprint: None });
                 }
                 verdict
             };
@@ -395,6 +417,9 @@ impl Sequencer {
                 self.fork_head().boxed().await?;
                 exclusive_guard = Some(self.append_gate.lock_exclusive().await);
             }
+            drop(reads);
+            reduced_request =
+                complete_request.and_then(|request| omit_operations(request, &omitted_indexes));
         }
     }
 
@@ -429,15 +454,17 @@ impl Sequencer {
         self.scope.spawn_task(Class::Log, checkpoint).await
     }
 
-    /// Returns `None` if `request` has to be evaluated again after a checkpoint.
+    /// Returns `None` if `request` has to be evaluated again after a checkpoint. A retry has the
+    /// content of `complete_request`, from which `request` may omit superseded operations.
     async fn encode_commit(
         &self,
         request: &CommitRequest,
+        complete_request: &CommitRequest,
         reads: &mut ReadSet<'_>,
         is_after_checkpoint: bool,
     ) -> Result<Option<(Bytes, RequestOutcome)>> {
         let fingerprint =
-            compute_fingerprint(request, |name| reads.schema.vectors.contains_key(name));
+            compute_fingerprint(complete_request, |name| reads.schema.vectors.contains_key(name));
         let mut writer = RecordWriter::new(&request.request_id, &fingerprint);
         if reads.schema.get_retention_ms() > 0 {
             let write_version = self.scope.get_context().get_write_version();

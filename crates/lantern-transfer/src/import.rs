@@ -298,7 +298,7 @@ async fn commit_batch(
         return Ok((batch, false));
     }
     reuse_legacy_ids(&tenant, &mut batch).await?;
-    let (mut overloaded_count, mut refusal_count, mut has_unknown_attempt) = (0, 0, false);
+    let (mut overloaded_count, mut has_unknown_attempt) = (0, false);
     loop {
         let sent_ticket = load_ticket.get_ticket();
         let body = batch.encode_body(&request.format_id(), sent_ticket.as_deref());
@@ -314,10 +314,9 @@ async fn commit_batch(
             }
             Err(lantern_client::Error::Api(ref error))
                 if let Some(Value::String(valid_ticket)) = error.details.get("load_ticket")
-                    && let Some(sent_ticket) = &sent_ticket =>
+                    && sent_ticket.is_some() =>
             {
-                refusal_count += 1;
-                load_ticket.renew_ticket(sent_ticket, valid_ticket, refusal_count);
+                load_ticket.renew_ticket(valid_ticket);
                 has_unknown_attempt = error.outcome == Outcome::Unknown;
             }
             // A quota of 0 never admits a commit.

@@ -1,6 +1,5 @@
 """Keeps the commits of a load in one generation of the tenant, and those of a failed load from arriving late."""
 
-import itertools
 import threading
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -15,8 +14,6 @@ if TYPE_CHECKING:
 
 # The errors of `resolve` after which the request id can no longer commit.
 FINAL_ERROR_CODES = ("tenant_not_found", "request_expired")
-# After this many refusals of one commit, a load goes on without a ticket, so that shorter loads cannot starve it.
-MAX_REFUSAL_COUNT = 4
 
 
 class UnresolvedCommit(NamedTuple):
@@ -49,15 +46,11 @@ class LoadCommits:
         self._request_ids.append(transaction.request_id)
         return transaction
 
-    def renew_ticket(self, transaction: Transaction, error: LanternError, refusal_count: int) -> bool:
+    def renew_ticket(self, transaction: Transaction, error: LanternError) -> bool:
         """Returns whether `error` has refused the `load_ticket` of `transaction`, which is then replaced."""
         if not (transaction._load_ticket and "load_ticket" in error.details):
             return False
-        with _lock:
-            if refusal_count >= MAX_REFUSAL_COUNT:
-                self.load_ticket = None
-            elif self.load_ticket == transaction._load_ticket:
-                self.load_ticket = error.details["load_ticket"]
+        self.load_ticket = error.details["load_ticket"]
         return True
 
     def record_unknown_outcomes(self) -> None:
@@ -91,24 +84,24 @@ def is_generation_error(error: Exception) -> bool:
 
 
 def commit_batch(tenant: "Tenant", commits: LoadCommits, transaction: Transaction) -> None:
-    for refusal_count in itertools.count(1):
+    while True:
         transaction._load_ticket = commits.load_ticket
         try:
             tenant.commit(transaction)
             return
         except LanternError as error:
-            if not commits.renew_ticket(transaction, error, refusal_count):
+            if not commits.renew_ticket(transaction, error):
                 raise
 
 
 async def commit_batch_async(tenant: "AsyncTenant", commits: LoadCommits, transaction: Transaction) -> None:
-    for refusal_count in itertools.count(1):
+    while True:
         transaction._load_ticket = commits.load_ticket
         try:
             await tenant.commit(transaction)
             return
         except LanternError as error:
-            if not commits.renew_ticket(transaction, error, refusal_count):
+            if not commits.renew_ticket(transaction, error):
                 raise
 
 

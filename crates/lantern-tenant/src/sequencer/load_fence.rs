@@ -3,16 +3,48 @@
 //! Each lookup gets a ticket, `EPOCH.NUMBER`, which a load sends with its commits. A commit is refused
 //! once a later ticket has been used. The refusal has a valid ticket, so only a load that still runs
 //! continues. Nothing is stored: a new epoch refuses all earlier tickets.
+//!
+//! A stream of short loads would refuse a slow commit forever. So once a commit is *starved*, the
+//! fence records what later tickets write, and admits the commits that do not overlap that. A starved
+//! commit that overlaps is admitted without those upserts, as if it had preceded the later loads.
 
-use lantern_api::{ApiError, Epoch, ErrorCode, Outcome, abbreviate_text};
+use std::{collections::BTreeMap, time::Duration};
+
+use lantern_api::{ApiError, CommitRequest, Epoch, ErrorCode, Outcome, abbreviate_text};
+
+use super::load_writes::{LoadWrites, is_upsert};
 
 /// Nodes of earlier versions reject a commit that has a ticket.
 pub(super) const LOAD_TICKET_WRITE_VERSION: u8 = 4;
+/// A commit is starved after this many refusals.
+const MAX_REFUSAL_COUNT: u32 = 4;
+const MAX_REFUSED_COMMIT_COUNT: usize = 1024;
+/// Writes are recorded until no commit has been overtaken for this long.
+const RECORDING_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(super) struct LoadFence {
     last_issued_number: u64,
     last_used_number: u64,
+    /// The last ticket of a commit without operations, which precedes a deletion by filter.
+    barrier_number: u64,
+    /// By request id.
+    refused_commits: BTreeMap<String, RefusedCommit>,
+    writes: Option<LoadWrites>,
+    last_overtaken_time: Duration,
+}
+
+struct RefusedCommit {
+    refusal_count: u32,
+    /// All writes of higher ticket numbers have followed the commit's first attempt.
+    concurrent_number: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Admission {
+    pub number: u64,
+    /// The operations that the commit must omit, in ascending order.
+    pub superseded_indexes: Vec<usize>,
 }
 
 impl LoadFence {
@@ -21,18 +53,35 @@ impl LoadFence {
         format!("{epoch}.{}", self.last_issued_number)
     }
 
-    /// Must be atomic with the append of the commit that has `ticket`.
-    pub fn use_ticket(&mut self, ticket: &str, epoch: Epoch) -> Result<(), ApiError> {
+    /// Must be atomic with the append of `request`, and with its `record_commit`.
+    pub fn check_ticket(
+        &mut self,
+        ticket: &str,
+        request: &CommitRequest,
+        epoch: Epoch,
+        now: Duration,
+    ) -> Result<Admission, ApiError> {
+        if now > self.last_overtaken_time + RECORDING_TIMEOUT {
+            self.writes = None;
+            self.refused_commits.clear();
+        }
         let number = (ticket.strip_prefix(&format!("{epoch}.")))
             .and_then(|number| number.parse().ok())
             .filter(|number| *number <= self.last_issued_number);
         let valid_ticket = match number {
             Some(number) if number >= self.last_used_number => {
-                self.last_used_number = number;
-                return Ok(());
+                return Ok(Admission { number, superseded_indexes: Vec::new() });
             }
-            // With a new ticket, two running loads would keep refusing each other.
-            Some(_) => format!("{epoch}.{}", self.last_used_number),
+            Some(number) => {
+                self.last_overtaken_time = now;
+                match self.check_overtaken_commit(number, request) {
+                    Ok(superseded_indexes) => return Ok(Admission { number, superseded_indexes }),
+                    Err(valid_number) => {
+                        self.record_refusal(&request.request_id);
+                        format!("{epoch}.{valid_number}")
+                    }
+                }
+            }
             // A deposed owner may have issued `ticket` after those of this epoch.
             None => self.issue_ticket(epoch),
         };
@@ -45,28 +94,131 @@ impl LoadFence {
             .with_outcome(Outcome::Refused)
             .with_detail("load_ticket", valid_ticket))
     }
+
+    /// Follows the append of `request`, which has taken effect with the ticket `number`.
+    pub fn record_commit(&mut self, number: u64, request: &CommitRequest) {
+        self.last_used_number = self.last_used_number.max(number);
+        self.refused_commits.remove(&request.request_id);
+        if request.operations.is_empty() {
+            self.barrier_number = self.barrier_number.max(number);
+        }
+        if let Some(writes) = &mut self.writes {
+            writes.record_operations(number, &request.operations);
+        }
+    }
+
+    /// Returns the superseded operations, or else the ticket number for the refusal. That is never a
+    /// new one, with which two running loads would keep refusing each other.
+    fn check_overtaken_commit(
+        &self,
+        number: u64,
+        request: &CommitRequest,
+    ) -> Result<Vec<usize>, u64> {
+        let writes = self.writes.as_ref().ok_or(self.last_used_number)?;
+        // With an older ticket, the commit may have been built after the writes that overlap it.
+        let is_starved = self.refused_commits.get(&request.request_id).is_some_and(|commit| {
+            commit.refusal_count >= MAX_REFUSAL_COUNT && number >= commit.concurrent_number
+        });
+        if number < self.barrier_number && !is_starved {
+            return Err(self.last_used_number);
+        }
+        if number < writes.get_base_number() {
+            return Err(writes.get_base_number());
+        }
+        let may_omit_upserts = || {
+            is_starved
+                && request.preconditions.is_empty()
+                && request.operations.iter().all(is_upsert)
+        };
+        (writes.find_superseded_operations(number, &request.operations))
+            .filter(|indexes| indexes.is_empty() || may_omit_upserts())
+            .ok_or(self.last_used_number)
+    }
+
+    fn record_refusal(&mut self, request_id: &str) {
+        let commit = (self.refused_commits.entry(request_id.to_owned())).or_insert(RefusedCommit {
+            refusal_count: 0,
+            concurrent_number: self.last_used_number,
+        });
+        commit.refusal_count = commit.refusal_count.saturating_add(1);
+        if commit.refusal_count >= MAX_REFUSAL_COUNT {
+            self.writes.get_or_insert_with(|| LoadWrites::new(self.last_used_number));
+        }
+        if self.refused_commits.len() > MAX_REFUSED_COMMIT_COUNT {
+            self.refused_commits.pop_first();
+        }
+    }
+}
+
+/// Returns `request` without the operations at the ascending `indexes`, unless there are none.
+pub(super) fn omit_operations(request: &CommitRequest, indexes: &[usize]) -> Option<CommitRequest> {
+    (!indexes.is_empty()).then(|| CommitRequest {
+        request_id: request.request_id.clone(),
+        operations: (request.operations.iter().enumerate())
+            .filter(|(index, _)| indexes.binary_search(index).is_err())
+            .map(|(_, operation)| operation.clone())
+            .collect(),
+        ..CommitRequest::default()
+    })
 }
 
 #[cfg(test)]
 mod tests {
+    use serde_json::{Value, json};
+
     use super::*;
 
     const EPOCH: Epoch = Epoch(2);
 
-    fn renew_ticket(fence: &mut LoadFence, ticket: &str) -> String {
-        let error = fence.use_ticket(ticket, EPOCH).unwrap_err();
-        error.details["load_ticket"].as_str().unwrap().to_owned()
+    fn create_request(request_id: &str, operations: Value) -> CommitRequest {
+        serde_json::from_value(json!({"request_id": request_id, "operations": operations})).unwrap()
+    }
+
+    fn create_upserts(request_id: &str, ids: &[&str]) -> CommitRequest {
+        create_request(request_id, ids.iter().map(|id| json!({"op": "upsert", "id": id})).collect())
+    }
+
+    /// Returns the superseded operations, or else the ticket of the refusal.
+    fn send_commit(
+        fence: &mut LoadFence,
+        ticket: &str,
+        request: &CommitRequest,
+    ) -> Result<Vec<usize>, String> {
+        let admission = (fence.check_ticket(ticket, request, EPOCH, Duration::ZERO))
+            .map_err(|error| error.details["load_ticket"].as_str().unwrap().to_owned())?;
+        let reduced_request = omit_operations(request, &admission.superseded_indexes);
+        fence.record_commit(admission.number, reduced_request.as_ref().unwrap_or(request));
+        Ok(admission.superseded_indexes)
+    }
+
+    fn use_ticket(fence: &mut LoadFence, ticket: &str) -> Result<Vec<usize>, String> {
+        send_commit(fence, ticket, &create_upserts(ticket, &["other"]))
+    }
+
+    fn run_load(fence: &mut LoadFence, request: &CommitRequest) {
+        let ticket = fence.issue_ticket(EPOCH);
+        assert_eq!(send_commit(fence, &ticket, request), Ok(Vec::new()));
+    }
+
+    /// Returns the tickets that `request` has had, of which all but the last were refused.
+    fn starve_commit(fence: &mut LoadFence, request: &CommitRequest) -> Vec<String> {
+        let mut tickets = vec![fence.issue_ticket(EPOCH)];
+        for index in 0..MAX_REFUSAL_COUNT as usize {
+            run_load(fence, &create_upserts("short", &["a"]));
+            tickets.push(send_commit(fence, &tickets[index], request).unwrap_err());
+        }
+        tickets
     }
 
     #[test]
     fn two_running_loads_need_one_renewal() {
         let mut fence = LoadFence::default();
         let [first_ticket, second_ticket] = [(); 2].map(|()| fence.issue_ticket(EPOCH));
-        fence.use_ticket(&first_ticket, EPOCH).unwrap();
-        fence.use_ticket(&second_ticket, EPOCH).unwrap();
-        let renewed_ticket = renew_ticket(&mut fence, &first_ticket);
+        use_ticket(&mut fence, &first_ticket).unwrap();
+        use_ticket(&mut fence, &second_ticket).unwrap();
+        let renewed_ticket = use_ticket(&mut fence, &first_ticket).unwrap_err();
         for ticket in [&renewed_ticket, &second_ticket, &renewed_ticket] {
-            fence.use_ticket(ticket, EPOCH).unwrap();
+            use_ticket(&mut fence, ticket).unwrap();
         }
     }
 
@@ -74,9 +226,75 @@ mod tests {
     fn load_with_the_ticket_of_a_deposed_owner_fences_earlier_loads() {
         let mut fence = LoadFence::default();
         let first_ticket = fence.issue_ticket(EPOCH);
-        fence.use_ticket(&first_ticket, EPOCH).unwrap();
-        let renewed_ticket = renew_ticket(&mut fence, &LoadFence::default().issue_ticket(Epoch(1)));
-        fence.use_ticket(&renewed_ticket, EPOCH).unwrap();
-        fence.use_ticket(&first_ticket, EPOCH).unwrap_err();
+        use_ticket(&mut fence, &first_ticket).unwrap();
+        let deposed_ticket = LoadFence::default().issue_ticket(Epoch(1));
+        let renewed_ticket = use_ticket(&mut fence, &deposed_ticket).unwrap_err();
+        use_ticket(&mut fence, &renewed_ticket).unwrap();
+        use_ticket(&mut fence, &first_ticket).unwrap_err();
+    }
+
+    #[test]
+    fn starved_commit_omits_only_what_has_been_replaced_since_its_ticket() {
+        let (mut fence, request) =
+            (LoadFence::default(), create_upserts("slow", &["a", "b", "c", "d"]));
+        let tickets = starve_commit(&mut fence, &request);
+        let operations = json!([{"op": "upsert", "id": "b"}, {"op": "delete", "id": "d"}]);
+        run_load(&mut fence, &create_request("short", operations));
+        for earlier_ticket in &tickets[..4] {
+            send_commit(&mut fence, earlier_ticket, &request).unwrap_err();
+        }
+        assert_eq!(send_commit(&mut fence, &tickets[4], &request), Ok(vec![1, 3]));
+    }
+
+    #[test]
+    fn next_commit_of_a_starved_load_is_refused_only_for_an_overlap() {
+        let mut fence = LoadFence::default();
+        let ticket = starve_commit(&mut fence, &create_upserts("slow", &["a"])).pop().unwrap();
+        run_load(&mut fence, &create_upserts("short", &["b"]));
+        assert_eq!(send_commit(&mut fence, &ticket, &create_upserts("second", &["c"])), Ok(vec![]));
+        let request = create_upserts("third", &["b"]);
+        let mut renewed_ticket = String::new();
+        for _ in 0..=MAX_REFUSAL_COUNT {
+            renewed_ticket = send_commit(&mut fence, &ticket, &request).unwrap_err();
+        }
+        run_load(&mut fence, &create_upserts("short", &["c"]));
+        assert_eq!(send_commit(&mut fence, &renewed_ticket, &request), Ok(vec![]));
+    }
+
+    #[test]
+    fn overlap_with_a_deletion_is_refused() {
+        let deletion = |id| {
+            let filter = json!({"$and": [{"$id": {"$in": [id]}}, {"year": 1}]});
+            create_request("deletion", json!([{"op": "delete_where", "filter": filter}]))
+        };
+        let any_deletion =
+            create_request("any", json!([{"op": "delete_where", "filter": {"year": 1}}]));
+        let upsert = create_upserts("upsert", &["b"]);
+        let edge = json!({"op": "upsert_edge", "source": "c", "label": "cites", "target": "d"});
+        for (request, later_request, is_admitted) in [
+            (&upsert, &deletion("b"), false),
+            (&upsert, &deletion("c"), true),
+            (&upsert, &any_deletion, false),
+            (&deletion("b"), &upsert, false),
+            (&deletion("c"), &upsert, true),
+            (&any_deletion, &upsert, false),
+            (&deletion("c"), &create_request("edge", json!([edge])), false),
+        ] {
+            let mut fence = LoadFence::default();
+            let ticket = starve_commit(&mut fence, request).pop().unwrap();
+            run_load(&mut fence, later_request);
+            assert_eq!(send_commit(&mut fence, &ticket, request).ok(), is_admitted.then(Vec::new));
+        }
+    }
+
+    #[test]
+    fn forgotten_writes_refuse_earlier_tickets() {
+        let (mut fence, request) = (LoadFence::default(), create_upserts("slow", &["0"]));
+        let ticket = starve_commit(&mut fence, &request).pop().unwrap();
+        let operations = (0..=100_000).map(|id| json!({"op": "upsert", "id": id.to_string()}));
+        run_load(&mut fence, &create_request("large", operations.collect()));
+        let renewed_ticket = send_commit(&mut fence, &ticket, &request).unwrap_err();
+        run_load(&mut fence, &create_upserts("short", &["a"]));
+        assert_eq!(send_commit(&mut fence, &renewed_ticket, &request), Ok(vec![]));
     }
 }
