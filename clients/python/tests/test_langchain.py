@@ -302,7 +302,6 @@ def test_late_commit_does_not_undo_a_later_addition_or_deletion(cluster, tenant,
     assert tenant.describe()["row_count"] == (0 if deletes_last else 1)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one of the two calls uses no load ticket")
 @pytest.mark.parametrize("ids", [["a"], None], ids=["empty_match", "generated_ids"])
 def test_late_commit_of_another_process_does_not_undo_a_deletion_by_filter(cluster, tenant, monkeypatch, ids):
     store = LanternVectorStore(tenant, TableEmbeddings())
@@ -317,6 +316,27 @@ def test_late_commit_of_another_process_does_not_undo_a_deletion_by_filter(clust
                 LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings()).add_texts(["log"], ids=ids)
         store.delete(filter={"text": {"$exists": True}})
         assert tenant.describe()["row_count"] == 0
+        proxy.deliver_commits()
+    if tenant.describe()["row_count"]:
+        pytest.fail("the late commit stored its document after the deletion")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the deletion cannot name a row that is absent")
+def test_late_commit_of_a_repeatedly_overtaken_call_does_not_undo_a_deletion_by_filter(cluster, tenant, monkeypatch):
+    store, attempt_bodies = LanternVectorStore(tenant, TableEmbeddings()), []
+
+    def run_other_call(body):
+        attempt_bodies.append(body)
+        store.add_texts(["lease"], ids=["b"])
+        return len(attempt_bodies) == 5
+
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        proxy.is_delayed = run_other_call
+        with monkeypatch.context() as patch:
+            patch.setattr("lantern_client._load_commits._unresolved_commits", {})
+            with pytest.raises(UnknownOutcomeError):
+                LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings()).add_texts(["log"], ids=["a"])
+        store.delete(filter={"text": {"$exists": True}})
         proxy.deliver_commits()
     if tenant.describe()["row_count"]:
         pytest.fail("the late commit stored its document after the deletion")

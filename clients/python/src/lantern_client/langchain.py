@@ -152,9 +152,6 @@ class LanternVectorStore(VectorStore):
                 raise type(error)(f"the document at index {index} is invalid: {error}{suffix}") from None
         commits = LoadCommits(self._tenant, self._tenant._look_up_incarnation())
         resolve_failed_loads(self._tenant, commits)
-        # No other load writes a generated id.
-        if not any(ids):
-            commits.load_ticket = None
         # The documents whose generated id is in a commit with an unknown outcome, of this call or an earlier one.
         unconfirmed_indexes: set[int] = set()
         saved_count = 0
@@ -200,6 +197,16 @@ class LanternVectorStore(VectorStore):
         filter: Filter | None = kwargs.get("filter")
         commits = LoadCommits(self._tenant, self._tenant._look_up_incarnation())
         resolve_failed_loads(self._tenant, commits)
+
+        def commit_transaction(transaction: Transaction) -> None:
+            try:
+                commit_batch(self._tenant, commits, commits.bind_transaction(transaction))
+            finally:
+                commits.record_unknown_outcomes()
+
+        if ids is None and commits.load_ticket:
+            # A late commit of an earlier call now either precedes the scan, or is refused.
+            commit_transaction(Transaction())
         for batch in self._iterate_id_batches(ids, filter):
             transaction = Transaction()
             if filter is None:
@@ -207,10 +214,7 @@ class LanternVectorStore(VectorStore):
                     transaction.delete(row_id)
             else:
                 transaction.delete_where({"$and": [{"$id": {"$in": batch}}, filter]}, max_rows=len(batch))
-            try:
-                commit_batch(self._tenant, commits, commits.bind_transaction(transaction))
-            finally:
-                commits.record_unknown_outcomes()
+            commit_transaction(transaction)
         return True
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
