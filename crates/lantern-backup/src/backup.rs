@@ -442,9 +442,13 @@ impl Backup<'_> {
         let (keys, listed_keys) =
             (list_object_keys(&manifest)?, self.iterate_listed_keys(&tenant.name));
         let stored_keys = BTreeSet::from_iter(listed_keys.chain(&tenant.copied_keys).cloned());
-        let unused_keys = Vec::from_iter(
+        let mut unused_keys = Vec::from_iter(
             &(&stored_keys - &keys) - self.retained_keys.as_ref().unwrap_or(&stored_keys),
         );
+        if let Some(old) = old_manifest.filter(|_| is_changed || !unused_keys.is_empty()) {
+            let held_keys = self.target.retain_held_copy(self.source, old, &manifest).await?;
+            unused_keys.retain(|key| !held_keys.contains(key));
+        }
         if !is_changed && unused_keys.is_empty() {
             return Ok(());
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use lantern_api::TenantName;
+use lantern_api::{Position, TenantName};
 use lantern_bucket::BucketError;
 use lantern_log::{Manifest, format::decode_manifest, get_manifest_key};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,12 @@ pub struct ManifestObjects(pub BTreeMap<TenantName, Option<Bytes>>);
 impl ManifestObjects {
     pub(crate) fn list_names(&self) -> BTreeSet<TenantName> {
         self.0.keys().cloned().collect()
+    }
+
+    /// Returns the position of each readable manifest.
+    pub(crate) fn list_positions(&self) -> BTreeMap<TenantName, Position> {
+        let manifests = self.0.keys().flat_map(|name| self.decode_manifest(name));
+        manifests.map(|manifest| (manifest.tenant, manifest.checkpoint_position)).collect()
     }
 
     pub(crate) fn decode_manifest(&self, name: &TenantName) -> Result<Manifest> {

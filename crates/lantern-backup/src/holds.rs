@@ -41,16 +41,25 @@ impl StoredRestores {
         self.holds.retain(|hold| {
             time_ms < hold.expiry_time_ms && (hold.generation.is_some() || !hold.tenants.is_empty())
         });
+        self.held_positions.retain(|name, _| {
+            self.holds.iter().any(|hold| hold.tenants.contains(name))
+                || self.restores.iter().any(|restore| restore.guards_copy(name))
+        });
     }
 }
 
 impl Database {
-    /// Returns the generations of this prefix's holds. A damaged object has none; `verify` reports it.
-    pub(crate) async fn list_held_generations(&self) -> Result<Vec<Generation>> {
+    /// A damaged object counts as empty; `verify` reports it.
+    pub(crate) async fn read_undamaged_restores(&self) -> Result<StoredRestores> {
         match self.read_pending_restores().await {
-            Ok(stored) => Ok(stored.holds.into_iter().filter_map(|hold| hold.generation).collect()),
-            Err(error) if error.is::<BucketError>() => Err(error),
-            Err(_damage) => Ok(Vec::new()),
+            Err(error) if !error.is::<BucketError>() => Ok(StoredRestores::default()),
+            result => result,
         }
+    }
+
+    /// Returns the generations of this prefix's holds.
+    pub(crate) async fn list_held_generations(&self) -> Result<Vec<Generation>> {
+        let holds = self.read_undamaged_restores().await?.holds;
+        Ok(holds.into_iter().filter_map(|hold| hold.generation).collect())
     }
 }

@@ -10,6 +10,7 @@ mod catalog;
 mod claim;
 mod database;
 mod generations;
+mod held_copies;
 mod holds;
 mod keys;
 mod lineage;

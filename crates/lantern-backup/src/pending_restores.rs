@@ -9,7 +9,7 @@ use lantern_bucket::{CasOutcome, Etag};
 use lantern_log::{Manifest, ManifestState};
 use serde::{Deserialize, Serialize};
 
-use crate::{Database, database::PRIORITY, holds::Hold};
+use crate::{Database, database::PRIORITY, held_copies::HeldPositions, holds::Hold};
 
 /// The key of the object with the unfinished restores and their holds.
 pub const PENDING_RESTORES_KEY: &str = "cluster/restores";
@@ -24,8 +24,15 @@ pub(crate) struct PendingRestore {
     /// The name in the backup, and the positions of its tombstones. With any, a backup keeps its copy.
     pub source_name: TenantName,
     pub tombstone_positions: Vec<Position>,
-    /// The position of the state that is restored.
+    /// The position of the backup's newest copy.
     pub source_position: Position,
+}
+
+impl PendingRestore {
+    /// Returns whether a backup must keep its copy of `name` for this restore.
+    pub fn guards_copy(&self, name: &TenantName) -> bool {
+        self.source_name == *name && !self.tombstone_positions.is_empty()
+    }
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -35,6 +42,9 @@ pub(crate) struct StoredRestores {
     pub restores: Vec<PendingRestore>,
     #[serde(default)]
     pub holds: Vec<Hold>,
+    /// The copies, in a backup of this database, that `restores` and `holds` have selected.
+    #[serde(default)]
+    pub held_positions: HeldPositions,
 }
 
 impl StoredRestores {
@@ -102,8 +112,7 @@ impl Database {
     ) -> Result<()> {
         let is_deleted = manifest.state == ManifestState::Deleted;
         let needs_tenant = |restore: &PendingRestore| {
-            restore.source_name == manifest.tenant
-                && !restore.tombstone_positions.is_empty()
+            restore.guards_copy(&manifest.tenant)
                 && copy.checkpoint_position <= restore.position
                 && (is_deleted || !self.context.is_recovered_after(manifest, restore.position))
         };

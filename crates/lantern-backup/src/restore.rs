@@ -19,9 +19,10 @@ use crate::{
     Database, ManifestObjects, TENANT_CONCURRENCY, TransferSummary,
     claim::{RestoreClaim, format_hash},
     database::{PRIORITY, list_failed_tenants, list_object_keys},
+    held_copies::HeldPositions,
     holds::{HOLD_DURATION, Hold},
     origin::{ClockOffsets, MAX_CLOCK_SKEW_MS},
-    pending_restores::PendingRestore,
+    pending_restores::{PENDING_RESTORES_KEY, PendingRestore},
     record::BackupRecord,
 };
 
@@ -67,7 +68,7 @@ pub async fn restore_database(
             .filter(BackupRecord::is_adopting)
             .and_then(|mut record| record.generations.pop()),
     };
-    let manifests = match &generation {
+    let mut manifests = match &generation {
         Some(generation) => backup.read_generation(generation).await?,
         None => backup.read_manifests(tenants).await?,
     };
@@ -97,9 +98,11 @@ pub async fn restore_database(
     }
 
     let claim = RestoreClaim::claim_prefix(target, &command_hash).await?;
+    let target_id = read_database_id(&target.bucket).await?;
     if claim.is_none() {
-        let target_id = read_database_id(&target.bucket).await?.unwrap_or_default();
-        if target_id.starts_with(&content_hash) && !target.contains_key(MEMBER_LIST_KEY).await? {
+        if target_id.as_ref().is_some_and(|id| id.starts_with(&content_hash))
+            && !target.contains_key(MEMBER_LIST_KEY).await?
+        {
             let checks = stream::iter(names).map(async |name| {
                 let new_name = new_name.as_ref().unwrap_or(&name);
                 let result = check_restored_tenant(target, &manifests, &name, new_name).await;
@@ -138,13 +141,27 @@ pub async fn restore_database(
         generation: generation.clone(),
     };
     if claim.is_none() {
-        let mut old_restores = target.read_pending_restores().await?.restores;
+        let stored = target.read_pending_restores().await?;
+        let newest_positions = manifests.list_positions();
+        let (mut held_positions, mut lost_copies) = (HeldPositions::new(), HeldPositions::new());
+        // Only the backups of `target` read its holds.
+        if generation.is_none() && target_id == database_id {
+            lost_copies = backup.select_held_copies(&stored, &mut manifests).await?;
+            held_positions = manifests.list_positions();
+        }
+        for (name, position) in &held_positions {
+            let newest_position = newest_positions[name];
+            if *position != newest_position {
+                progress.suspend(|| {
+                    eprintln!("warning: {name}: this command selects the copy at position {position}, which an earlier restore holds; for the newest one, at {newest_position}, delete the target's object {PENDING_RESTORES_KEY} first")
+                });
+            }
+        }
+        let mut old_restores = stored.restores;
         // Once the backup has later commits of a restored tenant, the same command asks for another state.
         old_restores.retain(|old| {
-            let source = manifests.decode_manifest(&old.source_name);
-            source.is_ok_and(|source| {
-                [old.source_position, old.position.next()].contains(&source.checkpoint_position)
-            })
+            (newest_positions.get(&old.source_name))
+                .is_some_and(|newest| [old.source_position, old.position.next()].contains(newest))
         });
         let reads = stream::iter(names.clone()).map(async |name| {
             let source = manifests.decode_manifest(&name)?;
@@ -152,14 +169,15 @@ pub async fn restore_database(
                 command_hash: command_hash.clone(),
                 name: new_name.as_ref().unwrap_or(&name).clone(),
                 position: compute_origin(&source).0,
-                source_position: source.checkpoint_position,
+                source_position: newest_positions[&name],
                 source_name: name.clone(),
                 tombstone_positions: Vec::new(),
             };
-            anyhow::Ok((
-                name,
-                plan_restore(target, restore, &old_restores, generation.is_some()).await?,
-            ))
+            let plan = match lost_copies.get(&name) {
+                Some(position) => TenantPlan::Lost(*position),
+                None => plan_restore(target, restore, &old_restores, generation.is_some()).await?,
+            };
+            anyhow::Ok((name, plan))
         });
         plans = reads.buffer_unordered(TENANT_CONCURRENCY).try_collect().await?;
         let restores = Vec::from_iter(plans.values().filter_map(|plan| match plan {
@@ -170,20 +188,21 @@ pub async fn restore_database(
             let unguarded_plans = plans.iter().filter(|(_, plan)| match plan {
                 TenantPlan::Pending(restore) => restore.tombstone_positions.is_empty(),
                 TenantPlan::Finished => false,
-                TenantPlan::Refused => true,
+                TenantPlan::Refused | TenantPlan::Lost(_) => true,
             });
             hold.tenants.extend(unguarded_plans.map(|(name, _)| name.clone()));
         }
         let update = target.update_pending_restores(|stored| {
             stored.insert_restores(&restores);
             stored.insert_hold(&hold);
+            stored.held_positions.extend(held_positions.clone());
         });
         update.await?;
     }
     let mut has_hold_in_backup = false;
     if let Some(generation) = &generation {
         // A backup run reads the holds of its source, and those in its own prefix.
-        if read_database_id(&target.bucket).await? != database_id {
+        if target_id != database_id {
             match backup.update_pending_restores(|stored| stored.insert_hold(&hold)).await {
                 Ok(()) => has_hold_in_backup = true,
                 // A restore requires only read access to the backup.
@@ -209,6 +228,10 @@ pub async fn restore_database(
                 Some(TenantPlan::Refused) => bail!(
                     "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup",
                     format_time_ms(hold.expiry_time_ms)
+                ),
+                Some(TenantPlan::Lost(position)) => bail!(
+                    "an earlier restore holds the copy at position {position}, which this backup lacks; repeat this command to select its copy at position {}",
+                    source.checkpoint_position
                 ),
                 Some(TenantPlan::Pending(restore)) => origin.0 = restore.position,
                 None => {}
@@ -292,6 +315,8 @@ enum TenantPlan {
     /// An interrupted run of the same command has restored it.
     Finished,
     Refused,
+    /// The backup lacks the held copy, which was at this position.
+    Lost(Position),
 }
 
 fn is_name_in_use(manifest: &Manifest) -> bool {

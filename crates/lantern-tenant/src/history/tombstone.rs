@@ -41,7 +41,8 @@ pub fn has_history(tombstone: &Manifest) -> bool {
 pub fn report_required_purge(cause: &str) -> ApiError {
     let message = format!(
         "the tenant was not deleted, because its history cannot be kept: {cause}. Repair the \
-         objects that `lantern verify` names and retry, or erase it with purge=true"
+         objects that `lantern verify` names and retry, or erase it with purge=true. To replace it \
+         from a backup, run `lantern restore --tenant` before the purge"
     );
     ApiError::new(ErrorCode::Corruption, message)
 }

@@ -146,7 +146,6 @@ async fn expired_generation_stays_until_its_killed_restore_is_repeated_or_abando
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a backup overwrites a held copy")]
 async fn held_copy_keeps_the_rows_that_the_live_tenant_has_lost() {
     let (tenant, backup) = create_backup(0).await;
     let deletion = json!({"request_id": "deletion", "operations": [{"op": "delete", "id": "a"}]});
@@ -157,7 +156,95 @@ async fn held_copy_keeps_the_rows_that_the_live_tenant_has_lost() {
     tenant.call_operation(Delete, json!({"purge": true})).await;
     tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
     let ids = tenant.list_ids(json!({})).await;
-    assert_eq!(ids, json!(["a"]), "known issue: a backup overwrites a held copy");
+    assert_eq!(ids, json!(["a"]), "a backup overwrites a held copy");
+}
+
+fn create_options(new_name: Option<&str>, time_ms: Option<u64>) -> RestoreOptions {
+    let new_name = new_name.map(|name| name.parse().unwrap());
+    RestoreOptions { tenants: vec!["tenant".parse().unwrap()], new_name, time_ms }
+}
+
+/// Returns a backup whose held copy has only row `a`, and whose newest has only `b` and `c`.
+async fn create_replaced_held_copy() -> (TestTenant, MemoryBucket) {
+    let (tenant, backup) = create_backup(0).await;
+    tenant.commit_operations([json!({"op": "delete", "id": "a"})]).await;
+    for id in ["b", "c"] {
+        tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+        tenant.upsert_row(id, "x").await;
+        tenant.call_operation(Compact, json!({})).await;
+        assert_eq!(tenant.write_backup(&backup).await.unwrap().written_tenant_count, 1);
+    }
+    assert_eq!(tenant.write_backup(&backup).await.unwrap().uploaded_bytes, 0);
+    assert_eq!(tenant.list_damaged_keys(&backup).await, [""; 0]);
+    (tenant, backup)
+}
+
+fn has_held_manifest(backup: &MemoryBucket) -> bool {
+    !backup.inspect_keys("runs/tenant/held-").is_empty()
+}
+
+#[tokio::test(start_paused = true)]
+async fn killed_restore_keeps_its_held_copy_after_the_hold_duration() {
+    let (tenant, backup) = create_replaced_held_copy().await;
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    let ([target, _], progress) = (tenant.open_databases(&backup), ProgressBar::hidden());
+    // The held run has epoch 2.
+    let source = tenant.open_with_fault(&backup, ReadFault::delay_prefix("runs/tenant/2-", 15));
+    let options = create_options(None, None);
+    let restore = restore_database(&source, &target, &options, &progress);
+    timeout(Duration::from_secs(5), restore).await.unwrap_err();
+    tenant.cluster.kill_node(0);
+    sleep_seconds(2 * DAY_SECONDS).await;
+    tenant.write_backup(&backup).await.unwrap_err();
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    tenant.cluster.start_nodes([0]).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+    tenant.write_backup(&backup).await.unwrap();
+    assert!(!has_held_manifest(&backup));
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_copy_is_selected_under_a_new_name_but_not_for_another_database() {
+    let (mut tenant, backup) = create_replaced_held_copy().await;
+    tenant.restore_backup_with(&backup, &create_options(Some("renamed"), None)).await.unwrap();
+    assert_eq!(tenant.with_name("renamed").list_ids(json!({})).await, json!(["a"]));
+    tenant.lose_bucket(&backup).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["b", "c"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_copy_is_deleted_after_its_hold_has_expired() {
+    let (tenant, backup) = create_replaced_held_copy().await;
+    let held_key_count = backup.inspect_keys("runs/").len();
+    tenant.cluster.kill_node(0);
+    sleep_seconds(DAY_SECONDS).await;
+    tenant.write_backup(&backup).await.unwrap();
+    assert!(!has_held_manifest(&backup));
+    assert!(backup.inspect_keys("runs/").len() < held_key_count - 1);
+    tenant.restore_backup_with(&backup, &create_options(Some("renamed"), None)).await.unwrap();
+    tenant.cluster.start_nodes([0]).await;
+    assert_eq!(tenant.with_name("renamed").list_ids(json!({})).await, json!(["b", "c"]));
+}
+
+/// The `backup` of an earlier release ignores holds.
+#[tokio::test(start_paused = true)]
+async fn restore_reports_a_lost_held_copy_before_it_selects_the_newest() {
+    let (tenant, backup) = create_replaced_held_copy().await;
+    backup.overwrite_object(&backup.inspect_keys("runs/tenant/held-")[0], None);
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    let message = tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    assert!(message.contains("which this backup lacks"), "{message}");
+    tenant.write_backup(&backup).await.unwrap_err();
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["b", "c"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_holds_stop_no_backup_of_a_live_tenant() {
+    let (tenant, backup) = create_backup(0).await;
+    tenant.cluster.store.overwrite_object("cluster/restores", Some("{".into()));
+    tenant.upsert_row("b", "x").await;
+    assert_eq!(tenant.write_backup(&backup).await.unwrap().written_tenant_count, 1);
 }
 
 #[tokio::test(start_paused = true)]
