@@ -23,6 +23,9 @@ pub(crate) struct Hold {
     /// The names in the backup's newest state that the command needs, and that no tombstone guards.
     pub tenants: BTreeSet<TenantName>,
     pub generation: Option<Generation>,
+    /// The names in the backup for which the command has failed. Empty until it has ended.
+    #[serde(default)]
+    pub failed_tenants: BTreeSet<TenantName>,
 }
 
 impl StoredRestores {
@@ -32,7 +35,31 @@ impl StoredRestores {
         self.holds.push(hold.clone());
     }
 
-    pub fn remove_hold(&mut self, command_hash: &str) {
+    /// Ends the run of `hold`, which has restored `restored_names` and failed for `failed_names`.
+    /// Failed commands need `restored_names` no longer if they have selected the same generation,
+    /// or with `is_replacement` any.
+    pub fn finish_hold(
+        &mut self,
+        hold: &Hold,
+        restored_names: &BTreeSet<TenantName>,
+        failed_names: &BTreeSet<TenantName>,
+        is_replacement: bool,
+    ) {
+        self.holds.retain_mut(|old| {
+            if old.command_hash == hold.command_hash {
+                old.failed_tenants = failed_names.clone();
+            } else if old.failed_tenants.is_empty()
+                || !(is_replacement || old.generation == hold.generation)
+            {
+                return true;
+            }
+            old.failed_tenants = &old.failed_tenants - restored_names;
+            old.tenants = &old.tenants - restored_names;
+            !old.failed_tenants.is_empty()
+        });
+    }
+
+    fn remove_hold(&mut self, command_hash: &str) {
         self.holds.retain(|hold| hold.command_hash != command_hash);
     }
 

@@ -139,11 +139,13 @@ pub async fn restore_database(
         expiry_time_ms: target.get_unix_time_ms() + HOLD_DURATION.as_millis() as u64,
         tenants: BTreeSet::new(),
         generation: generation.clone(),
+        failed_tenants: BTreeSet::new(),
     };
+    let mut held_positions = HeldPositions::new();
     if claim.is_none() {
         let stored = target.read_pending_restores().await?;
         let newest_positions = manifests.list_positions();
-        let (mut held_positions, mut lost_copies) = (HeldPositions::new(), HeldPositions::new());
+        let mut lost_copies = HeldPositions::new();
         // Only the backups of `target` read its holds.
         if generation.is_none() && target_id == database_id {
             lost_copies = backup.select_held_copies(&stored, &mut manifests).await?;
@@ -226,7 +228,7 @@ pub async fn restore_database(
             match plans.get(&name) {
                 Some(TenantPlan::Finished) => return Ok(false),
                 Some(TenantPlan::Refused) => bail!(
-                    "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup",
+                    "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup. If an earlier run has already restored it, end that hold by deleting the target's object {PENDING_RESTORES_KEY}",
                     format_time_ms(hold.expiry_time_ms)
                 ),
                 Some(TenantPlan::Lost(position)) => bail!(
@@ -244,9 +246,40 @@ pub async fn restore_database(
         (name, result)
     });
     let results: Vec<_> = restores.buffer_unordered(TENANT_CONCURRENCY).collect().await;
-    let failed_names = list_failed_tenants(&results);
-    let summary = target.summarize_results(results, 0);
-    if !failed_names.is_empty() {
+    let mut failed_names = list_failed_tenants(&results);
+    let restored_names = &names - &failed_names;
+    let mut summary = target.summarize_results(results, 0);
+    if let Some(claim) = claim {
+        if !failed_names.is_empty() && !restored_names.is_empty() {
+            // No rerun can restore a tenant that the backup has never had, so nodes need not wait for it.
+            let unfinished_names = backup.read_unfinished_tenants().await?;
+            let is_unfinished = |name: &TenantName| {
+                manifests.0[name].is_none()
+                    && (generation.is_some() || unfinished_names.contains(name))
+            };
+            if failed_names.iter().all(is_unfinished) {
+                failed_names.clear();
+                summary = summary.map_err(|error| {
+                    anyhow!("{error}\nthe other tenants are restored, and nodes can start")
+                });
+            }
+        }
+        if failed_names.is_empty() {
+            for name in target.list_tenants().await?.difference(&names) {
+                ensure!(
+                    Some(name) == new_name.as_ref()
+                        || target
+                            .log
+                            .read_manifest(name)
+                            .await?
+                            .is_none_or(|other| other.state == ManifestState::Deleted
+                                && !has_history(&other)),
+                    "the target has tenant {name}, which the backup lacks; restore into an empty prefix"
+                );
+            }
+            claim.publish_database(&content_hash).await?;
+        }
+    } else {
         // A rerun needs the entries of the finished tenants, but a backup need not keep their copies.
         let finished = Vec::from_iter(plans.iter().filter_map(|(name, plan)| match plan {
             TenantPlan::Pending(restore) if !failed_names.contains(name) => {
@@ -254,38 +287,28 @@ pub async fn restore_database(
             }
             _ => None,
         }));
-        target.update_pending_restores(|stored| stored.insert_restores(&finished)).await?;
-        // No rerun can restore a tenant that the backup has never had, so nodes need not wait for it.
-        let unfinished_names = backup.read_unfinished_tenants().await?;
-        let is_unfinished = |name: &TenantName| {
-            manifests.0[name].is_none() && (generation.is_some() || unfinished_names.contains(name))
-        };
-        if failed_names == names || !failed_names.iter().all(is_unfinished) {
-            return summary;
-        }
-    }
-    if let Some(claim) = claim {
-        for name in target.list_tenants().await?.difference(&names) {
-            ensure!(
-                Some(name) == new_name.as_ref()
-                    || target.log.read_manifest(name).await?.is_none_or(|other| other.state
-                        == ManifestState::Deleted
-                        && !has_history(&other)),
-                "the target has tenant {name}, which the backup lacks; restore into an empty prefix"
-            );
-        }
-        claim.publish_database(&content_hash).await?;
-    } else {
         let update = target.update_pending_restores(|stored| {
-            stored.restores.retain(|old| old.command_hash != command_hash);
-            stored.remove_hold(&command_hash);
+            // A copy from a backup of another database does not replace the held one.
+            let mut released_names = restored_names.clone();
+            released_names.retain(|name| {
+                generation.is_some() || stored.held_positions.get(name) == held_positions.get(name)
+            });
+            stored.finish_hold(&hold, &released_names, &failed_names, new_name.is_none());
+            if failed_names.is_empty() {
+                stored.restores.retain(|old| old.command_hash != command_hash);
+            } else {
+                stored.insert_restores(&finished);
+            }
         });
         update.await?;
     }
     if has_hold_in_backup {
-        backup.update_pending_restores(|stored| stored.remove_hold(&command_hash)).await?;
+        let update = backup.update_pending_restores(|stored| {
+            stored.finish_hold(&hold, &restored_names, &failed_names, false);
+        });
+        update.await?;
     }
-    summary.map_err(|error| anyhow!("{error}\nthe other tenants are restored, and nodes can start"))
+    summary
 }
 
 /// Fails unless `target` still has the manifest and the objects of `name`, restored as `new_name`.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use indicatif::ProgressBar;
 use lantern_api::TenantOperation::*;
-use lantern_backup::{RestoreOptions, restore_database};
+use lantern_backup::{BackupOptions, RestoreOptions, restore_database};
 use lantern_bucket::MemoryBucket;
 use serde_json::json;
 use tokio::time::timeout;
@@ -248,7 +248,6 @@ async fn damaged_holds_stop_no_backup_of_a_live_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a hold outlives its restore")]
 async fn restore_under_a_new_name_releases_the_hold_of_its_refusal() {
     let (tenant, backup) = create_backup(0).await;
     tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
@@ -261,5 +260,67 @@ async fn restore_under_a_new_name_releases_the_hold_of_its_refusal() {
     tenant.call_operation(Delete, json!({"purge": true})).await;
     let message = tenant.write_backup(&backup).await.err();
     assert!(message.as_ref().is_none_or(|text| text.contains("keeps it until")), "{message:?}");
-    assert_eq!(message, None, "known issue: a hold outlives its restore");
+    assert_eq!(message, None, "a hold outlives its restore");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_holds_its_generation_until_all_of_its_tenants_are_restored() {
+    for is_other_database in [false, true] {
+        let (tenant, backup) = create_generation().await;
+        tenant.create_with_row("other", "a").await;
+        tenant.write_backup(&backup).await.unwrap();
+        let time_ms = Some(tenant.cluster.runtime.get_unix_time().as_millis() as u64);
+        let mut target = tenant.with_name("tenant");
+        if is_other_database {
+            target.lose_bucket(&backup).await;
+        }
+        let tenants = Vec::from(["other", "tenant"].map(|name| name.parse().unwrap()));
+        let options = RestoreOptions { tenants: tenants.clone(), new_name: None, time_ms };
+        target.restore_backup_with(&backup, &options).await.unwrap_err();
+        let backup_options =
+            BackupOptions { retention: Some(Duration::ZERO), ..Default::default() };
+        for name in tenants {
+            tenant.write_backup_with(&backup, &backup_options).await.unwrap();
+            let key = backup.inspect_keys("generations/").pop().unwrap();
+            let time_ms = key.split(['/', '-']).nth(1).unwrap().parse().ok();
+            let new_name = format!("{name}-old").parse().ok();
+            let options = RestoreOptions { tenants: vec![name], new_name, time_ms };
+            target.restore_backup_with(&backup, &options).await.unwrap();
+        }
+        tenant.write_backup_with(&backup, &backup_options).await.unwrap();
+        assert_eq!(backup.inspect_keys("generations/"), [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_of_another_state_under_a_new_name_keeps_the_hold() {
+    let ((mut tenant, foreign_backup), backup) = (create_backup(0).await, MemoryBucket::default());
+    tenant.lose_bucket(&foreign_backup).await;
+    sleep_seconds(60).await;
+    let options = BackupOptions { retention: Some(Duration::from_hours(1)), ..Default::default() };
+    tenant.write_backup_with(&backup, &options).await.unwrap();
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    let options = create_options(Some("earlier"), Some(u64::MAX));
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    let options = create_options(Some("foreign"), None);
+    tenant.restore_backup_with(&foreign_backup, &options).await.unwrap();
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    assert!(tenant.write_backup(&backup).await.unwrap_err().contains("keeps it until"));
+}
+
+/// Such a rerun is also the first step of a second replacement.
+#[tokio::test(start_paused = true)]
+async fn refused_rerun_of_a_finished_restore_holds_the_copy_and_names_its_release() {
+    let (tenant, backup) = create_backup(0).await;
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    let message = tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    assert!(message.contains("cluster/restores"), "{message}");
+    tenant.upsert_row("b", "x").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    assert!(tenant.write_backup(&backup).await.unwrap_err().contains("keeps it until"));
+    tenant.cluster.store.overwrite_object("cluster/restores", None);
+    tenant.write_backup(&backup).await.unwrap();
+    assert_eq!(backup.inspect_keys("runs/"), [""; 0]);
 }
