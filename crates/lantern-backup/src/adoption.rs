@@ -1,8 +1,9 @@
 //! Completes an adoption in which some tenants have failed.
 //!
 //! Their names may still hold the replaced database's tenants, which a restore must not mix with
-//! the new ones. Each gets an empty tombstone, and counts as unfinished until a run copies it. The
-//! replaced database's generation stays until then, since it may have the only intact copy.
+//! the new ones. Each gets an empty tombstone at epoch 0, which marks it as unfinished until a run
+//! copies it. The replaced database's generation stays until then, since it may have the only
+//! intact copy.
 
 use std::collections::BTreeSet;
 
@@ -36,9 +37,15 @@ pub(crate) fn create_empty_tombstone(name: &TenantName) -> Manifest {
 }
 
 /// Returns whether `manifest`, of a backup, only hides a tenant of a replaced database.
-pub fn is_empty_tombstone(manifest: &Manifest) -> bool {
+pub(crate) fn is_empty_tombstone(manifest: &Manifest) -> bool {
     (manifest.state, manifest.incarnation, manifest.checkpoint_position)
         == (ManifestState::Deleted, Epoch(0), Position(0))
+}
+
+/// Returns whether `manifest`, of a backup, stands for a tenant that failed in an adoption. A run
+/// that copies a tenant, or its absence from the source, stores a higher epoch.
+pub fn is_unfinished_tombstone(manifest: &Manifest) -> bool {
+    is_empty_tombstone(manifest) && manifest.epoch == Epoch(0)
 }
 
 /// Returns what identifies the state of `manifest`, also after a rewrite that raised its format.
@@ -120,11 +127,13 @@ impl Database {
         if generations.is_empty() {
             return Ok(generations);
         }
-        let mut names = Vec::from_iter(self.read_unfinished_tenants().await?);
-        if !names.is_empty() {
-            let manifests = self.read_manifests(&names).await?;
-            names.retain(|name| manifests.decode_manifest(name).is_err());
-        }
+        let (unfinished_names, manifests) =
+            (self.read_unfinished_tenants().await?, self.read_manifests(&[]).await?);
+        let mut names = manifests.list_names();
+        names.retain(|name| {
+            manifests.0[name].is_none()
+                || (unfinished_names.contains(name) && manifests.decode_manifest(name).is_err())
+        });
         let mut last_copies = Vec::new();
         for generation in generations.into_iter().rev() {
             let name_count = names.len();

@@ -23,7 +23,7 @@ use lantern_tenant::{ErasureScope, TenantContext, format_object_prefix};
 
 use crate::{
     Database, ManifestVersions, TENANT_CONCURRENCY, TransferSummary,
-    adoption::{create_empty_tombstone, is_empty_tombstone},
+    adoption::{create_empty_tombstone, is_empty_tombstone, is_unfinished_tombstone},
     database::{PRIORITY, list_failed_tenants, list_object_keys},
     keys::{format_backup_key, format_source_key},
     manifest_format::ManifestFormat,
@@ -410,6 +410,7 @@ impl Backup<'_> {
             if (old.checkpoint_position, old.state == ManifestState::Deleted)
                 == (position, is_deleted)
                 && !tenant.has_lost_objects
+                && !is_unfinished_tombstone(old)
                 && tombstone_state.as_ref().is_none_or(|state| *state == old.checkpoint_state)
                 && list_object_keys(source)?.is_subset(&list_object_keys(old)?)
                 && (!records.is_empty()

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Database, TENANT_CONCURRENCY,
     database::{PRIORITY, list_object_keys},
-    is_empty_tombstone,
+    is_unfinished_tombstone,
 };
 
 pub(crate) const GENERATION_PREFIX: &str = "generations/";
@@ -83,8 +83,8 @@ impl Database {
         let mut objects =
             ManifestObjects(reads.buffer_unordered(TENANT_CONCURRENCY).try_collect().await?);
         objects.0.retain(|name, object| object.is_some() || catalog.contains(name));
-        for name in self.read_unfinished_tenants().await? {
-            if objects.decode_manifest(&name).is_ok_and(|manifest| is_empty_tombstone(&manifest)) {
+        for name in objects.list_names() {
+            if objects.decode_manifest(&name).as_ref().is_ok_and(is_unfinished_tombstone) {
                 objects.0.insert(name, None);
             }
         }

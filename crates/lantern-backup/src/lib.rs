@@ -22,7 +22,7 @@ mod restore;
 mod tail;
 mod versions;
 
-pub use adoption::is_empty_tombstone;
+pub use adoption::is_unfinished_tombstone;
 pub use backup::{BackupOptions, back_up_database};
 pub use catalog::{decode_catalog, decode_unfinished_tenants};
 pub use database::{Database, TransferSummary};

@@ -21,6 +21,7 @@ use crate::{
     database::{PRIORITY, list_failed_tenants, list_object_keys},
     held_copies::HeldPositions,
     holds::{HOLD_DURATION, Hold},
+    is_unfinished_tombstone,
     origin::{ClockOffsets, MAX_CLOCK_SKEW_MS},
     pending_restores::{PENDING_RESTORES_KEY, PendingRestore},
     record::BackupRecord,
@@ -252,7 +253,13 @@ pub async fn restore_database(
     if let Some(claim) = claim {
         if !failed_names.is_empty() && !restored_names.is_empty() {
             // No rerun can restore a tenant that the backup has never had, so nodes need not wait for it.
-            let unfinished_names = backup.read_unfinished_tenants().await?;
+            let mut unfinished_names = backup.read_unfinished_tenants().await?;
+            for name in failed_names.iter().filter(|name| manifests.0[*name].is_none()) {
+                let manifest = backup.log.read_manifest(name).await;
+                if manifest.is_ok_and(|old| old.as_deref().is_some_and(is_unfinished_tombstone)) {
+                    unfinished_names.insert(name.clone());
+                }
+            }
             let is_unfinished = |name: &TenantName| {
                 manifests.0[name].is_none()
                     && (generation.is_some() || unfinished_names.contains(name))

@@ -262,10 +262,11 @@ impl Verifier<'_> {
         });
         let (mut reads, mut manifests) = (reads.buffered(CONCURRENCY), Vec::new());
         while let Some((tenant, mut result)) = reads.try_next().await? {
-            let has_no_copy = result
-                .as_ref()
-                .is_none_or(|result| result.as_ref().is_ok_and(lantern_backup::is_empty_tombstone));
-            if has_no_copy && self.unfinished_tenants.contains(&tenant) {
+            let is_unfinished = match &result {
+                Some(result) => result.as_ref().is_ok_and(lantern_backup::is_unfinished_tombstone),
+                None => self.unfinished_tenants.contains(&tenant),
+            };
+            if is_unfinished {
                 self.report.unfinished_tenants.push(tenant);
                 self.progress.inc(1);
                 continue;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use indicatif::ProgressBar;
-use lantern_api::{TenantOperation::*, parse_time_ms};
+use lantern_api::{TenantName, TenantOperation::*, parse_time_ms};
 use lantern_backup::{BackupOptions, RestoreOptions, restore_database};
 use lantern_bucket::{FaultProfile, MemoryBucket, Priority};
 use serde_json::{Value, json};
@@ -300,7 +300,6 @@ async fn last_copy_stays_while_its_restore_into_the_adopter_is_incomplete() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a lost catalog drops a last copy")]
 async fn last_copy_survives_the_loss_of_the_catalog() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
@@ -312,5 +311,48 @@ async fn last_copy_survives_the_loss_of_the_catalog() {
         second.write_backup(backup).await.unwrap_err();
     }
     let generation = backup.inspect_object(&generation_key);
-    assert!(generation.is_some(), "known issue: a lost catalog drops a last copy");
+    assert!(generation.is_some(), "a lost catalog drops a last copy");
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_and_verify_name_only_the_unfinished_tenant_without_its_catalog_entry() {
+    for catalog in [None, Some("".into()), Some("common\n".into())] {
+        let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
+        first.write_backup(backup).await.unwrap();
+        second.cluster.store.overwrite_object(COMMON_MANIFEST_KEY, Some("damaged".into()));
+        let options = create_adoption_options();
+        let advice = second.write_backup_with(backup, &options).await.unwrap_err();
+        backup.overwrite_object("backup", catalog.clone());
+        let (bucket, progress) =
+            (backup.open_bucket(&first.cluster.runtime), ProgressBar::hidden());
+        let mut restored = first.with_name("common");
+        for _ in 0..2 {
+            let report = lantern_verify::verify_bucket(&bucket, Vec::new(), &progress).await;
+            assert_eq!(
+                report.unwrap().unfinished_tenants,
+                ["common".parse::<TenantName>().unwrap()]
+            );
+            restored.cluster.store = MemoryBucket::default();
+            let message = restored.restore_backup(backup, &[]).await.unwrap_err();
+            assert!(message.contains("1 of 3 tenants failed:\ncommon: no backup run"), "{message}");
+            assert!(message.contains("nodes can start"), "{catalog:?}: {message}");
+            second.write_backup(backup).await.unwrap_err();
+        }
+        assert_eq!(restore_last_copy(&restored, backup, &advice).await, json!(["first"]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unfinished_name_that_the_source_lacks_is_finished_by_the_next_run() {
+    let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
+    first.write_backup(backup).await.unwrap();
+    second.cluster.store.overwrite_object("tenants/first/manifest", Some("damaged".into()));
+    second.write_backup_with(backup, &create_adoption_options()).await.unwrap_err();
+    second.cluster.store.overwrite_object("tenants/first/manifest", None);
+    for _ in 0..2 {
+        second.write_backup(backup).await.unwrap();
+    }
+    assert_eq!(backup.inspect_keys("generations/"), [""; 0]);
+    let expected = json!([["second"], "tenant_not_found", ["second"]]);
+    assert_eq!(list_restored_ids(first, backup).await, expected);
 }
