@@ -111,7 +111,11 @@ impl BackupRecord {
         }
         let unfiltered_record = record;
         let mut record = unfiltered_record.filter_generations(source, target).await?;
+        let record_time_ms = target.get_unix_time_ms();
         let mut etag = target.write_record(&record, etag.as_ref()).await?;
+        if starts_retention {
+            target.complete_versions(record_time_ms).await?;
+        }
         if record.generations != unfiltered_record.generations {
             // A restore stores its hold and then reads the record, so one of the two sees the other.
             let rechecked_record = unfiltered_record.filter_generations(source, target).await?;

@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::{Position, TenantName};
 use lantern_bucket::{CasOutcome, Etag};
-use lantern_log::Manifest;
+use lantern_log::{Manifest, get_manifest_key};
 use serde::{Deserialize, Serialize};
 
-use crate::{Database, ManifestObjects, database::PRIORITY};
+use crate::{Database, ManifestObjects, RECORD_KEY, TENANT_CONCURRENCY, database::PRIORITY};
 
 /// The key of a backup's [`ManifestVersions`].
 pub const VERSIONS_KEY: &str = "versions.json";
@@ -59,8 +60,37 @@ impl Database {
         Ok((versions.unwrap_or_default(), object.map(|object| object.etag)))
     }
 
-    /// Replaces the stored entries of the tenants in `versions`.
-    pub(crate) async fn update_versions(&self, versions: ManifestVersions) -> Result<()> {
+    /// Stores the versions that a run of an earlier release has left out, with the time of its last
+    /// manifest. `record_time_ms` is when this host wrote [`RECORD_KEY`], and relates the two clocks.
+    pub(crate) async fn complete_versions(&self, record_time_ms: u64) -> Result<()> {
+        let objects = self.read_manifests(&[]).await?;
+        if self.read_versions().await?.0.find_completion_time(&objects).is_some() {
+            return Ok(());
+        }
+        let read_seconds = async |key: String| {
+            let metadata = self.bucket.get_metadata(&key, PRIORITY).await?;
+            let metadata = metadata.with_context(|| format!("object {key} is missing"))?;
+            anyhow::Ok(metadata.modification_time_seconds)
+        };
+        let mut versions = ManifestVersions::default();
+        for manifest in objects.0.keys().flat_map(|name| objects.decode_manifest(name)) {
+            versions.insert_manifest(&manifest);
+        }
+        let keys = Vec::from_iter(versions.tenants.keys().map(get_manifest_key));
+        let reads = stream::iter(keys).map(&read_seconds).buffer_unordered(TENANT_CONCURRENCY);
+        let last_seconds = reads.try_collect::<Vec<_>>().await?.into_iter().max().unwrap_or(0);
+        let age_seconds = read_seconds(RECORD_KEY.to_owned()).await?.saturating_sub(last_seconds);
+        // The exact age may be up to a second higher, and any time after that run must select it.
+        self.update_versions(versions, record_time_ms.saturating_sub((age_seconds + 1) * 1000))
+            .await
+    }
+
+    /// Replaces the stored entries of the tenants in `versions`, which are complete since `time_ms`.
+    pub(crate) async fn update_versions(
+        &self,
+        versions: ManifestVersions,
+        time_ms: u64,
+    ) -> Result<()> {
         loop {
             let (old, etag) = self.read_versions().await?;
             let mut new = old.clone();
@@ -68,7 +98,7 @@ impl Database {
             if new == old {
                 return Ok(());
             }
-            new.time_ms = self.get_unix_time_ms();
+            new.time_ms = time_ms;
             let bytes = serde_json::to_vec(&new)?.into();
             let write = self.bucket.compare_and_swap(VERSIONS_KEY, etag.as_ref(), bytes, PRIORITY);
             if let CasOutcome::Won(_) = write.await? {

@@ -166,6 +166,8 @@ pub struct ObjectMetadata {
     pub key: String,
     pub etag: Etag,
     pub size: u64,
+    /// The Unix time of the last write by the store's clock. A HEAD has only whole seconds.
+    pub modification_time_seconds: u64,
 }
 
 /// Selects one page of a listing in ascending byte order of the keys.

@@ -6,7 +6,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
 use crate::{
-    BackendError, Bucket, BucketError, ErrorKind, Priority, RequestKind, scheduler::Demand,
+    BackendError, Bucket, BucketError, ErrorKind, ObjectMetadata, Priority, RequestKind,
+    scheduler::Demand,
 };
 
 /// The time that S3 may need to copy an object of 16 MiB.
@@ -68,8 +69,17 @@ impl Bucket {
     }
 
     async fn get_size(&self, key: &str, priority: Priority) -> Result<Option<u64>, BucketError> {
+        Ok(self.get_metadata(key, priority).await?.map(|object| object.size))
+    }
+
+    /// Sends a HEAD. `None` may also be the 404 of a gateway; see [`Self::contains_key`].
+    pub async fn get_metadata(
+        &self,
+        key: &str,
+        priority: Priority,
+    ) -> Result<Option<ObjectMetadata>, BucketError> {
         let demand = Demand::new(RequestKind::Head, priority, Some(0));
         let start_attempt = || self.send(demand.kind, self.0.backend.head(key));
-        Ok(self.run_with_retries(key, demand, start_attempt).await?.map(|object| object.size))
+        self.run_with_retries(key, demand, start_attempt).await
     }
 }

@@ -146,7 +146,12 @@ impl S3Backend {
 
     fn describe_object(&self, metadata: ObjectMeta) -> Result<ObjectMetadata, BackendError> {
         let key = self.strip_prefix(&metadata.location);
-        Ok(ObjectMetadata { key, etag: require_etag(metadata.e_tag)?, size: metadata.size })
+        Ok(ObjectMetadata {
+            key,
+            etag: require_etag(metadata.e_tag)?,
+            size: metadata.size,
+            modification_time_seconds: metadata.last_modified.timestamp().try_into().unwrap_or(0),
+        })
     }
 
     /// Runs a request on the I/O pool. A connection is driven by the pool that opened it, and one

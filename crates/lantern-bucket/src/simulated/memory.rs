@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::{
     Connectivity, FaultProfile, Persistence, Request, SimulatedStore, StoreError, StoreStatistics,
@@ -39,6 +40,8 @@ pub struct MemoryBucket {
     deletion_filter: Arc<Mutex<DeletionFilter>>,
     /// The runtime whose wall clock is the store's, and the client's estimate of that.
     clocks: Option<(Runtime, Arc<StoreClock>)>,
+    /// Modification times count from this instant.
+    start_time: Instant,
 }
 
 impl Default for MemoryBucket {
@@ -58,6 +61,7 @@ impl MemoryBucket {
             listing_fault: Arc::new(Mutex::new(|_, _| {})),
             deletion_filter: Arc::new(Mutex::new(|_| true)),
             clocks: None,
+            start_time: Instant::now(),
         }
     }
 
@@ -119,7 +123,13 @@ impl MemoryBucket {
 
     /// Replaces or deletes an object at once and unconditionally, to simulate damage.
     pub fn overwrite_object(&self, key: &str, content: Option<Bytes>) {
-        self.store.overwrite_object(key, content.map(create_object));
+        self.store.overwrite_object(key, content.map(|body| self.create_object(body)));
+    }
+
+    fn create_object(&self, body: Bytes) -> StoredObject<Bytes> {
+        let etag = Etag::new(format!("\"{:032x}\"", twox_hash::XxHash3_128::oneshot(&body)));
+        let modification_time = UNIX_EPOCH + self.start_time.elapsed();
+        StoredObject { size: body.len() as u64, body, etag, modification_time }
     }
 
     async fn admit(&self, kind: RequestKind, upload_size: u64) -> Result<Request, StoreError> {
@@ -147,7 +157,7 @@ impl Backend for MemoryBucket {
         condition: Condition,
     ) -> Result<Etag, BackendError> {
         let request = self.admit(RequestKind::Put, payload.get_size()).await?;
-        let object = create_object(payload.to_bytes());
+        let object = self.create_object(payload.to_bytes());
         let etag = object.etag.clone();
         self.store.put(request, key.to_owned(), object, condition).await?;
         Ok(etag)
@@ -219,11 +229,8 @@ impl From<StoreError> for BackendError {
     }
 }
 
-fn create_object(body: Bytes) -> StoredObject<Bytes> {
-    let etag = Etag::new(format!("\"{:032x}\"", twox_hash::XxHash3_128::oneshot(&body)));
-    StoredObject { size: body.len() as u64, body, etag, modification_time: UNIX_EPOCH }
-}
-
 fn describe_object<B>(key: String, object: StoredObject<B>) -> ObjectMetadata {
-    ObjectMetadata { key, etag: object.etag, size: object.size }
+    let modification_time_seconds =
+        object.modification_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    ObjectMetadata { key, etag: object.etag, size: object.size, modification_time_seconds }
 }

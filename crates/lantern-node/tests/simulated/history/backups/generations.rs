@@ -274,7 +274,6 @@ async fn damaged_or_lost_catalog_stops_no_restore_and_is_rewritten() {
 
 /// Build `4e462dd` writes no `versions.json`, which has the time of the previous run.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the replaced state is dated too late")]
 async fn first_run_with_a_retention_dates_the_state_of_an_earlier_release() {
     let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.upsert_row("a", "x").await;
@@ -286,5 +285,31 @@ async fn first_run_with_a_retention_dates_the_state_of_an_earlier_release() {
     tenant.call_operation(Delete, json!({"purge": true})).await;
     tenant.write_generation(&backup, Some(3600)).await.unwrap();
     let result = tenant.restore_generation(&backup, time_ms).await;
-    assert_eq!(result, Ok(json!(["a"])), "known issue: the replaced state is dated too late");
+    assert_eq!(result, Ok(json!(["a"])), "the replaced state is dated too late");
+}
+
+#[tokio::test(start_paused = true)]
+async fn state_of_an_earlier_release_has_the_time_of_its_last_manifest_after_a_killed_run() {
+    for kill_delay_ms in (0..).step_by(100) {
+        let tenant = TestTenant::start(0).await;
+        let backup = MemoryBucket::new(FaultProfile::STANDARD, 2);
+        tenant.create_with_row("idle", "a").await;
+        tenant.write_backup(&backup).await.unwrap();
+        tenant.upsert_row("a", "x").await;
+        let commit_time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
+        sleep_seconds(5).await;
+        let time_ms = tenant.write_generation(&backup, None).await.unwrap();
+        backup.overwrite_object("versions.json", None);
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        let run = tenant.write_generation(&backup, Some(3600));
+        let result = timeout(Duration::from_millis(kill_delay_ms), run).await;
+        sleep_seconds(60).await;
+        tenant.write_generation(&backup, Some(3600)).await.unwrap();
+        assert_eq!(tenant.restore_generation(&backup, time_ms).await, Ok(json!(["a"])));
+        let message = tenant.restore_generation(&backup, commit_time_ms).await.unwrap_err();
+        assert!(message.contains("precedes the oldest"), "{message}");
+        if result.is_ok() {
+            break;
+        }
+    }
 }
