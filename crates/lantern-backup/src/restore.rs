@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use lantern_api::{Epoch, Position, TenantName, format_time_ms};
 use lantern_bucket::BucketError;
 use lantern_cluster::{MEMBER_LIST_KEY, read_database_id};
-use lantern_log::{Manifest, ManifestState, format::decode_manifest, get_manifest_key};
+use lantern_log::{LogError, Manifest, ManifestState, format::decode_manifest, get_manifest_key};
 use lantern_tenant::{format_copied_key, has_history};
 
 use crate::{
@@ -177,8 +177,12 @@ pub async fn restore_database(
                 tombstone_positions: Vec::new(),
             };
             let plan = match lost_copies.get(&name) {
-                Some(position) => TenantPlan::Lost(*position),
-                None => plan_restore(target, restore, &old_restores, generation.is_some()).await?,
+                Some(position) => TenantPlan::Failed(format!(
+                    "an earlier restore holds the copy at position {position}, which this backup lacks; repeat this command to select its copy at position {}",
+                    source.checkpoint_position
+                )),
+                None => (plan_restore(target, restore, &old_restores, generation.is_some()).await)
+                    .unwrap_or_else(|error| TenantPlan::Failed(format!("{error:#}"))),
             };
             anyhow::Ok((name, plan))
         });
@@ -191,7 +195,7 @@ pub async fn restore_database(
             let unguarded_plans = plans.iter().filter(|(_, plan)| match plan {
                 TenantPlan::Pending(restore) => restore.tombstone_positions.is_empty(),
                 TenantPlan::Finished => false,
-                TenantPlan::Refused | TenantPlan::Lost(_) => true,
+                TenantPlan::Refused | TenantPlan::Failed(_) => true,
             });
             hold.tenants.extend(unguarded_plans.map(|(name, _)| name.clone()));
         }
@@ -232,10 +236,7 @@ pub async fn restore_database(
                     "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup. If an earlier run has already restored it, end that hold by deleting the target's object {PENDING_RESTORES_KEY}",
                     format_time_ms(hold.expiry_time_ms)
                 ),
-                Some(TenantPlan::Lost(position)) => bail!(
-                    "an earlier restore holds the copy at position {position}, which this backup lacks; repeat this command to select its copy at position {}",
-                    source.checkpoint_position
-                ),
+                Some(TenantPlan::Failed(message)) => bail!("{message}"),
                 Some(TenantPlan::Pending(restore)) => origin.0 = restore.position,
                 None => {}
             }
@@ -345,8 +346,8 @@ enum TenantPlan {
     /// An interrupted run of the same command has restored it.
     Finished,
     Refused,
-    /// The backup lacks the held copy, which was at this position.
-    Lost(Position),
+    /// Has the error. Like a refusal, it holds the copy.
+    Failed(String),
 }
 
 fn is_name_in_use(manifest: &Manifest) -> bool {
@@ -360,7 +361,11 @@ async fn plan_restore(
     old_restores: &[PendingRestore],
     reads_generation: bool,
 ) -> Result<TenantPlan> {
-    if let Some(current) = target.log.read_manifest(&restore.name).await? {
+    let current = match target.log.read_manifest(&restore.name).await {
+        Err(LogError::Corruption { .. }) => return Ok(TenantPlan::Refused),
+        result => result?,
+    };
+    if let Some(current) = current {
         let is_earlier_run = |old: &&PendingRestore| {
             old.command_hash == restore.command_hash && old.name == restore.name
         };

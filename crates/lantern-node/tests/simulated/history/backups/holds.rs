@@ -324,3 +324,21 @@ async fn refused_rerun_of_a_finished_restore_holds_the_copy_and_names_its_releas
     tenant.write_backup(&backup).await.unwrap();
     assert_eq!(backup.inspect_keys("runs/"), [""; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn tenant_with_a_damaged_manifest_is_held_and_stops_no_other_restore() {
+    let (tenant, backup) = create_backup(0).await;
+    tenant.create_with_row("other", "b").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.with_name("other").call_operation(Delete, json!({"purge": true})).await;
+    tenant.cluster.drain_and_stop_node(0).await;
+    tenant.cluster.store.overwrite_object("tenants/tenant/manifest", Some("damaged".into()));
+    tenant.cluster.start_nodes([0]).await;
+    let message = tenant.restore_backup(&backup, &["other", "tenant"]).await.unwrap_err();
+    assert!(message.contains("1 of 2 tenants failed:\ntenant: the target has"), "{message}");
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    assert!(tenant.write_backup(&backup).await.unwrap_err().contains("keeps it until"));
+    tenant.restore_backup(&backup, &["other", "tenant"]).await.unwrap();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+    assert_eq!(tenant.with_name("other").list_ids(json!({})).await, json!(["b"]));
+}
