@@ -18,5 +18,4 @@ million commits instead of $0.186. Commit latency was unchanged. A node that has
 **Measured** with the testers' scripts (one run, debug build, load average 115): at most 6.5 s with one successor. A blind write behind retained patches took 3.3 s instead of 14 s.
 A restart of all nodes took at most 6.3 s. Two earlier runs of that script ended in its set-up, because too many tenants had left their node during the load; that was not traced.
 
-**Still open.** That last case only became smaller. With a retention, a record's resolutions precede its request id, so a successor downloads each such blob
-whole before a blind write. On a link slower than the bound assumes, that still exceeds 10 s: `blind_write_passes_retained_blobs_with_large_patches` is expected to fail.
+On a link slower than the bound assumes, [blobs still blocked blind writes](blobs-block-blind-writes.md).

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    KeyHash, KeyHasher, Slot,
+    KeyHasher, Slot,
     format::{Batch, StoredRecord},
     mutation::Mutation,
     pack::PackQueue,
@@ -203,19 +203,8 @@ impl StreamQueue {
     }
 
     /// Replaces the pending blob at `position` with the reference to its stored object.
-    pub(crate) fn resolve_blob(
-        &mut self,
-        id: QueueId,
-        position: Position,
-        record: StoredRecord,
-        key_hash: Option<KeyHash>,
-    ) {
-        let has_packs = self.hash_key.is_some();
+    pub(crate) fn resolve_blob(&mut self, id: QueueId, position: Position, record: StoredRecord) {
         if let Some(queue) = self.get_tenant(id) {
-            queue
-                .packs
-                .blob_hashes
-                .extend(key_hash.filter(|_| has_packs).map(|hash| (position, hash)));
             let index = (position.0 - queue.first_queued_position) as usize - queue.ready.len();
             queue.blocked[index] = Some(record);
             self.unblock_records(id);

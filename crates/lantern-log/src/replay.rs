@@ -10,7 +10,7 @@ use lantern_bucket::Priority;
 use crate::{
     Binding, Extent, Log, LogError, Manifest, Slot,
     deferred::RecordSummary,
-    format::{DecodeError, StoredRecord},
+    format::{BlobReference, DecodeError, StoredRecord},
     get_blob_key,
     mutation::Mutation,
     tail::{SealedStream, TailReader},
@@ -162,6 +162,9 @@ impl<'a> Replay<'a> {
             reads.push(async move {
                 match record {
                     StoredRecord::Inline(record) => Ok(RecordSummary::Loaded(record)),
+                    StoredRecord::Blob(BlobReference { key_hash: Some(hash), .. }) => {
+                        Ok(RecordSummary::Deferred(hash))
+                    }
                     // Only the whole blob has a checksum, and a damaged key would hide a retry.
                     StoredRecord::Blob(reference) => {
                         let key = get_blob_key(tenant, epoch, position);

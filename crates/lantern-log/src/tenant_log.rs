@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     LogError, Manifest, ManifestState, StoredManifest, Stream,
-    format::{StoredRecord, encode_blob},
+    format::{BlobReference, StoredRecord, encode_blob},
     get_blob_key,
     mutation::Mutation,
     queue::{QueueId, TenantProgress},
@@ -211,8 +211,8 @@ impl TenantLog {
             self.schedule_late_blob_sweeps();
         }
         writer.log.0.counters.lock().blob_count += 1;
-        let record = StoredRecord::Blob(reference);
-        writer.state.lock().queue.resolve_blob(self.0.queue_id, position, record, key_hash);
+        let record = StoredRecord::Blob(BlobReference { key_hash, ..reference });
+        writer.state.lock().queue.resolve_blob(self.0.queue_id, position, record);
         writer.wakeup.notify_one();
     }
 

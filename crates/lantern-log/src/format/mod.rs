@@ -189,7 +189,7 @@ pub fn decode_trim(stream: StreamId, object: &[u8]) -> Result<Slot, DecodeError>
 /// Returns the parts of the blob object for `record`, and the reference that a segment stores.
 pub fn encode_blob(record: Bytes) -> ([Bytes; 2], BlobReference) {
     let checksum = compute_checksum(&record);
-    let reference = BlobReference { length: record.len() as u64, checksum };
+    let reference = BlobReference { length: record.len() as u64, checksum, key_hash: None };
     ([encode_envelope(BLOB_FORMAT, checksum).into(), record], reference)
 }
 
@@ -201,7 +201,7 @@ pub fn get_blob_size(reference: BlobReference) -> u64 {
 /// Returns the record in the blob object that `reference` describes.
 pub fn decode_blob(reference: BlobReference, object: &Bytes) -> Result<Bytes, DecodeError> {
     let (record, checksum) = unwrap_payload(BLOB_FORMAT, object)?;
-    if (BlobReference { length: record.len() as u64, checksum }) != reference {
+    if (record.len() as u64, checksum) != (reference.length, reference.checksum) {
         return Err(DecodeError::Misplaced);
     }
     Ok(object.slice_ref(record))

@@ -11,7 +11,7 @@ use super::{
     DecodeError, ENVELOPE_BYTES, Format, compute_checksum, serialize_value, unwrap_payload,
     verify_checksum, wrap_payload,
 };
-use crate::{Slot, StreamId};
+use crate::{KeyHash, Slot, StreamId};
 
 const SEGMENT_FORMAT: Format = Format { name: "segment", magic: *b"LNSG", version: 1 };
 const SEAL_FORMAT: Format = Format { name: "seal", magic: *b"LNSL", version: 1 };
@@ -27,7 +27,12 @@ const BLOB_MARKER: u32 = u32::MAX;
 pub struct BlobReference {
     pub length: u64,
     pub checksum: u32,
+    /// Lets a takeover defer the blob. A segment stores it after its directory, and a pack in its index.
+    pub key_hash: Option<KeyHash>,
 }
+
+/// The index of a batch in its segment, the index of a blob in that batch, and the blob's key hash.
+type BlobHash = (usize, usize, KeyHash);
 
 /// A record as a segment holds it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,6 +79,9 @@ pub struct StoredBatch {
     payload_checksum: u32,
     #[serde(skip)]
     payload: Bytes,
+    /// By record index.
+    #[serde(skip)]
+    blob_hashes: Vec<(usize, KeyHash)>,
 }
 
 impl StoredBatch {
@@ -81,7 +89,14 @@ impl StoredBatch {
     /// keep the other tenants' bytes in memory.
     pub fn decode_records(&self) -> Result<Vec<(Position, StoredRecord)>, DecodeError> {
         verify_checksum(&self.payload, self.payload_checksum)?;
-        decode_records(&self.payload, self.first_position, self.last_position)
+        let mut records = decode_records(&self.payload, self.first_position, self.last_position)?;
+        for &(record_index, hash) in &self.blob_hashes {
+            match records.get_mut(record_index) {
+                Some((_, StoredRecord::Blob(reference))) => reference.key_hash = Some(hash),
+                _ => return Err(DecodeError::Length),
+            }
+        }
+        Ok(records)
     }
 }
 
@@ -122,6 +137,7 @@ fn take_record(payload: &mut Bytes) -> Option<StoredRecord> {
         BLOB_MARKER => Some(StoredRecord::Blob(BlobReference {
             length: payload.try_get_u64_le().ok()?,
             checksum: payload.try_get_u32_le().ok()?,
+            key_hash: None,
         })),
         length => (length as usize <= payload.len())
             .then(|| StoredRecord::Inline(payload.split_to(length as usize))),
@@ -196,7 +212,15 @@ impl SlotObject {
             SlotHeader::Segment { directory_length, directory_checksum, .. } => {
                 let directory = take_bytes(directory_length)?;
                 verify_checksum(&directory, directory_checksum)?;
-                let mut batches: Vec<StoredBatch> = postcard::from_bytes(&directory)?;
+                let (mut batches, trailer): (Vec<StoredBatch>, _) =
+                    postcard::take_from_bytes(&directory)?;
+                if !trailer.is_empty() {
+                    let blob_hashes: Vec<BlobHash> = postcard::from_bytes(trailer)?;
+                    for (batch_index, record_index, hash) in blob_hashes {
+                        let batch = batches.get_mut(batch_index).ok_or(DecodeError::Length)?;
+                        batch.blob_hashes.push((record_index, hash));
+                    }
+                }
                 for batch in &mut batches {
                     batch.payload = take_bytes(batch.payload_length)?;
                 }
@@ -240,7 +264,13 @@ pub fn encode_segment(
     let mut payloads =
         Vec::with_capacity(records.map(StoredRecord::get_encoded_length).sum::<u64>() as usize);
     let mut directory = Vec::with_capacity(batches.len());
+    let mut blob_hashes = Vec::<BlobHash>::new();
     for Batch { tenant, epoch, first_position, records } in batches {
+        for (record_index, record) in records.iter().enumerate() {
+            if let StoredRecord::Blob(BlobReference { key_hash: Some(hash), .. }) = record {
+                blob_hashes.push((directory.len(), record_index, *hash));
+            }
+        }
         let payload_start = payloads.len();
         encode_records(&records, &mut payloads);
         let payload = &payloads[payload_start..];
@@ -252,9 +282,13 @@ pub fn encode_segment(
             payload_length: payload.len() as u32,
             payload_checksum: compute_checksum(payload),
             payload: Bytes::new(),
+            blob_hashes: Vec::new(),
         });
     }
-    let directory = serialize_value(&directory);
+    let mut directory = serialize_value(&directory);
+    if !blob_hashes.is_empty() {
+        directory.extend(serialize_value(&blob_hashes));
+    }
     let mut head = encode_header(SEGMENT_FORMAT, stream, slot, first_unconfirmed_slot, &directory);
     head.put_slice(&directory);
     [head.into(), payloads.into()]

@@ -1,15 +1,12 @@
 //! Decides what a pack holds. This is a state machine without I/O.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::Range,
-};
+use std::{collections::VecDeque, ops::Range};
 
 use lantern_api::Position;
 use lantern_threshold::Threshold;
 
 use crate::{
-    KeyHash, KeyHasher, Slot,
+    KeyHasher, Slot,
     format::{Fragment, StoredRecord},
 };
 
@@ -32,8 +29,6 @@ pub(crate) struct PackQueue {
     fragments: VecDeque<Fragment>,
     /// The batches that a pack may still copy. The memtable keeps the same buffers.
     batches: VecDeque<(Fragment, Vec<StoredRecord>)>,
-    /// The key hashes of the blobs that are in no batch yet.
-    pub(crate) blob_hashes: BTreeMap<Position, KeyHash>,
 }
 
 impl PackQueue {
@@ -44,18 +39,17 @@ impl PackQueue {
         records: &[StoredRecord],
         hash_key: KeyHasher,
     ) {
-        let hash_record = |(record, position): (&StoredRecord, u64)| match record {
+        let hash_record = |record: &StoredRecord| match record {
             StoredRecord::Inline(record) => hash_key(record),
-            StoredRecord::Blob(_) => self.blob_hashes.remove(&Position(position)),
+            StoredRecord::Blob(reference) => reference.key_hash,
         };
-        let key_hashes = Vec::from_iter(records.iter().zip(first_position.0..).map(hash_record));
         let fragment = Fragment {
             slots: slot..slot + 1,
             first_position,
             last_position: Position(first_position.0 + records.len() as u64 - 1),
             payload_length: records.iter().map(StoredRecord::get_encoded_length).sum(),
             location: None,
-            key_hashes: key_hashes.into_iter().collect(),
+            key_hashes: records.iter().map(hash_record).collect(),
         };
         self.batches.push_back((fragment, records.to_vec()));
     }

@@ -18,8 +18,9 @@ fn get_stream() -> StreamId {
 fn generate_batch() -> impl Strategy<Value = Batch> {
     let record = prop_oneof![
         vec(any::<u8>(), 0..40).prop_map(|bytes| StoredRecord::Inline(bytes.into())),
-        any::<(u64, u32)>()
-            .prop_map(|(length, checksum)| StoredRecord::Blob(BlobReference { length, checksum })),
+        any::<(u64, u32, Option<[u8; 4]>)>().prop_map(|(length, checksum, key_hash)| {
+            StoredRecord::Blob(BlobReference { length, checksum, key_hash })
+        }),
     ];
     ("[a-z]{1,9}", any::<u64>(), 1..u64::MAX / 2, vec(record, 1..5)).prop_map(
         |(name, epoch, position, records)| Batch {

@@ -301,3 +301,35 @@ async fn tenant_does_not_open_with_a_key_hash_from_a_damaged_blob() {
         assert_eq!(matches!(result, Ok(Ok(_))), !is_damaged);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn segment_gives_the_key_hashes_of_its_blobs_and_the_download_finds_their_damage() {
+    for is_damaged in [false, true] {
+        let bucket = MemoryBucket::default();
+        let hash_key = |record: &[u8]| record.first_chunk().copied();
+        let options = LogOptions { hash_key, ..LogOptions::default() };
+        let [old, new] = [1, 2].map(|id| TestNode::start(&bucket, id, options.clone()));
+        old.log.enable_blob_hashes(|| true);
+        let log = old.create_tenant("t").await;
+        commit_texts(&log, &[&"x".repeat(1 << 20), "small", &"y".repeat(1 << 20)]).await;
+        let mut blob = bucket.inspect_object("blobs/t/1-3").unwrap().to_vec();
+        blob[12] ^= u8::from(is_damaged);
+        bucket.overwrite_object("blobs/t/1-3", Some(blob.into()));
+        bucket.set_profile(FaultProfile { link_bytes_per_second: 1e5, ..FaultProfile::STANDARD });
+        let mut recovered = new.claim("t").await.recover_or_defer().await.unwrap();
+        let deferred = recovered.deferred_records.take().unwrap();
+        let hashes = deferred.summaries.iter().map(|summary| match summary {
+            lantern_log::RecordSummary::Deferred(hash) => Some(*hash),
+            lantern_log::RecordSummary::Loaded(_) => None,
+        });
+        assert_eq!(Vec::from_iter(hashes), [Some(*b"xxxx"), None, Some(*b"yyyy")]);
+        let log = recovered.open(&new.stream).await.unwrap();
+        let record_count = deferred.wait_for_download(&log).await.map(|records| records.len());
+        assert_eq!(record_count.ok(), (!is_damaged).then_some(3));
+        bucket.set_profile(FaultProfile::STANDARD);
+        let successor = TestNode::start(&bucket, 3, options);
+        let error = successor.claim("t").await.recover_or_defer().await.err();
+        let is_corrupt = matches!(error, Some(lantern_log::LogError::Corruption { .. }));
+        assert_eq!(is_corrupt, is_damaged, "{error:?}");
+    }
+}

@@ -3,7 +3,6 @@
 use lantern_api::TenantOperation::*;
 use serde_json::json;
 
-use crate::harness::sleep_seconds;
 use crate::slow_link::{MAX_OUTAGE, SlowLinkCluster, create_blind_write, create_reading_write};
 use crate::tail_bound::create_large_key_table;
 
@@ -35,24 +34,6 @@ async fn takeover_near_the_storage_quota_reads_no_patched_rows() {
     fixture.commit_operations([patch]).await;
     fixture.call_each_tenant(Checkpoint, json!({})).await;
     fixture.limit_links(3).await;
-    fixture.cluster.kill_node(0);
-    let outage = fixture.measure_outage(create_blind_write()).await;
-    assert!(outage < MAX_OUTAGE, "known issue: the outage was {outage:?}");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
-async fn blind_write_passes_retained_blobs_with_large_patches() {
-    let mut fixture = SlowLinkCluster::start(1, 3600).await;
-    // The link is slower than the tail bound assumes.
-    fixture.cluster.options.min_link_bytes_per_second *= 25.0;
-    fixture.limit_links(3).await;
-    for index in 0..10 {
-        let set = json!({"note": fixture.create_random_text(400_000)});
-        let patch = json!({"op": "patch", "id": index.to_string(), "set": set, "create": true});
-        fixture.commit_operations([patch]).await;
-        sleep_seconds(1).await;
-    }
     fixture.cluster.kill_node(0);
     let outage = fixture.measure_outage(create_blind_write()).await;
     assert!(outage < MAX_OUTAGE, "known issue: the outage was {outage:?}");

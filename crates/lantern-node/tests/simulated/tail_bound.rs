@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::harness::sleep_seconds;
-use crate::slow_link::{MAX_OUTAGE, SlowLinkCluster, create_reading_write};
+use crate::slow_link::{MAX_OUTAGE, SlowLinkCluster, create_blind_write, create_reading_write};
 
 /// Returns a tenant whose key table takes 24 s to download, and upserts of scattered rows of it.
 pub async fn create_large_key_table() -> (SlowLinkCluster, Vec<Value>) {
@@ -93,5 +93,22 @@ async fn tail_of_distinct_rows_is_short_enough_for_a_restart_of_all_nodes() {
     let start_time = tokio::time::Instant::now();
     fixture.cluster.start_nodes(0..6).await;
     let outage = start_time.elapsed() + fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn blind_write_passes_retained_blobs_with_large_patches() {
+    let mut fixture = SlowLinkCluster::start(1, 3600).await;
+    // The link is slower than the tail bound assumes.
+    fixture.cluster.options.min_link_bytes_per_second *= 25.0;
+    fixture.limit_links(3).await;
+    for index in 0..10 {
+        let set = json!({"note": fixture.create_random_text(400_000)});
+        let patch = json!({"op": "patch", "id": index.to_string(), "set": set, "create": true});
+        fixture.commit_operations([patch]).await;
+        sleep_seconds(1).await;
+    }
+    fixture.cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_blind_write()).await;
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
