@@ -15,6 +15,7 @@ mod edges;
 mod error;
 mod field_cache;
 mod field_section;
+mod field_sizes;
 mod in_place;
 mod keys;
 mod memory_part;
@@ -46,6 +47,7 @@ pub use edges::{
     EdgeScan, EdgeScanner,
 };
 pub use error::RunError;
+pub use field_sizes::{FieldSizeCache, FieldSizes};
 pub use keys::IdBatch;
 pub use lantern_cache::ReadOptions;
 pub use lantern_index::codec::DecodeError;

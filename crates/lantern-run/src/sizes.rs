@@ -4,8 +4,8 @@
 //! section_header = row_bytes:varint* edge_bytes:varint*      by ordinal; edges in outgoing order
 //! ```
 //!
-//! Rows are read only where the section cannot give their size: those with overlay entries, and the
-//! dead rows of a run that lacks the section.
+//! Rows are read only where the section cannot give their size: those with patches of unmeasured
+//! fields, and the dead rows of a run that lacks the section.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -19,9 +19,11 @@ use lantern_threshold::Threshold;
 use roaring::RoaringBitmap;
 
 use crate::edges::count_logical_bytes;
+use crate::field_sizes::PatchedFields;
 use crate::rows::read_stored_rows;
 use crate::{
-    OverlayEntry, PartData, QUERY_READ_OPTIONS, Run, RunError, Section, SectionId, VectorField,
+    FieldSizeCache, FieldSizes, PartData, QUERY_READ_OPTIONS, Row, Run, RunError, Section,
+    SectionId, VectorField,
 };
 
 /// The decompressed rows of one batch of [`Run::split_into_batches`].
@@ -32,6 +34,8 @@ const ROW_OVERHEAD_BYTES: usize = 1024;
 /// otherwise a sample of them.
 const MAX_ESTIMATE_BATCH_COUNT: usize = 4;
 const SAMPLE_ROW_COUNT: usize = 128;
+const MEASUREMENT_READ_OPTIONS: ReadOptions =
+    ReadOptions { retain_in_memory: false, ..QUERY_READ_OPTIONS };
 
 /// How many of the rows of unknown size a measurement reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,17 +50,9 @@ pub enum SizePrecision {
 struct EntrySizes {
     /// Of the rows and then the edges; empty if the run lacks the section.
     sizes: Vec<u32>,
-    measurements: tokio::sync::Mutex<RowMeasurements>,
+    /// If the run lacks the section, the size of each dead row that has been read, and otherwise 0.
+    measurements: tokio::sync::Mutex<Vec<u32>>,
     measurement_bytes: AtomicUsize,
-}
-
-/// The sizes of the rows that have been read, shared by all snapshots that have the run.
-#[derive(Default)]
-struct RowMeasurements {
-    /// The overlay under which `sizes` are valid.
-    overlay_entries: Vec<OverlayEntry>,
-    /// By ordinal, the size as stored and after the patches; zeros if the row is not measured.
-    sizes: Vec<[u32; 2]>,
 }
 
 impl Section for EntrySizes {
@@ -79,6 +75,7 @@ impl PartData {
     pub async fn measure_live_rows(
         &self,
         dead_rows: &FixedBitSet,
+        field_sizes: &FieldSizeCache,
         vector_fields: &[VectorField],
         precision: SizePrecision,
     ) -> Result<u64, RunError> {
@@ -89,13 +86,15 @@ impl PartData {
                 -(sizes.sum::<usize>() as i64)
             }
             Self::Run(_) if dead_rows.is_full() => return Ok(0),
-            Self::Run(run)
-                if dead_rows.is_clear() && run.get_overlay().get_entries().is_empty() =>
-            {
-                0
-            }
             Self::Run(run) => {
-                Box::pin(run.measure_row_changes(dead_rows, vector_fields, precision)).await?
+                let dead_bytes = match dead_rows.is_clear() {
+                    true => 0,
+                    false => {
+                        Box::pin(run.measure_dead_rows(dead_rows, vector_fields, precision)).await?
+                    }
+                };
+                Box::pin(run.measure_patches(dead_rows, field_sizes, precision)).await?
+                    - dead_bytes as i64
             }
         };
         Ok(self.get_summary().logical_size.row_bytes.saturating_add_signed(change))
@@ -169,84 +168,103 @@ impl Run {
         Ok(ordinals.split_inclusive(ends_batch).collect())
     }
 
-    /// Returns what `dead_rows` and the overlay add to the size of the stored rows.
-    async fn measure_row_changes(
+    /// Returns the stored size of `dead_rows`, or a lower bound for [`SizePrecision::UpperBound`].
+    async fn measure_dead_rows(
         &self,
         dead_rows: &FixedBitSet,
         vector_fields: &[VectorField],
         precision: SizePrecision,
-    ) -> Result<i64, RunError> {
-        let (section, overlay) = (self.load_sizes(QUERY_READ_OPTIONS).await?, self.get_overlay());
-        let dead_sizes = dead_rows.ones().filter_map(|ordinal| section.sizes.get(ordinal));
-        let known_change = -dead_sizes.map(|&size| i64::from(size)).sum::<i64>();
-        if precision == SizePrecision::UpperBound {
-            return Ok(known_change + overlay.compute_size().max_growth_bytes as i64);
+    ) -> Result<u64, RunError> {
+        let section = self.load_sizes(QUERY_READ_OPTIONS).await?;
+        if !section.sizes.is_empty() || precision == SizePrecision::UpperBound {
+            let sizes = dead_rows.ones().filter_map(|ordinal| section.sizes.get(ordinal));
+            return Ok(sizes.copied().map(u64::from).sum());
         }
-        let mut unknown_rows = FixedBitSet::with_capacity(dead_rows.len());
-        for entry in overlay.get_entries() {
-            unknown_rows.extend(entry.ordinals.iter().map(|ordinal| ordinal as usize));
-        }
-        match section.sizes.is_empty() {
-            true => unknown_rows.union_with(dead_rows),
-            false => unknown_rows.difference_with(dead_rows),
-        }
-        if unknown_rows.is_clear() {
-            return Ok(known_change);
-        }
-
         let _section = CriticalSection::enter();
-        let RowMeasurements { overlay_entries, sizes } = &mut *section.measurements.lock().await;
-        sizes.resize(dead_rows.len(), [0; 2]);
+        let sizes = &mut *section.measurements.lock().await;
+        sizes.resize(dead_rows.len(), 0);
         section.measurement_bytes.store(size_of_val(&**sizes), Relaxed);
-        for ordinal in overlay.find_changed_rows(overlay_entries) {
-            sizes[ordinal as usize] = [0; 2];
-        }
-        *overlay_entries = overlay.get_entries().to_vec();
         let (unmeasured, measured): (Vec<u32>, Vec<u32>) =
-            (unknown_rows.ones().map(|ordinal| ordinal as u32))
-                .partition(|&ordinal| sizes[ordinal as usize] == [0; 2]);
-        let batch_count = self.split_into_batches(&unmeasured, QUERY_READ_OPTIONS).await?.len();
-        let sample = match precision {
-            SizePrecision::Estimate if batch_count > MAX_ESTIMATE_BATCH_COUNT => {
-                select_sample(&unmeasured)
-            }
-            _ => unmeasured.clone(),
-        };
-        self.read_row_sizes(&sample, vector_fields, sizes).await?;
-        let sum_changes = |ordinals: &[u32]| -> i64 {
-            let get_change = |&ordinal: &u32| {
-                let [stored_bytes, patched_bytes] = sizes[ordinal as usize].map(i64::from);
-                i64::from(!dead_rows.contains(ordinal as usize)) * patched_bytes - stored_bytes
+            (dead_rows.ones().map(|ordinal| ordinal as u32))
+                .partition(|&ordinal| sizes[ordinal as usize] == 0);
+        let sample = self.select_rows_to_read(&unmeasured, precision).await?;
+        for batch in self.split_into_batches(&sample, MEASUREMENT_READ_OPTIONS).await? {
+            let record_row = |ordinal, row: Row| {
+                sizes[ordinal as usize] = row.get_byte_count() as u32;
+                Ok(())
             };
-            ordinals.iter().map(get_change).sum()
+            self.visit_stored_rows(batch, vector_fields, record_row).await?;
+        }
+        let sum_sizes = |ordinals: &[u32]| -> u64 {
+            ordinals.iter().map(|&ordinal| u64::from(sizes[ordinal as usize])).sum()
         };
-        Ok(known_change
-            + sum_changes(&measured)
-            + sum_changes(&sample) * unmeasured.len() as i64 / sample.len().max(1) as i64)
+        Ok(sum_sizes(&measured)
+            + sum_sizes(&sample) * unmeasured.len() as u64 / sample.len().max(1) as u64)
     }
 
-    /// Sets the entries of `ordinals` in [`RowMeasurements::sizes`].
-    async fn read_row_sizes(
+    /// Returns what the overlay adds to the size of the rows outside `dead_rows`.
+    pub async fn measure_patches(
         &self,
-        ordinals: &[u32],
-        vector_fields: &[VectorField],
-        sizes: &mut [[u32; 2]],
-    ) -> Result<(), RunError> {
-        let options = ReadOptions { retain_in_memory: false, ..QUERY_READ_OPTIONS };
-        for batch in self.split_into_batches(ordinals, options).await? {
-            let (rows, _reservation) =
-                read_stored_rows(self, batch, vector_fields, options).await?;
-            for (row, &ordinal) in rows.into_iter().zip(batch) {
-                let measure_row = || {
-                    let row = row.decompress_row(&[], vector_fields)?;
-                    let stored_bytes = row.get_byte_count() as u32;
-                    let row = self.get_overlay().patch_row(ordinal, row)?;
-                    Ok([stored_bytes, row.get_byte_count() as u32])
-                };
-                sizes[ordinal as usize] =
-                    measure_row().map_err(|cause| self.report_corruption(cause))?;
-                yield_if_due().await;
+        dead_rows: &FixedBitSet,
+        cache: &FieldSizeCache,
+        precision: SizePrecision,
+    ) -> Result<i64, RunError> {
+        if self.get_overlay().get_entries().is_empty() {
+            return Ok(0);
+        }
+        let words = dead_rows.as_slice().iter();
+        let dead_bits = Vec::from_iter(words.flat_map(|word| word.to_le_bytes()));
+        let dead_rows = RoaringBitmap::from_lsb0_bytes(0, &dead_bits);
+        let (patched, sizes) =
+            (PatchedFields::new(self.get_overlay(), &dead_rows), cache.get_measured());
+        if precision == SizePrecision::UpperBound || sizes.find_unmeasured_rows(&patched).is_empty()
+        {
+            return Ok(sizes.compute_growth(&patched));
+        }
+
+        let _guard = (CriticalSection::enter(), cache.read_lock.lock().await);
+        let mut sizes = FieldSizes::clone(&cache.get_measured());
+        sizes.add_names(&patched);
+        let (max_growth, unmeasured) =
+            (sizes.compute_growth(&patched), Vec::from_iter(sizes.find_unmeasured_rows(&patched)));
+        let sample = self.select_rows_to_read(&unmeasured, precision).await?;
+        for batch in self.split_into_batches(&sample, MEASUREMENT_READ_OPTIONS).await? {
+            let record_row = |ordinal, row: Row| sizes.record_row(ordinal, &row.fields);
+            self.visit_stored_rows(batch, &[], record_row).await?;
+            // The retry of a request that has timed out continues from here.
+            cache.set_measured(sizes.clone());
+        }
+        let replaced_bytes = max_growth - sizes.compute_growth(&patched);
+        Ok(max_growth - replaced_bytes * unmeasured.len() as i64 / sample.len().max(1) as i64)
+    }
+
+    async fn select_rows_to_read(
+        &self,
+        unmeasured: &[u32],
+        precision: SizePrecision,
+    ) -> Result<Vec<u32>, RunError> {
+        let batch_count = self.split_into_batches(unmeasured, QUERY_READ_OPTIONS).await?.len();
+        Ok(match precision {
+            SizePrecision::Estimate if batch_count > MAX_ESTIMATE_BATCH_COUNT => {
+                select_sample(unmeasured)
             }
+            _ => unmeasured.to_vec(),
+        })
+    }
+
+    /// Calls `visit` for each row of `batch`, without its patches and with its dropped fields.
+    async fn visit_stored_rows(
+        &self,
+        batch: &[u32],
+        vector_fields: &[VectorField],
+        mut visit: impl FnMut(u32, Row) -> Result<(), DecodeError>,
+    ) -> Result<(), RunError> {
+        let (rows, _reservation) =
+            read_stored_rows(self, batch, vector_fields, MEASUREMENT_READ_OPTIONS).await?;
+        for (row, &ordinal) in rows.into_iter().zip(batch) {
+            (row.decompress_row(&[], vector_fields).and_then(|row| visit(ordinal, row)))
+                .map_err(|cause| self.report_corruption(cause))?;
+            yield_if_due().await;
         }
         Ok(())
     }

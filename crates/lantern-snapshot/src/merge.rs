@@ -38,7 +38,7 @@ pub struct MergeOutput {
     input_ids: Vec<PartId>,
     inputs: Vec<BuildInput>,
     maps: Arc<OrdinalMaps>,
-    part: Option<Part>,
+    pub(crate) part: Option<Part>,
     request_part: Option<Part>,
     request_horizon_ms: Option<u64>,
 }

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use fixedbitset::FixedBitSet;
 use lantern_bucket::Priority;
 use lantern_run::{
-    BuildInput, CompactString, DeadEdges, EdgePattern, FilterUse, IdBatch, OverlaySize, PartData,
-    PartSummary, QUERY_READ_OPTIONS, ReadOptions, RunError,
+    BuildInput, CompactString, DeadEdges, EdgePattern, FieldSizeCache, FilterUse, IdBatch,
+    OverlaySize, PartData, PartSummary, QUERY_READ_OPTIONS, ReadOptions, RunError,
 };
 use lantern_scheduler::CriticalSection;
 
@@ -51,6 +51,7 @@ pub struct PartStatistics {
 pub(crate) struct SharedPartState {
     pub is_reserved: AtomicBool,
     pub dead_edge_count: AtomicU64,
+    pub field_sizes: FieldSizeCache,
     /// Where the cache keeps the neighbor hints of each direction.
     pub hint_namespaces: [OnceLock<u64>; 2],
     /// Lets concurrent readers wait for one resolution of edge deletions instead of repeating it.

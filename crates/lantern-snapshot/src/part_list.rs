@@ -247,6 +247,7 @@ impl<'a> PartMetadata<'a> {
         if let Some(run) = self.0.data.get_run() {
             usage.header_bytes += run.get_header_bytes() as u64;
             usage.mark_bytes += run.get_overlay().get_memory_bytes() as u64;
+            usage.mark_bytes += self.0.shared.field_sizes.get_memory_bytes() as u64;
         }
         let dead_edge_count = self.0.shared.dead_edge_count.load(Ordering::Relaxed);
         usage.mark_bytes += u64::from(summary.row_count / 8)

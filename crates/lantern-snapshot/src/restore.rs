@@ -35,6 +35,7 @@ impl Snapshot {
                 let Part { id, data, shared, .. } = state.lineage.create_part(data);
                 let dead_edge_count = source_part.shared.dead_edge_count.load(Ordering::Relaxed);
                 shared.dead_edge_count.store(dead_edge_count, Ordering::Relaxed);
+                shared.field_sizes.load_stored(source_part.shared.field_sizes.get_stored());
                 let mut part = Part { id, shared, ..source_part.clone() };
                 if let PartData::Run(run) = data {
                     part.replace_run(run);

@@ -3,9 +3,12 @@
 //! ```text
 //! marks  = (dead_rows dead_edges dead_incoming_ordinals)* entry*    three bitmaps for each run
 //! entry  = run_index:varint version:varint patch ordinals:bitmap    since version 2
+//!        | run_index:varint 0x00 0x00 length:varint empty_roaring_bitmap field_sizes
 //! bitmap = length:varint portable_roaring_bitmap             no bytes if it is empty
 //! object = one block with the payload: magic:"LMRK" version:u32 marks
 //! ```
+//!
+//! Earlier releases read the second form as an entry without rows, and drop it.
 
 use std::sync::Arc;
 
@@ -15,8 +18,8 @@ use lantern_api::Position;
 use lantern_cache::{BlockRange, ObjectHandle, ReadOptions, finish_block};
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
 use lantern_run::{
-    DeadEdges, OverlayEntry, PatchOverlay, QUERY_READ_OPTIONS, RowPatch, RunError, RunStore,
-    strip_object_prefix,
+    DeadEdges, FieldSizes, OverlayEntry, PatchOverlay, QUERY_READ_OPTIONS, RowPatch, RunError,
+    RunStore, strip_object_prefix,
 };
 use roaring::RoaringBitmap;
 
@@ -24,6 +27,10 @@ use crate::Part;
 use crate::edge_marks::EdgeMarks;
 
 const OBJECT_PREFIX: &[u8; 8] = b"LMRK\x02\0\0\0";
+/// No patch has this version, which marks the entry with a run's [`FieldSizes`].
+const FIELD_SIZES_VERSION: Position = Position(0);
+/// A portable Roaring bitmap without containers.
+const EMPTY_BITMAP: [u8; 8] = [0x3a, 0x30, 0, 0, 0, 0, 0, 0];
 
 /// Returns the verified payload of the marks `object`.
 pub(crate) async fn read_object(
@@ -58,6 +65,15 @@ pub(crate) async fn encode_marks(
             write_varint(&mut output, entry.version.0);
             entry.patch.encode(&mut output);
             encode_bitmap((*entry.ordinals).clone(), &mut output);
+        }
+        let field_sizes = part.shared.field_sizes.get_stored();
+        if !field_sizes.is_empty() {
+            write_varint(&mut output, run_index);
+            write_varint(&mut output, FIELD_SIZES_VERSION.0);
+            RowPatch(Default::default()).encode(&mut output);
+            let mut bytes = EMPTY_BITMAP.to_vec();
+            field_sizes.encode(&mut bytes);
+            write_bytes(&mut output, &bytes);
         }
     }
     Ok(output)
@@ -95,6 +111,12 @@ pub(crate) fn decode_marks(marks: &[u8], parts: &mut [Part]) -> Result<(), Decod
         let run_index = reader.read_varint_u32()? as usize;
         let part = parts.get(run_index).ok_or(DecodeError("overlay entry has no run"))?;
         let (version, patch) = (Position(reader.read_varint()?), RowPatch::decode(reader)?.into());
+        if version == FIELD_SIZES_VERSION {
+            let bytes = reader.read_bytes()?.strip_prefix(&EMPTY_BITMAP);
+            let sizes = FieldSizes::decode(bytes.ok_or(DecodeError("field sizes have rows"))?)?;
+            part.shared.field_sizes.load_stored(sizes.into());
+            continue;
+        }
         let ordinals = Arc::new(decode_bitmap(reader, part.get_row_count())?);
         overlays[run_index].push(OverlayEntry { version, patch, ordinals });
     }
@@ -129,6 +151,13 @@ fn decode_bitmap(reader: &mut Reader, ordinal_count: u32) -> Result<RoaringBitma
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn decoder_of_earlier_releases_finds_no_rows_before_field_sizes() {
+        let mut entry_rows = Vec::new();
+        write_bytes(&mut entry_rows, &[&EMPTY_BITMAP[..], b"field sizes"].concat());
+        assert!(decode_bitmap(&mut Reader::new(&entry_rows), 0).unwrap().is_empty());
+    }
 
     #[test]
     fn newer_object_is_not_corrupt() {

@@ -3,8 +3,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_run::{QUERY_READ_OPTIONS, Row, RunError, SizePrecision};
 
-use crate::Snapshot;
 use crate::part_list::PartMetadata;
+use crate::{MergeOutput, Part, Snapshot};
 
 /// Each measurement of a part's rows may hold one batch of them.
 const MAX_CONCURRENT_PART_COUNT: usize = 4;
@@ -13,6 +13,14 @@ const MAX_CONCURRENT_PART_COUNT: usize = 4;
 pub struct DataUsage {
     pub logical_bytes: u64,
     pub edge_count: u64,
+}
+
+impl Part {
+    async fn measure_patched_fields(&self) -> Result<(), RunError> {
+        let Some(run) = self.data.get_run() else { return Ok(()) };
+        let (sizes, precision) = (&self.shared.field_sizes, SizePrecision::Exact);
+        run.measure_patches(&self.dead_rows, sizes, precision).await.map(drop)
+    }
 }
 
 impl Snapshot {
@@ -32,6 +40,7 @@ impl Snapshot {
         for part in self.load_parts().await? {
             row_measurements.push(part.data.measure_live_rows(
                 &part.dead_rows,
+                &part.shared.field_sizes,
                 vector_fields,
                 precision,
             ));
@@ -53,6 +62,41 @@ impl Snapshot {
             logical_bytes: edges.iter().map(|usage| usage.logical_bytes).chain(row_sizes).sum(),
             edge_count: edges.iter().map(|usage| usage.edge_count).sum(),
         })
+    }
+
+    pub fn has_patched_rows(&self) -> bool {
+        self.0.parts.iterate_metadata().any(|part| part.get_overlay_size().row_count > 0)
+    }
+
+    /// Reads the rows in which an overlay replaces a field of unknown size.
+    pub async fn measure_patched_fields(&self) -> Result<(), RunError> {
+        for part in self.load_parts().await? {
+            part.measure_patched_fields().await?;
+        }
+        Ok(())
+    }
+
+    /// Measures the patches that the run of `merge` would get from this snapshot, and selects the
+    /// sizes for storage.
+    pub async fn measure_merge_output(&self, merge: &MergeOutput) -> Result<(), RunError> {
+        let (snapshot, id) = (self.replace_parts(merge)?, merge.part.as_ref().map(Part::get_id));
+        if let Some(part) = snapshot.load_parts().await?.iter().find(|part| Some(part.id) == id) {
+            part.measure_patched_fields().await?;
+            part.shared.field_sizes.select_for_storage();
+        }
+        Ok(())
+    }
+
+    /// Makes [`Self::encode_state`] include the field sizes that have been measured in this
+    /// snapshot's runs, and returns whether any is new.
+    pub fn select_field_sizes_for_storage(&self) -> bool {
+        let parts = self.0.parts.iterate_metadata();
+        parts.filter(|part| part.get_shared_state().field_sizes.select_for_storage()).count() > 0
+    }
+
+    pub fn has_stored_field_sizes(&self) -> bool {
+        let mut parts = self.0.parts.iterate_metadata();
+        parts.any(|part| !part.get_shared_state().field_sizes.get_stored().is_empty())
     }
 
     /// Estimates the sum of `measure_row` over the rows of all memory parts, from a sample of each.

@@ -3,6 +3,7 @@
 //! A merge of runs reads the checkpoint's snapshot, not the applied one. Its result is then valid
 //! at the checkpoint position, so it can be published at once, and at every later position.
 
+mod field_sizes;
 mod indexing;
 mod release;
 
@@ -225,7 +226,10 @@ impl Maintenance {
         let merges =
             [self.checkpointer.write_run(&view, part_ids, key, Priority::Background).await?];
         drop(view);
+        self.measure_merge_output(&merges[0]).await;
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+        // This reads only the rows that were patched meanwhile.
+        self.measure_merge_output(&merges[0]).await;
         let view = checkpoint.get_view().clone();
         self.checkpointer.install_merges(&mut checkpoint, view, &merges).await?;
         drop(merges);

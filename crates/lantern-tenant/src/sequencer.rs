@@ -15,7 +15,7 @@ mod schema_change;
 mod settings;
 mod storage_quota;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -145,6 +145,9 @@ pub(crate) struct Sequencer {
     /// Shared by each append; exclusive for a transaction that must not be overtaken.
     append_gate: AppendGate,
     size_bound: parking_lot::Mutex<SizeBound>,
+    measurement_job: Job,
+    /// Whether there may be bulk patches that no run of `measurement_job` has covered.
+    has_new_patches: AtomicBool,
     load_fence: parking_lot::Mutex<LoadFence>,
 }
 
@@ -160,6 +163,8 @@ impl Sequencer {
         let append_gate = AppendGate::new(scope.get_runtime().clone());
         Arc::new(Self {
             indexing: Indexing::new(&scope),
+            measurement_job: Job::new("FieldSizes", &scope),
+            has_new_patches: true.into(),
             scope,
             log,
             head,
@@ -335,10 +340,13 @@ impl Sequencer {
                         is_after_checkpoint = true;
                         continue;
                     };
-                    if start_time
-                        .is_some_and(|time| runtime.now() >= time + MIN_REVALIDATED_EVALUATION_TIME)
-                        && matches!(outcome, RequestOutcome::Committed { .. })
-                    {
+                    let is_slow = start_time.is_some_and(|time| {
+                        runtime.now() >= time + MIN_REVALIDATED_EVALUATION_TIME
+                    });
+                    if start_time.is_some() {
+                        self.store_patch_sizes(request, &record).boxed().await?;
+                    }
+                    if is_slow && matches!(outcome, RequestOutcome::Committed { .. }) {
                         exclusive_guard =
                             self.revalidate_reads(request, &record, &mut reads).boxed().await?;
                     }
@@ -590,9 +598,10 @@ impl Sequencer {
         })?;
         let position = self.log.append(record.clone())?;
         state
-            .add_measured_record(record, size, request_key)
+            .add_measured_record(record.clone(), size, request_key)
             .expect("this process has encoded the record");
         drop(reservation);
+        self.start_patch_measurement_if_due(state, &record, is_request);
 
         let options = self.scope.get_options();
         if state.get_backlog_bytes() >= options.checkpoint_bytes

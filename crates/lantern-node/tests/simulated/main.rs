@@ -19,6 +19,7 @@ mod overload;
 mod partial_faults;
 mod pins;
 mod placement;
+mod quota_takeover;
 mod quotas;
 mod readers;
 mod request_budget;

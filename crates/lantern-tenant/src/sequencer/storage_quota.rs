@@ -2,8 +2,13 @@
 //!
 //! A record adds at most its expanded size, so an upper bound decides all commits that are not near
 //! the quota. The others are applied to a private copy of the head and measured exactly.
+//!
+//! That reads the rows of bulk patches once. The manifest keeps the result, so a successor reads none.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{
+    cmp::Reverse,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use lantern_api::{ApiError, CommitRequest, Operation, SettingKey};
@@ -11,10 +16,24 @@ use lantern_run::SizePrecision;
 use lantern_scheduler::{Class, TaskSize};
 
 use super::Sequencer;
-use crate::{error::Result, head::HeadState, record::measure_expanded_record, view::View};
+use crate::{
+    error::{Result, verify_corruption},
+    head::HeadState,
+    record::measure_expanded_record,
+    view::View,
+};
 
 /// Indexing in place adds 4 bytes, without any record, for each component of at least 2 bytes of JSON.
 const MAX_INDEXING_GROWTH_FACTOR: u64 = 3;
+
+/// When the upper bound exceeds this percentage of the quota, the owner tightens it in the background.
+const MEASUREMENT_START_PERCENT: u64 = 90;
+/// It reads the patched rows unless the dead rows alone take the bound below this percentage.
+const MEASUREMENT_END_PERCENT: u64 = 80;
+
+fn has_bulk_patch(record: &[u8]) -> bool {
+    measure_expanded_record(record) > record.len() as u64
+}
 
 /// An upper bound on the logical size. The least one is the tightest of the newest schema.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +54,12 @@ pub(super) struct Growth {
     record_bytes: u64,
     old_bytes: u64,
     new_bytes: u64,
+}
+
+impl Growth {
+    fn exceeds_quota(&self, quota: u64) -> bool {
+        self.new_bytes > self.old_bytes.max(quota)
+    }
 }
 
 pub(super) enum StorageVerdict {
@@ -93,10 +118,10 @@ impl Sequencer {
         let Some(quota) = self.find_quota_to_check(state, request, record) else {
             return StorageVerdict::Fits;
         };
-        let Some(Growth { record_bytes, old_bytes, new_bytes }) = growth else {
+        let Some(growth @ Growth { record_bytes, old_bytes, new_bytes }) = growth else {
             return StorageVerdict::Unmeasured;
         };
-        if new_bytes > old_bytes.max(quota) {
+        if growth.exceeds_quota(quota) {
             let message = format!(
                 "the commit would raise the tenant's size from {old_bytes} to {new_bytes} bytes, \
                  above its quota logical_bytes of {quota}"
@@ -137,5 +162,74 @@ impl Sequencer {
             Ok(Some(Growth { record_bytes, old_bytes, new_bytes: usage.logical_bytes }))
         };
         self.scope.spawn_request_task(class, TaskSize::Unbounded, measure).await
+    }
+
+    /// If only a measurement admits the bulk patch in `record`, makes it and stores its result. That
+    /// precedes the append, so no successor finds the record without the sizes.
+    pub(super) async fn store_patch_sizes(
+        self: &Arc<Self>,
+        request: &CommitRequest,
+        record: &Bytes,
+    ) -> Result<()> {
+        let quota = self.find_quota_to_check(&self.head.lock_state(), request, record);
+        let Some(quota) = quota else { return Ok(()) };
+        if has_bulk_patch(record) && self.maintenance.may_store_field_sizes() {
+            let growth = self.measure_growth(record.clone(), quota, Class::Commit).await?;
+            if !growth.is_some_and(|growth| growth.exceeds_quota(quota)) {
+                self.maintenance.store_field_sizes().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Measures the bulk patches that the upper bound has admitted, before a commit has to wait for
+    /// that. `record` is the last one of `state`.
+    pub(super) fn start_patch_measurement_if_due(
+        self: &Arc<Self>,
+        state: &HeadState,
+        record: &[u8],
+        is_request: bool,
+    ) {
+        if state.get_schema().get_setting(SettingKey::LogicalBytes).is_none() {
+            return;
+        }
+        // A schema record may set the quota after patches.
+        if !is_request || has_bulk_patch(record) {
+            self.has_new_patches.store(true, Relaxed);
+        }
+        if self.has_new_patches.load(Relaxed)
+            && self.may_exceed_percentage(state, MEASUREMENT_START_PERCENT)
+            && self.maintenance.may_store_field_sizes()
+        {
+            self.has_new_patches.store(false, Relaxed);
+            self.measurement_job.start_or_repeat(self, |sequencer| async move {
+                let measure = sequencer.clone().measure_patches();
+                let task = sequencer.scope.spawn_task(Class::Checkpoint, measure).abort_on_drop();
+                verify_corruption(&sequencer.log, task.await).await
+            });
+        }
+    }
+
+    fn may_exceed_percentage(&self, state: &HeadState, percentage: u64) -> bool {
+        let quota = state.get_schema().get_setting(SettingKey::LogicalBytes);
+        let max_bytes = self.compute_max_size(state, &[]);
+        quota.is_some_and(|quota| max_bytes > quota / 100 * percentage)
+    }
+
+    async fn measure_patches(self: Arc<Self>) -> Result<()> {
+        self.log.wait_confirmed(self.log.get_last_position()).await?;
+        let view = self.replica.apply_confirmed().await?;
+        if !view.snapshot.has_patched_rows() {
+            return Ok(());
+        }
+        let usage = view.snapshot.measure_usage_with(SizePrecision::UpperBound).await?;
+        self.record_size_bound(&view, usage.logical_bytes);
+        if self.may_exceed_percentage(&self.head.lock_state(), MEASUREMENT_END_PERCENT) {
+            view.snapshot.measure_patched_fields().await?;
+        } else {
+            self.has_new_patches.store(true, Relaxed);
+        }
+        // Sizes that only this owner knows may be what lowers its bound.
+        self.maintenance.store_field_sizes().await
     }
 }

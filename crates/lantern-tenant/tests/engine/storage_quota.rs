@@ -104,6 +104,38 @@ async fn bulk_patches_count_with_their_net_growth() {
     assert_eq!(read_exact_bytes(owner).await, expected_bytes);
 }
 
+#[tokio::test(start_paused = true)]
+async fn stored_field_sizes_stay_exact_after_later_writes_and_takeovers() {
+    for drops_field in [false, true] {
+        let options =
+            TenantOptions { max_inline_merge_bytes: 0, max_merge_count: 0, ..Default::default() };
+        let mut owner = Owner::create_with_write_version(options, 4).await;
+        let create_row = |index: usize| {
+            upsert(&index.to_string(), json!({"n": index, "groups": vec![1; index % 7]}))
+        };
+        owner.commit((0..900).map(create_row).collect()).await;
+        owner.tenant.checkpoint().await.unwrap();
+        set_quota(&owner, read_logical_bytes(&owner).await).await;
+        let filter = json!({"n": {"$gte": 600}});
+        for operations in [
+            set_groups(json!({"n": {"$lt": 600}}), json!([1, 2])),
+            set_groups(json!({"n": {"$gte": 300}}), json!([])),
+            json!([{"op": "patch_where", "filter": filter, "unset": ["n", "groups"]}]),
+            json!([{"op": "delete", "id": "6"}, upsert("305", json!({}))]),
+        ] {
+            let growth = set_groups(json!({"n": {"$gte": 0}}), json!(vec![1; 40]));
+            let error = get_api_error(owner.send(json!({"operations": growth})).await);
+            assert_eq!((error.code, error.outcome), (ErrorCode::LimitExceeded, Outcome::Refused));
+            owner.commit(operations).await;
+            owner = owner.take_over().await;
+        }
+        if drops_field {
+            owner.tenant.drop_field("groups").await.unwrap();
+        }
+        read_exact_bytes(owner).await;
+    }
+}
+
 /// Writes 100 rows whose array takes 512 bytes as JSON and 1,024 bytes as a vector.
 async fn write_arrays(owner: &Owner) {
     let create_row = |index: usize| upsert(&index.to_string(), json!({"vector": vec![1; 256]}));
