@@ -13,12 +13,16 @@ use lantern_log::SegmentCopies;
 use lantern_node::{Layout, NodeOptions};
 use lantern_runtime::{Runtime, ThreadPools};
 use lantern_server::{Server, ServerOptions, TlsFiles};
+use tracing_appender::non_blocking::NonBlockingBuilder;
 use tracing_subscriber::EnvFilter;
 
 use crate::process::{ignore_file_size_signal, listen_for_interrupt, listen_for_termination};
 
 /// Below this, the buffers of one build do not fit beside the memtables and the cache.
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(128);
+
+/// Further lines are discarded until standard error accepts these.
+const MAX_BUFFERED_LOG_LINE_COUNT: usize = 16_384;
 
 #[derive(Args)]
 pub struct ServeArguments {
@@ -193,10 +197,12 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
         "--no-auth and --auth-keys exclude each other"
     );
     let filter = EnvFilter::try_new(&arguments.log).context("invalid --log")?;
+    // A reader that blocks standard error must not block the threads that log.
+    let (log_writer, _flush_guard) = NonBlockingBuilder::default()
+        .buffered_lines_limit(MAX_BUFFERED_LOG_LINE_COUNT)
+        .finish(std::io::stderr());
     (tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter))
-        .with_writer(std::io::stderr)
-        // It would report a failed write with `eprintln!`, which then panics.
-        .log_internal_errors(false)
+        .with_writer(log_writer)
         .init();
 
     let overrides = arguments.dedicated_tenants.into_iter().map(|name| (name, Layout::Dedicated));

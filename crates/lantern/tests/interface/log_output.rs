@@ -1,5 +1,7 @@
 //! A node whose output cannot be written, as on a full disk.
 
+use std::{io::Write, os::fd::OwnedFd, os::unix::net::UnixStream, process::Stdio};
+
 use serde_json::Value;
 
 use crate::harness::{TestCluster, create_command};
@@ -7,19 +9,34 @@ use crate::support::wait_until;
 
 #[tokio::test]
 async fn node_with_closed_output_pipes_serves_after_a_failure() {
+    check_node_serves_after_a_failure(create_closed_pipe()).await;
+}
+
+#[tokio::test]
+async fn node_with_a_blocked_log_reader_serves_after_a_failure() {
+    let (_reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(b"\n").is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    check_node_serves_after_a_failure(OwnedFd::from(writer).into()).await;
+}
+
+fn create_closed_pipe() -> Stdio {
+    std::io::pipe().unwrap().1.into()
+}
+
+async fn check_node_serves_after_a_failure(standard_error: Stdio) {
     let mut cluster = TestCluster::start().await;
     let bucket = cluster.processes.get_bucket();
     let arguments = format!(
         "serve --bucket {} --endpoint {} --listen 127.0.0.1:0 --cache-dir cache --cores 2",
         bucket.uri, bucket.url
     );
-    let create_closed_pipe = || std::io::pipe().unwrap().1;
     let mut command = create_command(cluster.directory.path(), &arguments);
     command
         .env("AWS_ACCESS_KEY_ID", &bucket.access_key_id)
         .env("AWS_SECRET_ACCESS_KEY", &bucket.secret_access_key);
-    let mut node =
-        command.stdout(create_closed_pipe()).stderr(create_closed_pipe()).spawn().unwrap();
+    let mut node = command.stdout(create_closed_pipe()).stderr(standard_error).spawn().unwrap();
 
     let first_url = cluster.processes.get_node_url(0).to_owned();
     let url = wait_until("the node answers its peer", async || {
