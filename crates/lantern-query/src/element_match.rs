@@ -44,11 +44,9 @@ pub(crate) async fn select_element_matches<'a>(
 ) -> Result<RowSet<'a>, ApiError> {
     let filter = ValueFilter::for_elements(path, filter);
     let mut rows = RowSet::create_empty(execution.parts, &execution.budget)?;
-    let (mut locations, batch_size) =
-        (candidates.iter_locations().peekable(), execution.get_row_batch_size());
-    while locations.peek().is_some() {
-        let batch: Vec<_> = locations.by_ref().take(batch_size).collect();
-        for (&location, row) in batch.iter().zip(execution.read_rows(&batch, &[]).await?) {
+    let mut reader = execution.snapshot.create_row_reader(candidates.iter_locations(), &[]);
+    while let Some(batch) = execution.read_row_batch(&mut reader).await? {
+        for (location, row) in batch {
             yield_if_due().await;
             rows.set(location, filter.matches_value(&parse_path_fields(&row, path)?.into()));
         }

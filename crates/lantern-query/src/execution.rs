@@ -7,7 +7,7 @@ use futures::future::{try_join, try_join_all};
 use lantern_api::{ApiError, Filter, NodeSet, Query, QueryRequest, QueryResult, TenantName};
 use lantern_run::{CompactString, Row, VectorField};
 use lantern_scheduler::{Counter, StageTimer};
-use lantern_snapshot::{Part, RowLocation, Snapshot};
+use lantern_snapshot::{Part, RowBatchReader, RowLocation, Snapshot};
 use lantern_threshold::Threshold;
 use tokio::sync::{OnceCell, SetOnce};
 
@@ -190,6 +190,14 @@ impl<'a> Execution<'a> {
     ) -> Result<Vec<Arc<Row>>, ApiError> {
         let _timer = StageTimer::start("rows");
         Ok(self.snapshot.read_rows(locations, vector_fields).await?)
+    }
+
+    pub async fn read_row_batch(
+        &self,
+        reader: &mut RowBatchReader<'_, impl Iterator<Item = RowLocation>>,
+    ) -> Result<Option<Vec<(RowLocation, Arc<Row>)>>, ApiError> {
+        let _timer = StageTimer::start("rows");
+        Ok(reader.read_batch().await?)
     }
 
     /// The number of rows to read at once: many, to save round trips, but about 16 MiB at most.

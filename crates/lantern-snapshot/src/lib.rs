@@ -29,7 +29,7 @@ pub use change::{Change, Effect};
 pub use key_lookups::KeyLookups;
 pub use merge::{MergeOutput, Reservation};
 pub use part::{Part, PartId, PartKind, PartStatistics};
-pub use read::{NeighborScan, RowLocation};
+pub use read::{NeighborScan, RowBatchReader, RowLocation};
 
 pub use snapshot::{MemoryUsage, Snapshot};
 pub use state::{

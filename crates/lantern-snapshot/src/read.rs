@@ -2,6 +2,7 @@
 
 mod hints;
 mod neighbors;
+mod row_batches;
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use lantern_run::{
 
 use crate::{Part, Snapshot};
 pub use neighbors::NeighborScan;
+pub use row_batches::RowBatchReader;
 
 /// Where a row is in one snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

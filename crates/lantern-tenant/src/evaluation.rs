@@ -19,7 +19,7 @@ use lantern_query::find_matching_rows;
 use lantern_run::{Row, RunError, TenantSchema, VectorField, split_fields};
 use lantern_scheduler::yield_if_due;
 use lantern_scheduler::{MemoryAccount, Reservation};
-use lantern_snapshot::{Change, Effect, Snapshot};
+use lantern_snapshot::{Change, Effect, RowLocation, Snapshot};
 use lantern_threshold::Threshold;
 use serde::Serialize;
 use serde_json::Value;
@@ -34,8 +34,8 @@ use crate::{
     view::View,
 };
 
-/// The rows of `patch_where` are read in chunks, so that the limit on effects bounds memory too.
-const PATCH_CHUNK_ROW_COUNT: Threshold = Threshold::new(256, 1..=4);
+/// The rows of a `patch_where` are prefetched if they are at most this many.
+const MAX_PREFETCHED_ROW_COUNT: Threshold = Threshold::new(256, 1..=4);
 
 /// Effects up to this size are covered by the fixed reservation of a request and its parsed form.
 const MAX_UNRESERVED_EFFECT_BYTES: usize = 8 << 10;
@@ -129,7 +129,7 @@ pub(crate) async fn prefetch_filtered_rows(request: &CommitRequest, snapshot: &S
     let prefetch = |index: usize| async move {
         let (filter, max_rows, needs_rows) = selections[index];
         let ids = find_matching_rows(snapshot, filter, max_rows).await?;
-        if needs_rows && !PATCH_CHUNK_ROW_COUNT.is_exceeded_by(ids.len()) {
+        if needs_rows && !MAX_PREFETCHED_ROW_COUNT.is_exceeded_by(ids.len()) {
             let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
             snapshot.get_rows(&ids, vector_fields).await?;
         }
@@ -139,6 +139,15 @@ pub(crate) async fn prefetch_filtered_rows(request: &CommitRequest, snapshot: &S
         let indexes = stream::iter(0..selections.len()).map(Ok);
         let _ = indexes.try_for_each_concurrent(MAX_CONCURRENT_PREFETCH_COUNT, prefetch).await;
     }
+}
+
+/// Returns the location of each of `ids`, which a filter has found in `snapshot`.
+async fn locate_matching_rows(
+    snapshot: &Snapshot,
+    ids: &[&str],
+) -> Result<Vec<RowLocation>, RunError> {
+    let locations: Option<_> = snapshot.locate_rows(ids).await?.into_iter().collect();
+    locations.ok_or(RunError::InvalidArgument("a matching row is not in the key tables"))
 }
 
 fn check_text_values(schema: &TenantSchema, fields: &Fields) -> Result<(), ApiError> {
@@ -391,8 +400,10 @@ impl Evaluation<'_, '_> {
             return self.write_bulk_patch(&ids, &plan).await;
         }
         let vector_fields = collect_vector_fields(&self.reads.schema);
-        for chunk in ids.chunks(PATCH_CHUNK_ROW_COUNT.get_limit_for(ids.len())) {
-            for row in snapshot.get_rows(chunk, &vector_fields).await?.iter().flatten() {
+        let locations = locate_matching_rows(&snapshot, &ids).await?;
+        let mut reader = snapshot.create_row_reader(locations, &vector_fields);
+        while let Some(rows) = reader.read_batch().await? {
+            for (_, row) in &rows {
                 self.put_row(&row.id, Some(row), &patch.set, &patch.unset)?;
                 self.check_effect_size()?;
                 yield_if_due().await;

@@ -3,6 +3,7 @@
 mod admission;
 mod caches;
 mod captured_log;
+mod cold_commits;
 mod erasure;
 mod failures;
 mod handovers;

@@ -124,6 +124,11 @@ impl MemoryAccount {
         self.0.as_ref().map(|state| state.tenant)
     }
 
+    /// See [`MemoryLedger::get_max_request_bytes`]. The default account has no limit.
+    pub fn get_max_request_bytes(&self) -> u64 {
+        self.0.as_ref().map_or(u64::MAX, |state| state.ledger.get_max_request_bytes())
+    }
+
     /// Reserves `byte_count`, or fails like [`Reservation::grow`].
     pub fn reserve_bytes(&self, byte_count: usize) -> Result<Reservation, ApiError> {
         let mut reservation = self.record_bytes(0);

@@ -14,7 +14,7 @@ use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Part, PartKind, Snapshot};
 use lantern_threshold::Threshold;
 
-use super::{PATCH_CHUNK_ROW_COUNT, collect_vector_fields};
+use super::collect_vector_fields;
 use crate::TenantOptions;
 
 /// Every checkpoint stores the overlays again, so a larger patch rewrites its rows.
@@ -126,10 +126,9 @@ impl PatchPlanner {
         let locations: Vec<_> =
             locations.filter(|location| needs_rows[location.part_index]).collect();
         let vector_fields = collect_vector_fields(schema);
-        for chunk in locations.chunks(PATCH_CHUNK_ROW_COUNT.get_limit_for(locations.len())) {
-            for (location, row) in
-                chunk.iter().zip(snapshot.read_rows(chunk, &vector_fields).await?)
-            {
+        let mut reader = snapshot.create_row_reader(locations, &vector_fields);
+        while let Some(rows) = reader.read_batch().await? {
+            for (location, row) in rows {
                 if row.get_byte_count() + patch_bytes > MAX_ROW_BYTES {
                     check_patched_size(&row, &patch)?;
                 }

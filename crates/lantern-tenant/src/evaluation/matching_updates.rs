@@ -11,7 +11,7 @@ use lantern_api::{
 use lantern_scheduler::{MemoryAccount, yield_if_due};
 use serde_json::Value;
 
-use super::{Evaluation, PATCH_CHUNK_ROW_COUNT, collect_vector_fields, field_updates::UpdateList};
+use super::{Evaluation, collect_vector_fields, field_updates::UpdateList, locate_matching_rows};
 
 /// The map entry and the list of a group.
 const GROUP_BYTES: usize = 160;
@@ -29,9 +29,11 @@ impl Evaluation<'_, '_> {
         let mut groups: BTreeMap<String, Vec<&str>> = BTreeMap::new();
         let (mut value_bytes, mut distinct_bytes) = (0, 0);
         let mut memory = MemoryAccount::get_current().record_bytes(0);
-        for chunk in ids.chunks(PATCH_CHUNK_ROW_COUNT.get_value()) {
-            for (id, row) in chunk.iter().zip(snapshot.get_rows(chunk, &[]).await?) {
-                let json = Value::Object(updates.compute_values(row.as_deref())?).to_string();
+        let locations = locate_matching_rows(&snapshot, &ids).await?;
+        let (mut reader, mut unread_ids) = (snapshot.create_row_reader(locations, &[]), ids.iter());
+        while let Some(rows) = reader.read_batch().await? {
+            for ((_, row), id) in rows.into_iter().zip(unread_ids.by_ref()) {
+                let json = Value::Object(updates.compute_values(Some(&row))?).to_string();
                 // Even in a bulk patch, the values of each row count as effects.
                 value_bytes += json.len();
                 distinct_bytes += if groups.contains_key(&json) { 0 } else { json.len() };
@@ -60,8 +62,10 @@ impl Evaluation<'_, '_> {
 
         rewritten_ids.sort_unstable();
         let vector_fields = collect_vector_fields(&self.reads.schema);
-        for chunk in rewritten_ids.chunks(PATCH_CHUNK_ROW_COUNT.get_value()) {
-            for row in snapshot.get_rows(chunk, &vector_fields).await?.iter().flatten() {
+        let locations = locate_matching_rows(&snapshot, &rewritten_ids).await?;
+        let mut reader = snapshot.create_row_reader(locations, &vector_fields);
+        while let Some(rows) = reader.read_batch().await? {
+            for (_, row) in &rows {
                 let set = add_set(updates.compute_values(Some(row))?);
                 self.put_row(&row.id, Some(row), &set, &patch.unset)?;
                 self.check_effect_size()?;
