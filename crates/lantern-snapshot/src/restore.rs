@@ -58,6 +58,28 @@ impl Snapshot {
         Ok(state.into_snapshot())
     }
 
+    /// Returns the keys of the runs in which `source` reads nothing that this snapshot does not read.
+    pub async fn list_covering_run_keys(&self, source: &Self) -> Result<Vec<String>, RunError> {
+        let (parts, source_parts) = futures::try_join!(self.load_parts(), source.load_parts())?;
+        let mut keys = Vec::new();
+        for part in parts {
+            if let Some(run) = part.data.get_run()
+                && let Some(shared) =
+                    source_parts.iter().find(|shared| get_run_key(shared) == get_run_key(part))
+                && part.dead_rows.is_subset(&shared.dead_rows)
+                && let Some(dead_edges) = part.edge_marks.get_resolved()
+                && let Some(source_dead_edges) = shared.edge_marks.get_resolved()
+                && dead_edges.outgoing.is_subset(&source_dead_edges.outgoing)
+                && run.get_overlay().find_changed_rows(shared.get_overlay_entries()).is_empty()
+                && part.data.get_masked_fields(self.get_schema())
+                    == shared.data.get_masked_fields(source.get_schema())
+            {
+                keys.push(run.get_reference().key.clone());
+            }
+        }
+        Ok(keys)
+    }
+
     /// Returns the first `limit` ids above `after`, in order. It leaves out the rows that `other`
     /// reads from the same run in the same way, which are equal.
     pub async fn list_unshared_ids(

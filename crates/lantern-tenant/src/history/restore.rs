@@ -252,7 +252,7 @@ impl Engine {
         self.maintenance.start_checkpoint();
         let mut pins = self.checkpointer.get_unexpired_pins();
         if let Some(pin) = request.position.and_then(|position| pins.remove(&position)) {
-            self.verify_restore_source(&pin.encoded_snapshot, &view).await?;
+            self.verify_restore_source(&pin, &view).await?;
             let restore = PreparedRestore::from_snapshot(request, pin.view, pin.encoded_snapshot);
             return Ok(RestorePlan::Pending(restore));
         }

@@ -8,8 +8,8 @@ use lantern_snapshot::{PartKind, verify_new_objects};
 
 use super::PreparedRestore;
 use crate::{
-    checkpointer::group_parts, collection::create_object_key, engine::Engine, error::Result,
-    view::View,
+    checkpoint::Pin, checkpointer::group_parts, collection::create_object_key, engine::Engine,
+    error::Result, view::View,
 };
 
 /// A tenant whose checkpoints stay slow for this long is restored all the same. Its commits may outpace
@@ -17,20 +17,17 @@ use crate::{
 const RELEASE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Engine {
-    /// Without a history, a restore cannot be undone. It then fails if `encoded_snapshot` has a
-    /// missing or damaged run that `present_view` does not need.
-    pub(super) async fn verify_restore_source(
-        &self,
-        encoded_snapshot: &[u8],
-        present_view: &View,
-    ) -> Result<()> {
+    /// Without a history, a restore cannot be undone. It then fails if `pin` has a missing or
+    /// damaged run, unless `present_view` depends on the same data of that run.
+    pub(super) async fn verify_restore_source(&self, pin: &Pin, present_view: &View) -> Result<()> {
         if self.checkpointer.get_history().is_some() {
             return Ok(());
         }
-        let mut present_keys =
-            present_view.objects.iterate_keys().map(|key| key.to_string()).collect();
+        let keys = present_view.snapshot.list_covering_run_keys(&pin.view.snapshot).await?;
         let bucket = self.scope.get_context().store.cache.get_bucket();
-        let mut errors = verify_new_objects(bucket, encoded_snapshot, &mut present_keys).await;
+        let mut errors =
+            verify_new_objects(bucket, &pin.encoded_snapshot, &mut keys.into_iter().collect())
+                .await;
         errors.pop().map_or(Ok(()), |error| Err(error.into()))
     }
 

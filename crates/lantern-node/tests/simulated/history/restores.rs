@@ -245,7 +245,6 @@ async fn restore_to_a_pin_with_a_missing_run_keeps_the_present_state() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a second restore skips the verification of a run")]
 async fn restore_verifies_a_run_that_the_present_state_keeps_only_for_request_ids() {
     let tenant = TestTenant::start(0).await;
     let first_position = tenant.upsert_row("a", "text").await;
@@ -259,9 +258,31 @@ async fn restore_verifies_a_run_that_the_present_state_keeps_only_for_request_id
     let originals = tenant.replace_objects(&key, None);
     let restore = json!({"request_id": "restore", "position": position});
     let code = tenant.get_error_code(Restore, restore.clone()).await;
-    assert_eq!(code, "corruption", "known issue: a second restore skips the verification of a run");
+    assert_eq!(code, "corruption");
     tenant.write_objects(originals);
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "c"]));
     tenant.call_operation(Restore, restore).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_verifies_a_shared_run_only_if_it_brings_data_of_that_run_back() {
+    let upsert = |id| json!({"op": "upsert", "id": id, "fields": {}});
+    let edge = json!({"op": "upsert_edge", "source": "a", "label": "link", "target": "b"});
+    for (operation, expected) in [
+        (upsert("new"), json!(null)),
+        (upsert("c"), json!("corruption")),
+        (json!({"op": "delete", "id": "c"}), json!("corruption")),
+        (json!({"op": "delete_edges", "source": "a"}), json!("corruption")),
+    ] {
+        let tenant = TestTenant::start(0).await;
+        let rows = ["a", "b", "c", "d", "e", "f", "g", "h"].map(upsert);
+        let position = tenant.commit_operations(rows.into_iter().chain([edge.clone()])).await;
+        tenant.call_operation(CreatePin { id: "pin".into() }, json!({})).await;
+        tenant.commit_operations([operation.clone()]).await;
+        // The node's cache has the run, so only a verification reads the bucket's object.
+        tenant.replace_objects("runs/", Some("damaged".into()));
+        let restore = json!({"request_id": "restore", "position": position});
+        assert_eq!(tenant.get_error_code(Restore, restore).await, expected, "{operation}");
+    }
 }
