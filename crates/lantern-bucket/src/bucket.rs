@@ -2,6 +2,7 @@
 
 use std::{
     ops::Range,
+    ops::RangeInclusive,
     sync::{Arc, OnceLock, atomic::AtomicBool},
     time::Duration,
 };
@@ -214,16 +215,33 @@ impl Bucket {
         self.0.close_error.get_or_init(|| BackendError::new(ErrorKind::Rejected, reason));
     }
 
-    /// Returns the store's Unix time, which all nodes use for timestamps and deadlines.
+    /// Returns the clock that the `Date` of the store's responses sets, if the backend has one.
+    pub fn get_clock(&self) -> Option<&StoreClock> {
+        self.0.backend.get_clock()
+    }
+
+    /// See [`StoreClock::get_time_range`].
+    pub fn get_time_range(&self) -> RangeInclusive<Duration> {
+        self.get_clock().map(StoreClock::get_time_range).unwrap_or_else(|| {
+            let time = self.0.runtime.get_unix_time();
+            time..=time
+        })
+    }
+
+    /// Returns the latest possible Unix time, which all nodes use for timestamps and deadlines.
     pub fn get_unix_time(&self) -> Duration {
-        let clock = self.0.backend.get_clock();
-        clock.map_or_else(|| self.0.runtime.get_unix_time(), StoreClock::get_unix_time)
+        *self.get_time_range().end()
+    }
+
+    /// Returns the store's Unix time, which may be wrong but is the same on all nodes.
+    pub fn get_store_time(&self) -> Duration {
+        self.get_clock().map_or_else(|| self.0.runtime.get_unix_time(), StoreClock::get_store_time)
     }
 
     /// Returns the Unix time that both the store's clock and the wall clock have reached. Only a
     /// deadline up to it has expired, so that one wrong clock erases nothing.
     pub fn get_expiry_cutoff(&self) -> Duration {
-        self.get_unix_time().min(self.0.runtime.get_unix_time())
+        self.get_store_time().min(self.0.runtime.get_unix_time())
     }
 
     /// Returns the request counters.

@@ -1,42 +1,117 @@
-//! The wall clock of this process, corrected by the `Date` header of the store's responses.
+//! The present time, from the wall clock, the `Date` of the store's responses and the peers' clocks.
+//!
+//! Two clocks that differ cannot tell which is wrong, so the time is then a range. Timestamps and
+//! deadlines take its end, and nothing expires before both clocks have passed them.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 
 const DATE_RESOLUTION: Duration = Duration::from_secs(1);
-/// A slower response bounds the store's time too loosely to confirm the wall clock.
+/// A slower response bounds its sender's time too loosely to confirm a clock.
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(1);
 /// Clocks that differ by at most this much agree. Servers cache their `Date` for up to a second.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(2);
 /// The store's time counts as changed once no response has agreed with the estimate for this long.
 /// One of several servers with a wrong `Date` therefore has no effect.
 const MIN_DISAGREEMENT_TIME: Duration = Duration::from_secs(5);
+/// S3 rejects the requests of a host whose clock differs from its own by more.
+const MAX_SIGNATURE_SKEW: Duration = Duration::from_secs(900);
+/// A peer's time confirms a clock for this long.
+const MAX_PEER_SAMPLE_AGE: Duration = Duration::from_secs(10);
 
-/// An estimate of the store's Unix time. It equals the wall clock while that agrees with the store.
 pub struct StoreClock {
     runtime: Runtime,
-    last_sample: Mutex<Option<ClockSample>>,
+    state: Mutex<ClockState>,
+}
+
+#[derive(Default)]
+struct ClockState {
+    last_sample: Option<ClockSample>,
+    /// How far the wall clock was ahead when the store's time last changed.
+    store_lag: Duration,
+    /// The last time of a peer that agreed with the store's clock, and with the wall clock.
+    store_confirmation: Option<PeerSample>,
+    wall_confirmation: Option<PeerSample>,
+    /// The first sample since which the clocks have differed by the same offset.
+    skew_start: Option<ClockSample>,
+    /// The first and the last sample of the last skew that a correction of the earlier clock ended.
+    corrected_skew: Option<(ClockSample, ClockSample)>,
 }
 
 /// Simultaneous readings of three clocks.
 #[derive(Clone, Copy)]
 struct ClockSample {
+    /// An estimate, which equals `wall_time` while that agrees with the store.
     store_time: Duration,
     wall_time: Duration,
     monotonic_time: Duration,
 }
 
-impl StoreClock {
-    pub fn new(runtime: Runtime) -> Self {
-        Self { runtime, last_sample: Mutex::default() }
+#[derive(Clone, Copy)]
+struct PeerSample {
+    wall_time: Duration,
+    monotonic_time: Duration,
+}
+
+fn is_within_skew(left: Duration, right: Duration) -> bool {
+    left.abs_diff(right) <= MAX_CLOCK_SKEW
+}
+
+impl ClockSample {
+    fn get_min_time(&self) -> Duration {
+        self.store_time.min(self.wall_time)
     }
 
-    /// Returns the wall clock's time until a response has had a `Date`.
-    pub fn get_unix_time(&self) -> Duration {
-        let last_sample = *self.last_sample.lock();
-        self.extrapolate_sample(last_sample).store_time
+    fn get_max_time(&self) -> Duration {
+        self.store_time.max(self.wall_time)
+    }
+}
+
+impl StoreClock {
+    pub fn new(runtime: Runtime) -> Self {
+        Self { runtime, state: Mutex::default() }
+    }
+
+    /// Returns a range that contains the Unix time if at most one clock is wrong. That is the wall
+    /// clock's time until a response has had a `Date`.
+    pub fn get_time_range(&self) -> RangeInclusive<Duration> {
+        let state = self.state.lock();
+        let sample = self.extrapolate_sample(state.last_sample);
+        let ClockSample { store_time, wall_time, monotonic_time } = sample;
+        let is_confirmed = |time, confirmation: Option<PeerSample>| {
+            confirmation.is_some_and(|peer| {
+                let age = monotonic_time.saturating_sub(peer.monotonic_time);
+                age <= MAX_PEER_SAMPLE_AGE && is_within_skew(time, peer.wall_time + age)
+            })
+        };
+        if is_within_skew(store_time, wall_time)
+            || is_confirmed(store_time, state.store_confirmation)
+            || wall_time > store_time + state.store_lag + MAX_SIGNATURE_SKEW
+        {
+            store_time..=store_time
+        } else if wall_time > store_time && is_confirmed(wall_time, state.wall_confirmation) {
+            // Nodes can share a wrong time source, so peers never lower the time below the store's.
+            wall_time..=wall_time
+        } else {
+            sample.get_min_time()..=sample.get_max_time()
+        }
+    }
+
+    /// Returns the estimate of the store's Unix time.
+    pub fn get_store_time(&self) -> Duration {
+        self.extrapolate_sample(self.state.lock().last_sample).store_time
+    }
+
+    /// Returns whether a correction of the earlier clock has shown that the end of `range`, a past
+    /// result of [`Self::get_time_range`], was the right time.
+    pub fn is_range_end_confirmed(&self, range: RangeInclusive<Duration>) -> bool {
+        self.state.lock().corrected_skew.is_some_and(|(first, last)| {
+            let offset = first.store_time.abs_diff(first.wall_time);
+            (first.get_max_time()..=last.get_max_time()).contains(range.end())
+                && is_within_skew(*range.start() + offset, *range.end())
+        })
     }
 
     /// Records the `date`, in whole seconds, of a response that has just arrived.
@@ -44,35 +119,74 @@ impl StoreClock {
         if round_trip_time > MAX_ROUND_TRIP_TIME {
             return;
         }
-        let mut last_sample = self.last_sample.lock();
-        let mut sample = self.extrapolate_sample(*last_sample);
+        let mut state = self.state.lock();
+        let mut sample = self.extrapolate_sample(state.last_sample);
         let clamp_time =
             |time: Duration| time.clamp(date, date + DATE_RESOLUTION + round_trip_time);
         if clamp_time(sample.wall_time) == sample.wall_time {
-            sample.store_time = sample.wall_time;
-        } else if clamp_time(sample.store_time).abs_diff(sample.store_time) > MAX_CLOCK_SKEW {
-            let min_time = last_sample.map(|last| last.monotonic_time + MIN_DISAGREEMENT_TIME);
+            (sample.store_time, state.store_lag) = (sample.wall_time, Duration::ZERO);
+        } else if !is_within_skew(clamp_time(sample.store_time), sample.store_time) {
+            let min_time =
+                state.last_sample.map(|last| last.monotonic_time + MIN_DISAGREEMENT_TIME);
             if Some(sample.monotonic_time) < min_time {
                 return;
             }
             sample.store_time = date + (DATE_RESOLUTION + round_trip_time) / 2;
-            let offset_seconds = sample.wall_time.as_secs_f64() - sample.store_time.as_secs_f64();
-            tracing::warn!(offset_seconds, "the wall clock differs from the store's Date header");
+            state.store_lag = sample.wall_time.saturating_sub(sample.store_time);
         }
-        *last_sample = Some(sample);
+        state.record_sample(sample);
+    }
+
+    /// Records the `wall_time` in a peer's reply that has just arrived.
+    pub fn record_peer_time(&self, wall_time: Duration, round_trip_time: Duration) {
+        if round_trip_time > MAX_ROUND_TRIP_TIME {
+            return;
+        }
+        let mut state = self.state.lock();
+        let sample = self.extrapolate_sample(state.last_sample);
+        let peer = PeerSample { wall_time, monotonic_time: sample.monotonic_time };
+        if is_within_skew(wall_time, sample.store_time) {
+            state.store_confirmation = Some(peer);
+        }
+        if is_within_skew(wall_time, sample.wall_time) {
+            state.wall_confirmation = Some(peer);
+        }
     }
 
     fn extrapolate_sample(&self, last_sample: Option<ClockSample>) -> ClockSample {
         let (wall_time, monotonic_time) = (self.runtime.get_unix_time(), self.runtime.now());
         let store_time = last_sample.map_or(wall_time, |last| {
             let elapsed_time = monotonic_time.saturating_sub(last.monotonic_time);
-            if wall_time.abs_diff(last.wall_time + elapsed_time) <= MAX_CLOCK_SKEW {
+            if is_within_skew(wall_time, last.wall_time + elapsed_time) {
                 return (last.store_time + wall_time).saturating_sub(last.wall_time);
             }
             // The clock that has moved further is the one that has jumped.
             last.store_time + elapsed_time.min(wall_time.abs_diff(last.wall_time))
         });
         ClockSample { store_time, wall_time, monotonic_time }
+    }
+}
+
+impl ClockState {
+    fn record_sample(&mut self, sample: ClockSample) {
+        self.last_sample = Some(sample);
+        let is_skewed = !is_within_skew(sample.store_time, sample.wall_time);
+        if let Some(first) = self.skew_start {
+            let elapsed_time = sample.monotonic_time.saturating_sub(first.monotonic_time);
+            if is_within_skew(first.get_max_time() + elapsed_time, sample.get_max_time()) {
+                if !is_skewed {
+                    self.corrected_skew = Some((first, sample));
+                } else if is_within_skew(first.get_min_time() + elapsed_time, sample.get_min_time())
+                {
+                    return;
+                }
+            }
+        }
+        self.skew_start = is_skewed.then_some(sample);
+        if is_skewed {
+            let offset_seconds = sample.wall_time.as_secs_f64() - sample.store_time.as_secs_f64();
+            tracing::warn!(offset_seconds, "the wall clock differs from the store's Date header");
+        }
     }
 }
 

@@ -55,7 +55,8 @@ impl PeerReport {
 /// The messages of [`Channel::Cluster`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ClusterMessage {
-    /// The reply is a [`ProbeMessage`] too.
+    /// The reply is a [`ProbeMessage`] too. Its body is the sender's wall time in milliseconds, as
+    /// a little-endian `u64`, which earlier releases ignore or leave out.
     Probe(ProbeMessage),
     /// Probe the sender, which is not a member. The reply says whether it answered.
     ProbeSender(Peer),
@@ -93,7 +94,8 @@ impl Cluster {
                 {
                     self.0.state.lock().silent_members.remove(&probe.sender);
                 }
-                envelope.encode_message(&reply, &[])
+                let wall_time_ms = self.0.runtime.get_unix_time().as_millis() as u64;
+                envelope.encode_message(&reply, &wall_time_ms.to_le_bytes())
             }
             ClusterMessage::ProbeSender(peer) => {
                 let reply = self.send_probe(&peer).await;
@@ -162,11 +164,17 @@ impl Cluster {
         let message = ClusterMessage::Probe(self.create_probe_message(u64::MAX));
         let mut reply = pin!(self.send_message(&peer.address, Channel::Cluster, &message, &[]));
         let step = self.0.options.probe_timeout / WAKE_UP_COUNT;
-        let mut silent_count = 0;
+        let (start_time, mut silent_count) = (self.0.runtime.now(), 0);
         while step * silent_count < self.get_probe_timeout() {
             if let Ok(reply) = timeout(step, &mut reply).await {
                 if reply.is_ok() && silent_count >= SLOW_WAKE_UP_COUNT {
                     self.record_slow_reply(peer.id);
+                }
+                if let (Ok((_, body)), Some(clock)) = (&reply, self.0.bucket.get_clock())
+                    && let Some(time_ms) = body.first_chunk().copied().map(u64::from_le_bytes)
+                {
+                    let round_trip_time = self.0.runtime.now().saturating_sub(start_time);
+                    clock.record_peer_time(Duration::from_millis(time_ms), round_trip_time);
                 }
                 return Some(reply.map(|(reply, _)| reply));
             }

@@ -389,7 +389,7 @@ impl Checkpointer {
     ) -> Result<CheckpointState> {
         let snapshot = checkpoint.encode_snapshot(&self.scope).await?;
         let history = self.advance_history(checkpoint, snapshot.clone()).await?;
-        let now_ms = self.scope.get_unix_time_ms();
+        let now_ms = self.scope.get_store_time_ms();
         let pin_calls = self.get_pin_calls();
         let ended_pin_hashes =
             add_ended_pins(self.get_ended_pin_hashes(), &self.get_published_pins(), pins, now_ms);

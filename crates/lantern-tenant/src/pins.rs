@@ -233,7 +233,7 @@ impl Pins {
                     .drain(..calls.repeatable.len().saturating_sub(REPEATABLE_CALL_COUNT));
             }
             Some(PinCall { hash, time_ms, .. }) => {
-                let now_ms = self.scope.get_unix_time_ms();
+                let now_ms = self.scope.get_store_time_ms();
                 let time_ms = time_ms.unwrap_or(now_ms);
                 calls.unrepeatable.add_record((hash, position), time_ms, now_ms, MAX_RECORD_COUNT);
             }

@@ -9,6 +9,8 @@
 //!         | 0x05 unix_time_ms:u64 resolutions:bytes record the same for a commit; a JSON array
 //!         | 0x06 schema                                    postcard, in its extended encoding
 //!         | 0x07 unix_time_ms:u64 resolutions:bytes preconditions:bytes record    JSON arrays
+//!         | 0x08 schema                                    postcard, with analyzer version 4
+//!         | 0x09 unix_time_ms:u64 min_time_ms:u64 record   around 0x04 or 0x07, if clocks differ
 //! effect  = 0x01 id:bytes (field_id+1:varint vector:blob)* 0x00 fields:blob
 //!         | 0x02 id:bytes
 //!         | 0x03 source:bytes label:bytes target:bytes fields:blob
@@ -52,11 +54,16 @@ const RESOLVED_RECORD: u8 = 5;
 const EXTENDED_SCHEMA_RECORD: u8 = 6;
 const CONDITIONAL_RECORD: u8 = 7;
 const ANALYZER_4_SCHEMA_RECORD: u8 = 8;
-const MAX_RECORD_TYPE: u8 = ANALYZER_4_SCHEMA_RECORD;
+const TIME_RANGE_RECORD: u8 = 9;
+const MAX_RECORD_TYPE: u8 = TIME_RANGE_RECORD;
 /// The first write version in which every node reads a [`RESOLVED_RECORD`].
 const RESOLUTIONS_WRITE_VERSION: u8 = 3;
 /// The same for a [`CONDITIONAL_RECORD`].
 const PRECONDITIONS_WRITE_VERSION: u8 = 4;
+/// The same for a [`TIME_RANGE_RECORD`].
+const TIME_RANGE_WRITE_VERSION: u8 = 4;
+/// A timestamp counts as wrong if it is further ahead of a clock.
+pub(crate) const MAX_TIMESTAMP_SKEW_MS: u64 = 2000;
 /// The type and the time of a record that has a timestamp.
 const TIMESTAMP_END_OFFSET: usize = 9;
 const END_OF_LIST: u8 = 0;
@@ -333,6 +340,30 @@ pub(crate) fn add_timestamp(record: &[u8], time_ms: u64) -> Bytes {
     [&[record_type][..], &time_ms.to_le_bytes(), rest].concat().into()
 }
 
+/// Like [`add_timestamp`]. If the true time may be as early as `min_time_ms`, the record keeps that
+/// too, as far as `write_version` allows.
+pub(crate) fn add_time_range(
+    record: &[u8],
+    min_time_ms: u64,
+    time_ms: u64,
+    write_version: u8,
+) -> Bytes {
+    let record = add_timestamp(record, time_ms);
+    if time_ms <= min_time_ms + MAX_TIMESTAMP_SKEW_MS || write_version < TIME_RANGE_WRITE_VERSION {
+        return record;
+    }
+    [&[TIME_RANGE_RECORD][..], &time_ms.to_le_bytes(), &min_time_ms.to_le_bytes(), &record]
+        .concat()
+        .into()
+}
+
+/// Returns the earliest and the latest time of a [`TIME_RANGE_RECORD`], and the record inside it.
+pub(crate) fn split_time_range(record: &[u8]) -> Option<([u64; 2], &[u8])> {
+    let (time, rest) = record.strip_prefix(&[TIME_RANGE_RECORD])?.split_first_chunk()?;
+    let (min_time, rest) = rest.split_first_chunk()?;
+    Some(([*min_time, *time].map(u64::from_le_bytes), rest))
+}
+
 /// Returns `record`, which has a timestamp, with `time_ms` instead.
 pub(crate) fn set_timestamp(record: &[u8], time_ms: u64) -> Bytes {
     [&record[..1], &time_ms.to_le_bytes(), &record[TIMESTAMP_END_OFFSET..]].concat().into()
@@ -340,9 +371,13 @@ pub(crate) fn set_timestamp(record: &[u8], time_ms: u64) -> Bytes {
 
 /// Returns the timestamp of `record`, if it has one, and the record inside it.
 pub(crate) fn split_timestamp(record: &[u8]) -> (Option<u64>, &[u8]) {
+    let (range, record) =
+        split_time_range(record).map_or((None, record), |(range, inner)| (Some(range), inner));
     match (record.split_first_chunk::<TIMESTAMP_END_OFFSET>(), split_resolutions(record)) {
         (Some(([TIMESTAMPED_RECORD, time @ ..], rest)), _)
-        | (Some(([_, time @ ..], _)), Some((_, rest))) => (Some(u64::from_le_bytes(*time)), rest),
+        | (Some(([_, time @ ..], _)), Some((_, rest))) => {
+            (Some(range.map_or(u64::from_le_bytes(*time), |[_, time_ms]| time_ms)), rest)
+        }
         _ => (None, record),
     }
 }
@@ -356,6 +391,7 @@ pub(crate) struct SentRequest<'a> {
 
 /// Returns the request that `record` keeps, and the record inside it.
 pub(crate) fn split_resolutions(record: &[u8]) -> Option<(SentRequest<'_>, &[u8])> {
+    let record = split_time_range(record).map_or(record, |(_, inner)| inner);
     let [record_type @ (RESOLVED_RECORD | CONDITIONAL_RECORD), ..] = *record else { return None };
     let mut reader = Reader::new(record.get(TIMESTAMP_END_OFFSET..)?);
     let resolutions = reader.read_bytes().ok()?;

@@ -71,6 +71,17 @@ impl TenantScope {
         self.get_context().store.cache.get_bucket().get_unix_time().as_millis() as u64
     }
 
+    /// Returns the earliest and the latest possible Unix time. The latter is [`Self::get_unix_time_ms`].
+    pub fn get_time_range_ms(&self) -> [u64; 2] {
+        let range = self.get_context().store.cache.get_bucket().get_time_range();
+        [range.start(), range.end()].map(|time| time.as_millis() as u64)
+    }
+
+    /// Returns the time for what must not lie in the future of another node, such as a due reminder.
+    pub fn get_store_time_ms(&self) -> u64 {
+        self.get_context().store.cache.get_bucket().get_store_time().as_millis() as u64
+    }
+
     pub fn get_tenant(&self) -> &TenantName {
         &self.tenant
     }

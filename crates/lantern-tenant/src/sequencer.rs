@@ -50,7 +50,7 @@ use crate::{
     memory::measure_record,
     recent::RetentionGuard,
     record::{
-        RecordWriter, RequestOutcome, add_timestamp, complete_error, decode_record,
+        RecordWriter, RequestOutcome, add_time_range, complete_error, decode_record,
         report_corrupt_record, wrap_extended_schema,
     },
     replica::Replica,
@@ -581,10 +581,11 @@ impl Sequencer {
         let extra_bytes = if is_request { 0 } else { self.scope.get_options().checkpoint_bytes };
         self.maintenance.check_backlog(state.get_backlog_bytes().saturating_sub(extra_bytes))?;
         if state.get_schema().get_retention_ms() > 0 {
-            let time_ms =
-                state.get_unarchived_records().advance_time(self.scope.get_unix_time_ms());
+            let [min_time_ms, max_time_ms] = self.scope.get_time_range_ms();
+            let time_ms = state.get_unarchived_records().advance_time(max_time_ms);
             let write_version = self.scope.get_context().get_write_version();
-            record = add_timestamp(&wrap_extended_schema(record, write_version), time_ms);
+            record = wrap_extended_schema(record, write_version);
+            record = add_time_range(&record, min_time_ms, time_ms, write_version);
         }
         let (size, budget) = (
             measure_record(&record, state.get_schema()),

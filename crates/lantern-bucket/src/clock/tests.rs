@@ -17,8 +17,14 @@ async fn receive_response(clock: &StoreClock, store: &Runtime, offset: Duration)
     clock.record_date(date, Duration::from_millis(50));
 }
 
+/// Returns the offsets of the range of `clock` from the time of `store`, rounded to 10 s.
+fn measure_range(clock: &StoreClock, store: &Runtime) -> [i64; 2] {
+    let (range, now) = (clock.get_time_range(), store.get_unix_time().as_secs_f64());
+    [range.start(), range.end()].map(|time| ((time.as_secs_f64() - now) / 10.0).round() as i64 * 10)
+}
+
 #[tokio::test(start_paused = true)]
-async fn jump_of_either_local_clock_leaves_the_time_exact() {
+async fn jump_of_either_local_clock_leaves_the_time_exact_with_a_peer() {
     let jumps: [fn(&SimulatedProcess, Duration); 3] = [
         |process, now| process.set_unix_time(now + OFFSET),
         |process, now| process.set_unix_time(now - OFFSET),
@@ -27,9 +33,25 @@ async fn jump_of_either_local_clock_leaves_the_time_exact() {
     for jump_clock in jumps {
         let (process, clock, store) = create_clock();
         receive_response(&clock, &store, Duration::ZERO).await;
+        clock.record_peer_time(store.get_unix_time(), Duration::ZERO);
         jump_clock(&process, store.get_unix_time());
         for _ in 0..20 {
-            assert_eq!(clock.get_unix_time(), store.get_unix_time());
+            assert_eq!(clock.get_time_range(), store.get_unix_time()..=store.get_unix_time());
+            receive_response(&clock, &store, Duration::ZERO).await;
+            clock.record_peer_time(store.get_unix_time(), Duration::ZERO);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn jump_of_the_wall_clock_widens_the_range_unless_the_store_would_reject_it() {
+    for (offset, expected) in [(OFFSET, [0, 600]), (2 * OFFSET, [0, 0])] {
+        let (process, clock, store) = create_clock();
+        receive_response(&clock, &store, Duration::ZERO).await;
+        process.set_unix_time(store.get_unix_time() + offset);
+        for _ in 0..20 {
+            assert_eq!(measure_range(&clock, &store), expected);
+            assert_eq!(clock.get_store_time(), store.get_unix_time());
             receive_response(&clock, &store, Duration::ZERO).await;
         }
     }
@@ -38,16 +60,21 @@ async fn jump_of_either_local_clock_leaves_the_time_exact() {
 #[tokio::test(start_paused = true)]
 async fn wall_clock_that_is_wrong_from_the_start_is_corrected() {
     let (process, clock, store) = create_clock();
-    process.set_unix_time(store.get_unix_time() + OFFSET);
+    process.set_unix_time(store.get_unix_time() + 2 * OFFSET);
+    receive_response(&clock, &store, Duration::ZERO).await;
+    assert_eq!(measure_range(&clock, &store), [0, 1200]);
     for _ in 0..20 {
         receive_response(&clock, &store, Duration::ZERO).await;
+        clock.record_peer_time(store.get_unix_time(), Duration::ZERO);
         // This response is too slow to confirm the wall clock.
-        clock.record_date(store.get_unix_time(), OFFSET);
-        assert!(clock.get_unix_time().abs_diff(store.get_unix_time()) < DATE_RESOLUTION);
+        clock.record_date(store.get_unix_time(), 2 * OFFSET);
+        for time in <[Duration; 2]>::from(clock.get_time_range().into_inner()) {
+            assert!(time.abs_diff(store.get_unix_time()) < DATE_RESOLUTION);
+        }
     }
     process.set_unix_time(store.get_unix_time());
     receive_response(&clock, &store, Duration::ZERO).await;
-    assert_eq!(clock.get_unix_time(), store.get_unix_time());
+    assert_eq!(clock.get_time_range(), store.get_unix_time()..=store.get_unix_time());
 }
 
 #[tokio::test(start_paused = true)]
@@ -55,10 +82,26 @@ async fn only_a_lasting_change_of_the_date_is_followed() {
     let (_, clock, store) = create_clock();
     for index in 0..20 {
         receive_response(&clock, &store, OFFSET * (index % 2)).await;
-        assert_eq!(clock.get_unix_time(), store.get_unix_time());
+        assert_eq!(clock.get_time_range(), store.get_unix_time()..=store.get_unix_time());
     }
     for _ in 0..10 {
         receive_response(&clock, &store, OFFSET).await;
     }
-    assert!(clock.get_unix_time().abs_diff(store.get_unix_time() + OFFSET) < DATE_RESOLUTION);
+    let time = *clock.get_time_range().end();
+    assert!(time.abs_diff(store.get_unix_time() + OFFSET) < DATE_RESOLUTION);
+}
+
+#[tokio::test(start_paused = true)]
+async fn end_of_a_range_is_confirmed_only_by_a_correction_of_the_earlier_clock() {
+    for is_store_corrected in [false, true] {
+        let (process, clock, store) = create_clock();
+        process.set_unix_time(store.get_unix_time() + OFFSET);
+        receive_response(&clock, &store, Duration::ZERO).await;
+        let range = clock.get_time_range();
+        assert!(!clock.is_range_end_confirmed(range.clone()));
+        let offset = OFFSET * u32::from(is_store_corrected);
+        process.set_unix_time(store.get_unix_time() + offset);
+        receive_response(&clock, &store, offset).await;
+        assert_eq!(clock.is_range_end_confirmed(range), is_store_corrected);
+    }
 }

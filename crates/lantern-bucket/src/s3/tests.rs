@@ -196,7 +196,7 @@ async fn date_of_a_successful_response_sets_the_clock() {
         for _ in 0..5 {
             let _ = backend.put("key", "".into(), Condition::Absent).await;
         }
-        let seconds = backend.get_clock().unwrap().get_unix_time().as_secs();
+        let seconds = backend.get_clock().unwrap().get_store_time().as_secs();
         assert_eq!(seconds.abs_diff(1_000_000_000) < 3600, status == 200, "{status}: {seconds}");
     }
 }

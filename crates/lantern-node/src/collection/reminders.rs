@@ -66,8 +66,9 @@ impl Collector {
     async fn handle_due_reminders(&self) -> Result<(), BucketError> {
         let bucket = self.context.cache.get_bucket();
         let (cutoff, mut attempts) = (bucket.get_expiry_cutoff(), Vec::new());
-        for (tenant, mut reminders) in
-            self.list_reminders(bucket.get_unix_time() + TenantContext::COPY_REMINDER_DELAY).await?
+        for (tenant, mut reminders) in self
+            .list_reminders(bucket.get_store_time() + TenantContext::COPY_REMINDER_DELAY)
+            .await?
         {
             let due_reminders =
                 reminders.extract_if(.., |(time, _)| *time + REMINDER_DELAY <= cutoff);

@@ -210,7 +210,7 @@ impl Checkpointer {
         let needs_cleaning =
             state.pins.iter().any(|pin| pin.1.contains_key(&Some(CLEANING_PIN_ID.into())));
         if needs_cleaning || self.is_collecting_orphans() || self.is_history_shortened(state) {
-            return store_reminder(&self.scope, self.scope.get_unix_time_ms()).await;
+            return store_reminder(&self.scope, self.scope.get_store_time_ms()).await;
         }
         if let Some(time_ms) = self.find_predecessor_due_time_ms() {
             store_reminder(&self.scope, time_ms).await?;

@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::ROOT_REPLAY_COST;
 use crate::record::{
-    RecordHeader, add_timestamp, decode_header, decode_record, set_timestamp, split_timestamp,
+    RecordHeader, add_time_range, decode_header, decode_record, set_timestamp, split_timestamp,
     visit_effect_fields,
 };
+use crate::scope::TenantScope;
 
 /// A decoded row or edge, and its entries in a memory part.
 pub(super) const DECODED_EFFECT_BYTES: usize = size_of::<Row>() + 128;
@@ -33,9 +34,11 @@ pub(crate) struct Restoration {
 }
 
 impl Restoration {
-    pub fn encode_record(&self, time_ms: u64) -> Bytes {
+    pub fn encode_record(&self, scope: &TenantScope, time_ms: u64) -> Bytes {
         let record = postcard::to_extend(self, vec![RESTORATION_RECORD]);
-        add_timestamp(&record.expect("postcard can encode a position"), time_ms)
+        let record = record.expect("postcard can encode a position");
+        let [min_time_ms, _] = scope.get_time_range_ms();
+        add_time_range(&record, min_time_ms, time_ms, scope.get_context().get_write_version())
     }
 
     pub fn decode_record(record: &[u8]) -> Option<Self> {
@@ -185,6 +188,7 @@ impl UnarchivedRecords {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::record::add_timestamp;
 
     #[test]
     fn timestamp_before_that_of_the_previous_record_is_raised() {

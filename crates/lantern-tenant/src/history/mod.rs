@@ -253,7 +253,7 @@ impl History {
         root: RootCandidate,
     ) -> Result<(), RunError> {
         let time_ms = self.last_time_ms.max(root.time_ms);
-        self.tail.records.push(Restoration { source_position }.encode_record(time_ms));
+        self.tail.records.push(Restoration { source_position }.encode_record(scope, time_ms));
         self.add_root(scope, root, None).await
     }
 

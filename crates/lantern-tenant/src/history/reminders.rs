@@ -71,7 +71,7 @@ impl TenantContext {
         let renew_reminder = || {
             store_reminder(
                 &scope,
-                scope.get_unix_time_ms() + Self::COPY_REMINDER_DELAY.as_millis() as u64,
+                scope.get_store_time_ms() + Self::COPY_REMINDER_DELAY.as_millis() as u64,
             )
         };
         renew_reminder().await?;
@@ -96,7 +96,7 @@ impl History {
         scope: &TenantScope,
         time_ms: u64,
     ) -> Result<(), RunError> {
-        let (now_ms, old_time_ms) = (scope.get_unix_time_ms(), self.reminder_time_ms);
+        let (now_ms, old_time_ms) = (scope.get_store_time_ms(), self.reminder_time_ms);
         if !(now_ms + 1..=time_ms).contains(&old_time_ms) {
             return self.write_reminder(scope, time_ms.max(now_ms)).await;
         }

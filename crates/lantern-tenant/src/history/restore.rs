@@ -281,7 +281,7 @@ impl Engine {
         // The next epoch collects the objects that this one has replaced.
         match &mut state.history {
             Some(history) => history.schedule_reminder(&self.scope, 0).await?,
-            None => super::store_reminder(&self.scope, self.scope.get_unix_time_ms()).await?,
+            None => super::store_reminder(&self.scope, self.scope.get_store_time_ms()).await?,
         }
         let state = state.encode_for_version(self.scope.get_context().get_write_version());
         self.log.release(position, state).await.map_err(report_unknown_outcome)?;

@@ -1,5 +1,7 @@
 //! Finds the position of a time, and the records and the state at a position.
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
 use lantern_api::{ApiError, ErrorCode, Position, format_time_ms};
 use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
@@ -13,13 +15,15 @@ use super::{
     inherited::Recreation,
     store::ValueReader,
 };
-use crate::{error::Result, scope::TenantScope, view::View};
+use crate::{
+    error::Result,
+    record::{MAX_TIMESTAMP_SKEW_MS, split_time_range},
+    scope::TenantScope,
+    view::View,
+};
 
 /// Decoded effects are applied once they take this much memory, which frees all but their rows.
 const REPLAY_BATCH_BYTES: Threshold = Threshold::new(32 << 20, 256..=4096);
-
-/// A record's timestamp counts as wrong if it is further ahead of this node's clock.
-const MAX_TIMESTAMP_SKEW_MS: u64 = 2000;
 
 pub(super) fn report_missing_history() -> ApiError {
     let message =
@@ -69,29 +73,42 @@ impl<'a> Timeline<'a> {
         self.cutoff_ms.max(self.get_start().1)
     }
 
-    /// Like [`Self::find_position`], but fails if `time_ms` is past and the next record is dated in
-    /// the future. Timestamps never descend, so after a clock was ahead, that record and any number
-    /// of later ones may have been committed before `time_ms`.
+    /// Like [`Self::find_position`], but fails if the next record may have been committed by `time_ms`.
+    /// Timestamps never descend, so any number of later ones may have been too.
     pub async fn select_position(&self, time_ms: u64) -> Result<Position> {
         let position = self.find_position(time_ms).await?;
-        let History { tail, last_time_ms, .. } = &self.history;
-        let record_time_ms = tail.records.last().map_or(0, |record| get_record_time_ms(record));
-        let max_time_ms = self.scope.get_unix_time_ms() + MAX_TIMESTAMP_SKEW_MS;
-        if time_ms > max_time_ms || record_time_ms.max(*last_time_ms) <= max_time_ms {
-            return Ok(position);
-        }
         let (archives, _reservation) = self.read_archives(position, position.next()).await?;
-        match archives[0].records.first().map(|record| get_record_time_ms(record)) {
-            Some(next_time_ms) if next_time_ms > max_time_ms => {
-                let [time, next_time] = [time_ms, next_time_ms].map(format_time_ms);
-                let message = format!(
-                    "time {time} is ambiguous: the records after position {position} are dated \
-                     {next_time} or later, which is ahead of the node's clock; give a position"
-                );
-                Err(ApiError::invalid_request(message).into())
+        let Some(record) = archives[0].records.first() else { return Ok(position) };
+        let next_time_ms = get_record_time_ms(record);
+        let problem = match split_time_range(record) {
+            Some((range, _)) if range[0] <= time_ms && !self.is_range_end_confirmed(range) => {
+                let [min_time, next_time] = range.map(format_time_ms);
+                format!(
+                    "clocks differed, so the record after position {position} is dated between \
+                     {min_time} and {next_time}"
+                )
             }
-            _ => Ok(position),
-        }
+            // Its writer had no second clock, or a write version without ranges.
+            None if (time_ms..next_time_ms)
+                .contains(&(self.scope.get_unix_time_ms() + MAX_TIMESTAMP_SKEW_MS)) =>
+            {
+                format!(
+                    "the records after position {position} are dated {} or later, which is ahead \
+                     of the node's clock",
+                    format_time_ms(next_time_ms)
+                )
+            }
+            _ => return Ok(position),
+        };
+        let time = format_time_ms(time_ms);
+        let message = format!("time {time} is ambiguous: {problem}; give a position");
+        Err(ApiError::invalid_request(message).into())
+    }
+
+    fn is_range_end_confirmed(&self, range_ms: [u64; 2]) -> bool {
+        let [start, end] = range_ms.map(Duration::from_millis);
+        let clock = self.scope.get_context().store.cache.get_bucket().get_clock();
+        clock.is_some_and(|clock| clock.is_range_end_confirmed(start..=end))
     }
 
     /// Returns the position of the last record whose timestamp is at most `time_ms`.

@@ -158,8 +158,9 @@ impl TenantContext {
         let mut state = self.decode_unexpired_state(tombstone)?;
         trailer.predecessors = state.get_predecessors().to_vec();
         if let Some(history) = &state.history.take_if(|_| self.supports_predecessors()) {
-            let (position, time_ms) =
-                (tombstone.checkpoint_position.next(), scope.get_unix_time_ms());
+            // No time that may belong to the new tenant selects the predecessor.
+            let (position, [time_ms, _]) =
+                (tombstone.checkpoint_position.next(), scope.get_time_range_ms());
             trailer.predecessors.push(Predecessor::store(scope, history, position, time_ms).await?);
         }
         if let Some(history) = &state.history {

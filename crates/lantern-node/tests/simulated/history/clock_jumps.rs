@@ -182,3 +182,37 @@ async fn deleted_tenant_survives_a_sweep_on_a_clock_that_is_ahead() {
     tenant.call_operation(Restore, json!({"request_id": "undelete"})).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn history_from_a_slow_store_clock_survives_a_restart() {
+    let list_past_ids = async |offset_seconds| {
+        let mut tenant = TestTenant::start(300).await;
+        let position =
+            tenant.run_with_slow_store_clock(offset_seconds, TestTenant::upsert_two_rows).await;
+        tenant.crash_node().await;
+        tenant.list_ids(json!({"at_position": position})).await
+    };
+    assert_eq!(list_past_ids(0).await, json!(["a"]));
+    let ids = list_past_ids(600).await;
+    assert_eq!(ids, json!(["a"]), "records keep the timestamps of a slow store clock");
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_selects_no_later_commit_with_a_slow_store_clock() {
+    let list_past_ids = async |offset_seconds| {
+        let mut tenant = TestTenant::start(DAY_SECONDS).await;
+        let commit_rows = async |tenant: &TestTenant| {
+            tenant.upsert_row("a", "text").await;
+            sleep_seconds(5).await;
+            let time = tenant.format_present_time();
+            sleep_seconds(5).await;
+            tenant.upsert_row("b", "text").await;
+            time
+        };
+        let time = tenant.run_with_slow_store_clock(offset_seconds, commit_rows).await;
+        tenant.list_ids(json!({"at_time": time})).await
+    };
+    assert_eq!(list_past_ids(0).await, json!(["a"]));
+    let ids = list_past_ids(600).await;
+    assert_eq!(ids, json!(["a"]), "a slow store clock makes a time select a later state");
+}

@@ -26,6 +26,7 @@ mod restores;
 mod reused_names;
 mod schema_races;
 mod values;
+mod wrong_clocks;
 
 use std::time::Duration;
 

@@ -1,0 +1,144 @@
+//! Each kind of wrong clock, on one node and on several, followed by a correction and a restart.
+
+use std::time::Duration;
+
+use lantern_api::{TenantOperation::*, format_time_ms};
+use lantern_runtime::{Runtime, SimulatedProcess};
+use serde_json::json;
+
+use super::TestTenant;
+use crate::harness::sleep_seconds;
+
+const OFFSET: Duration = Duration::from_secs(600);
+const RETENTION_SECONDS: u64 = 300;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum WrongClock {
+    Store,
+    Owner,
+    AllNodes,
+}
+
+struct Scenario {
+    tenant: TestTenant,
+    /// The processes whose clocks are wrong.
+    processes: Vec<SimulatedProcess>,
+    true_runtime: Runtime,
+}
+
+impl Scenario {
+    async fn start(node_count: usize, clock: WrongClock, is_ahead: bool) -> Self {
+        let mut tenant = TestTenant::start(RETENTION_SECONDS).await;
+        let (true_runtime, store) = (tenant.cluster.runtime.clone(), SimulatedProcess::new(99));
+        store.set_unix_time(true_runtime.get_unix_time());
+        tenant.cluster.runtime = store.get_runtime();
+        tenant.cluster.kill_node(0);
+        tenant.cluster.start_nodes(0..node_count).await;
+        let (cluster, body) = (&tenant.cluster, json!({}));
+        let owner = cluster.send_request(0, tenant.name, Checkpoint, &body).await.unwrap().owner;
+        let get_process = |index| cluster.get_node(index).process;
+        let processes = match clock {
+            WrongClock::Store => vec![store],
+            WrongClock::Owner => vec![get_process(owner.unwrap())],
+            WrongClock::AllNodes => (0..node_count).map(get_process).collect(),
+        };
+        let now = true_runtime.get_unix_time();
+        for process in &processes {
+            process.set_unix_time(if is_ahead { now + OFFSET } else { now - OFFSET });
+        }
+        sleep_seconds(20).await;
+        Self { tenant, processes, true_runtime }
+    }
+
+    /// Returns the true time in the middle of a pause of 10 s.
+    async fn record_time(&self) -> String {
+        sleep_seconds(5).await;
+        let time = format_time_ms(self.true_runtime.get_unix_time().as_millis() as u64);
+        sleep_seconds(5).await;
+        time
+    }
+
+    async fn correct_clocks_and_restart(&self) {
+        let (cluster, now) = (&self.tenant.cluster, self.true_runtime.get_unix_time());
+        self.processes.iter().for_each(|process| process.set_unix_time(now));
+        let indexes = cluster.list_running_nodes();
+        indexes.iter().for_each(|index| cluster.kill_node(*index));
+        cluster.start_nodes(indexes).await;
+    }
+}
+
+fn list_faults() -> impl Iterator<Item = (usize, WrongClock, bool)> {
+    use WrongClock::*;
+    let clocks = [(1, Store), (1, Owner), (2, Store), (2, Owner), (3, Owner)];
+    clocks.into_iter().flat_map(|(count, clock)| [(count, clock, false), (count, clock, true)])
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_is_exact_or_refused_with_one_wrong_clock() {
+    for fault @ (node_count, clock, is_ahead) in list_faults() {
+        let scenario = Scenario::start(node_count, clock, is_ahead).await;
+        let (tenant, mut states) = (&scenario.tenant, Vec::new());
+        tenant.call_operation(PutSettings, json!({"retention_seconds": 86_400})).await;
+        let position = tenant.upsert_row("a", "text").await;
+        states.push((scenario.record_time().await, json!(["a"])));
+        tenant.upsert_row("b", "text").await;
+        states.push((scenario.record_time().await, json!(["a", "b"])));
+        tenant.restore_position(position).await;
+        states.push((scenario.record_time().await, json!(["a"])));
+        scenario.correct_clocks_and_restart().await;
+        tenant.upsert_row("c", "text").await;
+        states.push((scenario.record_time().await, json!(["a", "c"])));
+        tenant.upsert_row("d", "text").await;
+        let may_refuse = node_count == 1 || (clock == WrongClock::Store && is_ahead);
+        for _ in 0..2 {
+            for (time, expected) in &states {
+                let ids = tenant.list_ids(json!({"at_time": time})).await;
+                let is_refused = may_refuse && ids == "invalid_request";
+                assert!(ids == *expected || is_refused, "{fault:?}: {ids} instead of {expected}");
+            }
+            sleep_seconds(OFFSET.as_secs() + 60).await;
+        }
+        let time = scenario.record_time().await;
+        tenant.upsert_row("e", "text").await;
+        assert_eq!(tenant.list_ids(json!({"at_time": time})).await, json!(["a", "c", "d"]));
+        let changes = tenant.call_operation(GetChanges, json!({"after": position})).await;
+        assert_eq!(changes["changes"][0]["request_id"], "b", "{fault:?}");
+        assert_eq!(changes["changes"][0]["resolutions"], json!([]), "{fault:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_clock_expires_nothing_early_and_delays_expiry_at_most_by_its_offset() {
+    let shared_faults = [false, true].map(|is_ahead| (2, WrongClock::AllNodes, is_ahead));
+    for fault @ (node_count, clock, is_ahead) in list_faults().chain(shared_faults) {
+        let scenario = Scenario::start(node_count, clock, is_ahead).await;
+        let tenant = &scenario.tenant;
+        let [pinned, deleted] = ["pinned", "deleted"].map(|name| tenant.with_name(name));
+        for other in [&pinned, &deleted] {
+            let schema = json!({"vectors": {"vector": {"dimensions": 2, "metric": "dot"}}});
+            other.call_operation(PutSchema, schema).await;
+        }
+        pinned.call_operation(PutSettings, json!({"retention_seconds": 0})).await;
+        let pinned_position = pinned.upsert_row("a", "text").await;
+        let pin = json!({"ttl_seconds": RETENTION_SECONDS});
+        pinned.call_operation(CreatePin { id: "pin".into() }, pin).await;
+        pinned.upsert_row("b", "text").await;
+        let position = tenant.upsert_two_rows().await;
+        deleted.upsert_row("a", "text").await;
+        deleted.call_operation(Delete, json!({})).await;
+        scenario.correct_clocks_and_restart().await;
+
+        sleep_seconds(RETENTION_SECONDS - 40).await;
+        let reads = [(tenant, position), (&pinned, pinned_position)];
+        for (tenant, position) in reads {
+            let ids = tenant.list_ids(json!({"at_position": position})).await;
+            assert_eq!(ids, json!(["a"]), "{fault:?}: {}", tenant.name);
+        }
+        deleted.call_operation(Restore, json!({"request_id": "undelete"})).await;
+        sleep_seconds(OFFSET.as_secs() + 120).await;
+        for (tenant, position) in reads {
+            let ids = tenant.list_ids(json!({"at_position": position})).await;
+            assert_eq!(ids, "snapshot_expired", "{fault:?}: {}", tenant.name);
+        }
+    }
+}
