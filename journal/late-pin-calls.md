@@ -20,7 +20,4 @@ Tests: `resent_creation_neither_extends_nor_recreates_a_single_use_pin`, `forgot
 Any other key has no time, and 256 renewals were enough to make the tenant forget it. Renewals and calls on single-use ids now have
 [their own list](pin-calls-with-slow-client-clock.md), and the other keeps 1,024 calls at any age: `renewals_displace_no_removal_with_any_key`.
 
-**Open.** After 1,024 creations and removals of reusable ids, such a key still runs again: `forgotten_pin_call_with_any_key_does_not_run_again` is expected to fail.
-The late copy equals a new call byte for byte, so no bounded record can tell them apart, and refusing both would break every client with such keys.
-A pin counter in the lookup would not help those clients, since they would have to send it back. Keeping every key, as for request ids, needs a log record
-for each pin call, which would move the position that the call pins.
+After 1,024 creations and removals of reusable ids, such a key [still ran again](forgotten-pin-keys.md).

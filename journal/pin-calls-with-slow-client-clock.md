@@ -11,6 +11,4 @@ so they do not raise the horizon of the others either. A new key after the refus
 
 **Cost.** A field at the end of the manifest's trailer, which earlier releases drop. A copy of a renewal that arrives after 256 such calls extends its pin again.
 
-**Open.** A single-use id has the client's time too. It is refused if 1,024 such pins have ended within the client's lag, or 64 if that exceeds 15 minutes:
-`client_with_a_slow_clock_can_create_a_single_use_pin` is an expected failure. So is a call on a reusable id after 1,024 others within the lag.
-The node cannot tell either from a late copy, so all three SDKs would have to take the time from a node.
+A single-use id has the client's time too, and [was still refused](single-use-pin-with-slow-client-clock.md).

@@ -192,6 +192,13 @@ impl Checkpointer {
         self.progress.lock().pin_calls = pin_calls;
     }
 
+    /// Removes the excess pin records that have one of `hashes`. The caller holds the checkpoint.
+    pub fn remove_pin_records(&self, hashes: &[u64]) {
+        let mut progress = self.progress.lock();
+        progress.ended_pin_hashes.remove_excess(|hash| hashes.contains(hash));
+        progress.pin_calls.unrepeatable.remove_excess(|(hash, _)| hashes.contains(hash));
+    }
+
     pub fn has_pins(&self) -> bool {
         !self.progress.lock().pins.is_empty()
     }

@@ -91,7 +91,7 @@ impl Engine {
             replica.clone(),
             maintenance.clone(),
         );
-        let pins = Pins::new(scope.clone(), log.clone(), checkpointer.clone());
+        let pins = Pins::new(scope.clone(), log.clone(), checkpointer.clone(), sequencer.clone());
         let cursors = Cursors::new(scope.clone());
         let retention = Retention::new(
             scope.clone(),

@@ -5,12 +5,13 @@ mod records;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::future::try_join_all;
 use lantern_api::{
     ApiError, COPY_PIN_PREFIX, ErrorCode, Gate, PinnedSnapshot, Position, SnapshotList,
     check_limit, get_request_id_timestamp,
 };
 use lantern_log::TenantLog;
-use records::MAX_RECORD_COUNT;
+use records::{MAX_RECORD_COUNT, UNKNOWN_TIME_MS, format_request_id};
 pub(crate) use records::{PinCalls, PinRecords, RecordTimes};
 use tokio::sync::{RwLock, RwLockWriteGuard};
 
@@ -21,6 +22,7 @@ use crate::{
     error::Result,
     job::Job,
     scope::TenantScope,
+    sequencer::Sequencer,
     view::View,
 };
 
@@ -45,8 +47,8 @@ fn parse_single_use_id(id: &str) -> Option<(u64, u64)> {
 #[derive(Clone, Copy)]
 pub(crate) struct PinCall {
     hash: u64,
-    /// The time in a key that is a UUIDv7.
-    time_ms: Option<u64>,
+    /// The time in a key that is a UUIDv7, or else [`UNKNOWN_TIME_MS`].
+    time_ms: u64,
     /// Whether a second execution can only extend a pin, and neither creates nor removes one.
     is_repeatable: bool,
 }
@@ -57,7 +59,8 @@ impl PinCall {
         let key = key?;
         let hash = twox_hash::XxHash3_64::oneshot(format!("{route}/{id}/{key}").as_bytes());
         let is_repeatable = parse_single_use_id(id).is_some();
-        Some(Self { hash, time_ms: get_request_id_timestamp(key), is_repeatable })
+        let time_ms = get_request_id_timestamp(key).unwrap_or(UNKNOWN_TIME_MS);
+        Some(Self { hash, time_ms, is_repeatable })
     }
 }
 
@@ -89,6 +92,7 @@ pub(crate) struct Pins {
     scope: Arc<TenantScope>,
     log: TenantLog,
     checkpointer: Arc<Checkpointer>,
+    sequencer: Arc<Sequencer>,
     expiry_job: Job,
     /// Shared by each creation, and exclusive for a purge. It precedes the checkpoint's lock.
     creation_gate: RwLock<()>,
@@ -99,6 +103,7 @@ impl Pins {
         scope: Arc<TenantScope>,
         log: TenantLog,
         checkpointer: Arc<Checkpointer>,
+        sequencer: Arc<Sequencer>,
     ) -> Arc<Self> {
         Arc::new(Self {
             expiry_job: Job::new("PinExpiry", &scope),
@@ -106,6 +111,7 @@ impl Pins {
             scope,
             log,
             checkpointer,
+            sequencer,
         })
     }
 
@@ -122,8 +128,9 @@ impl Pins {
         call: Option<PinCall>,
     ) -> Result<PinnedSnapshot> {
         let _gate_guard = self.creation_gate.read().await;
+        self.store_excess_records().await?;
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-        if let Some(position) = self.find_call_position(call)? {
+        if let Some(position) = self.find_call_position(call).await? {
             return self.replay_call(position, id).await;
         }
         let mut pins = self.checkpointer.get_unexpired_pins();
@@ -133,7 +140,7 @@ impl Pins {
                 .await;
         }
         if let Some(id) = &id
-            && self.is_ended_single_use_id(id)
+            && self.is_ended_single_use_id(id).await?
         {
             let message = format!(
                 "pin {id:?} has ended, or is older than a forgotten pin; an id with a UUIDv7 cannot be reused"
@@ -169,7 +176,7 @@ impl Pins {
     ) -> Result<PinnedSnapshot> {
         let call = call.map(|call| PinCall { is_repeatable: true, ..call });
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-        if let Some(position) = self.find_call_position(call)? {
+        if let Some(position) = self.find_call_position(call).await? {
             return self.replay_call(position, Some(id)).await;
         }
         let pins = self.checkpointer.get_unexpired_pins();
@@ -182,28 +189,66 @@ impl Pins {
     }
 
     /// No unexpired pin may have `id`. An expired one stays published until the next manifest write.
-    fn is_ended_single_use_id(&self, id: &str) -> bool {
-        let Some((hash, time_ms)) = parse_single_use_id(id) else { return false };
+    async fn is_ended_single_use_id(&self, id: &str) -> Result<bool> {
+        let Some((hash, time_ms)) = parse_single_use_id(id) else { return Ok(false) };
         let hashes = self.checkpointer.get_ended_pin_hashes();
-        hashes.records.contains(&hash)
-            || hashes.may_have_forgotten(time_ms)
+        Ok(hashes.records.contains(&hash)
             || find_position(&self.checkpointer.get_published_pins(), id).is_some()
+            || self.may_have_removed(&hashes, MIN_ENDED_PIN_COUNT, hash, time_ms).await?)
     }
 
-    /// Returns `None` if `call` is new, and fails if that matters but cannot be told.
-    fn find_call_position(&self, call: Option<PinCall>) -> Result<Option<Position>, ApiError> {
+    /// Returns `None` if `call` is new, and fails if that matters and its position is forgotten.
+    async fn find_call_position(&self, call: Option<PinCall>) -> Result<Option<Position>> {
         let Some(call) = call else { return Ok(None) };
         let PinCalls { unrepeatable, repeatable } = self.checkpointer.get_pin_calls();
         let record =
             unrepeatable.records.iter().chain(&repeatable).find(|(hash, _)| *hash == call.hash);
         if record.is_none()
             && !call.is_repeatable
-            && call.time_ms.is_some_and(|time_ms| unrepeatable.may_have_forgotten(time_ms))
+            && self
+                .may_have_removed(&unrepeatable, MAX_RECORD_COUNT, call.hash, call.time_ms)
+                .await?
         {
             let message = "Idempotency-Key is older than the pin calls that the tenant remembers";
-            return Err(ApiError::new(ErrorCode::RequestExpired, message));
+            return Err(ApiError::new(ErrorCode::RequestExpired, message).into());
         }
         Ok(record.map(|(_, position)| *position))
+    }
+
+    /// Returns whether `list`, which keeps at least `min_count` records, may have had this one.
+    async fn may_have_removed<T>(
+        &self,
+        list: &PinRecords<T>,
+        min_count: usize,
+        hash: u64,
+        time_ms: u64,
+    ) -> Result<bool> {
+        Ok(list.may_have_forgotten(time_ms)
+            || list.records.len() >= min_count
+                && self.sequencer.is_id_reserved(&format_request_id(hash, time_ms)).await?)
+    }
+
+    /// Turns the records that exceed the manifest's lists into request ids. Call before a call that
+    /// leads to a new record, without the checkpoint's lock.
+    async fn store_excess_records(&self) -> Result<()> {
+        let (ended_pins, calls) =
+            (self.checkpointer.get_ended_pin_hashes(), self.checkpointer.get_pin_calls());
+        let (mut hashes, mut ids) = (Vec::new(), Vec::new());
+        for (hash, time_ms) in ended_pins.iterate_excess() {
+            hashes.push(*hash);
+            ids.push(format_request_id(*hash, time_ms));
+        }
+        for ((hash, _), time_ms) in calls.unrepeatable.iterate_excess() {
+            hashes.push(*hash);
+            ids.push(format_request_id(*hash, time_ms));
+        }
+        if !ids.is_empty() {
+            try_join_all(Vec::from_iter(ids.iter().map(|id| self.sequencer.reserve_id(id))))
+                .await?;
+            let _checkpoint = self.checkpointer.lock_checkpoint().await;
+            self.checkpointer.remove_pin_records(&hashes);
+        }
+        Ok(())
     }
 
     /// Returns the pin `id` that an earlier copy of a call has created or renewed at `position`.
@@ -234,7 +279,6 @@ impl Pins {
             }
             Some(PinCall { hash, time_ms, .. }) => {
                 let now_ms = self.scope.get_store_time_ms();
-                let time_ms = time_ms.unwrap_or(now_ms);
                 calls.unrepeatable.add_record((hash, position), time_ms, now_ms, MAX_RECORD_COUNT);
             }
             None => {}
@@ -298,8 +342,11 @@ impl Pins {
         is_removed: impl Fn(Position, Option<&str>) -> bool,
         call: Option<PinCall>,
     ) -> Result<()> {
+        if call.is_some_and(|call| !call.is_repeatable) {
+            self.store_excess_records().await?;
+        }
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-        if self.find_call_position(call)?.is_some() {
+        if self.find_call_position(call).await?.is_some() {
             return Ok(self.log.take_barrier().await?);
         }
         let mut pins = self.checkpointer.get_unexpired_pins();

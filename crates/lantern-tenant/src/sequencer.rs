@@ -10,6 +10,7 @@ mod indexing;
 mod load_fence;
 mod load_writes;
 mod quota_copy;
+mod reserved_ids;
 mod revalidation;
 mod schema_change;
 mod settings;

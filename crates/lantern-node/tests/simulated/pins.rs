@@ -1,7 +1,5 @@
 //! Each holder has its own pin, and a compaction names the holders of replaced data.
 
-mod known_issues_pins;
-
 use lantern_api::{Position, RequestConditions, TenantOperation, TenantOperation::*};
 use lantern_node::Layout;
 use serde_json::{Value, json};
@@ -254,6 +252,71 @@ async fn forgotten_single_use_pin_is_not_recreated_and_a_wrong_clock_blocks_no_n
     cluster.kill_node(0);
     cluster.start_nodes([0]).await;
     for id in ids.step_by(100) {
+        assert_eq!(create_pin(&cluster, &id, 3600).await["error"]["code"], "snapshot_expired");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forgotten_pin_call_with_any_key_does_not_run_again() {
+    let creation = CreatePin { id: "nightly".into() };
+    let has_pin = send_forgotten_removal(|_, index| format!("key-{index}"), creation).await;
+    assert!(has_pin, "a late removal ends a later pin");
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_with_a_slow_clock_can_create_a_single_use_pin() {
+    let cluster = start_cluster().await;
+    let start_seconds = read_unix_seconds(&cluster).await;
+    for id in (0..1100).map(|index| create_uuid(start_seconds, index)) {
+        create_pin(&cluster, &id, 3600).await;
+        cluster.call_operation(0, "lab", DeletePin { id }).await;
+    }
+    let id = create_uuid(start_seconds - 60, 0);
+    let reply = create_pin(&cluster, &id, 3600).await;
+    assert_eq!(reply["id"], id, "a new pin id counts as forgotten");
+}
+
+#[tokio::test(start_paused = true)]
+async fn forgotten_pin_call_with_a_key_from_the_future_does_not_run_again() {
+    let create_key = |time_seconds, index| create_uuid(time_seconds + 86_400, index);
+    assert!(send_forgotten_removal(create_key, CreatePin { id: "nightly".into() }).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_pins_use_no_commit_quota_and_keep_the_manifest_bounded() {
+    let cluster = start_cluster().await;
+    let reply =
+        send_body(&cluster, PutSettings, json!({"quotas": {"commits_per_second": 0}})).await;
+    assert!(reply["error"].is_null(), "{reply}");
+    let (start_seconds, mut sizes) = (read_unix_seconds(&cluster).await, Vec::new());
+    // The later ids have the times of a clock that is a day ahead.
+    let create_id = |index| create_uuid(start_seconds + index / 700 * 86_400, index);
+    for id in (0..2000).map(create_id) {
+        assert_eq!(create_pin(&cluster, &id, 3600).await["id"], id);
+        cluster.call_operation(0, "lab", DeletePin { id }).await;
+        sizes.push(cluster.store.inspect_object("tenants/lab/manifest").unwrap().len());
+    }
+    assert!(sizes[1999] < sizes[1100] + 4000, "{} and {} bytes", sizes[1100], sizes[1999]);
+    cluster.call_operation(0, "lab", Compact).await;
+    cluster.kill_node(0);
+    cluster.start_nodes([0]).await;
+    for id in (0..2000).step_by(50).map(create_id) {
+        assert_eq!(create_pin(&cluster, &id, 3600).await["error"]["code"], "snapshot_expired");
+    }
+    let id = create_uuid(start_seconds - 3600, 0);
+    assert_eq!(create_pin(&cluster, &id, 3600).await["id"], id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn single_use_pin_is_not_recreated_after_its_record_has_expired() {
+    let cluster = start_cluster().await;
+    let old_seconds = read_unix_seconds(&cluster).await - 2 * 86_400;
+    let ids = (0..100).map(|index| create_uuid(old_seconds + index, index));
+    for id in ids.clone() {
+        assert_eq!(create_pin(&cluster, &id, 3600).await["position"], 1);
+        cluster.call_operation(0, "lab", DeletePin { id }).await;
+    }
+    for id in ids {
         assert_eq!(create_pin(&cluster, &id, 3600).await["error"]["code"], "snapshot_expired");
     }
 }

@@ -1,0 +1,41 @@
+//! Aborted request ids with which the tenant itself remembers that something has happened.
+
+use std::sync::Arc;
+
+use lantern_api::ErrorCode;
+use lantern_run::RequestKey;
+
+use super::Sequencer;
+use crate::{
+    TenantError,
+    error::{Result, verify_corruption},
+    fingerprint::Fingerprint,
+    record::{RecordWriter, RequestOutcome},
+};
+
+impl Sequencer {
+    /// Returns whether `id` has a record, which may be unconfirmed, or is behind the request horizon.
+    pub async fn is_id_reserved(&self, id: &str) -> Result<bool> {
+        let result = self.find_decision(id, &RequestKey::new(id), None).await;
+        match verify_corruption(&self.log, result).await {
+            Err(TenantError::Api(error)) if error.code == ErrorCode::RequestExpired => Ok(true),
+            result => Ok(result?.0.is_some()),
+        }
+    }
+
+    /// Makes [`Self::is_id_reserved`] hold durably. Unlike [`Self::resolve`], it uses no quota.
+    pub async fn reserve_id(self: &Arc<Self>, id: &str) -> Result<()> {
+        // This keeps the records that are appended after the lookup.
+        let _retention_guard = self.head.lock_state().get_recent_records().create_guard();
+        if !self.is_id_reserved(id).await? {
+            let _gate_guard = self.append_gate.lock_shared().await;
+            let (mut state, key) = (self.head.lock_state(), RequestKey::new(id));
+            if state.get_recent_records().find_request(&key).is_none() {
+                let writer = RecordWriter::new(id, &Fingerprint::default());
+                let record = writer.finish(&RequestOutcome::Resolved);
+                self.append_record(&mut state, record, Some(key))?;
+            }
+        }
+        Ok(self.log.wait_confirmed(self.log.get_last_position()).await?)
+    }
+}
