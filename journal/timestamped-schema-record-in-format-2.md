@@ -5,10 +5,11 @@
 
 **Cause.** Record 0x06 was wrapped in 0x04, which that release knows. It checks only the outer type for a newer format.
 
-**Fix.** From write version 4, the wrapper is 0x07 with empty arrays, which the change feed omits. Wrapper 0x05 would also serve write version 3, but
-by its code `4e462dd` would then show `resolutions` for a schema change. So records of write version 3 keep their released encoding, and `f51facf`
-still misreports them. `4e462dd` writes the same records, so no change here can end that. Expected failure: `record_of_write_version_3_is_a_newer_format_for_format_2`.
+**Fix.** The wrapper is that of a commit, with empty arrays that the change feed omits: 0x05 at write version 3, and 0x07 from 4.
+The first fix left write version 3 alone, because by its code a node of `4e462dd` shows `"resolutions": []` for such a schema change. That is within the types of its SDKs,
+and its manual tells a commit by `request_id`. Records that `4e462dd` itself wrote are immutable, and both that build and `f51facf` are released, so nothing can change how one reports the other's.
 
-**Test.** `timestamped_extended_schema_has_an_outer_type_above_format_2_and_the_same_change` failed before the fix.
+**Tests.** `record_of_write_version_3_is_a_newer_format_for_format_2` and `timestamped_extended_schema_has_an_outer_type_above_format_2_and_the_same_change`.
+The latter asserted the faulty wrapper 0x04 at write version 3, and now asserts the exact bytes of 0x05.
 
-**Cost.** Six bytes for each such record, and no new record type.
+**Cost.** Up to six bytes for each such record, and no new record type.

@@ -315,19 +315,22 @@ pub(crate) fn encode_schema_record(schema: &TenantSchema) -> Bytes {
     record.expect("postcard can encode a schema").into()
 }
 
-/// Wraps an extended schema in a [`CONDITIONAL_RECORD`] with empty arrays, if `write_version` allows.
+/// Wraps an extended schema in the record of a commit with empty arrays, if `write_version` has one.
 /// It then needs [`add_timestamp`]. A reader of format 2 checks only the outer type for a newer
 /// format, and reports an unknown type inside a [`TIMESTAMPED_RECORD`] as corruption.
 pub(crate) fn wrap_extended_schema(record: Bytes, write_version: u8) -> Bytes {
     if !matches!(record[..], [EXTENDED_SCHEMA_RECORD | ANALYZER_4_SCHEMA_RECORD, ..])
-        || write_version < PRECONDITIONS_WRITE_VERSION
+        || write_version < RESOLUTIONS_WRITE_VERSION
     {
         return record;
     }
-    let mut output = vec![CONDITIONAL_RECORD];
+    let has_preconditions = write_version >= PRECONDITIONS_WRITE_VERSION;
+    let mut output = vec![if has_preconditions { CONDITIONAL_RECORD } else { RESOLVED_RECORD }];
     output.resize(TIMESTAMP_END_OFFSET, 0);
     write_bytes(&mut output, b"[]");
-    write_bytes(&mut output, b"[]");
+    if has_preconditions {
+        write_bytes(&mut output, b"[]");
+    }
     output.extend_from_slice(&record);
     output.into()
 }

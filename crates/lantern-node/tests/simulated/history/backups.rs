@@ -7,7 +7,7 @@ mod holds;
 mod identity;
 mod indexing;
 mod known_issues_generations;
-mod known_issues_verify;
+mod newer_formats;
 mod positions;
 mod read_faults;
 mod tenant_restores;

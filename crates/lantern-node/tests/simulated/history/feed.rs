@@ -326,7 +326,7 @@ async fn restore_between_two_attempts_of_a_purge_gives_the_feed_a_resume_positio
 async fn timestamped_extended_schema_has_an_outer_type_above_format_2_and_the_same_change() {
     let mut changes = Vec::new();
     for (write_version, expected_type, suffix) in
-        [(3, 4, &b"\x06"[..]), (4, 7, b"\x02[]\x02[]\x08")]
+        [(3, 5, &b"\x02[]\x06"[..]), (4, 7, b"\x02[]\x02[]\x08")]
     {
         let tenant = TestTenant::start_at_version(write_version).await;
         tenant.call_operation(PutSchema, json!({})).await;

@@ -1,4 +1,4 @@
-//! Expected failures of `verify`.
+//! The `verify` of an earlier release tells a newer format from damage.
 
 use lantern_api::TenantOperation::PutSchema;
 use lantern_log::{
@@ -11,7 +11,6 @@ use super::{TestTenant, read_objects};
 
 /// Build `f51facf` reports an unknown record type inside type 4 as damage.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: type 4 wraps a type that format 2 lacks")]
 async fn record_of_write_version_3_is_a_newer_format_for_format_2() {
     let tenant = TestTenant::start_at_version(3).await;
     tenant.call_operation(PutSchema, json!({})).await;
@@ -28,10 +27,7 @@ async fn record_of_write_version_3_is_a_newer_format_for_format_2() {
         for (_, record) in segment.batches.iter().flat_map(|batch| batch.decode_records().unwrap())
         {
             let StoredRecord::Inline(record) = record else { continue };
-            assert!(
-                record[0] != 4 || record[9] <= 4,
-                "known issue: type 4 wraps a type that format 2 lacks"
-            );
+            assert!(record[0] != 4 || record[9] <= 4, "type 4 wraps a type that format 2 lacks");
         }
     }
 }
