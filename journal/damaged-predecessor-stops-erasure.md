@@ -4,10 +4,15 @@
 
 **Cause.** Only that object said which objects the predecessor needs, so the collection deleted none.
 
-**Fix.** From write version 4, its key has the highest epoch of those objects. If it is unreadable, both collections keep everything up to that epoch, so a repair still works.
+**Fix.** Its key has the highest epoch of those objects. If it is unreadable, both collections keep everything up to that epoch, so a repair still works.
 The later tenant's incarnation is no such bound: a predecessor that was separated after an upgrade has archives and pages in later epochs.
-For an older key, the bound is the epoch that wrote it. The later tenant's objects up to the bound stay until the predecessor is repaired, purged or expired.
+The first fix wrote such keys only from write version 4, although earlier releases read them as any other. Now every write version does, and an owner stores a predecessor of an earlier release again when it opens the tenant.
 
-**Test.** `deleted_tenant_is_erased_although_its_predecessor_is_damaged`, `predecessor_can_be_repaired_after_the_erasure_of_its_successor`.
+**Tests.** `deleted_tenant_is_erased_although_its_predecessor_is_damaged`, `deleted_tenant_is_erased_although_its_predecessor_of_version_3_is_damaged`,
+`deleted_tenant_is_erased_although_a_predecessor_of_an_earlier_release_is_damaged` and `predecessor_can_be_repaired_after_the_erasure_of_its_successor`.
 
-**Cost.** Reusing a name reads the index pages of the old history.
+**Cost.** Reusing a name reads the index pages of the old history. An old predecessor takes three PUTs once.
+
+**Open.** If an earlier release's predecessor is damaged before this one has opened the tenant, the bound is the epoch that wrote it, and the later tenant's objects of that epoch stay until the predecessor is repaired,
+purged or expired. Its key does not tell whether it was separated and needs objects of that epoch, and deleting them would make a repair impossible.
+Expected failure: `deleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade`.

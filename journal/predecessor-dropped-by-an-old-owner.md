@@ -11,6 +11,7 @@ then or later, the earlier tenant's history is erased.
 |---|---|
 | Recover the list from [its copy](predecessors-of-a-damaged-manifest.md) | It would pass the test, but a real old owner deletes the objects within 3 minutes |
 | Keep the earlier tenant in the history, and cut out the purged part | The old build reports the gap as corruption, and drops the history at a retention of 0 |
+| Copy its objects to a prefix that the old build does not collect | An old owner's takeover and its purge for an operator both leave a manifest without the predecessor, so the copy would outlive a purge of the name |
 | Store a state version that the old build refuses | The tenant is unavailable on old nodes, and after a rollback |
 | Refuse these requests until write version 3 | Purges, deletions and retention changes that released versions accept would fail throughout an upgrade, also if no old node ever owns the tenant |
 

@@ -23,14 +23,10 @@ use crate::{
 
 /// In the name of a predecessor's object, this precedes the highest epoch of the objects that it names.
 const LAST_EPOCH_PREFIX: &str = "-last";
-const LAST_EPOCH_WRITE_VERSION: u8 = 4;
 
 /// Returns a new key for `history`. Its last epoch is in the key, which outlasts damage to the object.
 async fn create_history_key(scope: &TenantScope, history: &History) -> Result<String, RunError> {
     let mut key = create_object_key(scope);
-    if scope.get_context().get_write_version() < LAST_EPOCH_WRITE_VERSION {
-        return Ok(key);
-    }
     match history.list_object_names(&ValueReader::from_scope(scope, Priority::Checkpoint)).await {
         Ok(names) => {
             let epoch =
@@ -72,6 +68,21 @@ impl Predecessor {
         };
         Box::pin(extend_predecessor_copy(scope, vec![predecessor.clone()])).await?;
         Ok(predecessor)
+    }
+
+    /// Returns whether the key of the history's object has the last epoch, which earlier releases omit.
+    pub fn has_last_epoch(&self) -> bool {
+        self.find_epoch_bound().is_some_and(|(name, _)| name.contains(LAST_EPOCH_PREFIX))
+    }
+
+    /// Stores the history again under a key with its last epoch. Fails if it is damaged.
+    pub async fn add_last_epoch(&mut self, scope: &TenantScope) -> Result<(), RunError> {
+        let reader = ValueReader::from_scope(scope, Priority::Checkpoint);
+        let history = self.read_history(&reader).await?;
+        history.list_object_names(&reader).await?;
+        let key = create_history_key(scope, &history).await?;
+        self.history = write_value_object(scope, key, &history).await?;
+        extend_predecessor_copy(scope, vec![self.clone()]).await
     }
 
     /// Earlier releases store a small history in the manifest.

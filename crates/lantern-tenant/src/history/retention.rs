@@ -211,6 +211,9 @@ impl Retention {
         if let Err(error) = Box::pin(extend_predecessor_copy(&self.scope, predecessors)).await {
             self.scope.report_failure("PredecessorCopy", &error.into());
         }
+        if let Err(error) = Box::pin(self.checkpointer.add_last_epochs()).await {
+            self.scope.report_failure("PredecessorKey", &error);
+        }
         // A record that no checkpoint covers, and when it was first seen. A tenant that is written
         // slowly may have no other reason to checkpoint.
         let mut oldest_record = None;

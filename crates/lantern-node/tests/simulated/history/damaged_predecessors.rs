@@ -1,6 +1,10 @@
 //! The collection of a name whose earlier tenant is damaged.
 
 use lantern_api::TenantOperation::*;
+use lantern_log::{
+    format::{decode_manifest, encode_manifest},
+    get_manifest_key,
+};
 use serde_json::json;
 
 use super::{
@@ -45,4 +49,59 @@ async fn predecessor_can_be_repaired_after_the_erasure_of_its_successor() {
     tenant.write_objects(originals);
     tenant.crash_node().await;
     assert_eq!(tenant.list_copied_ids(true, json!({"position": position})).await, json!([OLD_ID]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_tenant_is_erased_although_its_predecessor_of_version_3_is_damaged() {
+    let is_erased = async |is_damaged| {
+        let tenant = TestTenant::start_at_version(3).await;
+        tenant.reuse_name().await;
+        if is_damaged {
+            tenant.replace_objects("runs/", None);
+        }
+        tenant.upsert_row(NEW_ID, "new").await;
+        tenant.call_operation(Checkpoint, json!({})).await;
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        sleep_seconds(ERASURE_SECONDS).await;
+        !tenant.is_stored(NEW_ID)
+    };
+    assert!(is_erased(false).await);
+    assert!(is_erased(true).await, "a damaged predecessor of version 3 retains its successor");
+}
+
+/// Purges a tenant whose predecessor has a key without a last epoch, as `4e462dd` writes it. That
+/// is damaged before or after a node has opened the tenant. Returns whether the tenant's row is erased.
+pub(super) async fn is_successor_of_old_key_erased(is_damaged_early: bool) -> bool {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    tenant.reuse_name().await;
+    tenant.upsert_row(NEW_ID, "new").await;
+    tenant.cluster.drain_and_stop_node(0).await;
+    let (store, name) = (&tenant.cluster.store, tenant.name.parse().unwrap());
+    let find_history_key =
+        || store.inspect_keys("runs/").into_iter().find(|key| key.contains("-last")).unwrap();
+    let (key, content) = tenant.replace_objects(&find_history_key(), None).remove(0);
+    store.overwrite_object(&key.replace("-last", "-0000"), content.filter(|_| !is_damaged_early));
+    let object = store.inspect_object(&get_manifest_key(&name)).unwrap();
+    let mut manifest = decode_manifest(&name, &object).unwrap();
+    let mut state = manifest.checkpoint_state.to_vec();
+    let offset = state.windows(5).position(|window| window == b"-last").unwrap();
+    state[offset..][..5].copy_from_slice(b"-0000");
+    manifest.checkpoint_state = state.into();
+    store.overwrite_object(&get_manifest_key(&name), Some(encode_manifest(&manifest)));
+
+    tenant.cluster.start_nodes([0]).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!([NEW_ID]));
+    sleep_seconds(300).await;
+    if !is_damaged_early {
+        assert_eq!(tenant.list_copied_ids(true, json!({"position": 1})).await, json!([OLD_ID]));
+        tenant.replace_objects(&find_history_key(), None);
+    }
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    sleep_seconds(ERASURE_SECONDS).await;
+    !tenant.is_stored(NEW_ID)
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_tenant_is_erased_although_a_predecessor_of_an_earlier_release_is_damaged() {
+    assert!(is_successor_of_old_key_erased(false).await);
 }

@@ -4,10 +4,8 @@ use lantern_api::TenantOperation::*;
 use serde_json::json;
 
 use super::{
-    TestTenant,
-    reused_names::{ERASURE_SECONDS, NEW_ID, OLD_ID},
+    TestTenant, damaged_predecessors::is_successor_of_old_key_erased, reused_names::OLD_ID,
 };
-use crate::harness::sleep_seconds;
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: an old owner drops a separated predecessor")]
@@ -22,23 +20,9 @@ async fn predecessor_survives_a_tenants_purge_and_an_owner_of_version_2() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a damaged predecessor of version 3 retains its successor")]
-async fn deleted_tenant_is_erased_although_its_predecessor_of_version_3_is_damaged() {
-    let is_erased = async |is_damaged| {
-        let tenant = TestTenant::start_at_version(3).await;
-        tenant.reuse_name().await;
-        if is_damaged {
-            tenant.replace_objects("runs/", None);
-        }
-        tenant.upsert_row(NEW_ID, "new").await;
-        tenant.call_operation(Checkpoint, json!({})).await;
-        tenant.call_operation(Delete, json!({"purge": true})).await;
-        sleep_seconds(ERASURE_SECONDS).await;
-        !tenant.is_stored(NEW_ID)
-    };
-    assert!(is_erased(false).await);
-    assert!(
-        is_erased(true).await,
-        "known issue: a damaged predecessor of version 3 retains its successor"
-    );
+#[should_panic(expected = "known issue: a predecessor was damaged before it had a last epoch")]
+async fn deleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade() {
+    assert!(is_successor_of_old_key_erased(false).await);
+    let is_erased = is_successor_of_old_key_erased(true).await;
+    assert!(is_erased, "known issue: a predecessor was damaged before it had a last epoch");
 }
