@@ -105,14 +105,18 @@ impl Checkpointer {
         self.progress.lock().predecessors.iter().map(|other| other.erasure_time_ms).min()
     }
 
-    /// Reads the runs of the last checkpoint without blocking the next. Returns their keys if all
-    /// are intact.
+    /// Reads the runs of the last checkpoint without blocking the next, and returns their keys.
+    /// Fails if one is damaged.
     async fn list_verified_runs(self: &Arc<Self>) -> Result<BTreeSet<String>> {
-        let snapshot = self.lock_checkpoint().await.encode_snapshot(&self.scope).await?;
+        let mut checkpoint = self.lock_checkpoint().await;
+        let snapshot = checkpoint.encode_snapshot(&self.scope).await?;
+        // A merge must not delete them meanwhile.
+        let _objects = checkpoint.get_encoding().1.clone();
+        drop(checkpoint);
         let (bucket, mut keys) =
             (self.scope.get_context().store.cache.get_bucket(), BTreeSet::new());
-        let errors = verify_new_objects(bucket, &snapshot, &mut keys).await;
-        Ok(if errors.is_empty() { keys } else { BTreeSet::new() })
+        let mut errors = verify_new_objects(bucket, &snapshot, &mut keys).await;
+        errors.pop().map_or(Ok(keys), |error| Err(error.into()))
     }
 
     /// Finishes the purge at `position`: erases the pins, the history, and the predecessors if

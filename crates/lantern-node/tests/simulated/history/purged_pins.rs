@@ -81,3 +81,21 @@ async fn purge_keeps_the_pins_if_the_present_run_is_missing() {
     tenant.restore_position(position).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
+
+/// A second read would hold the checkpoint's lock.
+#[tokio::test(start_paused = true)]
+async fn purge_reads_a_damaged_present_run_only_once() {
+    let tenant = TestTenant::start(0).await;
+    let (store, runtime) = (&tenant.cluster.store, &tenant.cluster.runtime);
+    let text: String = (0..20_000).map(|_| format!("{:016x}", runtime.random_u64())).collect();
+    tenant.upsert_row("a", &text).await;
+    tenant.call_operation(Compact, json!({})).await;
+    tenant.call_operation(CreatePin { id: "pin".into() }, json!({})).await;
+    sleep_seconds(300).await;
+    let get_size = |key: &String| store.inspect_object(key).unwrap().len();
+    let key = store.inspect_keys("runs/").into_iter().max_by_key(get_size).unwrap();
+    let (run_bytes, start_bytes) = (get_size(&key), store.get_statistics().bytes_out);
+    store.overwrite_object(&key, Some(vec![0; run_bytes].into()));
+    assert_eq!(tenant.get_error_code(Purge, json!({})).await, "corruption");
+    assert_eq!((store.get_statistics().bytes_out - start_bytes) / run_bytes as u64, 1);
+}
