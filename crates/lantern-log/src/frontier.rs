@@ -125,9 +125,9 @@ impl<'a> Frontier<'a> {
 
     /// Reads the header of the pack that ends at `end_slot`. A pack spans only confirmed slots.
     async fn probe_pack(store: &Store, id: StreamId, end_slot: Slot) -> Result<bool, LogError> {
-        let (key, range) = (id.get_pack_key(end_slot), 0..PACK_HEADER_BYTES as u64);
-        let header = store.read_range(&key, range, Priority::Log).await?.unwrap_or_default();
-        Ok(PackIndex::decode_length(id, end_slot, &header).is_ok())
+        let range = 0..PACK_HEADER_BYTES as u64;
+        let header = store.read_pack_range(id, end_slot, range, Priority::Log).await?;
+        Ok(PackIndex::decode_length(id, end_slot, &header.unwrap_or_default()).is_ok())
     }
 
     /// Adds what the objects in `listing` prove. It makes no request if none lies after `min_end`.

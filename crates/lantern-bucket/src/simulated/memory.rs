@@ -29,7 +29,7 @@ impl Persistence for Volatile {
 }
 
 type ListingFault = fn(&ListRequest, &mut ListPage);
-type DeletionFilter = fn(&str) -> bool;
+type KeyFilter = fn(&str) -> bool;
 
 /// One client's handle to an in-memory store with seeded faults. Clones are the same client.
 #[derive(Clone)]
@@ -37,7 +37,8 @@ pub struct MemoryBucket {
     store: Arc<SimulatedStore<Volatile>>,
     client: Arc<str>,
     listing_fault: Arc<Mutex<ListingFault>>,
-    deletion_filter: Arc<Mutex<DeletionFilter>>,
+    deletion_filter: Arc<Mutex<KeyFilter>>,
+    read_filter: Arc<Mutex<KeyFilter>>,
     /// The runtime whose wall clock is the store's, and the client's estimate of that.
     clocks: Option<(Runtime, Arc<StoreClock>)>,
     /// Modification times count from this instant.
@@ -60,6 +61,7 @@ impl MemoryBucket {
             client: "".into(),
             listing_fault: Arc::new(Mutex::new(|_, _| {})),
             deletion_filter: Arc::new(Mutex::new(|_| true)),
+            read_filter: Arc::new(Mutex::new(|_| true)),
             clocks: None,
             start_time: Instant::now(),
         }
@@ -97,8 +99,14 @@ impl MemoryBucket {
     }
 
     /// Makes the deletion of each key fail unless `filter` accepts it, for all clients.
-    pub fn set_deletion_filter(&self, filter: DeletionFilter) {
+    pub fn set_deletion_filter(&self, filter: KeyFilter) {
         *self.deletion_filter.lock() = filter;
+    }
+
+    /// Answers the GET of each key with 503 unless `filter` accepts it, for all clients. MinIO
+    /// does that for an object whose own checksum fails.
+    pub fn set_read_filter(&self, filter: KeyFilter) {
+        *self.read_filter.lock() = filter;
     }
 
     /// Partitions this client from the store, or heals its partition.
@@ -172,6 +180,9 @@ impl Backend for MemoryBucket {
         let Range { start, end } = range.clone().unwrap_or(0..u64::MAX);
         let object = self.store.read(request, key, |size| end.min(size).saturating_sub(start));
         let Some(StoredObject { body, etag, size, .. }) = object.await? else { return Ok(None) };
+        if !self.read_filter.lock()(key) {
+            return Err(ErrorKind::Throttled.into());
+        }
         if range.is_some() && start >= end.min(size) {
             return Err(ErrorKind::InvalidRange.into());
         }

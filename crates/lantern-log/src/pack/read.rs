@@ -161,8 +161,7 @@ impl SealedStream {
         range: Range<u64>,
         priority: Priority,
     ) -> Result<Bytes, LogError> {
-        let key = self.id.get_pack_key(pack);
-        match self.store.read_range(&key, range, priority).await {
+        match self.store.read_pack_range(self.id, pack, range, priority).await {
             // After any other failure, reading the segments would only add to an overload.
             Err(LogError::Bucket(error)) if !error.is_retryable() => {
                 self.report_unreadable_pack(pack, error);

@@ -93,6 +93,18 @@ async fn missing_or_damaged_pack_changes_no_record() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pack_that_the_store_never_returns_changes_no_record() {
+    let bucket = MemoryBucket::default();
+    let [old, new] = [1, 2].map(|id| start_node(&bucket, id));
+    let logs = [old.create_tenant("t").await, old.create_tenant("u").await];
+    let expected = commit_in_turn(&logs, 4).await;
+    old.process.kill();
+    assert_eq!(list_packs(&bucket, &old).len(), 2);
+    bucket.set_read_filter(|key| !key.contains("/packs/"));
+    assert_eq!([new.take_over("t").await.1, new.take_over("u").await.1], *expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn merged_fragments_and_closed_extents_are_read_from_packs_alone() {
     let bucket = MemoryBucket::default();
     let [old, second, third] = [1, 2, 3].map(|id| start_node(&bucket, id));

@@ -82,6 +82,18 @@ async fn tenant_with_runs_and_no_manifest_is_damaged() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: one unreadable manifest fails the listing")]
+async fn tenants_are_listed_while_the_store_never_returns_a_manifest() {
+    let cluster = write_database(&["lab", "other"]).await;
+    cluster.store.set_read_filter(|key| key != MANIFEST_KEY);
+    cluster.start_nodes([0]).await;
+    assert_eq!(cluster.call_operation(0, "other", Describe).await.status, 200);
+    let list = cluster.get_node(0).node.list_tenants("", None, 10).await;
+    let list = list.expect("known issue: one unreadable manifest fails the listing");
+    assert_eq!(list.tenants, ["lab", "other"].map(|name| name.parse().unwrap()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn stale_listing_of_an_emptied_prefix_is_no_damage() {
     let cluster = write_database(&["lab", "other"]).await;
     assert_eq!(verify_tenants(&cluster, &[]).await.tenant_count, 2);
