@@ -1,6 +1,7 @@
 """`--generate-ids` for files that the release of format 3 has imported."""
 
 import json
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -8,6 +9,7 @@ import pytest
 
 from lantern_client import Transaction
 
+PAPERS_DIRECTORY = Path(__file__).parents[1] / "crates/lantern/tests/files/fixtures/papers"
 # The arguments of an import, and the ids that the release generated.
 RELEASED_IDS = {
     "events": ["406565404416a69d5b4ebad300795b67", "f710cf8bbf52a0b21e4e26c781511ece"],
@@ -63,3 +65,39 @@ def test_generated_ids_survive_a_change_of_parsing(run_command, tenant, tmp_path
         tenant.commit(Transaction().upsert(row_id, {}))
     run_command("import", "rows.csv", "--generate-ids", *flags)
     assert len(run_command("export").splitlines()[1:-1]) == len(released_ids)
+
+
+@pytest.mark.parametrize("indent", [None, 2])
+def test_equal_elements_of_a_json_array_are_separate_rows(run_command, tenant, tmp_path, indent):
+    records = [{"answer": "yes"}, {"answer": "no"}, {"answer": "no", "id": None}] * 1500
+    for extra_records in ([], [], [{"answer": "yes"}]):
+        (tmp_path / "votes.json").write_text(json.dumps(records + extra_records, indent=indent))
+        run_command("import", "votes.json", "--generate-ids")
+        assert tenant.describe()["row_count"] == len(records + extra_records)
+
+
+@pytest.mark.parametrize("flags", [[], ["--column-type", "zip=string"], ["--column-type", "year=string"]])
+def test_appended_record_that_changes_a_column_type_changes_no_id(run_command, tenant, tmp_path, flags):
+    text = "year,zip\n" + "".join(f"2024,{10_000 + index}\n" for index in range(5000))
+    for content in (text, text + "2025,01234\n"):
+        (tmp_path / "log.csv").write_text(content)
+        run_command("import", "log.csv", "--generate-ids", *flags)
+    assert tenant.describe()["row_count"] == 5001
+
+
+@pytest.mark.parametrize(
+    "flags", ["--text body --vector v:2", "", "--column-type year=string --column-type groups=skip"]
+)
+@pytest.mark.parametrize(
+    ("name", "released_ids"),
+    [
+        ("pandas.csv", ["0021390da53d5c3b4c6e8de5d140b9b4", "464a5451467927d4eb1f3a8b52c9669b"]),
+        ("postgresql.tsv", ["1404565730509e9657bd026b364a8f19", "8d0cffc7b078a746a231ead917a0f67d"]),
+    ],
+)
+def test_released_ids_of_delimited_text_are_kept_with_any_flags(run_command, tenant, name, released_ids, flags):
+    tenant.put_schema()
+    tenant.load({"id": row_id} for row_id in released_ids)
+    run_command("import", "--generate-ids", "--id-key=none", *flags.split(), PAPERS_DIRECTORY / name)
+    rows = [json.loads(line) for line in run_command("export").splitlines()[1:-1]]
+    assert [(row["id"], bool(row["fields"])) for row in rows] == [(row_id, True) for row_id in released_ids]

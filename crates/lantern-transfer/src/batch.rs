@@ -35,8 +35,8 @@ pub(crate) struct EncodedRecord {
     location: Location,
     key_hash: u64,
     is_edge: bool,
-    /// The id that releases up to format 3 generated for this record, if it now gets another.
-    legacy_id: Option<String>,
+    /// The other ids that releases up to format 3 may have generated for this record.
+    legacy_ids: Vec<String>,
     pub(crate) json: Vec<u8>,
 }
 
@@ -48,14 +48,14 @@ pub(crate) struct EncodedChunk {
 
 pub(crate) fn encode_chunk(chunk: Chunk, file: &InputFile, dataset: &Dataset) -> EncodedChunk {
     let encode_record = |location, record: Result<Record>| -> Result<EncodedRecord> {
-        let ConvertedRecord { operation, key_hash, legacy_id } =
+        let ConvertedRecord { operation, key_hash, legacy_ids } =
             convert_record(record?, file, location, dataset)?;
         let is_edge = matches!(operation, Operation::UpsertEdge(_));
         Ok(EncodedRecord {
             location,
             key_hash,
             is_edge,
-            legacy_id,
+            legacy_ids,
             json: serde_json::to_vec(&operation)?,
         })
     };
@@ -79,7 +79,7 @@ pub(crate) struct Batch {
     pub(crate) locations: Vec<Location>,
     /// The hash of each row id and edge, by which two batches that write one of them are ordered.
     pub(crate) key_hashes: Vec<u64>,
-    /// The offset in `operations` of each record that has a legacy id, and that id.
+    /// The offset in `operations` of the record of each legacy id, and that id.
     pub(crate) legacy_ids: Vec<(usize, String)>,
     pub(crate) edge_count: usize,
     pub(crate) progress: f64,
@@ -106,7 +106,7 @@ impl Batch {
         if !self.operations.is_empty() {
             self.operations.push(b',');
         }
-        self.legacy_ids.extend(record.legacy_id.map(|id| (self.operations.len(), id)));
+        self.legacy_ids.extend(record.legacy_ids.into_iter().map(|id| (self.operations.len(), id)));
         self.operations.extend(record.json);
         self.locations.push(record.location);
         self.key_hashes.push(record.key_hash);
@@ -117,7 +117,7 @@ impl Batch {
         Ok(serde_json::from_slice(&[b"[", &self.operations[..], b"]"].concat())?)
     }
 
-    /// Replaces the generated id of each record by its legacy id, if `is_stored` holds for that.
+    /// Replaces the generated id of each record by the last of its legacy ids for which `is_stored` holds.
     pub(crate) fn apply_legacy_ids(&mut self, is_stored: impl Fn(&str) -> bool) {
         for (offset, id) in self.legacy_ids.iter().filter(|(_, id)| is_stored(id)) {
             let (prefix, remainder) = self.operations[*offset..].split_at_mut(UPSERT_PREFIX.len());
@@ -140,7 +140,7 @@ impl Batch {
 pub(crate) struct ConvertedRecord {
     pub(crate) operation: Operation,
     key_hash: u64,
-    legacy_id: Option<String>,
+    legacy_ids: Vec<String>,
 }
 
 /// Makes the checks that a node would make, so that one record cannot abort a whole commit.
@@ -153,15 +153,17 @@ pub(crate) fn convert_record(
     let Dataset { arguments, schema, .. } = dataset;
     let generate_id =
         |id_fields: &Fields| dataset.id_generator.generate_id(file, location, id_fields);
-    let mut legacy_id = None;
+    let mut legacy_ids = Vec::new();
     let mut operation = match record {
         Record::Operation(operation) => operation,
         Record::Flat(fields) => convert_flat_record(fields, arguments, schema, generate_id)?,
-        Record::Converted { fields, id_fields, legacy_fields } => {
+        Record::Converted { fields, id_fields, legacy_readings } => {
             convert_flat_record(fields, arguments, schema, |fields| {
                 let id = generate_id(&id_fields);
-                let legacy_fields = legacy_fields.as_ref().unwrap_or(fields);
-                legacy_id = Some(generate_id(legacy_fields)).filter(|legacy_id| *legacy_id != id);
+                let readings = legacy_readings.default_fields.iter();
+                let readings = readings.chain([legacy_readings.fields.as_ref().unwrap_or(fields)]);
+                legacy_ids.extend(readings.map(generate_id).filter(|legacy_id| *legacy_id != id));
+                legacy_ids.dedup();
                 id
             })?
         }
@@ -180,7 +182,7 @@ pub(crate) fn convert_record(
         .try_for_each(|id| check_limit("the length of an id in bytes", id.len(), MAX_ID_BYTES))?;
     check_limit("the size of the record in bytes", row_bytes, MAX_ROW_BYTES)?;
     let key_hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
-    Ok(ConvertedRecord { operation, key_hash, legacy_id })
+    Ok(ConvertedRecord { operation, key_hash, legacy_ids })
 }
 
 /// The CSV reader leaves the cells of a declared vector as text, but an edge stores them as lists.
@@ -229,7 +231,7 @@ fn convert_flat_record(
 }
 
 /// Removes the id in `key`, whatever its letter case. An integer becomes its decimal digits.
-fn take_id(fields: &mut Fields, key: &str) -> Result<Option<String>> {
+pub(crate) fn take_id(fields: &mut Fields, key: &str) -> Result<Option<String>> {
     let value = fields.remove(key).or_else(|| {
         let name = fields.keys().find(|name| name.eq_ignore_ascii_case(key))?.clone();
         fields.remove(&name)

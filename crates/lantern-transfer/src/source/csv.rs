@@ -7,7 +7,8 @@ use lantern_api::{Fields, Schema};
 use serde_json::Value;
 
 use super::{
-    ChunkBuilder, ChunkSink, ColumnType, ColumnTypes, InputFile, Record, decode_utf8,
+    ChunkBuilder, ChunkSink, ColumnType, ColumnTypes, InputFile, LegacyReadings, Location, Record,
+    decode_utf8,
     dialect::Dialect,
     inference::TableInference,
     tokenizer::{Cell, Row},
@@ -137,7 +138,11 @@ impl CsvTable {
             parse_row(&columns, &id_columns, legacy_columns.as_deref(), &row)
         });
         self.dialect.visit_rows(input, |row| {
-            chunks.push_record(row.line, row.clone(), row.bytes.len() + row.count_cells())
+            chunks.push_record(
+                Location::Line(row.line),
+                row.clone(),
+                row.bytes.len() + row.count_cells(),
+            )
         })?;
         chunks.flush_chunk()
     }
@@ -201,8 +206,14 @@ fn parse_row(
         [] => Record::Flat(fields),
         _ => Record::Converted {
             fields,
-            id_fields: parse_id_fields(id_columns, row)?,
-            legacy_fields: legacy_columns.and_then(|columns| parse_fields(columns, row).ok()),
+            id_fields: (id_columns.iter().zip(row.iterate_cells()))
+                .filter(|(_, cell)| !cell.bytes.is_empty())
+                .map(|((name, _), cell)| Ok((name.clone(), decode_utf8(cell.bytes)?.into())))
+                .collect::<Result<_>>()?,
+            legacy_readings: LegacyReadings {
+                fields: legacy_columns.and_then(|columns| parse_fields(columns, row).ok()),
+                default_fields: Some(parse_default_fields(id_columns, row)?),
+            },
         },
     })
 }
@@ -218,7 +229,8 @@ fn parse_fields(columns: &[(String, ColumnType)], row: &Row) -> Result<Fields> {
     Ok(fields)
 }
 
-fn parse_id_fields(columns: &[(String, ColumnType)], row: &Row) -> Result<Fields> {
+/// Keeps each list of floats in the form of a declared vector.
+fn parse_default_fields(columns: &[(String, ColumnType)], row: &Row) -> Result<Fields> {
     let mut id_fields = Fields::new();
     for ((name, column_type), cell) in columns.iter().zip(row.iterate_cells()) {
         let text = decode_utf8(cell.bytes)?;

@@ -99,17 +99,24 @@ impl Dataset {
         Ok(dataset)
     }
 
-    /// Takes a pass over the files that share their shard name with another.
+    /// Takes a pass over the files that share their shard name with another, and over JSON arrays,
+    /// in which records can share a line.
     fn create_id_generator(&self) -> Result<IdGenerator> {
         let mut file_indexes = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (index, file) in self.files.iter().enumerate() {
             file_indexes.entry(&file.shard_name).or_default().insert(&file.path, index);
         }
         let mut generator = IdGenerator::default();
-        for indexes in file_indexes.into_values().filter(|indexes| indexes.len() > 1) {
+        for indexes in file_indexes.into_values() {
+            let file = &self.files[*indexes.values().next().expect("a shard name has a file")];
+            let is_array =
+                file.format == Format::Jsonl && jsonl::is_array(file).context(file.name.clone())?;
+            if indexes.len() == 1 && !is_array {
+                continue;
+            }
             let mut hash_counts = HashMap::new();
             self.read_files(indexes.into_values(), |file, chunk| {
-                generator.count_collisions(file, chunk, &mut hash_counts);
+                generator.count_collisions(file, chunk, &self.arguments.id_key, &mut hash_counts);
                 Ok(())
             })?;
         }
@@ -204,16 +211,19 @@ impl PartitionField {
             *record = Record::Converted {
                 id_fields: fields.clone(),
                 fields: std::mem::take(fields),
-                legacy_fields: None,
+                legacy_readings: Default::default(),
             };
         }
         match record {
             Record::Flat(fields) => add_default(fields, &self.value),
-            Record::Converted { fields, id_fields, legacy_fields } => {
+            Record::Converted { fields, id_fields, legacy_readings } => {
                 if self.legacy_value != self.value {
-                    legacy_fields.get_or_insert_with(|| fields.clone());
+                    legacy_readings.fields.get_or_insert_with(|| fields.clone());
                 }
-                if let Some(legacy_fields) = legacy_fields {
+                if let Some(default_fields) = &mut legacy_readings.default_fields {
+                    add_default(default_fields, &self.id_value);
+                }
+                if let Some(legacy_fields) = &mut legacy_readings.fields {
                     add_default(legacy_fields, &self.legacy_value);
                 }
                 add_default(fields, &self.value);

@@ -1,8 +1,8 @@
 //! The ids of `--generate-ids`.
 //!
-//! An id is a hash of the shard name, the location and the record's id fields: its fields as they
-//! are read from that file alone, without a schema or `--column-type`, and with each list of floats
-//! in the form of a declared vector. Stored rows have these ids, so that reading must not change.
+//! An id is a hash of the shard name, the line or row, and the record's id fields. Those depend on no
+//! other record, schema or `--column-type`: they are the text of CSV cells, and a list of floats in
+//! Parquet has the form of a declared vector. Stored rows have these ids, so that must not change.
 //!
 //! Releases up to format 3 hashed the fields as they converted them. Where that *legacy id*
 //! differs, a record keeps it if the tenant has such a row.
@@ -13,10 +13,11 @@ use lantern_api::Fields;
 use twox_hash::XxHash3_128;
 
 use super::{Chunk, InputFile, Location, Record};
+use crate::batch::take_id;
 
 #[derive(Default)]
 pub(crate) struct IdGenerator {
-    /// For a record of a file, the number of earlier files that have a record with its hash.
+    /// For a record of a file, the number of earlier records with its hash.
     collision_counts: HashMap<PathBuf, HashMap<Location, u32>>,
 }
 
@@ -26,15 +27,23 @@ impl IdGenerator {
         &mut self,
         file: &InputFile,
         chunk: Chunk,
+        id_key: &str,
         hash_counts: &mut HashMap<u128, u32>,
     ) {
         let collision_counts = self.collision_counts.entry(file.path.clone()).or_default();
         for (location, record) in (chunk.parse_records)() {
-            if let Ok(Record::Flat(id_fields) | Record::Converted { id_fields, .. }) = record {
-                let count = hash_counts.entry(hash_record(file, location, &id_fields)).or_default();
-                collision_counts.extend((*count > 0).then_some((location, *count)));
-                *count += 1;
-            }
+            let id_fields = match record {
+                // A null id is not part of the hash.
+                Ok(Record::Flat(mut fields)) => match take_id(&mut fields, id_key) {
+                    Ok(None) => fields,
+                    _ => continue,
+                },
+                Ok(Record::Converted { id_fields, .. }) => id_fields,
+                _ => continue,
+            };
+            let count = hash_counts.entry(hash_record(file, location, &id_fields)).or_default();
+            collision_counts.extend((*count > 0).then_some((location, *count)));
+            *count += 1;
         }
     }
 
@@ -51,6 +60,10 @@ impl IdGenerator {
 }
 
 fn hash_record(file: &InputFile, location: Location, id_fields: &Fields) -> u128 {
+    let location = match location {
+        Location::Element { line, .. } => Location::Line(line),
+        location => location,
+    };
     let identity = serde_json::to_vec(&(&file.shard_name, location.to_string(), id_fields));
     XxHash3_128::oneshot(&identity.expect("fields have only string keys"))
 }

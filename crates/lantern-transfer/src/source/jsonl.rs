@@ -11,7 +11,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::Value;
 
 use super::{
-    ChunkBuilder, ChunkSink, InputFile, Record, decode_utf8,
+    ChunkBuilder, ChunkSink, InputFile, Location, Record, decode_utf8,
     json_text::{check_numbers, has_large_number, split_tokens},
 };
 use crate::export::{ExportHeader, ExportTrailer};
@@ -22,6 +22,13 @@ pub(super) fn read_export_header(file: &InputFile) -> Result<Option<ExportHeader
     read_line(&mut file.open_text()?.0, &mut line)?;
     let is_export = line.starts_with(br#"{"lantern_export""#);
     is_export.then(|| parse_line(&line).context("line 1")).transpose()
+}
+
+/// Returns whether the file is one JSON array.
+pub(super) fn is_array(file: &InputFile) -> Result<bool> {
+    let mut bytes = file.open_text()?.0.bytes();
+    let first_byte = bytes.find(|byte| !byte.as_ref().is_ok_and(u8::is_ascii_whitespace));
+    Ok(first_byte.transpose()? == Some(b'['))
 }
 
 pub(super) fn read_chunks(file: &InputFile, schema: &Schema, sink: ChunkSink) -> Result<()> {
@@ -42,8 +49,14 @@ pub(super) fn read_chunks(file: &InputFile, schema: &Schema, sink: ChunkSink) ->
         if record_count == 0 && content.starts_with(b"[") {
             reader.read_to_end(&mut line)?;
             let text = replace_nan(decode_utf8(&std::mem::take(&mut line))?);
-            for (line_offset, element) in split_array(&text)? {
-                chunks.push_record(line_number + line_offset, element.into(), element.len())?;
+            let mut previous_line = None;
+            for (number, (line_offset, element)) in (1..).zip(split_array(&text)?) {
+                let line = line_number + line_offset;
+                let location = match previous_line.replace(line) == Some(line) {
+                    true => Location::Element { line, number },
+                    false => Location::Line(line),
+                };
+                chunks.push_record(location, element.into(), element.len())?;
             }
             break;
         }
@@ -53,7 +66,7 @@ pub(super) fn read_chunks(file: &InputFile, schema: &Schema, sink: ChunkSink) ->
             trailer = Some(parse_line::<ExportTrailer>(content).context("the last line")?);
         } else if !(content.is_empty() || (is_export && line_number == 1)) {
             record_count += 1;
-            chunks.push_record(line_number, line.clone(), line.len())?;
+            chunks.push_record(Location::Line(line_number), line.clone(), line.len())?;
         }
     }
     chunks.flush_chunk()?;

@@ -42,6 +42,11 @@ pub(crate) const MAX_CHUNK_RECORD_COUNT: usize = 4000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Location {
     Line(u64),
+    /// An element of a JSON array that starts on the line of the one before it.
+    Element {
+        line: u64,
+        number: u64,
+    },
     Row(u64),
 }
 
@@ -49,6 +54,7 @@ impl fmt::Display for Location {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Line(line) => write!(formatter, "line {line}"),
+            Self::Element { line, number } => write!(formatter, "line {line}, element {number}"),
             Self::Row(row) => write!(formatter, "row {row}"),
         }
     }
@@ -58,10 +64,18 @@ pub(crate) enum Record {
     /// A row or an edge, told apart by its keys.
     Flat(Fields),
     /// The same, if `fields` depend on the schema, the flags or other files, and it may need an id.
-    /// `legacy_fields` is how releases up to format 3 read it, if that may differ from `fields`.
-    Converted { fields: Fields, id_fields: Fields, legacy_fields: Option<Fields> },
+    Converted { fields: Fields, id_fields: Fields, legacy_readings: LegacyReadings },
     /// A line of an export.
     Operation(Operation),
+}
+
+/// The fields that releases up to format 3 hashed for the id of a record.
+#[derive(Default)]
+pub(crate) struct LegacyReadings {
+    /// With this import's flags and schema, if that may differ from the converted fields.
+    pub(crate) fields: Option<Fields>,
+    /// Without `--column-type` and other files, if that may differ from the id fields.
+    pub(crate) default_fields: Option<Fields>,
 }
 
 pub(crate) type ParsedRecords = Vec<(Location, Result<Record>)>;
@@ -104,8 +118,8 @@ where
         Self { sink, parse_record, records: Vec::new(), chunk_bytes: 0, file }
     }
 
-    fn push_record(&mut self, line: u64, record: T, byte_count: usize) -> Result<()> {
-        self.records.push((Location::Line(line), record));
+    fn push_record(&mut self, location: Location, record: T, byte_count: usize) -> Result<()> {
+        self.records.push((location, record));
         self.chunk_bytes += byte_count;
         if self.chunk_bytes >= MAX_CHUNK_BYTES || self.records.len() >= MAX_CHUNK_RECORD_COUNT {
             self.flush_chunk()?;

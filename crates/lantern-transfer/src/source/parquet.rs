@@ -312,7 +312,7 @@ impl RowConverter {
                 Ok(Record::Converted {
                     fields,
                     id_fields: id_fields.collect(),
-                    legacy_fields: None,
+                    legacy_readings: Default::default(),
                 })
             }
             None => Ok(Record::Flat(fields)),

@@ -103,15 +103,16 @@ fn write_shard(cluster: &TestCluster, path: &str, content: &str) {
     cluster.write_file(path, content);
 }
 
-/// The expected ids are those that the release of format 3 gave with the first flags.
+/// The ids of the Parquet files are those that the release of format 3 gave with the first flags.
+/// `tests/test_generated_ids.py` has its ids of the delimited files.
 #[tokio::test]
 async fn generated_ids_do_not_depend_on_the_schema_or_the_column_types() {
     let cluster = start_cluster().await;
     for (name, expected_ids) in [
-        ("pandas.csv", ["0021390da53d5c3b4c6e8de5d140b9b4", "464a5451467927d4eb1f3a8b52c9669b"]),
+        ("pandas.csv", ["0233d1c17407a6f5c75780abbb2e4fcf", "7f5b3abe58c21e30ed3adaef1e4a1826"]),
         (
             "postgresql.tsv",
-            ["1404565730509e9657bd026b364a8f19", "8d0cffc7b078a746a231ead917a0f67d"],
+            ["013a4b5b550b5f32c6497d7ca54f3d4f", "0c698f3e3f6d99d6e28c730a039dd58e"],
         ),
         (
             "pandas.parquet",
