@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{Stream, StreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
-use lantern_api::{ErrorCode, Gate, Outcome, Schema, TenantDescription};
+use lantern_api::{ErrorCode, Outcome, Schema, TenantDescription};
 use lantern_client::TenantClient;
 use serde_json::Value;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -20,15 +20,13 @@ use crate::{
     commit_window::CommitWindow,
     declarations::check_declared_fields,
     load_ticket::LoadTicket,
+    overload::OverloadRetries,
     resumption::{BatchRequest, ImportIdentity, RESTART_ADVICE},
     source::{Dataset, list_files, read_export_schema},
     stored_records::reuse_legacy_ids,
 };
 
 const PROGRESS_STEP_COUNT: f64 = 10_000.0;
-
-/// A commit that an overloaded node refuses is repeated for this many times the client's timeout.
-pub(crate) const MAX_OVERLOADED_CALL_COUNT: usize = 30;
 
 /// Loads files into `tenant`, which is created if it is missing. Of two records with one id, the
 /// later wins. Each commit is atomic; the import as a whole is not.
@@ -146,6 +144,7 @@ pub(crate) fn read_chunks(
 struct Committer {
     tenant: TenantClient,
     load_ticket: LoadTicket,
+    retries: OverloadRetries,
     import_id: String,
     is_resumable: bool,
     /// The records that are not submitted yet.
@@ -173,6 +172,7 @@ impl Committer {
         Self {
             window: CommitWindow::new(tenant.get_timeout()),
             load_ticket: LoadTicket::new(tenant.get_load_ticket()),
+            retries: OverloadRetries::default(),
             tenant,
             import_id: identity.import_id.clone(),
             is_resumable: identity.is_resumable(),
@@ -239,6 +239,7 @@ impl Committer {
         let commit = commit_batch(
             self.tenant.clone(),
             self.load_ticket.clone(),
+            self.retries.clone(),
             request,
             batch,
             self.remaining_lookup_count > 0,
@@ -290,6 +291,7 @@ impl Committer {
 async fn commit_batch(
     tenant: TenantClient,
     load_ticket: LoadTicket,
+    retries: OverloadRetries,
     mut request: BatchRequest,
     mut batch: Batch,
     looks_up_first: bool,
@@ -297,12 +299,12 @@ async fn commit_batch(
     if looks_up_first && let Ok(Some(_)) = request.find_commit(&tenant).await {
         return Ok((batch, false));
     }
-    reuse_legacy_ids(&tenant, &mut batch).await?;
-    let (mut overloaded_count, mut has_unknown_attempt) = (0, false);
+    reuse_legacy_ids(&tenant, &retries, &mut batch).await?;
+    let mut has_unknown_attempt = false;
     loop {
         let sent_ticket = load_ticket.get_ticket();
         let body = batch.encode_body(&request.format_id(), sent_ticket.as_deref());
-        let mut result = tenant.commit_json(body).await;
+        let mut result = retries.repeat_call(&tenant, || tenant.commit_json(body.clone())).await;
         if has_unknown_attempt && let Err(error) = &mut result {
             error.merge_unknown_attempt();
         }
@@ -317,14 +319,6 @@ async fn commit_batch(
                     && sent_ticket.is_some() =>
             {
                 load_ticket.renew_ticket(valid_ticket);
-                has_unknown_attempt = error.outcome == Outcome::Unknown;
-            }
-            // A quota of 0 never admits a commit.
-            Err(lantern_client::Error::Api(error))
-                if error.find_gate_index().is_some_and(|index| index != Gate::Quota as usize)
-                    && overloaded_count < MAX_OVERLOADED_CALL_COUNT =>
-            {
-                overloaded_count += 1;
                 has_unknown_attempt = error.outcome == Outcome::Unknown;
             }
             Err(lantern_client::Error::Api(error)) if error.outcome != Outcome::Unknown => {

@@ -12,6 +12,7 @@ mod export_parquet;
 mod file_type;
 mod import;
 mod load_ticket;
+mod overload;
 mod overwrites;
 mod parquet_layout;
 mod resumption;

@@ -7,8 +7,8 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lantern_client::TenantClient;
 
 use crate::{
-    batch::Batch, import::read_chunks, resumption::BatchRequest, source::Dataset,
-    state_file::ImportState, stored_records::find_overwritten_records,
+    batch::Batch, import::read_chunks, overload::OverloadRetries, resumption::BatchRequest,
+    source::Dataset, state_file::ImportState, stored_records::find_overwritten_records,
 };
 
 const CONCURRENT_BATCH_COUNT: usize = 8;
@@ -20,10 +20,11 @@ pub(crate) async fn has_overwritten_record(
     dataset: &Arc<Dataset>,
     tenant: &TenantClient,
 ) -> Result<bool> {
+    let retries = &OverloadRetries::default();
     let check_batch = |(index, mut batch): (usize, Batch)| async move {
         let mut request = BatchRequest::new(&state.import_id, index);
         let Some(position) = request.find_commit(tenant).await? else { return Ok(None) };
-        let overwrites = find_overwritten_records(tenant, &mut batch, position).await?;
+        let overwrites = find_overwritten_records(tenant, retries, &mut batch, position).await?;
         anyhow::Ok(Some(batch.key_hashes.into_iter().zip(overwrites)))
     };
     let batches = read_batches(dataset.clone()).enumerate();

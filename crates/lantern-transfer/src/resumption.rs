@@ -21,7 +21,7 @@ use twox_hash::XxHash3_128;
 use crate::{
     ImportArguments,
     batch::{Batch, encode_chunk},
-    import::MAX_OVERLOADED_CALL_COUNT,
+    overload::OverloadRetries,
     overwrites::has_overwritten_record,
     source::{Dataset, InputFile, list_files},
     state_file::{ImportState, StateDirectory, StateFile},
@@ -206,10 +206,15 @@ async fn has_committed_batch(tenant: &TenantClient, state: &ImportState) -> Resu
 /// Aborts the batches that may be in flight, and returns whether any batch has committed. Batches
 /// are sent in order, so only the first `concurrency` of the uncommitted ones can have been sent.
 async fn resolve_batches(tenant: &TenantClient, state: &ImportState) -> Result<bool> {
+    let retries = OverloadRetries::default();
     let resolve_batch = async |index| -> Result<bool, Error> {
         let mut request = BatchRequest::new(&state.import_id, index);
-        Ok(request.find_commit(tenant).await?.is_some()
-            || resolve_request(tenant, &request.format_id()).await? != RequestStatus::Aborted)
+        if request.find_commit(tenant).await?.is_some() {
+            return Ok(true);
+        }
+        let request_id = request.format_id();
+        Ok(retries.repeat_call(tenant, || tenant.resolve(&request_id)).await?
+            != RequestStatus::Aborted)
     };
     let (mut batch_count, mut aborted_count) = (0, 0);
     while aborted_count < state.concurrency {
@@ -220,17 +225,6 @@ async fn resolve_batches(tenant: &TenantClient, state: &ImportState) -> Result<b
         aborted_count += outcomes.iter().filter(|is_committed| !**is_committed).count();
     }
     Ok(batch_count > aborted_count)
-}
-
-/// Concurrent aborts share `commits_per_second`, so one may have to wait for all the others.
-async fn resolve_request(tenant: &TenantClient, request_id: &str) -> Result<RequestStatus, Error> {
-    for _ in 0..MAX_OVERLOADED_CALL_COUNT {
-        match tenant.resolve(request_id).await {
-            Err(error) if error.get_code() == Some(ErrorCode::Overloaded) => {}
-            result => return result,
-        }
-    }
-    tenant.resolve(request_id).await
 }
 
 /// Fails unless the committed batches of `state` are still stored, and `dataset` has the same ones.

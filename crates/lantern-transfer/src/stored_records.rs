@@ -9,12 +9,16 @@ use lantern_api::{
 };
 use lantern_client::{Error, TenantClient};
 
-use crate::batch::Batch;
+use crate::{batch::Batch, overload::OverloadRetries};
 
 /// Makes `batch` overwrite the rows that an earlier release has imported from its records.
-pub(crate) async fn reuse_legacy_ids(tenant: &TenantClient, batch: &mut Batch) -> Result<()> {
-    let ids = batch.legacy_ids.iter().map(|(_, id)| id.clone()).collect();
-    let versions = (read_versions(tenant, ids).await)
+pub(crate) async fn reuse_legacy_ids(
+    tenant: &TenantClient,
+    retries: &OverloadRetries,
+    batch: &mut Batch,
+) -> Result<()> {
+    let ids = Vec::from_iter(batch.legacy_ids.iter().map(|(_, id)| id.clone()));
+    let versions = (read_versions(tenant, retries, &ids).await)
         .context("cannot look up the ids that an earlier release generated")?;
     batch.apply_legacy_ids(|id| versions.contains_key(id));
     Ok(())
@@ -24,10 +28,11 @@ pub(crate) async fn reuse_legacy_ids(tenant: &TenantClient, batch: &mut Batch) -
 /// than the one that the commit at `position` wrote. Edges have no version, so their fields decide.
 pub(crate) async fn find_overwritten_records(
     tenant: &TenantClient,
+    retries: &OverloadRetries,
     batch: &mut Batch,
     position: Position,
 ) -> Result<Vec<bool>> {
-    reuse_legacy_ids(tenant, batch).await?;
+    reuse_legacy_ids(tenant, retries, batch).await?;
     let operations = batch.decode_operations()?;
     let (mut ids, mut sources, mut targets) = (Vec::new(), Vec::new(), Vec::new());
     for operation in &operations {
@@ -38,8 +43,10 @@ pub(crate) async fn find_overwritten_records(
             targets.push(edge.target.clone());
         }
     }
-    let versions = read_versions(tenant, ids).await?;
-    let edges = read_edges(tenant, sources, targets).await?;
+    let versions = read_versions(tenant, retries, &ids).await?;
+    let edges = retries
+        .repeat_call(tenant, || read_edges(tenant, sources.clone(), targets.clone()))
+        .await?;
     let is_overwritten = |operation| match operation {
         Operation::Upsert(row) => versions.get(&row.id).is_some_and(|version| *version != position),
         Operation::UpsertEdge(edge) => (edges.get(&[edge.source, edge.label, edge.target]))
@@ -78,14 +85,15 @@ async fn read_edges(
 /// Returns the version of each of `ids` that is a row.
 async fn read_versions(
     tenant: &TenantClient,
-    ids: Vec<String>,
+    retries: &OverloadRetries,
+    ids: &[String],
 ) -> Result<HashMap<String, Position>, Error> {
     if ids.is_empty() {
         return Ok(HashMap::new());
     }
-    let query = GetQuery { ids, limit: None, select: Some(Vec::new()) };
+    let query = GetQuery { ids: ids.to_vec(), limit: None, select: Some(Vec::new()) };
     let request = QueryRequest { queries: vec![query.into()], ..Default::default() };
-    let response = tenant.query(request).await?;
+    let response = retries.repeat_call(tenant, || tenant.query(request.clone())).await?;
     let rows = response.results.into_iter().filter_map(|result| result.rows).flatten();
     Ok(rows.map(|row| (row.id, row.version)).collect())
 }
