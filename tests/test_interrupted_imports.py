@@ -39,6 +39,10 @@ class Importer:
             self.run_import(*arguments)
         self.proxy.is_delayed = lambda body: False
 
+    def read_first_version(self):
+        """Returns the version of a row of the first batch, which changes if that batch is applied again."""
+        return self.tenant.query({"type": "get", "ids": ["0"]}, linearizable=True)["results"][0]["rows"][0]["version"]
+
     def count_rows(self, **conditions):
         return self.tenant.query({"type": "count", "filter": conditions}, linearizable=True)["results"][0]["count"]
 
@@ -56,6 +60,7 @@ def importer(cluster, tenant, tmp_path):
 REMOVALS = {
     "restore": lambda tenant, position: tenant.restore(position=position),
     "drop_field": lambda tenant, position: tenant.drop_field("revision"),
+    "delete": lambda tenant, position: tenant.commit(Transaction().delete("0")),
     "undelete": lambda tenant, position: (tenant.delete(), tenant.restore(position=position)),
 }
 
@@ -91,11 +96,30 @@ def test_running_import_does_not_continue_in_a_recreated_tenant(importer, tenant
 
 def test_unrelated_schema_and_settings_changes_repeat_no_commit(importer, tenant):
     importer.interrupt_import("--concurrency=1", "rows.jsonl")
-    tenant.commit(Transaction().delete("0"))
+    first_version = importer.read_first_version()
     tenant.put_schema({"text": {"summary": {}}})
     tenant.put_settings({"retention_seconds": 7200})
     importer.run_import("rows.jsonl")
-    assert importer.count_rows(revision=1) == ROW_COUNT - 1
+    assert (importer.count_rows(revision=1), importer.read_first_version()) == (ROW_COUNT, first_version)
+
+
+def test_resumed_import_keeps_a_later_patch(importer, tenant):
+    importer.interrupt_import("--concurrency=1", "rows.jsonl")
+    tenant.commit(Transaction().patch("0", {"revision": 2}))
+    importer.run_import("rows.jsonl")
+    assert (importer.count_rows(revision=1), importer.count_rows(revision=2)) == (ROW_COUNT - 1, 1)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_import_is_resumed_only_with_all_its_edges(importer, tenant, is_deleted):
+    edges = ({"source": index % 90, "label": "cites", "target": index // 90} for index in range(2 * BATCH_SIZE))
+    (importer.directory / "edges.jsonl").write_text("\n".join(map(json.dumps, edges)))
+    arguments = "--concurrency=1", "edges.jsonl", "rows.jsonl"
+    importer.interrupt_import(*arguments)
+    if is_deleted:
+        tenant.commit(Transaction().delete_edges(source="5", target="80"))
+    with pytest.raises(RuntimeError, match=r"deleted.*--restart") if is_deleted else contextlib.nullcontext():
+        importer.run_import(*arguments)
 
 
 def test_import_is_not_resumed_if_a_schema_change_alters_its_batches(importer, tenant):
@@ -149,17 +173,17 @@ def test_import_is_resumed_after_other_imports_have_aborted_its_commits(importer
             importer.run_import("other.jsonl")
         importer.proxy.deliver_commits()
         assert importer.count_rows(revision=1) == BATCH_SIZE
-    tenant.commit(Transaction().delete("0"))
+    first_version = importer.read_first_version()
     importer.run_import("--concurrency=1", "rows.jsonl")
-    assert importer.count_rows(revision=1) == ROW_COUNT - 1
+    assert (importer.count_rows(revision=1), importer.read_first_version()) == (ROW_COUNT, first_version)
 
 
 def test_import_into_another_database_leaves_the_interrupted_one_resumable(importer, tenant, private_cluster):
     importer.interrupt_import("rows.jsonl")
-    tenant.commit(Transaction().delete("0"))
+    first_version = importer.read_first_version()
     importer.run_import("rows.jsonl", url=private_cluster.urls[0])
     importer.run_import("rows.jsonl")
-    assert importer.count_rows(revision=1) == ROW_COUNT - 1
+    assert (importer.count_rows(revision=1), importer.read_first_version()) == (ROW_COUNT, first_version)
 
 
 def test_second_process_with_the_same_files_is_refused(importer):
@@ -181,18 +205,19 @@ def test_second_process_with_the_same_files_is_refused(importer):
 
 def test_import_of_the_same_standard_input_is_resumed(importer, tenant):
     importer.interrupt_import("-")
-    tenant.commit(Transaction().delete("0"))
+    first_version = importer.read_first_version()
     importer.run_import("-")
-    assert importer.count_rows(revision=1) == ROW_COUNT - 1
+    assert (importer.count_rows(revision=1), importer.read_first_version()) == (ROW_COUNT, first_version)
 
 
 def test_import_is_resumed_after_an_import_of_other_ids(importer, tenant):
     importer.interrupt_import("--concurrency=1", "rows.jsonl")
     (importer.directory / "other.jsonl").write_text('{"id": "other", "revision": 2}')
     importer.run_import("other.jsonl")
-    tenant.commit(Transaction().delete("0"))
+    first_version = importer.read_first_version()
     importer.run_import("rows.jsonl")
-    assert (importer.count_rows(revision=1), importer.count_rows(revision=2)) == (ROW_COUNT - 1, 1)
+    assert (importer.count_rows(revision=1), importer.count_rows(revision=2)) == (ROW_COUNT, 1)
+    assert importer.read_first_version() == first_version
 
 
 @pytest.mark.parametrize("label", ["cites", "other"])

@@ -1,48 +1,53 @@
-//! The check that the committed records of an interrupted import are not overwritten.
+//! The check that the committed records of an interrupted import are not overwritten or deleted.
 
-use std::{collections::HashSet, pin::pin, sync::Arc};
+use std::{collections::HashMap, pin::pin, sync::Arc};
 
 use anyhow::Result;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lantern_client::TenantClient;
 
 use crate::{
-    batch::Batch, import::read_chunks, overload::OverloadRetries, resumption::BatchRequest,
-    source::Dataset, state_file::ImportState, stored_records::find_overwritten_records,
+    batch::Batch,
+    import::read_chunks,
+    overload::OverloadRetries,
+    resumption::BatchRequest,
+    source::Dataset,
+    state_file::ImportState,
+    stored_records::{RecordChange, find_record_changes},
 };
 
 const CONCURRENT_BATCH_COUNT: usize = 8;
 
-/// Returns whether another writer has overwritten a record that the import of `state` has
-/// committed. `dataset` must have the batches of that import.
-pub(crate) async fn has_overwritten_record(
+/// Returns how another writer has changed the records that the import of `state` has committed. A
+/// deletion precedes an overwrite. `dataset` must have the batches of that import.
+pub(crate) async fn find_record_change(
     state: &ImportState,
     dataset: &Arc<Dataset>,
     tenant: &TenantClient,
-) -> Result<bool> {
+) -> Result<Option<RecordChange>> {
     let retries = &OverloadRetries::default();
     let check_batch = |(index, mut batch): (usize, Batch)| async move {
         let mut request = BatchRequest::new(&state.import_id, index);
         let Some(position) = request.find_commit(tenant).await? else { return Ok(None) };
-        let overwrites = find_overwritten_records(tenant, retries, &mut batch, position).await?;
-        anyhow::Ok(Some(batch.key_hashes.into_iter().zip(overwrites)))
+        let changes = find_record_changes(tenant, retries, &mut batch, position).await?;
+        anyhow::Ok(Some(batch.key_hashes.into_iter().zip(changes)))
     };
     let batches = read_batches(dataset.clone()).enumerate();
     let mut results = pin!(batches.map(check_batch).buffered(CONCURRENT_BATCH_COUNT));
-    let (mut overwritten_keys, mut uncommitted_count) = (HashSet::new(), 0);
+    let (mut changes, mut uncommitted_count) = (HashMap::new(), 0);
     while uncommitted_count < state.concurrency
         && let Some(records) = results.try_next().await?
     {
         uncommitted_count += usize::from(records.is_none());
         // The last committed record of a key decides.
-        for (key_hash, is_overwritten) in records.into_iter().flatten() {
-            match is_overwritten {
-                true => overwritten_keys.insert(key_hash),
-                false => overwritten_keys.remove(&key_hash),
+        for (key_hash, change) in records.into_iter().flatten() {
+            match change {
+                Some(change) => changes.insert(key_hash, change),
+                None => changes.remove(&key_hash),
             };
         }
     }
-    Ok(!overwritten_keys.is_empty())
+    Ok(changes.into_values().max())
 }
 
 /// Returns the batches that an import commits, which end at the first error that stops it.

@@ -22,9 +22,10 @@ use crate::{
     ImportArguments,
     batch::{Batch, encode_chunk},
     overload::OverloadRetries,
-    overwrites::has_overwritten_record,
+    overwrites::find_record_change,
     source::{Dataset, InputFile, list_files},
     state_file::{ImportState, StateDirectory, StateFile},
+    stored_records::RecordChange,
 };
 
 pub(crate) const RESTART_ADVICE: &str = "pass --restart to import every record again";
@@ -247,10 +248,14 @@ async fn check_resumption(
         && hash_records(&scan_with_schema(dataset, &state.schema)?) != hash_records(dataset)
     {
         "the tenant's schema has changed for a field of its records".into()
-    } else if state.is_superseded && has_overwritten_record(state, dataset, tenant).await? {
-        "a later import or commit has overwritten some of its records".into()
     } else {
-        return Ok(());
+        match find_record_change(state, dataset, tenant).await? {
+            Some(RecordChange::Deleted) => "some of its records have been deleted".into(),
+            Some(RecordChange::Overwritten) if state.is_superseded => {
+                "a later import or commit has overwritten some of its records".into()
+            }
+            _ => return Ok(()),
+        }
     };
     bail!("the interrupted import of these files cannot be resumed: {cause}; {RESTART_ADVICE}")
 }

@@ -24,14 +24,21 @@ pub(crate) async fn reuse_legacy_ids(
     Ok(())
 }
 
-/// Returns, for each record of `batch`, whether the tenant has another row or edge under its key
-/// than the one that the commit at `position` wrote. Edges have no version, so their fields decide.
-pub(crate) async fn find_overwritten_records(
+/// What has become of a committed record.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum RecordChange {
+    Overwritten,
+    Deleted,
+}
+
+/// Returns, for each record of `batch`, how it has changed since the commit at `position` wrote it.
+/// Edges have no version, so their fields decide.
+pub(crate) async fn find_record_changes(
     tenant: &TenantClient,
     retries: &OverloadRetries,
     batch: &mut Batch,
     position: Position,
-) -> Result<Vec<bool>> {
+) -> Result<Vec<Option<RecordChange>>> {
     reuse_legacy_ids(tenant, retries, batch).await?;
     let operations = batch.decode_operations()?;
     let (mut ids, mut sources, mut targets) = (Vec::new(), Vec::new(), Vec::new());
@@ -47,13 +54,19 @@ pub(crate) async fn find_overwritten_records(
     let edges = retries
         .repeat_call(tenant, || read_edges(tenant, sources.clone(), targets.clone()))
         .await?;
-    let is_overwritten = |operation| match operation {
-        Operation::Upsert(row) => versions.get(&row.id).is_some_and(|version| *version != position),
-        Operation::UpsertEdge(edge) => (edges.get(&[edge.source, edge.label, edge.target]))
-            .is_some_and(|fields| *fields != edge.fields),
-        _ => false,
+    let find_change = |operation| {
+        let is_intact = match operation {
+            Operation::Upsert(row) => versions.get(&row.id).map(|version| *version == position),
+            Operation::UpsertEdge(edge) => (edges.get(&[edge.source, edge.label, edge.target]))
+                .map(|fields| *fields == edge.fields),
+            _ => Some(true),
+        };
+        match is_intact {
+            Some(is_intact) => (!is_intact).then_some(RecordChange::Overwritten),
+            None => Some(RecordChange::Deleted),
+        }
     };
-    Ok(operations.into_iter().map(is_overwritten).collect())
+    Ok(operations.into_iter().map(find_change).collect())
 }
 
 /// Returns the fields of the edges from `sources` to `targets`, by source, label and target.
