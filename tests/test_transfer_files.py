@@ -202,3 +202,41 @@ def test_file_that_fits_two_separators_is_refused(run_command, tmp_path):
     (tmp_path / "rows.csv").write_text('"Name, Vorname";"Alter"\nLovelace, Ada;36\n')
     run_command("import", "--generate-ids", "rows.csv")
     assert json.loads(run_command("export").splitlines()[1])["fields"]["Alter"] == 36
+
+
+@pytest.mark.parametrize(
+    "cell", ["2026-03-04 14:00-15:30", "2026-03-04 10:00 -12:00", "{3F2504E0-4F89-11D3-9A0C-0305E82C3301}"]
+)
+def test_time_range_and_guid_need_a_column_type(run_command, tmp_path, cell):
+    (tmp_path / "rows.csv").write_text(f"id,code\na,{cell}\n")
+    assert '--column-type "code=string"' in get_error(run_command, "import", "rows.csv")
+    run_command("import", "rows.csv", "--column-type", "code=string")
+    assert json.loads(run_command("export").splitlines()[1])["fields"] == {"code": cell}
+
+
+def test_offsets_and_arrays_of_uuids_need_no_column_type(run_command, tmp_path):
+    uuid = "3f2504e0-4f89-11d3-9a0c-0305e82c3301"
+    rows = f'a,2026-03-04 14:00:00-05:00,{{{uuid}}}\nb,2026-03-04T14:00-05:00,"{{{uuid},{uuid}}}"\n'
+    (tmp_path / "rows.csv").write_text("id,time,groups\n" + rows)
+    run_command("import", "rows.csv")
+    assert [json.loads(line)["fields"] for line in run_command("export").splitlines()[1:-1]] == [
+        {"time": "2026-03-04T14:00:00-05:00", "groups": [uuid] * count} for count in (1, 2)
+    ]
+
+
+@pytest.mark.parametrize("values", [["1", "2", "NA"], ["2026-03-04 10:00:00"]])
+@pytest.mark.parametrize("key", ["id", "label", "source"])
+def test_partition_of_a_key_keeps_its_text(run_command, tmp_path, key, values):
+    record = {name: "a" for name in ("source", "target") if name != key}
+    for value in values:
+        (tmp_path / f"records/{key}={value}").mkdir(parents=True)
+        (tmp_path / f"records/{key}={value}/part.jsonl").write_text(json.dumps(record))
+    run_command("import", "records", "--label", "cites")
+    assert [json.loads(line).get(key) for line in run_command("export").splitlines()[1:-1]] == values
+
+
+def test_label_partition_of_rows_has_a_type(run_command, tmp_path):
+    (tmp_path / "rows/label=1").mkdir(parents=True)
+    (tmp_path / "rows/label=1/part.jsonl").write_text('{"id": "a", "source": "b", "target": "c"}')
+    run_command("import", "rows")
+    assert json.loads(run_command("export").splitlines()[1])["fields"]["label"] == 1

@@ -14,7 +14,8 @@ use super::{
     generated_ids::IdGenerator, inference::TableInference, jsonl, parquet,
 };
 use crate::{
-    ImportArguments, export::EXPORT_FORMAT_VERSION, file_type::Format, parquet_layout::ExportLayout,
+    ImportArguments, batch::EDGE_KEYS, export::EXPORT_FORMAT_VERSION, file_type::Format,
+    parquet_layout::ExportLayout,
 };
 
 pub(crate) struct Dataset {
@@ -68,8 +69,12 @@ impl Dataset {
             };
             tables.push(table.context(file.name.clone())?);
             for (key, value) in &file.partitions {
-                inference.observe_partition(key, value, &file.name);
-                legacy_inference.observe_partition(key, value, &file.name);
+                // An export names its own id column, so that `id` can be a field.
+                let is_id = key.eq_ignore_ascii_case(&arguments.id_key)
+                    && read_export_schema(file)?.is_none();
+                let key_names = is_id.then_some(key.as_str());
+                inference.observe_partition(key, value, key_names.as_slice(), &file.name);
+                legacy_inference.observe_partition(key, value, &[], &file.name);
             }
         }
         let column_types = inference.resolve_types()?;
@@ -141,7 +146,7 @@ impl Dataset {
             let partition_fields = self.parse_partitions(file).context(file.name.clone())?;
             let result = self.read_file(index, &partition_fields, &mut |mut chunk| {
                 chunk.progress = (index as f64 + chunk.progress) / self.files.len() as f64;
-                sink(file, add_fields(chunk, partition_fields.clone()))
+                sink(file, add_fields(chunk, partition_fields.clone(), &self.arguments))
             });
             result.context(file.name.clone())?;
         }
@@ -175,7 +180,7 @@ impl Dataset {
             let legacy_type = self.legacy_types.get(name).unwrap_or(&ColumnType::String);
             let id_value = self.arguments.generate_ids.then(|| {
                 let mut inference = TableInference::new(&Schema::default(), &[]);
-                inference.observe_partition(name, text, &file.name);
+                inference.observe_partition(name, text, &[], &file.name);
                 let value = inference.resolve_id_types()[0].1.parse_cell(name, text);
                 value.ok().flatten().unwrap_or_else(|| text.as_str().into())
             });
@@ -183,6 +188,13 @@ impl Dataset {
                 name: name.clone(),
                 value: column_type.parse_cell(name, text)?,
                 id_value,
+                edge_key_text: (EDGE_KEYS.iter().any(|key| key.eq_ignore_ascii_case(name))
+                    && !self
+                        .arguments
+                        .column_type
+                        .iter()
+                        .any(|(other, _)| other.eq_ignore_ascii_case(name)))
+                .then(|| text.clone()),
                 legacy_value: legacy_type.parse_cell(name, text).unwrap_or_default(),
             })
         };
@@ -198,6 +210,8 @@ struct PartitionField {
     id_value: Option<Value>,
     /// The value that releases up to format 3 gave it.
     legacy_value: Option<Value>,
+    /// The value for an edge, if this is its source, label or target and has no `--column-type`.
+    edge_key_text: Option<String>,
 }
 
 impl PartitionField {
@@ -235,13 +249,46 @@ impl PartitionField {
 }
 
 /// Adds `partition_fields` to the records of `chunk` that lack them.
-fn add_fields(chunk: Chunk, partition_fields: Vec<PartitionField>) -> Chunk {
+fn add_fields(
+    chunk: Chunk,
+    partition_fields: Vec<PartitionField>,
+    arguments: &ImportArguments,
+) -> Chunk {
+    let (id_key, needs_label) =
+        (arguments.id_key.clone(), arguments.generate_ids && arguments.label.is_none());
     let parse_records = Box::new(move || {
         let mut records = (chunk.parse_records)();
         for record in records.iter_mut().filter_map(|(_, record)| record.as_mut().ok()) {
+            if let Record::Flat(fields) | Record::Converted { fields, .. } = record {
+                add_edge_keys(fields, &partition_fields, &id_key, needs_label);
+            }
             partition_fields.iter().for_each(|field| field.add_to_record(record));
         }
         records
     });
     Chunk { progress: chunk.progress, parse_records }
+}
+
+/// If `fields` is an edge, adds the text of the partitions that hold its source, label or target. In
+/// a row, a partition of such a name is an ordinary field.
+fn add_edge_keys(
+    fields: &mut Fields,
+    partition_fields: &[PartitionField],
+    id_key: &str,
+    needs_label: bool,
+) {
+    let edge_keys = (partition_fields.iter())
+        .filter_map(|field| Some((&field.name, field.edge_key_text.as_ref()?)));
+    let has_key = |key: &str| {
+        fields.iter().any(|(name, value)| name.eq_ignore_ascii_case(key) && !value.is_null())
+            || partition_fields.iter().any(|field| field.name.eq_ignore_ascii_case(key))
+    };
+    if edge_keys.clone().next().is_some()
+        && !has_key(id_key)
+        && EDGE_KEYS.iter().all(|key| has_key(key) || (*key == "label" && !needs_label))
+    {
+        for (name, text) in edge_keys {
+            fields.entry(name).or_insert_with(|| text.as_str().into());
+        }
+    }
 }

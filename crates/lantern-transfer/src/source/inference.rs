@@ -111,8 +111,14 @@ impl TableInference {
     }
 
     /// A value with a dot counts as quoted, so that `version=1.10` does not become 1.1.
-    pub(super) fn observe_partition(&mut self, key: &str, value: &str, file_name: &str) {
-        let (_, index) = self.add_column(key, &[], b',');
+    pub(super) fn observe_partition(
+        &mut self,
+        key: &str,
+        value: &str,
+        key_names: &[&str],
+        file_name: &str,
+    ) {
+        let (_, index) = self.add_column(key, key_names, b',');
         let cell = Cell { bytes: value.as_bytes(), is_quoted: value.contains('.') };
         self.columns[index].observe_cell(cell, file_name, 1);
     }

@@ -21,6 +21,12 @@ pub(super) struct NumberSpellings {
     separated_cell: Option<String>,
     /// Three numbers with points, other than in `31.12.2026`.
     version_cell: Option<String>,
+    /// `2026-03-04 14:00-15:30`: a time with an offset, or a range of times.
+    time_range_cell: Option<String>,
+    /// `{3F2504E0-4F89-11D3-9A0C-0305E82C3301}`: an array of PostgreSQL, or a GUID of Microsoft.
+    guid_cell: Option<String>,
+    /// Whether a cell has anything but such a GUID.
+    has_non_guid: bool,
     /// Whether a value has a sign or a group separator, which codes do not have.
     has_quantity: bool,
     has_point: bool,
@@ -39,6 +45,12 @@ impl NumberSpellings {
         let has_only_digits = |text: &str, separator| {
             text.bytes().all(|byte| byte == separator || byte.is_ascii_digit())
         };
+        let is_guid = text
+            .strip_prefix('{')
+            .and_then(|text| text.strip_suffix('}'))
+            .is_some_and(|text| text.split('-').map(str::len).eq([8, 4, 4, 4, 12]));
+        self.has_non_guid |= !is_guid;
+        record_cell(&mut self.guid_cell, is_guid);
         let mut separators: &[char] = &[];
         if text.starts_with(['[', '{']) || is_tuple(text) {
             separators = &['[', ']', '{', '}', '(', ')', ',', ' '];
@@ -70,6 +82,11 @@ impl NumberSpellings {
                 && text.split('.').count() == 3
                 && !text.split('.').map(str::len).eq([2, 2, 4]);
             record_cell(&mut self.version_cell, is_version);
+            let is_time_range = text.rsplit_once('-').is_some_and(|(start, _)| {
+                let time = start.trim_end().rsplit(' ').next().unwrap_or_default();
+                has_only_digits(time, b':') && time.split(':').count() == 2
+            });
+            record_cell(&mut self.time_range_cell, is_time_range);
         }
         let mut numbers = text.split(separators).filter(|number| !matches!(*number, "" | "NULL"));
         self.has_quantity = self.has_quantity || !numbers.clone().all(is_unsigned_number);
@@ -94,6 +111,10 @@ impl NumberSpellings {
             DecimalComma if !(self.has_comma && is_semicolon_separated) => {
                 (&self.separated_cell, ColumnType::String)
             }
+            DateDmy | DateMdy if self.time_range_cell.is_some() => {
+                (&self.time_range_cell, ColumnType::String)
+            }
+            StringArray if !self.has_non_guid => (&self.guid_cell, ColumnType::String),
             DateDmy | DateMdy => (&self.version_cell, ColumnType::String),
             Python if self.lossy_struct_cell.is_some() => {
                 (&self.lossy_struct_cell, ColumnType::String)
