@@ -6,7 +6,9 @@ import subprocess
 
 import pytest
 
+from audit.cluster import wait_until
 from lantern_client import LoadError, Transaction
+from local_cluster import TIMEOUT_SECONDS
 
 
 @pytest.mark.parametrize("path", ["/dev/fd/1", "/proc/self/fd/1", "link"])
@@ -240,3 +242,21 @@ def test_label_partition_of_rows_has_a_type(run_command, tmp_path):
     (tmp_path / "rows/label=1/part.jsonl").write_text('{"id": "a", "source": "b", "target": "c"}')
     run_command("import", "rows")
     assert json.loads(run_command("export").splitlines()[1])["fields"]["label"] == 1
+
+
+def test_export_runs_at_the_limit_of_pinned_positions(run_command, tenant):
+    tenant.put_schema()
+    for index in range(32):
+        tenant.pin_snapshot()
+        tenant.commit(Transaction().upsert(str(index), {}))
+    assert json.loads(run_command("export").splitlines()[-1]) == {"lantern_export_end": 32}
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="no commit may write a row of that size")
+def test_export_with_a_row_that_indexing_has_enlarged_is_imported(run_command, tenant):
+    tenant.put_schema()
+    tenant.load([{"id": "a", "v": [1] * 4000, "body": "x" * (2**20 - 8100)}])
+    tenant.put_schema({"vectors": {"v": {"dimensions": 4000, "metric": "dot"}}})
+    wait_until(lambda: not tenant.describe()["indexing"], TIMEOUT_SECONDS, "the end of the indexing")
+    run_command("export", "large.jsonl")
+    run_command("import", "large.jsonl")

@@ -53,7 +53,12 @@ pub(crate) async fn export_snapshot(
     let pin_id = format!("export-{}", generate_request_id());
     let position = match tenant.create_pin(&pin_id, PIN_TTL_SECONDS).await {
         // Cursors keep the position too, but through a takeover only if the tenant has a retention.
-        Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => {
+        Err(error)
+            if matches!(
+                error.get_code(),
+                Some(ErrorCode::Forbidden | ErrorCode::LimitExceeded)
+            ) =>
+        {
             return write_export(tenant, None, output).await;
         }
         result => result?.position,
