@@ -260,3 +260,13 @@ def test_export_with_a_row_that_indexing_has_enlarged_is_imported(run_command, t
     wait_until(lambda: not tenant.describe()["indexing"], TIMEOUT_SECONDS, "the end of the indexing")
     run_command("export", "large.jsonl")
     run_command("import", "large.jsonl")
+
+
+@pytest.mark.parametrize("path", ["export.jsonl", "export.parquet"])
+def test_id_key_that_differs_from_the_ids_of_an_export_is_refused(run_command, tenant, path):
+    tenant.put_schema()
+    tenant.load([{"id": 1, "chunk_id": "1:0", "paper_id": 1}])
+    run_command("export", path)
+    assert "the file is an export" in get_error(run_command, "import", path, "--id-key", "chunk_id")
+    for id_key in ("paper_id", "key_of_other_files"):
+        run_command("import", path, "--id-key", id_key)

@@ -155,7 +155,7 @@ pub(crate) fn convert_record(
         |id_fields: &Fields| dataset.id_generator.generate_id(file, location, id_fields);
     let mut legacy_ids = Vec::new();
     let mut operation = match record {
-        Record::Operation(operation) => operation,
+        Record::Operation(operation) => check_id_key(operation, &arguments.id_key)?,
         Record::Flat(fields) => convert_flat_record(fields, arguments, schema, generate_id)?,
         Record::Converted { fields, id_fields, legacy_readings } => {
             convert_flat_record(fields, arguments, schema, |fields| {
@@ -183,6 +183,21 @@ pub(crate) fn convert_record(
     check_limit("the size of the record in bytes", row_bytes, MAX_ROW_BYTES)?;
     let key_hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
     Ok(ConvertedRecord { operation, key_hash, legacy_ids })
+}
+
+/// An export has its own ids. Fails if `--id-key` names a field that would give its row another.
+fn check_id_key(operation: Operation, id_key: &str) -> Result<Operation> {
+    if let Operation::Upsert(Upsert { id, fields }) = &operation
+        && !id_key.eq_ignore_ascii_case("id")
+        && let Some((_, value)) = fields.iter().find(|(name, _)| name.eq_ignore_ascii_case(id_key))
+        && value.as_str().map_or_else(|| value.to_string(), str::to_owned) != *id
+    {
+        bail!(
+            "--id-key is {id_key:?}, but the file is an export, whose rows have their own ids; \
+             copy the values of {id_key:?} to those ids, or omit --id-key"
+        );
+    }
+    Ok(operation)
 }
 
 /// The CSV reader leaves the cells of a declared vector as text, but an edge stores them as lists.
