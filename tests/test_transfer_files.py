@@ -270,3 +270,11 @@ def test_id_key_that_differs_from_the_ids_of_an_export_is_refused(run_command, t
     assert "the file is an export" in get_error(run_command, "import", path, "--id-key", "chunk_id")
     for id_key in ("paper_id", "key_of_other_files"):
         run_command("import", path, "--id-key", id_key)
+
+
+def test_table_in_a_quoted_cell_is_not_the_header(run_command, tenant, tmp_path):
+    table = "\n".join(["id | name", *(f"{index} | user" for index in range(8))])
+    (tmp_path / "chat.csv").write_text(f'question,answer\na,b\nc,"The users are:\n\n{table}"\n')
+    assert "--header-line" in get_error(run_command, "import", "chat.csv", "--generate-ids")
+    run_command("import", "chat.csv", "--generate-ids", "--header-line=1")
+    assert tenant.describe()["row_count"] == 2

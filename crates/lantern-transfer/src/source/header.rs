@@ -46,6 +46,17 @@ pub(super) fn find_header(
             arguments.id_key
         )
     })?;
+    let enclosing_row = (tables.iter().flat_map(|table| &table.rows)).find(|row| {
+        row.line < header.line && header.line <= row.last_line && !row.has_text_after_quote
+    });
+    if let Some(row) = enclosing_row {
+        bail!(
+            "line {} is either the header or part of a quoted cell of line {}; pass the line of the \
+             header with --header-line",
+            header.line,
+            row.line
+        );
+    }
     let count_fitting_rows = |table: &Table| {
         let rows = table.rows.iter().skip_while(|row| row.line != header.line);
         let has_header = rows.clone().next()?.count_cells() == header.count_cells();
