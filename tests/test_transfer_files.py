@@ -278,3 +278,19 @@ def test_table_in_a_quoted_cell_is_not_the_header(run_command, tenant, tmp_path)
     assert "--header-line" in get_error(run_command, "import", "chat.csv", "--generate-ids")
     run_command("import", "chat.csv", "--generate-ids", "--header-line=1")
     assert tenant.describe()["row_count"] == 2
+
+
+def test_skipped_row_with_an_unclosed_quote_names_its_last_line(run_command, tmp_path):
+    (tmp_path / "rows.csv").write_text('id,title\na,"Logs\nb,Seals\nc,"Epochs, leases"\nd,Fences\n')
+    error = get_error(run_command, "import", "rows.csv", "--skip-invalid")
+    assert "line 2: this row takes all lines up to line 4" in error
+
+
+@pytest.mark.parametrize(("flags", "expected_row_count"), [([], 1), (["--skip-invalid"], 2)])
+def test_line_above_the_request_limit_is_one_invalid_record(run_command, tenant, tmp_path, flags, expected_row_count):
+    records = [{"id": "a"}, {"id": "b", "body": "x" * (33 << 20)}, {"id": "c"}]
+    (tmp_path / "rows.jsonl").write_text("\n".join(map(json.dumps, records)))
+    error = get_error(run_command, "import", "rows.jsonl", *flags)
+    assert "line 2: the line has more than" in error
+    assert "line 3" not in error
+    assert tenant.describe()["row_count"] == expected_row_count

@@ -190,14 +190,21 @@ fn parse_row(
     legacy_columns: Option<&[(String, ColumnType)]>,
     row: &Row,
 ) -> Result<Record> {
+    // A quote that is not closed makes one row of all the records up to the next quote.
+    let describe_lines = || match row.last_line > row.line {
+        true => format!("this row takes all lines up to line {}: ", row.last_line),
+        false => String::new(),
+    };
     ensure!(
         !row.has_text_after_quote,
-        "text follows the closing quote of a cell; double each quote inside a quoted cell, or pass \
-         --quoting none if quotes are text in this file"
+        "{}text follows the closing quote of a cell; double each quote inside a quoted cell, or pass \
+         --quoting none if quotes are text in this file",
+        describe_lines()
     );
     ensure!(
         row.fits_columns(columns.len()),
-        "the row has {} cells, but the header has {}",
+        "{}the row has {} cells, but the header has {}",
+        describe_lines(),
         row.count_cells(),
         columns.len()
     );

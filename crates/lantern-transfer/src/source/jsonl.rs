@@ -36,6 +36,9 @@ pub(super) fn read_chunks(file: &InputFile, schema: &Schema, sink: ChunkSink) ->
     let is_export = read_export_header(file)?.is_some();
     let (mut reader, handle) = file.open_text()?;
     let mut chunks = ChunkBuilder::new(handle, sink, move |line: Vec<u8>| match is_export {
+        _ if line.len() > MAX_REQUEST_BYTES => {
+            bail!("the line has more than {MAX_REQUEST_BYTES} bytes")
+        }
         true => parse_operation(&line).map(Record::Operation),
         false => parse_fields(&line, &schema).and_then(reject_operation).map(Record::Flat),
     });
@@ -61,7 +64,11 @@ pub(super) fn read_chunks(file: &InputFile, schema: &Schema, sink: ChunkSink) ->
             break;
         }
         if line.len() > MAX_REQUEST_BYTES {
-            bail!("line {line_number}: the line has more than {MAX_REQUEST_BYTES} bytes");
+            record_count += 1;
+            chunks.push_record(Location::Line(line_number), line.clone(), line.len())?;
+            if !line.ends_with(b"\n") {
+                reader.skip_until(b'\n')?;
+            }
         } else if is_export && content.starts_with(br#"{"lantern_export_end""#) {
             trailer = Some(parse_line::<ExportTrailer>(content).context("the last line")?);
         } else if !(content.is_empty() || (is_export && line_number == 1)) {
