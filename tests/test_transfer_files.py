@@ -294,3 +294,22 @@ def test_line_above_the_request_limit_is_one_invalid_record(run_command, tenant,
     assert "line 2: the line has more than" in error
     assert "line 3" not in error
     assert tenant.describe()["row_count"] == expected_row_count
+
+
+@pytest.mark.parametrize("name", ["price, net", "price, net, rounded"])
+def test_quoted_column_names_select_the_separator(run_command, tmp_path, name):
+    (tmp_path / "rows.csv").write_text(f'"name";"{name}"\n"table";1,5\n"chair";2,25\n')
+    run_command("import", "rows.csv", "--generate-ids")
+    rows = [json.loads(line)["fields"] for line in run_command("export").splitlines()[1:-1]]
+    assert {row["name"]: row[name] for row in rows} == {"table": 1.5, "chair": 2.25}
+
+
+def test_import_names_the_stored_row_that_blocks_its_vector_field(run_command, tenant, tmp_path):
+    (tmp_path / "rows.jsonl").write_text('{"id": "a", "v": [1, 0]}\n{"id": "blocking", "v": null}')
+    run_command("import", "rows.jsonl")
+    tenant.put_schema({"vectors": {"v": {"dimensions": 2}}})
+    wait_until(lambda: tenant.describe()["indexing"]["v"].get("invalid_rows"), TIMEOUT_SECONDS, "an invalid row")
+    assert "blocking" in get_error(run_command, "import", "rows.jsonl", "--vector", "v:2")
+    tenant.commit(Transaction().patch("blocking", {}, unset=["v"]))
+    wait_until(lambda: not tenant.describe()["indexing"], TIMEOUT_SECONDS, "the end of the indexing")
+    run_command("import", "rows.jsonl", "--vector", "v:2")

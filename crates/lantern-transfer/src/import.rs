@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::{Stream, StreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use lantern_api::{ErrorCode, Outcome, Schema, TenantDescription};
@@ -34,9 +34,17 @@ pub async fn import_file(mut tenant: TenantClient, arguments: ImportArguments) -
     let (dataset, description) = prepare_import(&tenant, arguments).await?;
     let dataset = Arc::new(dataset);
     let vector_fields = tenant.require_vector_fields().await?;
-    for name in dataset.schema.vectors.keys() {
-        ensure!(
-            vector_fields.contains(name),
+    if let Some(name) = dataset.schema.vectors.keys().find(|name| !vector_fields.contains(name)) {
+        let progress = tenant.describe().await?.indexing.remove(name);
+        if let Some(row) = progress.iter().flat_map(|progress| &progress.invalid_rows).next() {
+            bail!(
+                "vector field {name:?} cannot be indexed, since stored rows have other values in \
+                 it; correct or unset those that GET /v1/tenants/{} lists as invalid_rows, such as {}",
+                description.name,
+                serde_json::to_string(row)?
+            );
+        }
+        bail!(
             "vector field {name:?} has been dropped, or its stored values are still being indexed"
         );
     }

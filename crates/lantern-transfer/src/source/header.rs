@@ -16,7 +16,7 @@ struct Table {
 }
 
 /// Returns the earliest header in `prefix` under any delimiter, and that delimiter. Of several on one
-/// line, it takes the widest.
+/// line, it takes one with quoted names, or else the widest.
 pub(super) fn find_header(
     prefix: &[u8],
     quoting: Quoting,
@@ -30,7 +30,7 @@ pub(super) fn find_header(
     });
     let select_header = |find_row: &dyn Fn(&[Row]) -> Option<&Row>| {
         (tables.iter().filter_map(|table| Some((find_row(&table.rows)?, table.delimiter))))
-            .min_by_key(|(row, _)| (row.line, Reverse(row.count_cells())))
+            .min_by_key(|(row, _)| (row.line, !has_quoted_names(row), Reverse(row.count_cells())))
     };
     let header = match select_header(&|rows| find_key_row(rows, &arguments.id_key)) {
         None if arguments.generate_ids => {
@@ -63,7 +63,7 @@ pub(super) fn find_header(
         has_header.then(|| rows.filter(|row| row.fits_columns(header.count_cells())).count())
     };
     let has_key = find_key_row(std::slice::from_ref(header), &arguments.id_key).is_some();
-    if !has_key && header.count_cells() > 1 {
+    if !has_key && header.count_cells() > 1 && !has_quoted_names(header) {
         let (chosen, others): (Vec<_>, Vec<_>) =
             tables.iter().partition(|table| table.delimiter == delimiter);
         let row_count = count_fitting_rows(chosen[0]);
@@ -92,6 +92,13 @@ pub(super) fn find_header(
         );
     }
     Ok((header.clone(), delimiter))
+}
+
+/// Returns whether quotes show the separator of `row`.
+fn has_quoted_names(row: &Row) -> bool {
+    row.count_cells() > 1
+        && !row.has_text_after_quote
+        && row.iterate_cells().all(|cell| cell.is_quoted)
 }
 
 /// Finds the first row that names the id column or both ends of an edge.
