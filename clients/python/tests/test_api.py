@@ -16,6 +16,7 @@ from lantern_client import (
     LanternError,
     RefusedError,
     Transaction,
+    UnknownOutcomeError,
     decode_vector,
     generate_request_id,
 )
@@ -240,7 +241,7 @@ def test_settings_quotas_and_usage(notes):
     expected = {"retention_seconds": 0, "quotas": quotas}
     assert settings == notes.get_settings() == expected
     notes.commit(Transaction().upsert("a", {}))
-    with pytest.raises(RefusedError, match="quota logical_bytes of 5"):
+    with pytest.raises(UnknownOutcomeError, match="quota logical_bytes of 5"):
         notes.commit(Transaction().upsert("b", {}))
     usage = notes.get_usage()
     assert (usage["logical_bytes"], usage["commit_count"]) == (3, 1)

@@ -50,3 +50,22 @@ def test_late_copy_does_not_read_a_recreated_source(create_client, cluster, tena
         proxy.deliver_commits()
     if target.put_schema()["row_count"]:
         pytest.fail("the target has the row of the source's second incarnation")
+
+
+def test_commit_is_not_refused_while_the_quota_may_admit_a_delayed_copy(create_client, cluster, tenant):
+    tenant.put_schema()
+    tenant.put_settings({"quotas": {"logical_bytes": 10}})
+    with start_commit_proxy(cluster.urls[0]) as proxy:
+        proxied_tenant, forward_request = create_client(proxy.url).get_tenant(tenant.name), proxy.forward_request
+
+        def keep_copy(*request):
+            proxy.delayed_requests.append(request)
+            return forward_request(*request)
+
+        proxy.forward_request = keep_copy
+        with pytest.raises(LanternError, match="logical_bytes") as failure:
+            proxied_tenant.commit(Transaction().upsert("a", {"body": "x" * 100}))
+        tenant.put_settings({"quotas": {"logical_bytes": None}})
+        proxy.forward_request = forward_request
+        proxy.deliver_commits()
+    assert (failure.value.outcome, tenant.describe()["row_count"]) == ("unknown", 1)

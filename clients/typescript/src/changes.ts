@@ -12,9 +12,11 @@ interface Generation extends TenantGeneration {
 /**
  * Returns whether a node can give this refusal without checking for another copy of the request. A proxy may have sent
  * one to another node first, which may have accepted the token: earlier, by another clock, or with another key file.
+ * A quota may admit such a copy later.
  */
-function mayFollowEffect({ outcome, retryable, code }: ErrorDetails): boolean {
-  return outcome === "refused" && (retryable || ["corruption", "newer_format", "unauthenticated"].includes(code));
+function mayFollowEffect({ outcome, retryable, code, quota }: ErrorDetails): boolean {
+  if (outcome !== "refused") return false;
+  return retryable || quota !== undefined || ["corruption", "newer_format", "unauthenticated"].includes(code);
 }
 
 /** Awaits `reply`, and leaves `requestId` in `requests` only if its outcome is unknown. */

@@ -13,8 +13,8 @@ const COMMITTED = [200, { position: 5, epoch: 1, replayed: false }];
 const LOOKUP_REPLY = [200, { incarnation: 1 }];
 const DISCONNECT = null;
 
-function createError(status, outcome, retryable = false, code = "scripted") {
-  return [status, { error: { code, message: "", outcome, retryable } }];
+function createError(status, outcome, retryable = false, details = {}) {
+  return [status, { error: { code: "scripted", message: "", outcome, retryable, ...details } }];
 }
 
 /** Answers each POST with the next element of `replies`, which can be a promise. */
@@ -35,7 +35,8 @@ async function serveReplies(context, replies, ownerUrl = "", databaseId = "first
 for (const [name, replies, expectedClass] of [
   ["two refusals", [createError(503, "refused", true), createError(401, "refused")], UnknownOutcomeError],
   ["a final refusal", [createError(401, "refused")], RefusedError],
-  ["an expired token", [createError(401, "refused", false, "unauthenticated")], UnknownOutcomeError],
+  ["an expired token", [createError(401, "refused", false, { code: "unauthenticated" })], UnknownOutcomeError],
+  ["a storage quota", [createError(413, "refused", false, { quota: "logical_bytes" })], UnknownOutcomeError],
   ["a refusal after a disconnection", [DISCONNECT, createError(401, "refused")], UnknownOutcomeError],
   ["a refusal after a proxy's error", [[502, "Bad Gateway"], createError(401, "refused")], UnknownOutcomeError],
   ["a refusal after a foreign page", [[200, { status: "down" }], createError(401, "refused")], UnknownOutcomeError],

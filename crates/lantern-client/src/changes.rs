@@ -163,9 +163,11 @@ impl<'a> Call<'a> {
     pub(crate) fn revise_error(&mut self, error: &mut Error, send_time: Instant) {
         let (Error::Api(error), Some(session)) = (error, self.session) else { return };
         // A node can give these refusals without checking for another copy. Another node may have
-        // accepted the token: earlier, by another clock, or with another key file.
+        // accepted the token: earlier, by another clock, or with another key file. A quota may admit
+        // such a copy later.
         let may_follow_effect = error.outcome == Outcome::Refused
             && (error.retryable
+                || error.details.contains_key("quota")
                 || matches!(
                     error.code,
                     ErrorCode::Corruption | ErrorCode::NewerFormat | ErrorCode::Unauthenticated

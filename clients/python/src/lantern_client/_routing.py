@@ -361,7 +361,8 @@ class RetryState(Generic[T]):
         if call.kind not in ("change", "request") or not call.session:
             return details
         # A proxy may have sent this attempt to another node first.
-        is_inconclusive = details.get("retryable") or details["code"] in INCONCLUSIVE_ERROR_CODES
+        # A quota may admit such a copy later.
+        is_inconclusive = details.get("retryable") or details["code"] in INCONCLUSIVE_ERROR_CODES or "quota" in details
         if details["outcome"] == "refused" and is_inconclusive:
             return {**details, "outcome": "unknown"}
         # If the arrays had no vector field when the request id was first used, only the same lists equal them.

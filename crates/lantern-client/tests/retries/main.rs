@@ -98,6 +98,15 @@ async fn outcome_covers_every_attempt() {
 }
 
 #[tokio::test]
+async fn refusal_by_the_storage_quota_is_unknown() {
+    let error = ApiError::limit_exceeded("scripted").with_outcome(Outcome::Refused);
+    let replies = vec![(413, error.with_detail("quota", "logical_bytes").encode_response())];
+    let tenant = create_tenant(ClientOptions::new([start_server(replies).await.0]));
+    let error = tenant.commit(&Transaction::new().into()).await.unwrap_err();
+    assert_eq!(error.get_outcome(), Outcome::Unknown);
+}
+
+#[tokio::test]
 async fn reply_of_a_proxy_is_an_unknown_attempt() {
     let replies = vec![(502, b"Bad Gateway".to_vec()), create_error_reply(ErrorCode::Forbidden)];
     let tenant = create_tenant(ClientOptions::new([start_server(replies).await.0]));
