@@ -13,6 +13,8 @@ const PROBE_TIMEOUT_MS = 2000;
 const MAX_CONNECTION_COUNT = 256;
 /** A NAT or a firewall can forget an idle connection, and then drop its packets. */
 const MAX_IDLE_MS = 10_000;
+/** `setTimeout` replaces a longer delay with 1 ms. */
+const MAX_TIMER_MS = 2 ** 31 - 1;
 
 export interface Request {
   method: string;
@@ -61,7 +63,7 @@ export class ConnectionPool {
   /** Makes one attempt. Rejects with a `TransportError` if it gets no reply. */
   sendRequest(url: string, request: Request, timeoutMs: number): Promise<Reply> {
     const agent = url.startsWith("https:") ? this.#httpsAgent : this.#httpAgent;
-    return exchangeMessages(url, request, { agent }, timeoutMs, () => this.#probeNode(url));
+    return exchangeMessages(url, request, { agent }, Math.min(timeoutMs, MAX_TIMER_MS), () => this.#probeNode(url));
   }
 
   close(): void {

@@ -125,6 +125,9 @@ async function* iterateBatches(
         // The model of an ORM has no own properties for its fields.
         const { toJSON } = record as { toJSON?: unknown };
         const fields = typeof toJSON === "function" ? (toJSON.call(record) as Fields) : record;
+        if (fields === record && Object.keys(record).length === 0 && (record[idField] ?? record.source) !== undefined) {
+          throw new TypeError("it has getters, but no own properties; give it a toJSON method");
+        }
         if (kind === "row") batch.addRow({ [idField]: record[idField], ...fields }, idField, vectorFields);
         else batch.addEdge(fields);
       } catch (cause) {

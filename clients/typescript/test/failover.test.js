@@ -51,6 +51,12 @@ for (const [name, replies, expectedClass] of [
   });
 }
 
+test("an infinite timeout does not expire", async (context) => {
+  const { url } = await serveReplies(context, [new Promise((resolve) => setTimeout(resolve, 200, COMMITTED))]);
+  const tenant = new Client(url, { timeoutMs: Infinity }).getTenant("notes");
+  assert.deepEqual(await tenant.commit(new Transaction()), COMMITTED[1]);
+});
+
 test("a rejection by a proxy is not retried", async (context) => {
   for (const [status, expected] of [
     [413, { outcome: "refused", code: "limit_exceeded", message: /client_max_body_size/ }],

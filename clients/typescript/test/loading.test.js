@@ -157,6 +157,17 @@ test("a load stores the result of a record's toJSON", async () => {
   assert.deepEqual(rows[0].fields, { title: "Fencing" });
 });
 
+test("a load refuses a record that has only getters", async () => {
+  const tenant = await createTenant();
+  class Chunk {
+    get id() {
+      return "a";
+    }
+  }
+  await assert.rejects(tenant.load([new Chunk()]), /no own properties/);
+  assert.equal((await tenant.load([Object.assign(new Chunk(), { title: "Fencing" })])).rowCount, 1);
+});
+
 function* generateRows(rowCount, createRow) {
   for (let id = 0; id < rowCount; id++) yield createRow(id);
 }

@@ -1,0 +1,11 @@
+# TypeScript stored an empty row for getters, and ended an infinite timeout at once
+
+**Found** by a model tester of the clients. `load` replaced a row with `{}` for an instance of a class with only getters. A timeout of `Infinity` failed calls after 1 ms.
+
+**Cause.** `load` read the id through the prototype, and the fields from own properties. `setTimeout` replaces a delay above 2³¹ − 1 ms with 1 ms.
+
+**Fix.** A record without own properties and without `toJSON` is invalid. One with own properties is stored as `JSON.stringify` would show it, since a getter beside them is usually a derived value. An attempt's timer is capped at 24 days.
+
+**Tests.** "a load refuses a record that has only getters" and "an infinite timeout does not expire" failed before the fix.
+
+**Cost.** One list of keys for each record.
