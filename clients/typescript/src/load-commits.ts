@@ -21,6 +21,7 @@ const unresolvedCommits = new Map<string, UnresolvedCommit>();
 /** @internal The commits of one load. */
 export class LoadCommits {
   #loadTicket: string | undefined;
+  readonly #unknownRequestIds = new Set<string>();
 
   constructor(
     readonly tenant: Tenant,
@@ -34,13 +35,20 @@ export class LoadCommits {
   async commitTransaction(transaction: Transaction): Promise<void> {
     try {
       await this.#commitWithTicket(transaction);
-      unresolvedCommits.delete(transaction.requestId);
+      this.#unknownRequestIds.delete(transaction.requestId);
     } catch (error) {
       if (!(error instanceof LanternError) || error.outcome === "unknown") {
-        const commit = { tenantName: this.tenant.name, urls: this.urls, resolvedUrls: [] };
-        insertBounded(unresolvedCommits, transaction.requestId, commit, MAX_PENDING_REQUEST_COUNT);
+        this.#unknownRequestIds.add(transaction.requestId);
       }
       throw error;
+    }
+  }
+
+  /** Leaves the commits without an outcome for the next load to resolve. This load must not send them again. */
+  recordUnknownOutcomes(): void {
+    for (const requestId of this.#unknownRequestIds) {
+      const commit = { tenantName: this.tenant.name, urls: this.urls, resolvedUrls: [] };
+      insertBounded(unresolvedCommits, requestId, commit, MAX_PENDING_REQUEST_COUNT);
     }
   }
 

@@ -182,6 +182,7 @@ export async function runLoad(commits: LoadCommits, rows: Records, options: Load
     return progress;
   } catch (error) {
     await Promise.allSettled(window.map(({ commit }) => commit));
+    commits.recordUnknownOutcomes();
     // A deletion, a restore or a field drop may have removed the data of the earlier commits.
     if (error instanceof LanternError && ["tenant_not_found", "schema_conflict"].includes(error.code)) {
       progress = { rowCount: 0, edgeCount: 0 };

@@ -8,7 +8,7 @@ import { buffer } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, LoadError } from "lantern-client";
+import { Client, LoadError, UnknownOutcomeError } from "lantern-client";
 
 import { startCluster, timeoutMs } from "./cluster.js";
 
@@ -109,6 +109,21 @@ for (const [loadCount, expectedAttemptCount] of [[0, 1], [1, 2], [100, 5]]) {
     assert.deepEqual([attemptCount, (await tenant.describe()).row_count], [expectedAttemptCount, 2]);
   });
 }
+
+test("a load does not abort the commit that a running load repeats", async () => {
+  const tenant = await createTenant();
+  const other = new Client(cluster.urls, { timeoutMs }).getTenant(tenant.name);
+  const commit = tenant.commit.bind(tenant);
+  tenant.commit = async () => {
+    tenant.commit = async (transaction) => {
+      await other.load([{ id: "b" }]);
+      tenant.commit = commit;
+      return commit(transaction);
+    };
+    throw new UnknownOutcomeError({ code: "transport", message: "", outcome: "unknown", retryable: true }, {});
+  };
+  assert.equal((await tenant.load([{ id: "a" }])).rowCount, 1);
+});
 
 test("a load keeps the leading lines of a readline interface", async () => {
   const tenant = await createTenant();
