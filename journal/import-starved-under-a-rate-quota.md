@@ -11,3 +11,6 @@ reads the settings, and stops if that quota is 0. A fixed number of repetitions 
 **Tests.** `test_import_waits_for_a_rate_quota` failed before the fix; `test_import_fails_with_a_rate_quota_of_zero`.
 
 **Cost.** One request for the settings after each timeout under a quota.
+
+**The same in `load`.** Two of three Python loads failed under a quota of 1. Both SDKs now treat a quota refusal like a timeout: they halve the concurrency, wait for the other commits,
+and send it again, up to 30 times. They recognise a quota of 0 by the message. Tests: `test_load_waits_only_for_a_rate_quota_above_zero`, and "a load waits for a rate quota of 1".

@@ -291,3 +291,14 @@ def test_only_one_commit_of_an_overtaken_load_is_repeated(create_client, tenant,
     rows = ({"id": index} for index in range(30_001))
     create_client(delaying_proxy.url).get_tenant(tenant.name).load(rows, concurrency=1)
     assert (len(attempt_sizes), tenant.describe()["row_count"]) == (5 + 3, 30_002)
+
+
+@pytest.mark.parametrize("quota", [0, 1])
+def test_load_waits_only_for_a_rate_quota_above_zero(create_client, cluster, tenant, monkeypatch, quota):
+    tenant.put_schema()
+    tenant.put_settings({"quotas": {"commits_per_second": quota}})
+    monkeypatch.setattr("lantern_client._loading.MAX_OPERATION_COUNT", 1)
+    handle = create_client(cluster.urls, timeout=4).get_tenant(tenant.name)
+    with contextlib.nullcontext() if quota else pytest.raises(LoadError, match="commits_per_second of 0"):
+        handle.load({"id": index} for index in range(8))
+    assert tenant.describe()["row_count"] == 8 * quota

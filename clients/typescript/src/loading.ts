@@ -11,6 +11,8 @@ import type { Fields } from "./types.js";
 const BATCH_BYTES = 2 << 20;
 const DEFAULT_CONCURRENCY = 8;
 const MAX_OPERATION_COUNT = 10_000;
+/** A commit that a rate quota refuses is sent again for this many times the client's timeout. */
+const MAX_THROTTLED_CALL_COUNT = 30;
 /** After reading a synchronous source for this long, the loader lets the sockets send and receive. */
 const YIELD_INTERVAL_MS = 10;
 
@@ -147,6 +149,15 @@ async function* iterateBatches(
   if (batch.keys.size > 0) yield batch;
 }
 
+/** Returns how many times a commit that ends with `error` may be sent again. */
+function getRepeatCount(error: unknown): number {
+  if (!(error instanceof LanternError && error.details.retryable)) return 0;
+  // The other commits can saturate the link for a whole timeout, and the source can block the event loop.
+  if (error.code === "transport") return 1;
+  // They can also use up a rate quota. One of 0 never admits a commit.
+  return "quota" in error.details && !error.details.message.endsWith(" of 0") ? MAX_THROTTLED_CALL_COUNT : 0;
+}
+
 /** @internal Batches that share a key never overlap in time, so the last record of a key wins. */
 export async function runLoad(commits: LoadCommits, rows: Records, options: LoadOptions): Promise<LoadProgress> {
   let { concurrency = DEFAULT_CONCURRENCY } = options;
@@ -156,13 +167,13 @@ export async function runLoad(commits: LoadCommits, rows: Records, options: Load
   let progress: LoadProgress = { rowCount: 0, edgeCount: 0 };
   const finishOldest = async (): Promise<void> => {
     for (const { batch, commit } of window.splice(0, 1)) {
-      await commit.catch(async (error: unknown) => {
-        // The other commits can saturate the link for a whole timeout, and the source can block the event loop.
-        if (!(error instanceof LanternError && error.code === "transport" && error.details.retryable)) throw error;
+      const repeatCommit = async (error: unknown, repeatCount = 0): Promise<void> => {
+        if (repeatCount >= getRepeatCount(error)) throw error;
         concurrency = Math.max(1, Math.floor(concurrency / 2));
         await Promise.allSettled(window.map((sent) => sent.commit));
-        await commits.commitTransaction(batch.transaction);
-      });
+        await commits.commitTransaction(batch.transaction).catch((cause: unknown) => repeatCommit(cause, repeatCount + 1));
+      };
+      await commit.catch(repeatCommit);
       progress = { rowCount: progress.rowCount + batch.rowCount, edgeCount: progress.edgeCount + batch.edgeCount };
       options.onProgress?.(progress);
     }

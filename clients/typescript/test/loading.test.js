@@ -125,6 +125,18 @@ test("a load does not abort the commit that a running load repeats", async () =>
   assert.equal((await tenant.load([{ id: "a" }])).rowCount, 1);
 });
 
+for (const quota of [0, 1]) {
+  test(`a load ${quota ? "waits for" : "fails with"} a rate quota of ${quota}`, async () => {
+    const { name } = await createTenant();
+    const tenant = new Client(cluster.urls, { timeoutMs }).getTenant(name);
+    await tenant.putSettings({ quotas: { commits_per_second: quota } });
+    const rows = createRows(80_000, (id) => ({ id }));
+    const load = new Client(cluster.urls, { timeoutMs: 4000 }).getTenant(name).load(rows);
+    await (quota ? load : assert.rejects(load, /commits_per_second of 0/));
+    assert.equal((await tenant.describe()).row_count, quota * rows.length);
+  });
+}
+
 test("a load keeps the leading lines of a readline interface", async () => {
   const tenant = await createTenant();
   const input = new Readable({ read() {} });

@@ -35,6 +35,8 @@ PendingCommit = TypeVar("PendingCommit", bound=Future[Any] | asyncio.Task[Any])
 BATCH_BYTES = 2 << 20
 DEFAULT_CONCURRENCY = 8
 MAX_OPERATION_COUNT = 10_000
+# A commit that a rate quota refuses is sent again for this many times the client's timeout.
+MAX_THROTTLED_CALL_COUNT = 30
 EDGE_KEYS = ("source", "label", "target")
 
 
@@ -89,6 +91,18 @@ def _pop_id(fields: dict[str, Any], name: str) -> str:
     return str(value)
 
 
+def _get_repeat_count(error: BaseException | None) -> int:
+    """Returns how many times a commit that ends with `error` may be sent again."""
+    if not (isinstance(error, LanternError) and error.details.get("retryable")):
+        return 0
+    # The other commits can saturate the link for a whole timeout, and the source can block the event loop.
+    if error.code == "transport":
+        return 1
+    # They can also use up a rate quota. One of 0 never admits a commit.
+    is_throttled = "quota" in error.details and not error.details["message"].endswith(" of 0")
+    return MAX_THROTTLED_CALL_COUNT if is_throttled else 0
+
+
 class Load:
     """The part of a load that does not depend on how it waits."""
 
@@ -108,9 +122,9 @@ class Load:
         def finish_oldest() -> Generator[PendingCommit, None, None]:
             batch, commit = window.popleft()
             yield commit
-            error = commit.exception()
-            # The other commits can saturate the link for a whole timeout, and the source can block the event loop.
-            if isinstance(error, LanternError) and error.code == "transport" and error.details["retryable"]:
+            repeat_count = 0
+            while repeat_count < _get_repeat_count(commit.exception()):
+                repeat_count += 1
                 self.concurrency = max(1, self.concurrency // 2)
                 yield from (other_commit for _, other_commit in window)
                 yield (commit := start_commit(batch.transaction))
@@ -192,10 +206,13 @@ def run_blocking_load(tenant: "Tenant", rows: Records, options: LoadOptions) -> 
 async def run_async_load(tenant: "AsyncTenant", rows: Records, options: LoadOptions) -> LoadProgress:
     commits = LoadCommits(tenant, await tenant._look_up_incarnation())
     load = Load(rows, commits.generation.names, options)
-    # Each commit in flight may be sent a second time.
-    tasks: deque[asyncio.Task[Any]] = deque(maxlen=2 * load.concurrency)
+    tasks: list[asyncio.Task[Any]] = []
 
     def start_commit(transaction: Transaction) -> asyncio.Task[Any]:
+        for task in [task for task in tasks if task.done()]:
+            tasks.remove(task)
+            # This marks a failure as retrieved, so that asyncio does not log it.
+            task.exception()
         tasks.append(asyncio.create_task(commit_batch_async(tenant, commits, commits.bind_transaction(transaction))))
         return tasks[-1]
 
