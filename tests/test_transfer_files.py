@@ -4,6 +4,7 @@ import gzip
 import json
 import subprocess
 
+import pandas as pd
 import pytest
 
 from audit.cluster import wait_until
@@ -313,3 +314,14 @@ def test_import_names_the_stored_row_that_blocks_its_vector_field(run_command, t
     tenant.commit(Transaction().patch("blocking", {}, unset=["v"]))
     wait_until(lambda: not tenant.describe()["indexing"], TIMEOUT_SECONDS, "the end of the indexing")
     run_command("import", "rows.jsonl", "--vector", "v:2")
+
+
+@pytest.mark.parametrize("value", [{"groups": ["staff"]}, 1850000000000000001])
+def test_load_refuses_a_renamed_column_that_has_lost_its_type(run_command, tenant, tmp_path, value):
+    tenant.put_schema()
+    tenant.load([{"id": "a", "old": value}, {"id": "b"}])
+    run_command("export", "export.parquet")
+    frame = pd.read_parquet(tmp_path / "export.parquet")
+    with pytest.raises(LoadError, match="of a renamed column"):
+        tenant.load(frame.rename(columns={"old": "new"}))
+    assert tenant.load(frame.drop(columns="old").assign(title="[draft] Fencing", score=0.5)).row_count == 2

@@ -25,6 +25,10 @@ class RecordConverter:
         }
         self._exported_contents: dict[str, str] = layout.get("field_columns", {})
         self._overflow_column: str | None = layout.get("overflow_column")
+        key_columns = {layout.get("id_column"), *layout.get("edge_columns", ())}
+        # A column that the export did not write may be one of its missing columns under a new name.
+        self._new_columns = types.keys() - self._exported_contents.keys() - key_columns
+        self._missing_contents = {value for name, value in self._exported_contents.items() if name not in types}
         if not layout and (names := [name for name in types if re.fullmatch("_+overflow", name)]):
             raise ValueError(
                 f"column {names[0]!r} shows that this is an export, but the metadata with its column types is "
@@ -71,9 +75,39 @@ class RecordConverter:
                 return _parse_json_members(self._json_types[name], cell)
             if content == "json" and isinstance(cell, str):
                 return json.loads(cell)
+            if self._missing_contents and name in self._new_columns:
+                self._check_renamed_cell(cell)
             return _restore_integers(cell) if content == "integers" else cell
         except ValueError as error:
             raise ValueError(f"column {name!r}: {error}") from error
+
+    def _check_renamed_cell(self, cell: Any) -> None:
+        if "json" in self._missing_contents and _is_json_text(cell):
+            cause = "JSON text"
+        elif "integers" in self._missing_contents and _has_imprecise_float(cell):
+            cause = "a rounded integer"
+        else:
+            return
+        raise ValueError(
+            f"the cell may be {cause} of a renamed column of the export; read the export with "
+            'dtype_backend="pyarrow", or decode its JSON columns and call DataFrame.attrs.clear()'
+        )
+
+
+def _is_json_text(value: Any) -> bool:
+    if not (isinstance(value, str) and value.startswith(("{", "[", '"'))):
+        return False
+    try:
+        json.loads(value)
+    except ValueError:
+        return False
+    return True
+
+
+def _has_imprecise_float(value: Any) -> bool:
+    if isinstance(value, list):
+        return any(map(_has_imprecise_float, value))
+    return isinstance(value, float) and abs(value) >= 2**53
 
 
 def _parse_json_members(arrow_type: Any, value: Any) -> Any:

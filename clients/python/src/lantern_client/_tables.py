@@ -29,6 +29,9 @@ def iterate_records(
     pandas = sys.modules.get("pandas")
     if pandas and isinstance(source, pandas.DataFrame):
         yield from _iterate_data_frame(pandas, source, vector_fields, default_keys)
+    elif pandas and isinstance(source, pandas.Series) and source.dtype == object:
+        # Arrow would give all its records the same keys and types.
+        yield from source
     elif hasattr(source, "__arrow_c_stream__"):
         yield from _iterate_arrow_stream(source, vector_fields, default_keys)
     else:
@@ -70,6 +73,7 @@ def _iterate_arrow_stream(
     reader = importlib.import_module("pyarrow").RecordBatchReader.from_stream(stream)
     names = _check_column_names(reader.schema.names)
     _reject_range_index(reader.schema)
+    _reject_periods(reader.schema)
     metadata = reader.schema.metadata or {}
     attributes = json.loads(metadata.get(b"PANDAS_ATTRS", "{}"))
     layout_text = metadata.get(EXPORT_METADATA_KEY.encode()) or attributes.get(EXPORT_METADATA_KEY)
@@ -77,7 +81,7 @@ def _iterate_arrow_stream(
     for batch in reader:
         for offset in range(0, len(batch), SLICE_ROW_COUNT):
             rows = batch.slice(offset, SLICE_ROW_COUNT)
-            columns = [_read_arrow_column(rows[name], name in vector_fields) for name in names]
+            columns = [_read_arrow_column(name, rows[name], name in vector_fields) for name in names]
             for cells in zip(*columns, strict=True):
                 record = {name: cell for name, cell in zip(names, cells, strict=True) if cell is not None}
                 yield converter.convert_record(record)
@@ -93,7 +97,19 @@ def _reject_range_index(schema: Any) -> None:
             )
 
 
-def _read_arrow_column(column: Any, is_vector_field: bool) -> Any:
+def _reject_periods(schema: Any) -> None:
+    """Arrow holds a period of pandas as an ordinal. Its type may be only in the metadata."""
+    for field in schema:
+        if "pandas.period" in f"{field.type}{field.metadata}":
+            raise ValueError(f"column {field.name!r} has periods, which are not supported; cast it to text")
+
+
+def _read_arrow_column(name: str, column: Any, is_vector_field: bool) -> Any:
+    if str(column.type) == "time64[ns]":
+        try:
+            column = column.cast("time64[us]")
+        except ValueError as error:
+            raise ValueError(f"column {name!r} has times with nanoseconds; cast it to text") from error
     if is_vector_field and hasattr(column, "value_lengths"):
         return [cell.values.to_numpy(zero_copy_only=False) if cell.is_valid else None for cell in column]
     return column.to_pylist(maps_as_pydicts="strict")

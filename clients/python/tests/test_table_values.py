@@ -1,0 +1,35 @@
+"""Values that `load` must not change on their way through pandas and Arrow."""
+
+import datetime
+
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+from lantern_client import LoadError
+
+
+def read_fields(tenant):
+    return [row["fields"] for row in tenant.query({"type": "scan"})["results"][0]["rows"]]
+
+
+def test_series_of_records_keeps_their_keys_and_types(tenant):
+    tenant.put_schema()
+    fields = [{"meta": {"owner": "x"}, "page": 1}, {"meta": {"year": 1}, "page": "iv"}]
+    tenant.load(pd.Series([{"id": index, **row} for index, row in enumerate(fields)]))
+    assert read_fields(tenant) == fields
+
+
+def test_arrow_column_of_periods_is_refused(tenant):
+    tenant.put_schema()
+    frame = pd.DataFrame({"id": ["a"], "month": pd.period_range("2024-01", periods=1, freq="M")})
+    with pytest.raises(LoadError, match="'month' has periods"):
+        tenant.load(pa.Table.from_pandas(frame))
+
+
+def test_arrow_time_is_refused_only_if_it_would_be_rounded(tenant):
+    tenant.put_schema()
+    with pytest.raises(LoadError, match="'time' has times with nanoseconds"):
+        tenant.load(pa.table({"id": ["a"], "time": pa.array([1_234_567_891], pa.time64("ns"))}))
+    tenant.load(pa.table({"id": ["a"], "time": pa.array([datetime.time(17, 30)], pa.time64("ns"))}))
+    assert read_fields(tenant) == [{"time": "17:30:00"}]
