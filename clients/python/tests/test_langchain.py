@@ -1,4 +1,5 @@
 import asyncio
+import time
 import urllib.request
 
 import pytest
@@ -340,6 +341,22 @@ def test_late_commit_of_a_repeatedly_overtaken_call_does_not_undo_a_deletion_by_
         proxy.deliver_commits()
     if tenant.describe()["row_count"]:
         pytest.fail("the late commit stored its document after the deletion")
+
+
+def test_store_that_declares_the_field_of_stored_rows_searches_them_once_they_are_indexed(tenant):
+    tenant.put_schema()
+    tenant.load(
+        [{"id": "a", "text": "log", "embedding": TableEmbeddings().embed_query("log")}, {"id": "b", "embedding": 1}]
+    )
+    store = LanternVectorStore(tenant, TableEmbeddings())
+    with pytest.raises(ValueError, match="still being indexed"):
+        store.similarity_search("log")
+    tenant.commit(Transaction().delete("b"))
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while tenant.describe()["indexing"]:
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+    assert [document.id for document in store.similarity_search("log")] == ["a"]
 
 
 def test_delete_with_a_filter_removes_documents_without_a_vector(tenant):

@@ -78,7 +78,9 @@ class LanternVectorStore(VectorStore):
                 "vectors": {vector_field: {"dimensions": dimensions, "metric": metric or "cosine"}},
                 "text": {text_field: {"language": language or "english"}},
             }
-            self._schema = tenant.put_schema(schema)["schema"]
+            schema = tenant.put_schema(schema)["schema"]
+            # The schema lacks a field until its stored values are indexed.
+            self._schema = schema if vector_field in schema["vectors"] else None
 
     @property
     def embeddings(self) -> Embeddings:
@@ -327,7 +329,10 @@ class LanternVectorStore(VectorStore):
     def _load_schema(self) -> Schema:
         """Returns the tenant's schema. The first call checks the constructor's arguments against it."""
         if self._schema is None:
-            schema = self._tenant.describe()["schema"]
+            description = self._tenant.describe()
+            schema = description["schema"]
+            if self._vector_field in description.get("indexing", {}).keys() - schema["vectors"].keys():
+                raise ValueError(f"the stored values of vector_field {self._vector_field!r} are still being indexed")
             if self._vector_field not in schema["vectors"]:
                 raise ValueError(f"vector_field is {self._vector_field!r}, expected one of {sorted(schema['vectors'])}")
             settings = {**schema["vectors"][self._vector_field], **schema["text"].get(self._text_field, {})}
