@@ -12,3 +12,7 @@ Test: `test_attempt_is_repeated_once_a_healthy_node_would_have_answered`, and it
 Such a commit still takes 23 s, and a maintenance call its whole timeout: `test_call_leaves_a_paused_node_behind_a_load_balancer_within_seconds`
 is expected to fail. A limit of a few seconds was rejected without a trial, since it would cancel slow calls on healthy nodes, and resend every
 commit of an overloaded cluster. A second attempt beside the first would avoid the former, but not the latter.
+
+No timer can fix both this and [the cancelled upload](separate-clients-on-a-slow-uplink.md). In both, a client sees the same: its request has left, no reply comes, and probes are answered.
+One needs a second attempt within seconds, and the other needs none for as long as the link takes. Telling them apart needs a sign of progress from the node that holds the request, which
+the API does not have. That was not attempted.
