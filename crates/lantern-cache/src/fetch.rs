@@ -19,6 +19,10 @@ pub(crate) const MAX_WHOLE_OBJECT_SIZE: Threshold = Threshold::new(8 << 20, 256.
 /// search two or three GETs.
 const MAX_SMALL_OBJECT_SIZE: Threshold = Threshold::new(512 << 10, 256..=2048);
 
+/// A commit downloads a larger object whole only while the bucket throttles this share of the reads.
+const MAX_COMMIT_OBJECT_SIZE: u64 = 4 * PAGE_SIZE;
+const SCARCE_REQUEST_THROTTLE_RATIO: f64 = 0.25;
+
 /// Ranges at most this far apart share a GET. After a takeover, the bucket's read limit and the
 /// successors' links are equally scarce at about this many bytes for each request.
 const MAX_GAP: u64 = 128 << 10;
@@ -117,7 +121,7 @@ impl Cache {
             if let Some(entry) = entries.iter().rfind(|entry| entry.can_serve(range, priority)) {
                 return entry.download.clone();
             }
-            let range = self.widen_range(object, range);
+            let range = self.widen_range(object, range, priority);
             for entry in entries.iter_mut().rev() {
                 if entry.try_extend(&range, priority) {
                     return entry.download.clone();
@@ -141,15 +145,31 @@ impl Cache {
         ranges.iter().map(&mut start_download).collect()
     }
 
-    fn widen_range(&self, object: &ObjectHandle, range: &Range<u64>) -> Range<u64> {
-        let has_disk = self.0.disk.is_some();
-        let max_whole_size = if has_disk { MAX_SMALL_OBJECT_SIZE } else { MAX_WHOLE_OBJECT_SIZE };
-        if !max_whole_size.is_exceeded_by(object.size as usize) {
+    fn widen_range(
+        &self,
+        object: &ObjectHandle,
+        range: &Range<u64>,
+        priority: Priority,
+    ) -> Range<u64> {
+        // A commit needs a few blocks, and after a takeover those of all tenants share one link.
+        let (has_disk, is_commit) = (self.0.disk.is_some(), priority == Priority::Blob);
+        let is_small = !MAX_SMALL_OBJECT_SIZE.is_exceeded_by(object.size as usize);
+        let is_whole = match is_commit {
+            true => {
+                is_small
+                    && (object.size <= MAX_COMMIT_OBJECT_SIZE
+                        || self.0.bucket.get_health().read_throttle_ratio
+                            > SCARCE_REQUEST_THROTTLE_RATIO)
+            }
+            false if has_disk => is_small,
+            false => !MAX_WHOLE_OBJECT_SIZE.is_exceeded_by(object.size as usize),
+        };
+        if is_whole {
             return 0..object.size;
         }
         // A search reads about half of a small index. Warming needs these same pieces next.
         let range = match object.small_index_end {
-            end if has_disk && range.end <= end => {
+            end if has_disk && !is_commit && range.end <= end => {
                 let start = range.start / MAX_COALESCED_SIZE * MAX_COALESCED_SIZE;
                 // The overlap covers a block that crosses into the next piece.
                 &(start..(start + MAX_COALESCED_SIZE + MAX_GAP).clamp(range.end, end))

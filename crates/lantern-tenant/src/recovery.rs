@@ -1,7 +1,7 @@
 //! Restores a tenant's state before its log is open.
 //!
-//! Opening a log waits for the old owner's read lease and for a manifest write. Meanwhile the run
-//! headers are read and the recovered records are applied, so the first query finds that done.
+//! Opening a log waits for the old owner's read lease and for a manifest write. Meanwhile the
+//! recovered records are applied, so the first query finds that done.
 //! Nothing here writes or answers, so losing the open only wastes the work.
 
 use std::collections::BTreeMap;
@@ -71,13 +71,6 @@ impl Recovery {
             self.deferred = Some((records, download_end.drop_guard()));
         }
         Ok(self)
-    }
-
-    /// Starts to read the run headers and the dead marks. Errors are left to their first reader.
-    pub fn prefetch_headers(&self) {
-        let snapshot = self.restored.checkpoint.get_view().snapshot.clone();
-        let prefetch = async move { snapshot.prefetch_headers().await };
-        spawn_recovery_task(&self.restored.context.cpu, Class::Query, prefetch);
     }
 
     /// Runs `request` on the checkpoint until the returned task is dropped, and discards the

@@ -217,8 +217,7 @@ impl Ownership {
             // Runs are read after the tail, so that they do not compete with it for the bucket's
             // read limit. A damaged state is reported after the open, which detaches the old stream.
             let recovery = Recovery::start(context, incarnation, position, state, records)
-                .and_then(|recovery| recovery.defer_records(deferred))
-                .inspect(Recovery::prefetch_headers);
+                .and_then(|recovery| recovery.defer_records(deferred));
             let prefetch = recovery.as_ref().ok().zip(query).and_then(|(recovery, query)| {
                 let (query, reservation) =
                     self.admission.parse_body::<QueryRequest>(&query).ok()?;

@@ -1,4 +1,4 @@
-//! Commits that read many rows, on a successor with an empty cache.
+//! Commits that read runs, on a successor with an empty cache.
 
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use crate::harness::{TestCluster, create_options};
+use crate::slow_link::{MAX_OUTAGE, SlowLinkCluster, create_blind_write};
 
 const ROW_COUNT: usize = 60_000;
 
@@ -57,4 +58,25 @@ async fn rewrite_of_many_rows_meets_the_bound_after_a_takeover() {
 async fn element_filter_of_many_rows_meets_the_bound_after_a_takeover() {
     let filter = json!({"links": {"$elemMatch": {"x": 1, "y": 2}}});
     assert_prompt_commit(json!({"filter": filter, "set": {"state": 1}}), json!({"state": 1})).await;
+}
+
+/// Each tenant's run is small, or has a small index. Whole, they would take over 15 s to download.
+#[tokio::test(start_paused = true)]
+async fn first_commits_after_a_takeover_download_only_the_blocks_that_they_read() {
+    let patch = json!({"op": "patch", "id": "7", "increment": {"count": 1}});
+    for (tenant_count, row_count, has_disk) in [(20, 1500, true), (8, 8000, true), (8, 8000, false)]
+    {
+        for operation in [patch.clone(), create_blind_write()] {
+            let mut fixture = SlowLinkCluster::start(tenant_count, 0).await;
+            let create_upsert = |index: usize| json!({"op": "upsert", "id": index.to_string(), "fields": {"note": fixture.create_random_text(120)}});
+            fixture.commit_operations((0..row_count).map(create_upsert)).await;
+            fixture.call_each_tenant(Compact, json!({})).await;
+            let directory = tempfile::tempdir().unwrap();
+            fixture.cluster.options.cache_directory = has_disk.then(|| directory.path().into());
+            fixture.limit_links(2).await;
+            fixture.cluster.kill_node(0);
+            let outage = fixture.measure_outage(operation.clone()).await;
+            assert!(outage < MAX_OUTAGE, "{outage:?} for {row_count} rows and {operation}");
+        }
+    }
 }
