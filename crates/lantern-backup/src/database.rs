@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use lantern_api::TenantName;
 use lantern_bucket::{Bucket, CasOutcome, Etag, Priority};
@@ -109,10 +110,33 @@ impl Database {
     ) -> Result<()> {
         let mut missing_keys = list_object_keys(manifest)?;
         missing_keys.retain(|key| !copied_keys.contains(&get_new_key(key)));
-        if missing_keys.is_empty() {
-            return Ok(());
+        let store_object = async |key: String, bytes| {
+            let new_key = get_new_key(&key);
+            self.bucket.create_unique(&new_key, bytes, PRIORITY).await?;
+            Ok(new_key)
+        };
+        let results = source.read_objects(manifest, missing_keys, &store_object).await?;
+        copied_keys.extend(results.iter().flatten().cloned());
+        results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// Fails unless each object of the checkpoint of `manifest` is intact.
+    pub(crate) async fn verify_objects(&self, manifest: &Manifest) -> Result<()> {
+        let (keys, discard_object) = (list_object_keys(manifest)?, async |_, _| Ok(()));
+        self.read_objects(manifest, keys, &discard_object).await?.into_iter().collect()
+    }
+
+    /// Reads and verifies `keys` of the checkpoint of `manifest`, and passes each to `handle_object`.
+    async fn read_objects<T>(
+        &self,
+        manifest: &Manifest,
+        keys: BTreeSet<String>,
+        handle_object: &impl AsyncFn(String, Bytes) -> Result<T>,
+    ) -> Result<Vec<Result<T>>> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
         }
-        let runs = source.context.load_run_references(manifest).await?;
+        let runs = self.context.load_run_references(manifest).await?;
         let run_objects = BTreeMap::from_iter(runs.iter().flat_map(|run| {
             run.get_object_keys().enumerate().map(move |(index, key)| (key, (run, index)))
         }));
@@ -120,9 +144,9 @@ impl Database {
         let sizes = BTreeMap::from_iter(
             objects.iter().map(|object| (object.handle.get_key(), object.handle.get_size())),
         );
-        let copy_object = async |key: String| {
+        let read_object = async |key: String| {
             let _permit = self.copy_permits.acquire().await?;
-            let object = source.bucket.get_with_size(&key, sizes[key.as_str()], PRIORITY).await?;
+            let object = self.bucket.get_with_size(&key, sizes[key.as_str()], PRIORITY).await?;
             let bytes = object.with_context(|| format!("object {key} is missing"))?.bytes;
             match run_objects.get(&key) {
                 Some((run, object_index)) => run.verify_object(*object_index, &bytes)?,
@@ -132,13 +156,9 @@ impl Database {
                     "object {key} has a wrong checksum"
                 ),
             }
-            let new_key = get_new_key(&key);
-            self.bucket.create_unique(&new_key, bytes, PRIORITY).await?;
-            anyhow::Ok(new_key)
+            handle_object(key, bytes).await
         };
-        let results = join_all(missing_keys.into_iter().map(&copy_object)).await;
-        copied_keys.extend(results.iter().flatten().cloned());
-        results.into_iter().try_for_each(|result| result.map(drop))
+        Ok(join_all(keys.into_iter().map(&read_object)).await)
     }
 
     /// Takes whether each tenant was written, and the bytes uploaded before. Fails if any of them failed.

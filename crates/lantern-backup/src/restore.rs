@@ -232,10 +232,18 @@ pub async fn restore_database(
             let mut origin = compute_origin(&source);
             match plans.get(&name) {
                 Some(TenantPlan::Finished) => return Ok(false),
-                Some(TenantPlan::Refused) => bail!(
-                    "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup. If an earlier run has already restored it, end that hold by deleting the target's object {PENDING_RESTORES_KEY}",
-                    format_time_ms(hold.expiry_time_ms)
+                Some(TenantPlan::Refused) if *new_name != name => bail!(
+                    "the name {new_name} is in use in the target; pass another --as, or delete tenant {new_name} with purge=true and repeat this command"
                 ),
+                Some(TenantPlan::Refused) => {
+                    backup.verify_objects(&source).await.context(
+                        "the name is in use in the target; do not delete that tenant, because the backup's copy cannot be read",
+                    )?;
+                    bail!(
+                        "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup. If an earlier run has already restored it, end that hold by deleting the target's object {PENDING_RESTORES_KEY}",
+                        format_time_ms(hold.expiry_time_ms)
+                    )
+                }
                 Some(TenantPlan::Failed(message)) => bail!("{message}"),
                 Some(TenantPlan::Pending(restore)) => origin.0 = restore.position,
                 None => {}
@@ -422,7 +430,7 @@ async fn restore_tenant(
             current = Some(target.log.write_unowned_manifest(Some(old), tombstone).await?);
         }
         (Some(old), None) if is_name_in_use(old) => {
-            bail!("the tenant was created in the target meanwhile; repeat this command")
+            bail!("tenant {name} was created in the target meanwhile; repeat this command")
         }
         _ => {}
     }

@@ -230,3 +230,26 @@ async fn backup_keeps_a_recreated_tenant_while_it_is_restored_under_another_name
     assert_eq!(tenant.with_name("copy").list_ids(json!({})).await, json!(["a"]));
     tenant.write_backup(&backup).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn refusal_of_a_new_name_names_that_tenant() {
+    let (tenant, backup) = back_up_and_purge().await;
+    let options = create_options(&["tenant"], Some("copy"));
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    let message = tenant.restore_backup_with(&backup, &options).await.unwrap_err();
+    assert!(message.contains("delete tenant copy with purge"), "{message}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_advises_no_purge_if_the_copy_is_damaged() {
+    for is_lost in [false, true] {
+        let (tenant, backup) = back_up_and_purge().await;
+        tenant.create_with_row("tenant", "b").await;
+        let key = backup.inspect_keys("runs/tenant/").remove(0);
+        let mut bytes = backup.inspect_object(&key).unwrap().to_vec();
+        bytes[20] ^= 1;
+        backup.overwrite_object(&key, (!is_lost).then_some(bytes.into()));
+        let message = tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+        assert!(message.contains("do not delete") && !message.contains("purge"), "{message}");
+    }
+}
