@@ -304,6 +304,19 @@ def test_changes_count_only_rows_that_existed(open_console, cluster, papers):
     expect(get_change_rows(page).locator("td:nth-child(3)")).to_have_text(expected_texts)
 
 
+def test_restore_that_is_too_large_to_count_matches_any_deletion_count(open_console, cluster, papers):
+    papers.put_settings({"retention_seconds": 3600})
+    papers.load({"id": index, "padding": "a" * 400_000} for index in range(100))
+    position = papers.describe()["position"]
+    papers.load({"id": index} for index in range(300))
+    restore_position = papers.restore(position=position)["position"]
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}/changes?deletions=100")
+    expect(get_change_rows(page)).to_contain_text(["A restore replaced the whole state"])
+    flags = ["--url", cluster.urls[0], "--tenant", papers.name, "--deletions", 100, "--json"]
+    [change] = json.loads(run_lantern("changes", *flags))["changes"]
+    assert change["position"] == restore_position
+
+
 def test_changes_include_the_oldest_position_after_an_expiry(open_console, cluster, papers):
     papers.put_settings({"retention_seconds": 3600})
     expired_position = papers.get_history()["earliest_position"]
@@ -495,6 +508,39 @@ def test_filter_keeps_64_bit_integers_and_refuses_other_text(open_console, clust
     page.get_by_label("Filter value").fill("1,955")
     page.get_by_role("button", name="Search").click()
     expect(page.get_by_text('The value "1,955" for year is not a number.')).to_be_visible()
+
+
+def test_search_covers_a_text_field_that_is_declared_while_the_page_is_open(open_console, cluster, tenant):
+    tenant.put_schema({"text": {"title": {}}})
+    page = open_console(cluster.urls[0], f"#/tenants/{tenant.name}/rows")
+    expect(page.get_by_text("No row matches")).to_be_visible()
+    tenant.put_schema({"text": {"body": {}}})
+    tenant.commit(Transaction().upsert("a", {"body": "zebra"}))
+    page.get_by_label("Search text").fill("zebra")
+    page.get_by_label("Search text").press("Enter")
+    expect(page.locator(".row-id")).to_have_text(["a"])
+
+
+def test_graph_shows_the_neighbors_beyond_a_truncated_result_as_rows(open_console, cluster, papers):
+    def truncate_text_results(route):
+        reply = route.fetch().json()
+        for query, result in zip(route.request.post_data_json["queries"], reply["results"], strict=True):
+            if query.get("select") == ["body"]:
+                result.update(rows=[], truncated=True)
+        route.fulfill(json=reply)
+
+    papers.commit(Transaction().upsert_edge("b", "cites", "absent"))
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}")
+    page.route("**/query", truncate_text_results)
+    page.goto(f"{page.url.split('#')[0]}#/tenants/{papers.name}/graph?id=b")
+    expect(get_section(page, "Graph").get_by_text("not a row")).to_have_count(1)
+
+
+def test_history_of_a_later_incarnation_claims_no_deletion(open_console, cluster, papers):
+    papers.delete()
+    papers.put_schema()
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}")
+    expect(get_section(page, "History")).to_contain_text("or a restore from a backup")
 
 
 def test_similar_rows_are_ordered_by_distance(open_console, cluster, papers):

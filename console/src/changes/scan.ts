@@ -38,9 +38,10 @@ export interface ScanResult {
   history: HistoryRange;
 }
 
-/** Deleted edges, a dropped field and a replaced state have no row count, and count as one. */
+/** Deleted edges and a dropped field have no row count, and count as one. A replaced state may have any count. */
 function countDeletions({ time, counts }: ChangeSummary): number {
-  return counts.delete || Number(Boolean(!time || counts.delete_edges || counts.drop_field));
+  if (!time) return Infinity;
+  return counts.delete || Number(Boolean(counts.delete_edges || counts.drop_field));
 }
 
 function createRowTracker(basePosition: number): RowTracker {

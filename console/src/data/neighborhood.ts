@@ -4,7 +4,7 @@ import type { Edge, Row, Tenant } from "../api/types";
 export interface Neighbor {
   id: string;
   edge: Edge;
-  /** Has only the text fields. Absent if this end of the edge is not a row. */
+  /** Has only the text fields, or none after the size limit. Absent if this end of the edge is not a row. */
   row?: Row;
 }
 
@@ -37,9 +37,11 @@ export async function fetchNeighborhood(
   const { results } = await runQueries(tenant.name, queries, signal);
   const fetchNeighbors = async (end: "source" | "target", edges: Edge[] = []): Promise<Neighbor[]> => {
     if (edges.length === 0) return [];
-    const query = { type: "get", ids: edges.map((edge) => edge[end]), select: Object.keys(tenant.schema.text) };
-    const response = await runQueries(tenant.name, [query], signal);
-    const rows = new Map(response.results[0]?.rows?.map((row) => [row.id, row]));
+    const ids = edges.map((edge) => edge[end]);
+    // The size limit may truncate the result with the text fields, so another one shows which rows exist.
+    const rowQueries = [[], Object.keys(tenant.schema.text)].map((select) => ({ type: "get", ids, select }));
+    const response = await runQueries(tenant.name, rowQueries, signal);
+    const rows = new Map(response.results.flatMap((result) => result.rows ?? []).map((row) => [row.id, row]));
     return edges.map((edge) => ({ id: edge[end], edge, row: rows.get(edge[end]) }));
   };
   const [incoming, outgoing] = await Promise.all([

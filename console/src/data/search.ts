@@ -1,6 +1,6 @@
 // A search of rows: its encoding in the URL, and the queries that run it.
 
-import { runQueries } from "../api/http";
+import { fetchJson, getTenantPath, runQueries } from "../api/http";
 import { parseJson, type Json } from "../api/json";
 import type { Row, Tenant } from "../api/types";
 
@@ -112,6 +112,11 @@ async function fetchVector(tenant: string, id: string, field: string, signal: Ab
   return vector;
 }
 
+/** The page's description may precede a declaration. */
+async function fetchTextFields(tenant: string, signal: AbortSignal): Promise<string[]> {
+  return Object.keys((await fetchJson<Tenant>(getTenantPath(tenant), signal)).schema.text);
+}
+
 async function createQueries(tenant: Tenant, search: Search, limit: number, signal: AbortSignal): Promise<object[]> {
   if (search.vectorField) {
     const value = await fetchVector(tenant.name, search.similarTo, search.vectorField, signal);
@@ -127,7 +132,7 @@ async function createQueries(tenant: Tenant, search: Search, limit: number, sign
   }
   const filter = createFilter(search.conditions);
   if (search.text) {
-    const names = search.textField ? [search.textField] : Object.keys(tenant.schema.text);
+    const names = search.textField ? [search.textField] : await fetchTextFields(tenant.name, signal);
     const text = {
       query: search.text,
       match: search.match,

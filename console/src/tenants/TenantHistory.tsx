@@ -102,6 +102,7 @@ function listTakeovers({ name }: Tenant, failures: Failure[]): HistoryEntry[] {
 }
 
 function describeCreation(incarnation: number): HistoryEntry {
-  const detail = incarnation === 1 ? "The first tenant of this name" : "An earlier tenant of this name was deleted";
+  const detail =
+    incarnation === 1 ? "The first tenant of this name" : "After a deletion of this name, or a restore from a backup";
   return { Icon: Plus, color: "gray", title: `Created as incarnation ${incarnation}`, detail };
 }

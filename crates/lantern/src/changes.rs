@@ -140,9 +140,11 @@ impl ChangeSummary {
         self.deleted_row_count.max(has_other_deletion.into())
     }
 
-    /// Returns whether `--deletions` selects this change. A possible deletion of edges counts as one.
+    /// Returns whether `--deletions` selects this change. A possible deletion of edges counts as one,
+    /// and a replaced state may have deleted any number of rows.
     fn has_deletions(&self, min_count: Option<usize>) -> bool {
-        Some(self.count_deletions().max(self.may_delete_edges.into())) >= min_count
+        self.time.is_none()
+            || Some(self.count_deletions().max(self.may_delete_edges.into())) >= min_count
     }
 
     fn format_cells(&self) -> Vec<String> {
