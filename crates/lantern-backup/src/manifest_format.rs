@@ -35,10 +35,15 @@ pub(crate) fn raise_manifest_format(mut manifest: Manifest) -> Result<Manifest> 
 }
 
 impl Database {
+    /// Returns `None` if this database has no readable member list.
+    pub(crate) async fn read_write_version(&self) -> Result<Option<u8>> {
+        let object = self.bucket.get(MEMBER_LIST_KEY, PRIORITY).await?;
+        Ok(object.and_then(|object| decode_write_version(&object.bytes).ok()))
+    }
+
     /// Returns the format for the backups of this database.
     pub(crate) async fn select_manifest_format(&self) -> Result<ManifestFormat> {
-        let object = self.bucket.get(MEMBER_LIST_KEY, PRIORITY).await?;
-        let write_version = object.and_then(|object| decode_write_version(&object.bytes).ok());
+        let write_version = self.read_write_version().await?;
         Ok(ManifestFormat { raises_tombstones: write_version != Some(GENERATIONS_WRITE_VERSION) })
     }
 

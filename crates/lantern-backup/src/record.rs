@@ -25,6 +25,8 @@ pub(crate) const ADOPTION_ADVICE: &str = "restore it if the source has lost data
 pub(crate) const EMPTY_SOURCE_MESSAGE: &str = "the source has no tenants under this prefix";
 /// Precedes the source's id until an adoption is complete. Earlier releases then refuse the backup.
 const ADOPTION_PREFIX: &str = "adopting:";
+/// The first write version of a source at which no tool of build `4e462dd` uses its backups.
+const CHECKSUM_WRITE_VERSION: u8 = 4;
 /// The key of the object that names a backup's generations.
 pub const RECORD_KEY: &str = "backup.json";
 
@@ -44,9 +46,32 @@ pub(crate) struct BackupRecord {
     /// it. Build `4e462dd` would delete such a generation, and refuses a record with this field.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub retained_ranges: BTreeMap<u64, u64>,
+    /// The XXH3-64 of the encoding in which this value is 0. Build `4e462dd` refuses this field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    checksum: Option<u64>,
 }
 
 impl BackupRecord {
+    fn compute_checksum(&self) -> serde_json::Result<u64> {
+        let bytes = serde_json::to_vec(&Self { checksum: Some(0), ..self.clone() })?;
+        Ok(twox_hash::XxHash3_64::oneshot(&bytes))
+    }
+
+    fn encode_object(&self) -> serde_json::Result<Vec<u8>> {
+        let checksum = self.checksum.and(Some(self.compute_checksum()?));
+        serde_json::to_vec(&Self { checksum, ..self.clone() })
+    }
+
+    fn decode_object(bytes: &[u8]) -> serde_json::Result<Self> {
+        let record: Self = serde_json::from_slice(bytes)?;
+        match record.checksum {
+            Some(checksum) if checksum != record.compute_checksum()? => {
+                Err(serde::de::Error::custom("wrong checksum"))
+            }
+            _ => Ok(record),
+        }
+    }
+
     /// Stores the record of a new run. It fails, without a write, unless `target` is empty or a
     /// backup of `source`.
     pub async fn start_run(
@@ -95,6 +120,8 @@ impl BackupRecord {
         if !replaces_backup && !record.is_adopting() {
             record.database_id = database_id.clone();
         }
+        let has_checksum = source.read_write_version().await? >= Some(CHECKSUM_WRITE_VERSION);
+        record.checksum = has_checksum.then_some(0);
         record.nonce = target.runtime.random_u64();
         record.start_time_ms = target.get_unix_time_ms();
         let retention_ms = match options.retention {
@@ -238,7 +265,7 @@ impl BackupRecord {
 
 /// Returns the generations in the `bytes` of the object [`RECORD_KEY`], the oldest first.
 pub fn decode_generations(bytes: &[u8]) -> serde_json::Result<Vec<Generation>> {
-    serde_json::from_slice(bytes).map(|record: BackupRecord| record.generations)
+    BackupRecord::decode_object(bytes).map(|record| record.generations)
 }
 
 /// Returns whether the backup in `bucket` has a generation, but not the record that precedes it.
@@ -256,12 +283,12 @@ impl Database {
         let Some(object) = self.bucket.get(RECORD_KEY, PRIORITY).await? else {
             return Ok(Default::default());
         };
-        let record = serde_json::from_slice(&object.bytes)
+        let record = BackupRecord::decode_object(&object.bytes)
             .with_context(|| format!("object {RECORD_KEY} is damaged or needs a newer Lantern"))?;
         Ok((record, Some(object.etag)))
     }
 
     async fn write_record(&self, record: &BackupRecord, expected: Option<&Etag>) -> Result<Etag> {
-        self.replace_object(RECORD_KEY, expected, serde_json::to_vec(record)?).await
+        self.replace_object(RECORD_KEY, expected, record.encode_object()?).await
     }
 }

@@ -247,7 +247,7 @@ async fn record_with_a_last_copy_is_refused_by_earlier_releases() {
     let source_id = second.cluster.store.inspect_object("cluster/id").unwrap();
     assert!(
         record["database_id"].as_str().unwrap().as_bytes() != source_id
-            || record.as_object().unwrap().len() > 5,
+            || record["retained_ranges"].is_object(),
         "an earlier release accepts a partial adoption"
     );
 }

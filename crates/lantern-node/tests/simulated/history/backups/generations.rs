@@ -313,3 +313,29 @@ async fn state_of_an_earlier_release_has_the_time_of_its_last_manifest_after_a_k
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn changed_number_in_the_record_is_reported_and_stops_no_restore_of_the_newest_state() {
+    for field in ["start_time_ms", "retention_ms"] {
+        let (mut tenant, backup) = create_generation().await;
+        let bytes = backup.inspect_object("backup.json").unwrap();
+        let text = str::from_utf8(&bytes).unwrap();
+        let text = text.replace(&format!("\"{field}\":"), &format!("\"{field}\":1"));
+        backup.overwrite_object("backup.json", Some(text.into()));
+        assert_eq!(tenant.list_damaged_keys(&backup).await, ["backup.json"]);
+        assert!(tenant.write_backup(&backup).await.unwrap_err().contains("backup.json is damaged"));
+        tenant.lose_bucket(&backup).await;
+        assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+    }
+}
+
+/// Build `4e462dd` refuses an unknown field.
+#[tokio::test(start_paused = true)]
+async fn record_has_no_checksum_at_write_version_3() {
+    let (tenant, backup) = (TestTenant::start_at_version(3).await, MemoryBucket::default());
+    tenant.create_with_row(tenant.name, "a").await;
+    tenant.write_backup(&backup).await.unwrap();
+    let record: Value =
+        lantern_api::parse_json(&backup.inspect_object("backup.json").unwrap()).unwrap();
+    assert_eq!(record.as_object().unwrap().len(), 5, "{record}");
+}
