@@ -1,7 +1,10 @@
 //! What the tenants of one node share.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -63,6 +66,8 @@ pub struct TenantContext {
     pub(crate) long_merge_permits: Arc<Semaphore>,
     /// One for each of those merges that may run only to add an index.
     pub(crate) indexing_permits: Arc<Semaphore>,
+    /// The replays that [`Self::wait_for_replay_memory`] has admitted within the budget.
+    pub(crate) admitted_replay_count: Arc<AtomicU64>,
     flush_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
     write_version_source: Arc<dyn Fn() -> u8 + Send + Sync>,
 }
@@ -100,6 +105,7 @@ impl TenantContext {
             short_merge_permits: Arc::new(Semaphore::new(core_count)),
             long_merge_permits: Arc::new(Semaphore::new(core_count.div_ceil(2))),
             indexing_permits: Arc::new(Semaphore::new(core_count.div_ceil(4))),
+            admitted_replay_count: Arc::default(),
             flush_requests,
             write_version_source: Arc::new(|| 0),
         }

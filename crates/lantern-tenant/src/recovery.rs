@@ -4,7 +4,7 @@
 //! recovered records are applied, so the first query finds that done.
 //! Nothing here writes or answers, so losing the open only wastes the work.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{ApiError, Epoch, Position, QueryRequest, TenantName};
@@ -28,6 +28,31 @@ use crate::{
     record::report_undecodable_record,
     view::View,
 };
+
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Damaged tenants never free their memtables, so a replay waits only while others are admitted at
+/// least this often.
+const MEMORY_PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl TenantContext {
+    /// Waits until checkpoints have freed memory for recovered records. The caller then adds its
+    /// records to a head without an await, so that the next replay sees them.
+    pub async fn wait_for_replay_memory(&self) {
+        let (runtime, counter) = (&self.store.runtime, &self.admitted_replay_count);
+        let (mut admitted_count, mut progress_time) = (counter.load(Relaxed), runtime.now());
+        while self.ledger.get_memtable_budget().is_overcommitted() {
+            let count = counter.load(Relaxed);
+            if count != admitted_count {
+                (admitted_count, progress_time) = (count, runtime.now());
+            } else if runtime.now() >= progress_time + MEMORY_PROGRESS_TIMEOUT {
+                return;
+            }
+            tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
+        }
+        counter.fetch_add(1, Relaxed);
+    }
+}
 
 /// A tenant that waits for its log. Dropping it cancels the replay.
 pub struct Recovery {
@@ -97,10 +122,11 @@ impl Recovery {
         if let Some((deferred, download_guard)) = self.deferred {
             let (head, log, view) =
                 (engine.head.clone(), engine.log.clone(), engine.replica.get_view());
-            let cpu = engine.scope.get_context().cpu.clone();
+            let context = engine.scope.get_context().clone();
             let replay = engine.scope.spawn_task(Class::Log, async move {
                 let insert_records = async {
                     let records = deferred.wait_for_download(&log).await?;
+                    context.wait_for_replay_memory().await;
                     head.lock_state().insert_deferred_records(&records)?;
                     Result::<_>::Ok(records)
                 };
@@ -109,7 +135,7 @@ impl Recovery {
                     log.abandon();
                 })?;
                 drop(download_guard);
-                replay_records(cpu, view, records).await
+                replay_records(context.cpu, view, records).await
             });
             engine.replica.adopt_replay(replay.abort_on_drop());
         }

@@ -214,6 +214,9 @@ impl Ownership {
             let deferred = recovered.deferred_records.take();
             let record_count =
                 deferred.as_ref().map_or(records.len(), |records| records.summaries.len()) as u64;
+            if !records.is_empty() {
+                context.wait_for_replay_memory().await;
+            }
             // Runs are read after the tail, so that they do not compete with it for the bucket's
             // read limit. A damaged state is reported after the open, which detaches the old stream.
             let recovery = Recovery::start(context, incarnation, position, state, records)

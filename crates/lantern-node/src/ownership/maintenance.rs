@@ -66,13 +66,29 @@ impl Ownership {
         }
         let mut tenants = Vec::from_iter(tenants);
         tenants.sort_by_cached_key(|open| open.tenant.get_memtable_bytes());
+        let mut damaged_tenants = Vec::new();
         while shortage_bytes > 0
             && let Some(open) = tenants.pop()
         {
             let statistics = open.tenant.get_statistics();
-            if statistics.failure.is_none() {
-                open.tenant.request_checkpoint();
-                shortage_bytes = shortage_bytes.saturating_sub(statistics.memtable_bytes);
+            match statistics.failure {
+                Some(_) if statistics.memtable_bytes == 0 => {}
+                Some(failure) => damaged_tenants.push((open, failure, statistics.memtable_bytes)),
+                None => {
+                    open.tenant.request_checkpoint();
+                    shortage_bytes = shortage_bytes.saturating_sub(statistics.memtable_bytes);
+                }
+            }
+        }
+        // Only closing frees the memtable of a damaged tenant. One stays open, so it can be repaired.
+        damaged_tenants.pop();
+        for (open, failure, memtable_bytes) in damaged_tenants {
+            if shortage_bytes > 0
+                && let Some(_transition) = self.table.begin_closing(open)
+            {
+                self.unavailable.insert_tenant(&open.name, failure, self.context.runtime.now());
+                self.abandon_tenant(open, "it cannot checkpoint, and a commit needs its memory");
+                shortage_bytes = shortage_bytes.saturating_sub(memtable_bytes);
             }
         }
     }

@@ -69,6 +69,12 @@ impl<'a> MemtableBudget<'a> {
         self.state.capacity_bytes.load(Relaxed).saturating_sub(used_bytes)
     }
 
+    /// Returns whether memtables exceed the capacity by more than the guarantees can explain.
+    pub fn is_overcommitted(&self) -> bool {
+        let used_bytes = self.ledger.get_bytes(MemoryUse::Memtable) / MEMTABLE_MEMORY_FACTOR;
+        used_bytes / 3 * 2 > self.state.capacity_bytes.load(Relaxed)
+    }
+
     fn is_within_share(&self, held_bytes: u64, free_bytes: u64) -> bool {
         held_bytes <= self.state.guaranteed_bytes.load(Relaxed) || held_bytes / 2 < free_bytes
     }

@@ -1,6 +1,7 @@
-//! Open bugs in the bounds on a node's memory. Each test asserts the promised behaviour.
+//! The bounds on a node's memory, with memtables that no commit has reserved or no checkpoint frees.
 
 use futures::future::join_all;
+use lantern_api::TenantOperation;
 use lantern_node::{Layout, NodeOptions};
 
 use crate::{
@@ -8,9 +9,7 @@ use crate::{
     harness::{TestCluster, create_options, sleep_seconds},
 };
 
-/// A takeover reserves nothing before it downloads and replays a tail.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: tails exceed the memory limit")]
 async fn survivor_of_many_nodes_stays_within_its_memory_limit() {
     let options =
         NodeOptions { memory_limit: SMALL_MEMORY_LIMIT, ..create_options(Layout::Shared) };
@@ -29,15 +28,10 @@ async fn survivor_of_many_nodes_stays_within_its_memory_limit() {
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
         peak_bytes = peak_bytes.max(cluster.get_metrics(0).memory_bytes);
     }
-    assert!(
-        peak_bytes <= SMALL_MEMORY_LIMIT,
-        "known issue: tails exceed the memory limit: {peak_bytes}"
-    );
+    assert!(peak_bytes <= SMALL_MEMORY_LIMIT, "tails exceed the memory limit: {peak_bytes}");
 }
 
-/// A damaged tenant keeps its memtable until it is repaired or deleted.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: damaged tenants refuse a large commit")]
 async fn several_damaged_tenants_leave_space_for_a_large_commit_of_a_neighbour() {
     let cluster = start_with_damaged_tenants(&["first", "second"]).await;
     for (tenant, row_count) in [("first", 125), ("second", 44)] {
@@ -49,5 +43,15 @@ async fn several_damaged_tenants_leave_space_for_a_large_commit_of_a_neighbour()
         statuses.push(commit_text(&cluster, "healthy", 30).await.status);
     }
     assert!(statuses.iter().all(|status| [200, 429].contains(status)), "{statuses:?}");
-    assert!(statuses.contains(&200), "known issue: damaged tenants refuse a large commit");
+    assert!(statuses.contains(&200), "damaged tenants refuse a large commit");
+    sleep_seconds(60).await;
+    let status = cluster.get_node(0).node.get_cluster_status().await;
+    let names =
+        Vec::from_iter(status.unavailable_tenants.iter().map(|tenant| tenant.name.as_str()));
+    assert!(names.contains(&"first") && names.contains(&"second"), "{names:?}");
+    let description = cluster.call_operation(0, "healthy", TenantOperation::Describe).await;
+    assert_eq!(description.body["row_count"], 30, "{description:?}");
+    for tenant in ["first", "second"] {
+        assert_eq!(cluster.call_operation(0, tenant, TenantOperation::Delete).await.status, 200);
+    }
 }
