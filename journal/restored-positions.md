@@ -17,6 +17,9 @@ next era was rejected too, since two restores would take the same one.
 at the clock, below positions that clients have seen, so their `min_position` reads fail until they restart. Positions repeat only if the
 name is deleted for damage again within that era. No rule in the restore can close this: whatever it adds, a deletion in the restored database adds an era more, and the
 next restore of the same backup cannot know. The deletion would have to derive its position from the clock instead, which makes the log's safety depend on clocks.
+One attempt added an era and an hour to every restored position. That made the expected failure pass, and broke `backup_under_writes_merges_and_crashes_has_every_earlier_commit`: a name that the
+backup lacks still started at the clock, now below the positions that clients had seen. Nodes could add that era too, but released ones would not, a second repair still defeats it, each restore of a restored database would use up
+another of the 720 eras below 2⁵³, and the documented start at the Unix time would end for every tenant. It was undone.
 `restore_starts_above_the_positions_of_a_repair_after_the_last_backup` is expected to fail.
 
 **Test.** `each_restore_of_a_repaired_tenant_starts_above_all_earlier_positions_and_epochs` failed before the fix.
