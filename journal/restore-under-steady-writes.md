@@ -21,4 +21,6 @@ The second attempt delayed commits once the preparation had taken 3 s:
 | 1/8 | 111 | 21 |
 
 It was dropped: commits still failed, and an eighth of the rate is nearly the same stall. A restore discards the rows of its last checkpoint, so writing only their
-archive and request ids would about halve the final upload. That was not tried.
+archive and request ids would about halve the final upload. That was not tried, and the replaced state [now needs its runs](rollback-depends-on-unread-history.md).
+
+At a third of the link's rate, the log, the runs and the archives together fill the link, so no number of checkpoints can shrink the backlog. Only delaying or refusing commits can.

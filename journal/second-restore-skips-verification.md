@@ -3,7 +3,7 @@
 **Found by** a model tester of the fixes to the history. Without a retention, a restore to a pin with a damaged run followed an earlier restore.
 It replaced the intact state, and could not be undone.
 
-**Cause.** `verify_restore_source` skipped every run of the present state, but `restore_data` keeps some runs only for their request ids.
+**Cause.** The verification skipped every run of the present state, but `restore_data` keeps some runs only for their request ids.
 
 **Fix.** It skips a run only if the pin reads nothing in it that the present state does not: no row or edge that has been deleted or replaced since, no value that has been patched, and no
 dropped field. The first idea, to skip the runs with a live row or edge, was too weak, because the damage can be in a block that holds only dead rows.

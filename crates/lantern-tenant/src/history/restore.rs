@@ -55,11 +55,11 @@ pub enum RestorePlan<T> {
 pub struct PreparedRestore {
     request: RestoreRequest,
     pub(super) source: View,
-    base: RestoreBase,
+    pub(super) base: RestoreBase,
 }
 
 /// What names the objects of the state to restore. None is collected while the manifest has it.
-enum RestoreBase {
+pub(super) enum RestoreBase {
     Root(ValueLocation),
     /// The encoded snapshot of a pin or of the checkpoint.
     Snapshot(Bytes),
@@ -119,6 +119,16 @@ impl PreparedRestore {
             return Err(ApiError::new(ErrorCode::Unavailable, message).into());
         }
 
+        // Undoing the restore must not depend on older roots and archives, which nothing has read.
+        if let Some(history) = state.history.as_mut().filter(|history| !history.ends_with_root()) {
+            let root = RootCandidate {
+                position: last_position,
+                schema: view.snapshot.get_schema().clone(),
+                encoded_snapshot: state.snapshot.clone(),
+                time_ms: scope.get_unix_time_ms(),
+            };
+            history.add_root(scope, root, None).await?;
+        }
         let schema = view
             .snapshot
             .get_schema()
@@ -252,13 +262,16 @@ impl Engine {
         self.maintenance.start_checkpoint();
         let mut pins = self.checkpointer.get_unexpired_pins();
         if let Some(pin) = request.position.and_then(|position| pins.remove(&position)) {
-            self.verify_restore_source(&pin, &view).await?;
             let restore = PreparedRestore::from_snapshot(request, pin.view, pin.encoded_snapshot);
+            let has_history = self.checkpointer.get_history().is_some();
+            restore.verify_source(&self.scope, &view.snapshot, has_history).await?;
             return Ok(RestorePlan::Pending(restore));
         }
         let load = async {
-            PreparedRestore::load(&self.retention.get_timeline().await?, request, sealed_time_ms)
-                .await
+            let timeline = self.retention.get_timeline().await?;
+            let restore = PreparedRestore::load(&timeline, request, sealed_time_ms).await?;
+            restore.verify_source(&self.scope, &view.snapshot, true).await?;
+            Ok(restore)
         };
         self.retention.detect_expiry(load).await.map(RestorePlan::Pending)
     }
@@ -332,7 +345,9 @@ impl TenantContext {
             let sealed_time_ms = scope.get_unix_time_ms().max(history.get_last_time_ms());
             let timeline =
                 Timeline::new(&scope, history).hide_inherited(state.find_recreation(&scope).await?);
-            PreparedRestore::load(&timeline, request, sealed_time_ms).await?
+            let restore = PreparedRestore::load(&timeline, request, sealed_time_ms).await?;
+            restore.verify_source(&scope, &snapshot, true).await?;
+            restore
         };
         Ok(match restore.build_state(&scope, state, tombstone.checkpoint_position, true).await? {
             RestorePlan::Replayed(position) => RestorePlan::Replayed(position),

@@ -1,36 +1,53 @@
 //! Does the transfers of a restore while the tenant still accepts commits.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use lantern_bucket::Priority;
-use lantern_snapshot::{PartKind, verify_new_objects};
+use lantern_run::RunError;
+use lantern_snapshot::{PartKind, Snapshot, verify_new_objects};
 
-use super::PreparedRestore;
+use super::{PreparedRestore, restore::RestoreBase};
 use crate::{
-    checkpoint::Pin, checkpointer::group_parts, collection::create_object_key, engine::Engine,
-    error::Result, view::View,
+    checkpointer::group_parts,
+    collection::{create_object_key, strip_key_suffix},
+    engine::Engine,
+    error::Result,
+    scope::TenantScope,
 };
 
 /// A tenant whose checkpoints stay slow for this long is restored all the same. Its commits may outpace
 /// them, and a longer wait would then only add to the final upload.
 const RELEASE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_CONCURRENCY: usize = 64;
+
+impl PreparedRestore {
+    /// Fails if a run from which this restore brings data back into `present` is missing. Unless
+    /// the tenant `has_history` the restore cannot be undone, so it also fails if one is damaged.
+    pub(super) async fn verify_source(
+        &self,
+        scope: &TenantScope,
+        present: &Snapshot,
+        has_history: bool,
+    ) -> Result<()> {
+        let mut skipped_keys =
+            BTreeSet::from_iter(present.list_covering_run_keys(&self.source.snapshot).await?);
+        let bucket = scope.get_context().store.cache.get_bucket();
+        if let (RestoreBase::Snapshot(encoding), false) = (&self.base, has_history) {
+            let mut errors = verify_new_objects(bucket, encoding, &mut skipped_keys).await;
+            return errors.pop().map_or(Ok(()), |error| Err(error.into()));
+        }
+        let mut keys = self.source.snapshot.get_object_keys();
+        keys.retain(|key| !skipped_keys.contains(strip_key_suffix(key)));
+        let checks = stream::iter(keys).map(|key| async move {
+            let first_byte = bucket.get_range(&key, 0..1, Priority::Checkpoint).await?;
+            first_byte.map(drop).ok_or(RunError::NotFound { key })
+        });
+        Ok(checks.buffer_unordered(READ_CONCURRENCY).try_collect().await?)
+    }
+}
 
 impl Engine {
-    /// Without a history, a restore cannot be undone. It then fails if `pin` has a missing or
-    /// damaged run, unless `present_view` depends on the same data of that run.
-    pub(super) async fn verify_restore_source(&self, pin: &Pin, present_view: &View) -> Result<()> {
-        if self.checkpointer.get_history().is_some() {
-            return Ok(());
-        }
-        let keys = present_view.snapshot.list_covering_run_keys(&pin.view.snapshot).await?;
-        let bucket = self.scope.get_context().store.cache.get_bucket();
-        let mut errors =
-            verify_new_objects(bucket, &pin.encoded_snapshot, &mut keys.into_iter().collect())
-                .await;
-        errors.pop().map_or(Ok(()), |error| Err(error.into()))
-    }
-
     /// Stores the replayed records of `restore` as runs, and checkpoints the tenant.
     pub async fn store_restore_source(&self, restore: &mut PreparedRestore) -> Result<()> {
         let (source, objects) = (&restore.source, self.scope.get_objects());

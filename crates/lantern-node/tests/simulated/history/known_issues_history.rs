@@ -4,7 +4,8 @@ use lantern_api::TenantOperation::*;
 use serde_json::json;
 
 use super::{
-    TestTenant, damaged_predecessors::is_successor_of_old_key_erased, reused_names::OLD_ID,
+    TestTenant, damaged_predecessors::is_successor_of_old_key_erased,
+    restores::start_with_replaced_run, reused_names::OLD_ID,
 };
 
 #[tokio::test(start_paused = true)]
@@ -25,4 +26,19 @@ async fn deleted_tenant_is_erased_although_its_predecessor_was_damaged_before_th
     assert!(is_successor_of_old_key_erased(false).await);
     let is_erased = is_successor_of_old_key_erased(true).await;
     assert!(is_erased, "known issue: a predecessor was damaged before it had a last epoch");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a restore needs a checkpoint of the damaged state")]
+async fn restore_to_a_damaged_state_can_be_undone_after_a_commit() {
+    let (tenant, position, key) = start_with_replaced_run().await;
+    tenant.replace_objects(&key, Some("damaged".into()));
+    tenant.crash_node().await;
+    let replaced_position = tenant.restore_position(position).await - 1;
+    tenant.commit_operations([json!({"op": "upsert", "id": "a"})]).await;
+    assert_eq!(tenant.list_ids(json!({"at_position": replaced_position})).await, json!(["b"]));
+    let restore = json!({"request_id": "undo", "position": replaced_position});
+    let code = tenant.get_error_code(Restore, restore).await;
+    assert!(code.is_null(), "known issue: a restore needs a checkpoint of the damaged state");
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["b"]));
 }

@@ -286,3 +286,66 @@ async fn restore_verifies_a_shared_run_only_if_it_brings_data_of_that_run_back()
         assert_eq!(tenant.get_error_code(Restore, restore).await, expected, "{operation}");
     }
 }
+
+/// Returns a tenant whose row `a` was replaced and compacted, the position before that, and the key
+/// of the run that only its history needs.
+pub(super) async fn start_with_replaced_run() -> (TestTenant, u64, String) {
+    let tenant = TestTenant::start(0).await;
+    let position = tenant.upsert_row("a", "old").await;
+    tenant.call_operation(PutSettings, json!({"retention_seconds": DAY_SECONDS})).await;
+    let [key] = <[String; 1]>::try_from(tenant.cluster.store.inspect_keys("runs/")).unwrap();
+    tenant.commit_operations([json!({"op": "delete", "id": "a"})]).await;
+    tenant.upsert_row("b", "new").await;
+    tenant.call_operation(Compact, json!({})).await;
+    (tenant, position + 1, key)
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_with_a_retention_refuses_a_state_with_a_missing_run() {
+    for is_deleted in [false, true] {
+        let (tenant, position, key) = start_with_replaced_run().await;
+        if is_deleted {
+            tenant.call_operation(Delete, json!({})).await;
+        }
+        let originals = tenant.replace_objects(&key, None);
+        let restore = json!({"request_id": "restore", "position": position});
+        assert_eq!(tenant.get_error_code(Restore, restore.clone()).await, "corruption");
+        tenant.write_objects(originals);
+        tenant.call_operation(Restore, restore).await;
+        assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_to_a_damaged_state_can_be_undone() {
+    let (tenant, position, key) = start_with_replaced_run().await;
+    tenant.replace_objects(&key, Some("damaged".into()));
+    tenant.crash_node().await;
+    let replaced_position = tenant.restore_position(position).await - 1;
+    assert_eq!(tenant.list_ids(json!({})).await, "corruption");
+    sleep_seconds(900).await;
+    tenant.restore_position(replaced_position).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["b"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_can_be_undone_without_the_archives_of_the_undone_commits() {
+    let (tenant, position, _) = start_with_replaced_run().await;
+    let (store, mut old_keys) = (&tenant.cluster.store, Vec::new());
+    // The first restore reads the first archive, and only the second is lost.
+    for id in ["c", "d"] {
+        old_keys = store.inspect_keys("runs/");
+        tenant.upsert_row(id, &"x".repeat(100_000)).await;
+        tenant.call_operation(Checkpoint, json!({})).await;
+    }
+    let is_archive = |key: &String| {
+        !old_keys.contains(key) && store.inspect_object(key).unwrap().starts_with(b"LHST")
+    };
+    let key = store.inspect_keys("runs/").into_iter().find(is_archive).unwrap();
+    tenant.replace_objects(&key, None);
+    tenant.crash_node().await;
+    let replaced_position = tenant.restore_position(position).await - 1;
+    sleep_seconds(900).await;
+    tenant.restore_position(replaced_position).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["b", "c", "d"]));
+}
