@@ -11,6 +11,9 @@ reviewer found two losses in it, by reading; neither was run:
 - A backup, also an earlier release's, that has read a manifest before the covering checkpoint finds that tenant's last batches gone. No missing slot or trim reveals that, so it can exit 0 without them.
 - One bad GET of a needed batch is written back for good.
 
+Deleting the covered segments instead was examined, and not built. A missing slot after the damaged tenant's last batch is corruption for that tenant, so it could no longer be repaired without a new record
+of the deleted slots, which earlier releases' backups would not know. Under load, most segments also have a batch of that tenant, and would stay.
+
 So segments stay immutable. Repairing or deleting the damaged tenant frees the stream.
 
 **Test.** `damaged_batch_keeps_no_segment_of_another_tenant` is an expected failure. It first passes without the damage.
