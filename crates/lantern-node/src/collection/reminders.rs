@@ -6,9 +6,7 @@ use futures::{StreamExt, stream};
 use lantern_api::{ApiError, TenantName};
 use lantern_bucket::{BucketError, ListRequest, Priority};
 use lantern_log::ManifestState;
-use lantern_tenant::{
-    ErasureScope, REMINDER_PREFIX, TenantContext, is_retaining_tombstone, parse_reminder_key,
-};
+use lantern_tenant::{REMINDER_PREFIX, TenantContext, is_retaining_tombstone, parse_reminder_key};
 
 use super::{CHECKPOINT_CONCURRENCY, Collector, REMINDER_BODY};
 use crate::errors::convert_log_error;
@@ -100,7 +98,7 @@ impl Collector {
             }
             Some(tombstone) => {
                 let context = &self.context.tenant_context;
-                let state = context.encode_erased_state(&tombstone, ErasureScope::Expired).await?;
+                let state = context.encode_shortened_state(&tombstone).await?;
                 // A copy to this name that is still running has a later reminder.
                 let may_have_abandoned_copy =
                     !has_later_reminder && !is_retaining_tombstone(&tombstone);

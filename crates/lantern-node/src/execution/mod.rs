@@ -290,6 +290,7 @@ impl Executor {
             TenantOperation::Checkpoint => {
                 if request.body == REMINDER_BODY {
                     tenant.start_orphan_collection();
+                    tenant.shorten_predecessors().await?;
                 }
                 encode_position(tenant.checkpoint().await?)
             }

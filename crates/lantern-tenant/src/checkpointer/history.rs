@@ -19,7 +19,7 @@ use crate::{
     error::Result,
     history::{
         CLEANING_PIN_ID, ErasureScope, History, Predecessor, RootCandidate, ValueReader,
-        store_reminder,
+        store_reminder, update_predecessors,
     },
     objects::ObjectSet,
 };
@@ -67,22 +67,11 @@ impl Checkpointer {
         self.publish_state(&mut checkpoint, pins, state).await
     }
 
-    /// Gives the predecessors of earlier releases a last epoch, so that later damage to one does not
-    /// stop the erasure of this tenant.
-    pub async fn add_last_epochs(self: &Arc<Self>) -> Result<()> {
-        if self.list_unexpired_predecessors().iter().all(Predecessor::has_last_epoch) {
-            return Ok(());
-        }
+    /// Publishes the result of [`update_predecessors`].
+    pub async fn update_predecessors(self: &Arc<Self>) -> Result<()> {
         let mut checkpoint = self.lock_checkpoint().await;
-        let (mut predecessors, mut is_changed) = (self.list_unexpired_predecessors(), false);
-        for predecessor in predecessors.iter_mut().filter(|other| !other.has_last_epoch()) {
-            match predecessor.add_last_epoch(&self.scope).await {
-                Ok(()) => is_changed = true,
-                Err(RunError::NotFound { .. } | RunError::Corrupt { .. }) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        if is_changed {
+        let mut predecessors = self.list_unexpired_predecessors();
+        if update_predecessors(&self.scope, &mut predecessors).await? {
             let pins = self.get_unexpired_pins();
             let mut state = self.create_manifest_state(&mut checkpoint, &pins).await?;
             state.trailer.get_or_insert_default().predecessors = predecessors;

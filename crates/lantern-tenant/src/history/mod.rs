@@ -37,8 +37,12 @@ use lantern_threshold::Threshold;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    archive::UnarchivedRecords, copy_cleaning::CLEANING_PIN_ID, predecessors::Predecessor,
-    reminders::store_reminder, retention::Retention, store::ValueReader,
+    archive::UnarchivedRecords,
+    copy_cleaning::CLEANING_PIN_ID,
+    predecessors::{Predecessor, update_predecessors},
+    reminders::store_reminder,
+    retention::Retention,
+    store::ValueReader,
     tombstone::encode_final_state,
 };
 use self::{
@@ -292,6 +296,19 @@ impl History {
             self.archives.push_leaf(scope, leaf, 0).await?;
         }
         Ok(())
+    }
+
+    /// Removes what has expired, and returns whether there was any. A damaged page prevents that.
+    async fn shorten_intact(&mut self, scope: &TenantScope) -> Result<bool, RunError> {
+        let mut shortened = self.clone();
+        match shortened.remove_expired(scope, scope.get_context().get_expiry_cutoff_ms()).await {
+            Err(RunError::NotFound { .. } | RunError::Corrupt { .. }) => return Ok(false),
+            result => result?,
+        }
+        let is_changed = (shortened.get_start(), shortened.get_feed_start())
+            != (self.get_start(), self.get_feed_start());
+        *self = shortened;
+        Ok(is_changed)
     }
 
     /// Makes the newest root from before the retention the first one.

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use futures::future::try_join_all;
 use lantern_api::{Epoch, Position};
 use lantern_bucket::Priority;
 use lantern_run::RunError;
@@ -39,6 +40,23 @@ async fn create_history_key(scope: &TenantScope, history: &History) -> Result<St
         Err(_) => {}
     }
     Ok(key)
+}
+
+/// Applies [`Predecessor::update_history`] to the intact `predecessors`. Returns whether any changed.
+pub(crate) async fn update_predecessors(
+    scope: &TenantScope,
+    predecessors: &mut [Predecessor],
+) -> Result<bool, RunError> {
+    let mut updates = Vec::new();
+    for predecessor in predecessors {
+        updates.push(async move {
+            match predecessor.update_history(scope).await {
+                Err(RunError::NotFound { .. } | RunError::Corrupt { .. }) => Ok(false),
+                result => result,
+            }
+        });
+    }
+    Ok(try_join_all(updates).await?.contains(&true))
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,14 +93,20 @@ impl Predecessor {
         self.find_epoch_bound().is_some_and(|(name, _)| name.contains(LAST_EPOCH_PREFIX))
     }
 
-    /// Stores the history again under a key with its last epoch. Fails if it is damaged.
-    pub async fn add_last_epoch(&mut self, scope: &TenantScope) -> Result<(), RunError> {
+    /// Stores the history again if a part has expired or its key lacks the last epoch. Returns
+    /// whether it did.
+    async fn update_history(&mut self, scope: &TenantScope) -> Result<bool, RunError> {
         let reader = ValueReader::from_scope(scope, Priority::Checkpoint);
-        let history = self.read_history(&reader).await?;
+        let mut history = self.read_history(&reader).await?;
+        if !history.shorten_intact(scope).await? && self.has_last_epoch() {
+            return Ok(false);
+        }
+        // The new key of a damaged history would have a higher bound than the old one.
         history.list_object_names(&reader).await?;
         let key = create_history_key(scope, &history).await?;
         self.history = write_value_object(scope, key, &history).await?;
-        extend_predecessor_copy(scope, vec![self.clone()]).await
+        extend_predecessor_copy(scope, vec![self.clone()]).await?;
+        Ok(true)
     }
 
     /// Earlier releases store a small history in the manifest.

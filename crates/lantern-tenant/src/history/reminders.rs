@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use lantern_api::{ApiError, TenantName};
 use lantern_bucket::Priority;
 use lantern_log::Manifest;
 use lantern_run::RunError;
 
-use super::History;
+use super::{EXPIRY_STEP_DIVISOR, History};
 use crate::{
     TenantContext, checkpoint_state::CheckpointState, objects::DeletionRequest, scope::TenantScope,
 };
@@ -107,9 +108,15 @@ impl History {
         Ok(())
     }
 
-    /// Starts the retention of a deleted tenant.
+    /// Starts the retention of a deleted tenant. Its older roots expire meanwhile, as they would have.
     pub async fn schedule_erasure(&mut self, scope: &TenantScope) -> Result<(), RunError> {
-        self.write_reminder(scope, scope.get_unix_time_ms() + self.retention_ms).await
+        let now_ms = scope.get_unix_time_ms();
+        let erasure_time_ms = now_ms + self.retention_ms;
+        let start_ms = self.get_expiry_due_time_ms().unwrap_or(erasure_time_ms).max(now_ms);
+        let step_ms = self.retention_ms.div_ceil(EXPIRY_STEP_DIVISOR).max(1);
+        let times_ms = (start_ms..erasure_time_ms).step_by(step_ms as usize);
+        let steps = try_join_all(times_ms.map(|time_ms| store_reminder(scope, time_ms)));
+        futures::try_join!(steps, self.write_reminder(scope, erasure_time_ms)).map(drop)
     }
 
     /// Returns when the tombstone that holds this history expires.

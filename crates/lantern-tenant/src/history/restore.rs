@@ -119,16 +119,7 @@ impl PreparedRestore {
             return Err(ApiError::new(ErrorCode::Unavailable, message).into());
         }
 
-        // Undoing the restore must not depend on older roots and archives, which nothing has read.
-        if let Some(history) = state.history.as_mut().filter(|history| !history.ends_with_root()) {
-            let root = RootCandidate {
-                position: last_position,
-                schema: view.snapshot.get_schema().clone(),
-                encoded_snapshot: state.snapshot.clone(),
-                time_ms: scope.get_unix_time_ms(),
-            };
-            history.add_root(scope, root, None).await?;
-        }
+        state.add_final_root(scope).await?;
         let schema = view
             .snapshot
             .get_schema()

@@ -8,7 +8,7 @@ use lantern_log::TenantLog;
 use tokio::sync::{Mutex, MutexGuard, OnceCell};
 
 use super::{
-    History,
+    History, Predecessor,
     archive::Archive,
     inherited::Recreation,
     predecessor_copy::extend_predecessor_copy,
@@ -211,7 +211,10 @@ impl Retention {
         if let Err(error) = Box::pin(extend_predecessor_copy(&self.scope, predecessors)).await {
             self.scope.report_failure("PredecessorCopy", &error.into());
         }
-        if let Err(error) = Box::pin(self.checkpointer.add_last_epochs()).await {
+        // Without a last epoch, damage to a predecessor would stop the erasure of this tenant.
+        if !self.checkpointer.list_unexpired_predecessors().iter().all(Predecessor::has_last_epoch)
+            && let Err(error) = Box::pin(self.checkpointer.update_predecessors()).await
+        {
             self.scope.report_failure("PredecessorKey", &error);
         }
         // A record that no checkpoint covers, and when it was first seen. A tenant that is written

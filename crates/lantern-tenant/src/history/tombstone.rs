@@ -9,7 +9,7 @@ use lantern_log::Manifest;
 use lantern_run::{RunError, TenantSchema};
 use lantern_snapshot::{Snapshot, encode_empty_state};
 
-use super::{History, Predecessor};
+use super::{History, Predecessor, RootCandidate, predecessors::update_predecessors};
 use crate::{
     TenantContext,
     checkpoint_state::{CheckpointState, StateTrailer},
@@ -72,6 +72,24 @@ pub(crate) fn encode_final_state(
         .encode_for_version(write_version)
 }
 
+impl CheckpointState {
+    /// Makes this checkpoint a root. Call before a restore or a deletion replaces it, so that bringing
+    /// it back does not depend on older roots and archives, which nothing has read.
+    pub async fn add_final_root(&mut self, scope: &TenantScope) -> Result<(), RunError> {
+        let Some(history) = self.history.as_mut().filter(|history| !history.ends_with_root())
+        else {
+            return Ok(());
+        };
+        let root = RootCandidate {
+            position: history.get_last_position(),
+            schema: scope.get_context().decode_schema(&self.snapshot)?.into(),
+            encoded_snapshot: self.snapshot.clone(),
+            time_ms: scope.get_unix_time_ms(),
+        };
+        history.add_root(scope, root, None).await
+    }
+}
+
 impl TenantContext {
     pub(super) fn is_in_future(&self, time_ms: u64) -> bool {
         self.get_expiry_cutoff_ms() < time_ms
@@ -101,8 +119,8 @@ impl TenantContext {
         })
     }
 
-    fn decode_schema(&self, state: &CheckpointState) -> Result<TenantSchema, RunError> {
-        let snapshot = Snapshot::open(self.store.clone(), Position(0), &state.snapshot)?;
+    fn decode_schema(&self, encoded_snapshot: &[u8]) -> Result<TenantSchema, RunError> {
+        let snapshot = Snapshot::open(self.store.clone(), Position(0), encoded_snapshot)?;
         Ok(TenantSchema::clone(snapshot.get_schema()))
     }
 
@@ -136,11 +154,27 @@ impl TenantContext {
         if scope == ErasureScope::Expired && state.history.is_some() {
             return Ok(state.encode_for_version(self.get_write_version()));
         }
-        let schema = match self.decode_schema(&state) {
+        let schema = match self.decode_schema(&state.snapshot) {
             Err(RunError::Corrupt { .. }) => TenantSchema::default(),
             result => result?,
         };
         Ok(encode_final_state(&schema, state.get_predecessors().to_vec(), self.get_write_version()))
+    }
+
+    /// Like [`Self::encode_erased_state`] with [`ErasureScope::Expired`], but it also removes the
+    /// expired roots and archives of the histories that stay.
+    pub async fn encode_shortened_state(&self, tombstone: &Manifest) -> Result<Bytes, ApiError> {
+        let encoded = self.encode_erased_state(tombstone, ErasureScope::Expired).await?;
+        let mut state = CheckpointState::decode(&encoded)?;
+        let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
+        let mut is_changed = false;
+        if let Some(history) = &mut state.history {
+            is_changed |= history.shorten_intact(&scope).await?;
+        }
+        if let Some(trailer) = &mut state.trailer {
+            is_changed |= Box::pin(update_predecessors(&scope, &mut trailer.predecessors)).await?;
+        }
+        Ok(if is_changed { state.encode_for_version(self.get_write_version()) } else { encoded })
     }
 
     /// Returns the settings and the trailer of a tenant that is created in place of `tombstone`,
@@ -156,6 +190,8 @@ impl TenantContext {
         }
         let Some(tombstone) = tombstone else { return Ok((schema, trailer, None)) };
         let mut state = self.decode_unexpired_state(tombstone)?;
+        // An earlier release has not done this for the deletion.
+        Box::pin(state.add_final_root(scope)).await?;
         trailer.predecessors = state.get_predecessors().to_vec();
         if let Some(history) = &state.history.take_if(|_| self.supports_predecessors()) {
             // No time that may belong to the new tenant selects the predecessor.
@@ -168,6 +204,6 @@ impl TenantContext {
             schema.initialize_setting(SettingKey::RetentionSeconds, retention_ms / 1000);
             trailer.inherited_deadline_ms = Some(history.get_erasure_time_ms());
         }
-        Ok((copy_quotas(&self.decode_schema(&state)?, schema), trailer, state.history))
+        Ok((copy_quotas(&self.decode_schema(&state.snapshot)?, schema), trailer, state.history))
     }
 }

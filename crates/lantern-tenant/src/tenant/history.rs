@@ -79,6 +79,11 @@ impl Tenant {
         self.engine.checkpointer.start_orphan_collection();
     }
 
+    /// Removes what has expired from the histories of the name's earlier tenants.
+    pub async fn shorten_predecessors(&self) -> Result<()> {
+        self.run_task(|engine| async move { engine.checkpointer.update_predecessors().await }).await
+    }
+
     /// Returns a lower bound of the time since this incarnation was created.
     pub fn get_age(&self) -> std::time::Duration {
         self.engine.checkpointer.get_age()
@@ -209,6 +214,7 @@ async fn write_tombstone(engine: &Engine, scope: ErasureScope) -> Result<Positio
         ),
         Some(mut state) => {
             state.pins.clear();
+            state.add_final_root(&engine.scope).await?;
             if let Some(history) = &mut state.history {
                 history.schedule_erasure(&engine.scope).await?;
             }

@@ -9,6 +9,7 @@ use serde_json::json;
 
 use super::{
     DAY_SECONDS, TestTenant,
+    restores::start_with_replaced_run,
     reused_names::{ERASURE_SECONDS, NEW_ID, OLD_ID},
 };
 use crate::harness::sleep_seconds;
@@ -104,4 +105,18 @@ pub(super) async fn is_successor_of_old_key_erased(is_damaged_early: bool) -> bo
 #[tokio::test(start_paused = true)]
 async fn deleted_tenant_is_erased_although_a_predecessor_of_an_earlier_release_is_damaged() {
     assert!(is_successor_of_old_key_erased(false).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_state_of_a_predecessor_needs_no_older_root() {
+    let (tenant, _, key) = start_with_replaced_run().await;
+    let position = tenant.upsert_row("c", "text").await;
+    tenant.replace_objects(&key, None);
+    tenant.recreate().await;
+    tenant.crash_node().await;
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert_eq!(
+        tenant.list_copied_ids(true, json!({"position": position})).await,
+        json!(["b", "c"])
+    );
 }

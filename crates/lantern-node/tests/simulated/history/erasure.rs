@@ -242,3 +242,31 @@ async fn purged_row_is_erased_in_time_despite_two_restarts() {
         assert!(!tenant.is_stored(SECRET_ID), "restarts {interval_seconds} s apart");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn deletion_does_not_delay_the_erasure_of_replaced_data() {
+    const RETENTION_SECONDS: u64 = 8000;
+    for operations in [&[Delete][..], &[Delete, PutSchema], &[Delete, PutSchema, Delete]] {
+        let tenant = create_tenant_with_secret(RETENTION_SECONDS).await;
+        tenant.call_operation(Compact, json!({})).await;
+        sleep_seconds(RETENTION_SECONDS - 1000).await;
+        let position = tenant.upsert_row("b", "kept").await;
+        tenant.upsert_row("c", "kept").await;
+        for operation in operations {
+            tenant.call_operation(operation.clone(), json!({})).await;
+        }
+        tenant.crash_node().await;
+        assert!(tenant.is_stored(SECRET_ID));
+        sleep_seconds(1000 + RETENTION_SECONDS / 4 + ERASURE_SECONDS).await;
+        assert!(!tenant.is_stored(SECRET_ID), "{operations:?}");
+
+        // The later states stay for their own retention.
+        sleep_seconds(RETENTION_SECONDS / 2).await;
+        let request = json!({"position": position});
+        assert_eq!(tenant.list_copied_ids(true, request).await, json!(["a", "b"]));
+        if operations.len() == 1 {
+            tenant.call_operation(Restore, json!({"request_id": "undelete"})).await;
+            assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b", "c"]));
+        }
+    }
+}
