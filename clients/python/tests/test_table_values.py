@@ -2,6 +2,7 @@
 
 import datetime
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
@@ -18,6 +19,14 @@ def test_series_of_records_keeps_their_keys_and_types(tenant):
     fields = [{"meta": {"owner": "x"}, "page": 1}, {"meta": {"year": 1}, "page": "iv"}]
     tenant.load(pd.Series([{"id": index, **row} for index, row in enumerate(fields)]))
     assert read_fields(tenant) == fields
+
+
+def test_missing_cells_of_a_series_are_left_out(tenant):
+    tenant.put_schema({"vectors": {"v": {"dimensions": 2}}})
+    nan = float("nan")
+    missing_cells = {"title": nan, "time": pd.NaT, "year": pd.NA, "v": None, "note": None}
+    tenant.load(pd.Series([{"id": "a", **missing_cells, "meta": {"scores": [0.5, nan]}, "box": np.array([1.5, nan])}]))
+    assert read_fields(tenant) == [{"meta": {"scores": [0.5, None]}, "box": [1.5, None]}]
 
 
 def test_arrow_column_of_periods_is_refused(tenant):

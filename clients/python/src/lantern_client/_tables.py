@@ -30,8 +30,7 @@ def iterate_records(
     if pandas and isinstance(source, pandas.DataFrame):
         yield from _iterate_data_frame(pandas, source, vector_fields, default_keys)
     elif pandas and isinstance(source, pandas.Series) and source.dtype == object:
-        # Arrow would give all its records the same keys and types.
-        yield from source
+        yield from _iterate_series(pandas, source, vector_fields)
     elif hasattr(source, "__arrow_c_stream__"):
         yield from _iterate_arrow_stream(source, vector_fields, default_keys)
     else:
@@ -61,6 +60,24 @@ def _iterate_data_frame(
             if not (pandas.api.types.is_scalar(cell) and pandas.isna(cell))
         }
         yield converter.convert_record(record)
+
+
+def _iterate_series(pandas: Any, series: Any, vector_fields: Collection[str]) -> Iterator[dict[str, Any]]:
+    """Arrow would give all records of `series` the same keys and types."""
+
+    def replace_missing_values(value: Any) -> Any:
+        if isinstance(value, dict):
+            return {key: replace_missing_values(member) for key, member in value.items()}
+        if isinstance(value, list | tuple) or is_float_vector(value):
+            return [replace_missing_values(element) for element in value]
+        return None if pandas.api.types.is_scalar(value) and pandas.isna(value) else value
+
+    for record in series:
+        yield {
+            name: cell if name in vector_fields else replace_missing_values(cell)
+            for name, cell in dict(record).items()
+            if not (pandas.api.types.is_scalar(cell) and pandas.isna(cell))
+        }
 
 
 def _iterate_present_cells(column: Any) -> Iterator[Any]:
