@@ -158,6 +158,10 @@ impl CongestionWindow {
         if self.is_stalled() { 0 } else { self.window_bytes as u64 }
     }
 
+    pub(crate) fn get_mean_latency(&self) -> Duration {
+        self.mean_latency
+    }
+
     fn get_target_latency(&self) -> Duration {
         2 * self.base_latency.max(LATENCY_ALLOWANCE) + LATENCY_ALLOWANCE
     }

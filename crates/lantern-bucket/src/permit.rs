@@ -27,8 +27,8 @@ impl Bucket {
     }
 
     /// Returns whether a query should be admitted, which it is unless the cache misses of `tenant`
-    /// have a persistent backlog, or it is cold while those of many tenants wait. It would then spend
-    /// GETs and still exceed its timeout.
+    /// have a backlog that is persistent or too long for the deadline of the current `WorkContext`,
+    /// or it is cold while those of many tenants wait. It would then spend GETs and still time out.
     pub fn admit_query(&self, tenant: TenantKey) -> bool {
         let now = self.0.runtime.now();
         self.0.scheduler.lock().get_channel(RequestKind::Get).admit_query(tenant, now)
@@ -92,7 +92,7 @@ impl Bucket {
         let now = self.0.runtime.now();
         let mut scheduler = self.0.scheduler.lock();
         update(&mut scheduler);
-        let grants = scheduler.get_channel(kind).admit_waiters(now);
+        let grants = scheduler.admit_waiters(kind, now);
         // A permit whose receiver is gone takes the lock when it is dropped.
         drop(scheduler);
         for (sender, grant) in grants {

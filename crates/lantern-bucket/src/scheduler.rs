@@ -8,7 +8,8 @@
 //! | Latency | The bytes in flight | One transfer for each priority |
 //! | 503 responses | The requests in flight below the log | A few for each priority |
 //!
-//! On a node, queries, warming and merges also have a fixed limit on their bytes in flight.
+//! On a node, queries, warming and merges also have a limit on their bytes in flight. It is fixed,
+//! except that the merges' one rises with the log's uploads.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -47,8 +48,19 @@ const TYPICAL_SEGMENT_BYTES: u64 = 320 << 10;
 /// merges.
 const RESERVED_REQUESTS_PER_CORE: usize = 4;
 
+/// Merges get the bytes in flight of one core for each such rate of the log's uploads, if that is
+/// more than the node's cores give them. They then read over 2.5 times what the log uploads.
+const LOG_BYTES_PER_SECOND_PER_CORE: f64 = 16e6;
+
+/// The time constant with which that rate is averaged.
+const LOG_RATE_PERIOD: Duration = Duration::from_secs(2);
+
 /// The wait of a query's GET under overload. A cold search waits three to five times.
 const QUERY_TARGET_DELAY: Duration = Duration::from_millis(250);
+
+/// A burst of queries is admitted while its first GETs wait for this fraction of the timeout at most.
+/// The rest is for the later GETs of each query, and for the error of the estimate.
+const MAX_QUEUED_TIMEOUT_FRACTION: f64 = 0.6;
 
 /// The tenants whose queries may wait for GETs, before those of further cold tenants are refused.
 /// At a fifteenth of S3's read limit, each of them then gets the GETs of a cold search in a second.
@@ -106,6 +118,9 @@ pub(crate) struct Budget {
     request_limit: RequestLimit,
     /// Without it, `Policy::max_bytes_per_core` does not apply.
     pub(crate) core_count: Option<u64>,
+    /// The bytes a second of segments and blobs that were uploaded until `log_upload_time`.
+    log_rate: f64,
+    log_upload_time: Duration,
     /// Until this time, checkpoints and merges are short of bandwidth.
     shortage_end_time: Duration,
     request_counts: [usize; Priority::COUNT],
@@ -148,7 +163,12 @@ impl Budget {
         self.charged_bytes[Priority::Segment as usize..=lowest_priority as usize].iter().sum()
     }
 
-    fn can_admit(&self, demand: Demand) -> bool {
+    fn get_log_rate(&self, now: Duration) -> f64 {
+        let age = now.saturating_sub(self.log_upload_time);
+        self.log_rate * (-age.div_duration_f64(LOG_RATE_PERIOD)).exp()
+    }
+
+    fn can_admit(&self, demand: Demand, now: Duration) -> bool {
         let (priority, policy) = (demand.priority, demand.priority.get_policy());
         let own_count = self.request_counts[priority as usize];
         let total_bytes = self.sum_charged_bytes(Priority::Background);
@@ -165,10 +185,16 @@ impl Budget {
             (Priority::Segment, RequestKind::Get) => MAX_TAIL_READ_BYTES,
             _ => u64::MAX,
         };
-        let max_own_bytes = (policy.max_bytes_per_core.zip(self.core_count))
-            .map_or(u64::MAX, |(limits, core_count)| {
-                limits[usize::from(demand.kind.is_write())] * core_count
-            });
+        let min_core_count = match priority {
+            Priority::Background => (self.get_log_rate(now) / LOG_BYTES_PER_SECOND_PER_CORE) as u64,
+            _ => 0,
+        };
+        let max_own_bytes = (policy.max_bytes_per_core.zip(self.core_count)).map_or(
+            u64::MAX,
+            |(limits, core_count)| {
+                limits[usize::from(demand.kind.is_write())] * core_count.max(min_core_count)
+            },
+        );
         let reserved_count = match self.core_count {
             Some(core_count) if priority >= Priority::Checkpoint => {
                 RESERVED_REQUESTS_PER_CORE * core_count as usize
@@ -247,12 +273,25 @@ impl Channel {
     pub(crate) fn admit_query(&mut self, tenant: TenantKey, now: Duration) -> bool {
         let is_crowded = self.query_backlogs.len() >= MAX_WAITING_TENANT_COUNT;
         let is_cold = self.cold_tenants.contains(&tenant);
+        let misses_deadline = WorkContext::get_current().deadline.is_some_and(|deadline| {
+            self.estimate_query_wait(tenant)
+                > deadline.saturating_sub(now).mul_f64(MAX_QUEUED_TIMEOUT_FRACTION)
+        });
         match self.query_backlogs.get_mut(&tenant) {
-            // Each query of a burst would add tens of GETs.
-            Some(backlog) if is_cold => backlog.is_within_target(now),
+            // Each query of a cold tenant's burst would add tens of GETs.
+            Some(backlog) if is_cold || misses_deadline => backlog.is_within_target(now),
             Some(backlog) => backlog.admit_task(now),
             None => !is_crowded || !is_cold,
         }
+    }
+
+    /// Returns how long a further GET of `tenant` would wait at the present concurrency and latency.
+    fn estimate_query_wait(&self, tenant: TenantKey) -> Duration {
+        let own_count = self.query_backlogs.get(&tenant).map_or(0, Backlog::get_waiting_count);
+        let preceding_count =
+            (own_count * self.query_backlogs.len()).min(self.waiters.count_items(Class::Query));
+        let concurrency = self.budget.request_counts[Priority::Query as usize].max(1);
+        self.budget.window.get_mean_latency().mul_f64(preceding_count as f64 / concurrency as f64)
     }
 
     fn remove_query_waiter(&mut self, tenant: TenantKey, is_sent: bool, now: Duration) {
@@ -270,14 +309,17 @@ impl Channel {
         let has_spare_capacity = !self.budget.window.is_congested(now)
             && now >= self.budget.shortage_end_time
             && self.waiters.count_items(demand.priority.get_class()) == 0
-            && self.budget.can_admit(demand);
+            && self.budget.can_admit(demand, now);
         has_spare_capacity.then(|| self.budget.admit(demand, now))
     }
 
-    pub(crate) fn admit_waiters(&mut self, now: Duration) -> Vec<(oneshot::Sender<Permit>, Grant)> {
+    fn admit_waiters(&mut self, now: Duration) -> Vec<(oneshot::Sender<Permit>, Grant)> {
         let mut grants = Vec::new();
         while let Some((key, waiter)) = self.waiters.pop_eligible(|key, waiter| {
-            match (waiter.sender.is_closed() || self.budget.can_admit(waiter.demand), key.class) {
+            match (
+                waiter.sender.is_closed() || self.budget.can_admit(waiter.demand, now),
+                key.class,
+            ) {
                 (true, _) => Eligibility::Ready,
                 (false, Class::Log) => Eligibility::SkipTenant,
                 (false, _) => Eligibility::SkipClass,
@@ -311,6 +353,25 @@ impl Scheduler {
         for channel in &mut self.channels {
             channel.budget.window.record_round_trip(round_trip);
         }
+    }
+
+    /// Admits the waiters for `kind` that fit.
+    pub(crate) fn admit_waiters(
+        &mut self,
+        kind: RequestKind,
+        now: Duration,
+    ) -> Vec<(oneshot::Sender<Permit>, Grant)> {
+        let grants = self.get_channel(kind).admit_waiters(now);
+        for (_, Grant { demand, size, .. }) in grants.iter().filter(|_| kind.is_write()) {
+            if matches!(demand.priority, Priority::Segment | Priority::Blob) {
+                for Channel { budget, .. } in &mut self.channels {
+                    budget.log_rate =
+                        budget.get_log_rate(now) + *size as f64 / LOG_RATE_PERIOD.as_secs_f64();
+                    budget.log_upload_time = now;
+                }
+            }
+        }
+        grants
     }
 
     pub(crate) fn get_usage(&self, class: Class) -> BucketUsage {

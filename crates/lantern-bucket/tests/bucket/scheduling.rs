@@ -1,7 +1,5 @@
 //! How priorities, tenants and nodes share the store's request limit, the link and the CPU.
 
-mod known_issues_throughput;
-
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -284,6 +282,12 @@ async fn measure_merge_reads(log_rate: f64) -> f64 {
 #[tokio::test(start_paused = true)]
 async fn merges_keep_up_with_a_log_of_40_megabytes_a_second() {
     assert!(measure_merge_reads(40e6).await >= 90e6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn merges_keep_up_with_a_log_of_80_megabytes_a_second() {
+    let rate = measure_merge_reads(80e6).await;
+    assert!(rate >= 180e6, "merges read {rate} bytes a second");
 }
 
 #[tokio::test(start_paused = true)]

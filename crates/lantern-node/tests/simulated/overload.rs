@@ -1,7 +1,5 @@
 //! One tenant wants more CPU time than its node has. Each poll takes 1 ms on one of two cores.
 
-mod known_issues_cold_queries;
-
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -233,6 +231,12 @@ async fn cold_queries_finish_in_order_and_delay_no_other_tenant() {
     // The rate allows 200 of them within the timeout. With equal shares of it, none would finish.
     let [served_count, _] = run_cold_queries(Duration::from_millis(2)).await;
     assert!((160..300).contains(&served_count), "{served_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn excess_cold_queries_are_refused_instead_of_timing_out() {
+    let [_, timeout_count] = run_cold_queries(Duration::from_millis(2)).await;
+    assert_eq!(timeout_count, 0, "admitted queries time out");
 }
 
 #[tokio::test(start_paused = true)]
