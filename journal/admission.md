@@ -75,6 +75,4 @@ On an idle machine, refusals then had a p99 of 17 ms at twice the capacity; [the
 - Commits get a few turns for each round of the I/O threads, with no floor. On 0.84 cores, 28,000 a second left a goodput of 145. The earlier design had 2,323
   of 26,000 on 1.22 cores, with replies after 6 s.
 
-`goodput_has_a_floor_while_refusals_saturate_the_io_thread` shows the second fault, and is expected to fail. A simulated I/O pool is never saturated, so the test runs
-all pools of a node on one real thread, without HTTP, and compares counts. About one commit is acknowledged in each round of the task queue, whether 4 or 100 arrive:
-25% and 1% of them. The floor of 4% is the test's own choice. Counting by the round of the offer, over few rounds, was flaky on an overloaded core. No fix was attempted.
+The second fault [is fixed](goodput-floor.md).

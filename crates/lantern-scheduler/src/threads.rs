@@ -27,6 +27,11 @@ const CPU_WEIGHTS: ClassWeights = [16, 4, 4, 4, 1, 2];
 /// A longer simulated poll has included a pause of the process.
 const MAX_POLL_CHARGE: Duration = Duration::from_secs(1);
 
+/// A waiting small commit gets an extra turn after this many have been refused. A turn lasts one
+/// round of the I/O threads' task queue, which refusals lengthen, so without these the goodput would
+/// approach 0. At 30 µs for a refusal and 125 µs for a commit, they leave commits 29% of the threads.
+const REFUSALS_PER_EXTRA_TURN: u64 = 10;
+
 /// The tasks that share a backlog and a limit on their threads.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct GroupKey {
@@ -47,6 +52,11 @@ impl GroupKey {
             }
             _ => Pool::Write,
         }
+    }
+
+    /// These run on the I/O threads.
+    fn is_small_commit(self) -> bool {
+        (self.class, self.size) == (Class::Commit, TaskSize::Short)
     }
 
     /// Returns whether a poll may take many time slices.
@@ -71,6 +81,8 @@ pub(crate) struct TaskState {
     group: GroupKey,
     /// Changed only under the pool's lock.
     has_thread: AtomicBool,
+    /// Whether its thread is not counted in [`PoolState::running_count`]. Changed under the same lock.
+    has_extra_turn: AtomicBool,
     waker: AtomicWaker,
     pub critical_section_count: AtomicU32,
     pub queue_time: Mutex<Duration>,
@@ -95,6 +107,7 @@ struct PoolState {
     running_count: usize,
     long_poll_count: usize,
     spawned_count: u64,
+    refused_small_commit_count: u64,
     meter: CpuMeter,
 }
 
@@ -108,7 +121,7 @@ impl PoolState {
     }
 
     fn grant_thread(&mut self, task: &TaskState) {
-        self.running_count += 1;
+        self.running_count += usize::from(!task.has_extra_turn.load(Relaxed));
         self.long_poll_count += usize::from(task.group.has_long_polls());
         self.get_group(task).running_count += 1;
         task.has_thread.store(true, Relaxed);
@@ -116,13 +129,30 @@ impl PoolState {
 
     fn release_thread(&mut self, task: &TaskState, cpu_time: Duration) {
         if task.has_thread.swap(false, Relaxed) {
-            self.running_count -= 1;
+            self.running_count -= usize::from(!task.has_extra_turn.swap(false, Relaxed));
             self.long_poll_count -= usize::from(task.group.has_long_polls());
             self.get_group(task).running_count -= 1;
             let GroupKey { tenant, class, .. } = task.group;
             self.queue.charge(class, tenant, (cpu_time.as_nanos() as u64).max(1));
             self.meter.record_poll(tenant, class, cpu_time);
         }
+    }
+
+    /// Counts the refusal of a small commit. Returns the task that gets an extra turn for it.
+    fn record_refused_small_commit(&mut self) -> Option<Arc<TaskState>> {
+        self.refused_small_commit_count += 1;
+        if !self.refused_small_commit_count.is_multiple_of(REFUSALS_PER_EXTRA_TURN) {
+            return None;
+        }
+        let (_, task) = self.queue.pop_eligible(|key, task| match key.class {
+            _ if task.group.is_small_commit() => Eligibility::Ready,
+            Class::Commit => Eligibility::SkipTenant,
+            _ => Eligibility::SkipClass,
+        })?;
+        self.get_group(&task).backlog.remove_waiter();
+        task.has_extra_turn.store(true, Relaxed);
+        self.grant_thread(&task);
+        Some(task)
     }
 
     /// Returns the task's key in the queue, unless it bypasses the queue.
@@ -150,6 +180,7 @@ impl PoolThreads {
             running_count: 0,
             long_poll_count: 0,
             spawned_count: 0,
+            refused_small_commit_count: 0,
             meter: CpuMeter::default(),
         };
         Arc::new(Self {
@@ -161,8 +192,17 @@ impl PoolThreads {
     }
 
     pub fn admit_task(&self, key: GroupKey) -> bool {
-        let groups = &mut self.state.lock().groups;
-        groups.get_mut(&key).is_none_or(|group| group.backlog.admit_task(self.runtime.now()))
+        let mut state = self.state.lock();
+        let group = state.groups.get_mut(&key);
+        let is_admitted = group.is_none_or(|group| group.backlog.admit_task(self.runtime.now()));
+        if !is_admitted
+            && key.is_small_commit()
+            && let Some(task) = state.record_refused_small_commit()
+        {
+            drop(state);
+            task.waker.wake();
+        }
+        is_admitted
     }
 
     pub fn take_cpu_times(&self) -> CpuTimes {
@@ -204,9 +244,8 @@ impl PoolThreads {
         let has_free_core = state.running_count < self.core_count;
         let admits_long_poll = state.long_poll_count < self.core_count;
         let (_, task) = state.queue.pop_eligible(|_, task| {
-            // These run on the I/O threads, where one turn at a time would limit a tenant's rate.
-            let is_small_commit =
-                (task.group.class, task.group.size) == (Class::Commit, TaskSize::Short);
+            // On the I/O threads, one turn at a time would limit a tenant's rate.
+            let is_small_commit = task.group.is_small_commit();
             let is_eligible =
                 (has_free_core || is_small_commit || state.groups[&task.group].running_count == 0)
                     && (admits_long_poll || !task.group.has_long_polls());
@@ -236,6 +275,7 @@ impl Registration {
         let task = Arc::new(TaskState {
             group,
             has_thread: false.into(),
+            has_extra_turn: false.into(),
             waker: AtomicWaker::new(),
             queue_time: Mutex::default(),
             critical_section_count: u32::from(group.class == Class::Log).into(),

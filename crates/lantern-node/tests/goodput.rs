@@ -93,16 +93,12 @@ fn run_on_one_thread(future: impl Future<Output = f64> + Send + 'static) -> f64 
 }
 
 #[test]
-#[should_panic(expected = "known issue: ")]
 fn goodput_has_a_floor_while_refusals_saturate_the_io_thread() {
     let fraction = run_on_one_thread(measure_acknowledged_fraction(4));
     assert!(fraction >= MIN_ACKNOWLEDGED_FRACTION, "the acknowledged fraction is {fraction}");
     // The floor must hold in every run, so one run with a high fraction cannot pass the test.
     for _ in 0..5 {
         let fraction = run_on_one_thread(measure_acknowledged_fraction(100));
-        assert!(
-            fraction >= MIN_ACKNOWLEDGED_FRACTION,
-            "known issue: the acknowledged fraction is {fraction}"
-        );
+        assert!(fraction >= MIN_ACKNOWLEDGED_FRACTION, "the acknowledged fraction is {fraction}");
     }
 }
