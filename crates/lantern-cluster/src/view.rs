@@ -249,10 +249,16 @@ impl ClusterView {
         self.find_host(host).filter(|member| member.is_available()).map(|member| &member.peer)
     }
 
-    /// Returns the standby of `tenant`, if it has an available one.
+    /// Returns the standby of `tenant`, if it has an available one. A move to the standby exchanges
+    /// the two roles, so until the plan has the new owner, the move's target is the standby.
     pub fn find_standby(&self, tenant: &TenantName) -> Option<&Peer> {
         let assignment = self.plan.find_assignment(tenant)?;
-        self.find_available(assignment.standby.filter(|standby| *standby != assignment.owner)?)
+        let standby = assignment.standby?;
+        self.find_available(if standby == assignment.owner {
+            assignment.planned_owner
+        } else {
+            standby
+        })
     }
 
     /// Returns the standby of `tenant` or, if that is `excluded` or unavailable, another available

@@ -39,8 +39,9 @@ const RETENTION_ROUND_COUNT: u32 = 15 * 60 / 2;
 /// readers included, until after the next day's peak. A busy cluster with full caches does not wait.
 const DIVIDED_RETENTION_ROUND_COUNT: u32 = 36 * 3600 / 2;
 
-/// Such a tenant gets another reader only after it has needed one for this many rounds. A shorter
-/// surge would end before the reader is warm.
+/// Such a tenant gets another reader only after it has needed one for this many rounds, since a
+/// shorter surge would end before the reader is warm. If its queries alone overload its present
+/// readers, which no move can change, it gets one at once.
 const DIVIDED_SURGE_ROUND_COUNT: u32 = 90 / 2;
 
 /// Why a plan differs from the previous one.
@@ -153,6 +154,7 @@ impl Planner {
                 Ordering::Greater => {
                     tenant.is_divided()
                         && self.shortages.count_round(name) <= DIVIDED_SURGE_ROUND_COUNT
+                        && tenant.divide_demand(present_count)[1].cpu <= MIN_OVERLOAD_UTILIZATION
                 }
             };
             tenant.reader_count = if is_deferred { present_count.max(min_count) } else { count };

@@ -60,6 +60,10 @@ pub(super) struct NodeModel {
     pub used: Resources,
     /// The part of `used` that tenants with readers take, which no move of a small tenant frees.
     pub fixed: Resources,
+    /// The indexes that it holds only as a standby, in the space that `used` leaves.
+    pub standby_cache: f64,
+    /// Whether queries read more than its share of the download budget from the bucket.
+    pub is_cold: bool,
     /// The cache that it has yet to fill, for its present roles and for changes of the plan.
     pub pending_download: f64,
     /// One core of this node, as a fraction of the mean node's CPU.
@@ -68,8 +72,18 @@ pub(super) struct NodeModel {
 
 impl NodeModel {
     fn new(host: HostId, accepts_roles: bool, capacity: Resources, core_share: f64) -> Self {
-        let (used, fixed) = Default::default();
-        Self { host, accepts_roles, capacity, used, fixed, pending_download: 0.0, core_share }
+        let (used, fixed, standby_cache, is_cold, pending_download) = Default::default();
+        Self {
+            host,
+            accepts_roles,
+            capacity,
+            used,
+            fixed,
+            standby_cache,
+            is_cold,
+            pending_download,
+            core_share,
+        }
     }
 
     /// Returns `amount` as fractions of this node.
@@ -106,8 +120,10 @@ impl ClusterModel {
             let core_share = load.core_speed / mean_cpu;
             let cache = get_cache_bytes(load) / mean_cache_bytes;
             let capacity = Resources { cpu: load.core_count * core_share, cache };
+            let pending_download = load.queried_cold_bytes as f64 / mean_cache_bytes;
             NodeModel {
-                pending_download: load.queried_cold_bytes as f64 / mean_cache_bytes,
+                is_cold: pending_download > DOWNLOAD_BUDGET,
+                pending_download,
                 ..NodeModel::new(load.host, load.accepts_roles, capacity, core_share)
             }
         });

@@ -136,6 +136,7 @@ impl MovePlanner<'_> {
             let utilization = get_utilization(node, 1.0);
             let is_candidate = node != tenant.owner
                 && nodes[node].accepts_roles
+                && !nodes[node].is_cold
                 && nodes[node].pending_download < MAX_PENDING_DOWNLOAD
                 && !tenant.readers.contains(&node)
                 && utilization.cache <= tolerance.target_fill * self.fill_scale;

@@ -2,13 +2,18 @@
 
 use super::{
     ChangeReason,
-    model::{ClusterModel, MAX_PLANNED_FILL, NodeModel, Resources},
+    model::{ClusterModel, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel, Resources},
     tenant::TenantModel,
 };
 
 /// A role stays with its node unless another one's price is lower by this much. A change costs a
 /// download, and leaves the tenant without that role's cache meanwhile.
 const ROLE_CHANGE_PRICE: f64 = 0.5;
+
+/// The price of a standby with an index of the mean size, on a cache that it fills beyond
+/// [`MAX_PLANNED_FILL`]. The present standby has a higher limit, so that noise moves none.
+const OVERFLOW_PRICE: f64 = 3.0;
+const MAX_INCUMBENT_FILL: f64 = 0.9;
 
 /// A tenant loses a reader or a cache home only if it could grow by this factor without it.
 const ROLE_COUNT_HYSTERESIS: f64 = 1.6;
@@ -30,6 +35,9 @@ const MIN_DIVIDED_QUERY_CPU: f64 = 0.25;
 
 /// A tenant that takes more of the mean cache has two readers, so that one is left after a failure.
 const MIN_TWO_READER_CACHE: f64 = 0.75;
+
+/// Only this many readers of a tenant may take the cache space that a failed node's tenants need.
+const ESSENTIAL_READER_COUNT: usize = 2;
 
 /// Revises all roles but the owner's.
 pub(super) fn assign_roles(tenants: &mut [TenantModel], cluster: &mut ClusterModel) {
@@ -124,13 +132,19 @@ fn assign_cache_homes(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
 struct StandbyCounts {
     totals: Vec<u32>,
     by_node: Vec<Vec<u32>>,
+    /// Of all tenants that need a standby.
+    mean_index_cache: f64,
 }
 
 impl StandbyCounts {
     fn new(tenants: &[TenantModel], node_count: usize) -> Self {
         let totals = vec![0; node_count];
-        let mut counts = Self { by_node: vec![totals.clone(); node_count], totals };
-        for tenant in tenants.iter().filter(|tenant| needs_standby(tenant)) {
+        let tenants = Vec::from_iter(tenants.iter().filter(|tenant| needs_standby(tenant)));
+        let index_cache: f64 = tenants.iter().map(|tenant| tenant.index_cache).sum();
+        let mean_index_cache = (index_cache / tenants.len() as f64).max(f64::MIN_POSITIVE);
+        let mut counts =
+            Self { by_node: vec![totals.clone(); node_count], totals, mean_index_cache };
+        for tenant in tenants {
             counts.totals[tenant.planned_owner] += 1;
             tenant.standby.inspect(|standby| counts.by_node[tenant.planned_owner][*standby] += 1);
         }
@@ -139,7 +153,8 @@ impl StandbyCounts {
 }
 
 /// The price rises with the node's share of the same owner's tenants, so that the failure of an
-/// owner adds about the same load to every other node.
+/// owner adds about the same load to every other node. On a full cache it also rises with the size of
+/// the index, so such a node gets its share in small tenants.
 fn assign_standby(
     tenant: &mut TenantModel,
     cluster: &mut ClusterModel,
@@ -150,6 +165,7 @@ fn assign_standby(
         return;
     }
     let even_count = f64::from(counts.totals[tenant.planned_owner]) / cluster.nodes.len() as f64;
+    let overflow_price = OVERFLOW_PRICE * tenant.index_cache / counts.mean_index_cache;
     let counts = &mut counts.by_node[tenant.planned_owner];
     tenant.standby.inspect(|standby| counts[*standby] -= 1);
     let is_reader = tenant.reader_count > 0 || needs_cache_homes(tenant);
@@ -158,7 +174,12 @@ fn assign_standby(
         _ if node == tenant.planned_owner => None,
         true => find_reader_price(model, demand, tenant.readers.contains(&node)),
         false => {
-            Some(model.get_utilization(demand).cpu + f64::from(counts[node]) / even_count.max(1.0))
+            let cache = demand.cache + model.standby_cache;
+            let utilization = model.get_utilization(Resources { cache, ..demand });
+            let max_fill =
+                if tenant.standby == Some(node) { MAX_INCUMBENT_FILL } else { MAX_PLANNED_FILL };
+            let share = f64::from(counts[node]) / even_count.max(1.0);
+            Some(utilization.cpu + share + overflow_price * f64::from(utilization.cache > max_fill))
         }
     };
     // A lost standby is replaced by a reader, which has the index already.
@@ -184,7 +205,10 @@ fn assign_readers(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
     let demand = tenant.divide_demand(count)[1];
     // More readers than fit would evict what queries read, and so exhaust the bucket's read limit.
     let get_cache = |count| tenant.index_cache + tenant.payload_cache + count as f64 * demand.cache;
-    while count > tenant.readers.len() && cluster.get_mean_fill(get_cache(count)) > MAX_PLANNED_FILL
+    let get_max_fill =
+        |count| if count <= ESSENTIAL_READER_COUNT { MAX_PLANNED_FILL } else { MAX_MEAN_FILL };
+    while count > tenant.readers.len()
+        && cluster.get_mean_fill(get_cache(count)) > get_max_fill(count)
     {
         count -= 1;
     }

@@ -103,6 +103,9 @@ impl TenantModel<'_> {
         self.readers.iter().for_each(|node| charge_node(*node, self.get_reader_demand(*node)));
         let cache = self.payload_cache / self.cache_homes.len() as f64;
         self.cache_homes.iter().for_each(|node| charge_node(*node, Resources { cpu: 0.0, cache }));
+        if let Some(standby) = self.standby.filter(|node| !self.readers.contains(node)) {
+            nodes[standby].standby_cache += self.index_cache * factor;
+        }
     }
 
     /// Adds the CPU that its present owner uses while the planned one cannot take it.

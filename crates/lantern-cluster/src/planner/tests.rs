@@ -1,6 +1,6 @@
 //! Runs the planner against a model of a cluster that carries out each move within one round.
 
-mod known_issues_placement;
+mod cache_space;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -107,14 +107,7 @@ impl Fixture {
             self.cluster.list_running_nodes().into_iter().map(|index| self.list_standbys(index));
         let lists: BTreeSet<_> = lists.collect();
         assert_eq!(lists.len(), 1, "the nodes disagree: {lists:?}");
-        let mut standbys = Vec::from_iter(lists.into_iter().flatten());
-        if standbys.contains(&None) && self.cluster.sum_metric(|metrics| metrics.moves_total) > 0 {
-            // A tenant that has just moved to its standby gets another in the next planning round.
-            sleep_seconds(2).await;
-            let later = self.list_standbys(self.cluster.list_running_nodes()[0]);
-            standbys = standbys.into_iter().zip(later).map(|(old, new)| old.or(new)).collect();
-        }
-        standbys.into_iter().map(Option::unwrap).collect()
+        lists.into_iter().flatten().map(Option::unwrap).collect()
     }
 
     fn list_standbys(&self, index: usize) -> Vec<Option<usize>> {

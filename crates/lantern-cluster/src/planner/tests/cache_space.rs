@@ -1,4 +1,4 @@
-//! Strict versions of the planner's tests. Each is expected to fail.
+//! Readers, moves and standbys on caches that are cold or nearly full.
 
 use super::*;
 
@@ -15,35 +15,31 @@ fn run_query_surge<T>(settle: impl Fn(&mut ModelCluster) -> T) -> (ModelCluster,
 }
 
 #[test]
-#[should_panic(expected = "known issue: ")]
 fn query_surge_changes_nothing_while_the_caches_are_cold() {
     let (_, counts) = run_query_surge(ModelCluster::run_until_stable);
-    assert_eq!(counts, ChangeCounts::default(), "known issue: tenants move between cold caches");
+    assert_eq!(counts, ChangeCounts::default(), "tenants move between cold caches");
 }
 
 #[test]
-#[should_panic(expected = "known issue: ")]
 fn query_surge_adds_readers_as_soon_as_the_caches_are_warm() {
     let (mut cluster, _) = run_query_surge(ModelCluster::run_until_stable);
     let expected_counts = cluster.get_assignment(0).readers.len() + 1..=8;
     cluster.queried_cold_bytes = 0;
     cluster.run_until_stable();
     let count = cluster.get_assignment(0).readers.len();
-    assert!(expected_counts.contains(&count), "known issue: {count} is not in {expected_counts:?}");
+    assert!(expected_counts.contains(&count), "{count} is not in {expected_counts:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: ")]
 fn added_readers_keep_the_mean_cache_fill_within_82_percent() {
     let (mut cluster, ()) = run_query_surge(|cluster| cluster.run_rounds(60));
     cluster.queried_cold_bytes = 0;
     cluster.run_until_stable();
     let mean_fill = cluster.list_cache_fills().iter().sum::<f64>() / 15.0;
-    assert!(mean_fill <= 0.82, "known issue: the mean fill is {mean_fill}");
+    assert!(mean_fill <= 0.82, "the mean fill is {mean_fill}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: ")]
 fn indexes_of_standbys_fit_the_caches() {
     let mut cluster = ModelCluster::new(1.0);
     cluster.run_until_stable();
@@ -52,13 +48,11 @@ fn indexes_of_standbys_fit_the_caches() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: ")]
 fn indexes_of_standbys_fit_the_caches_after_a_failure() {
     assert_standbys_fit(&run_node_failure());
 }
 
 #[test]
-#[should_panic(expected = "known issue: ")]
 fn indexes_of_standbys_fit_the_caches_with_a_slow_node() {
     let mut cluster = ModelCluster::new(1.0);
     cluster.nodes.insert(cluster.tenants[1].1, 0.3);
@@ -69,5 +63,5 @@ fn indexes_of_standbys_fit_the_caches_with_a_slow_node() {
 
 fn assert_standbys_fit(cluster: &ModelCluster) {
     let fills = cluster.list_cache_fills_with_standbys();
-    assert!(fills.iter().all(|fill| *fill < 0.92), "known issue: the fills are {fills:.2?}");
+    assert!(fills.iter().all(|fill| *fill < 0.92), "the fills are {fills:.2?}");
 }
