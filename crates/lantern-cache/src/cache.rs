@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use crate::{
     BlockRange, CacheError, CacheHomes, ObjectHandle,
-    disk::{DiskTier, PAGE_SIZE},
+    disk::{DiskTier, FreeBytesReader, PAGE_SIZE, WriteSource, read_free_bytes},
     disk_queue::DiskQueue,
     fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WHOLE_OBJECT_SIZE},
     memory::MemoryTier,
@@ -106,8 +106,11 @@ pub(crate) struct CacheState {
 impl Cache {
     /// Creates a cache. If the directory is unusable, it logs a warning and works without it.
     pub fn new(bucket: Bucket, runtime: Runtime, options: CacheOptions) -> Self {
+        // A simulation must not depend on the free space of its machine.
+        let read_free_bytes: FreeBytesReader =
+            if runtime.is_simulated() { |_| None } else { read_free_bytes };
         let disk = options.directory.and_then(|directory| {
-            DiskTier::open(directory.join("objects"), options.disk_limit)
+            DiskTier::open(directory.join("objects"), options.disk_limit, read_free_bytes)
                 .inspect_err(|error| tracing::warn!(?directory, %error, "disk cache is disabled"))
                 .ok()
         });
@@ -140,12 +143,15 @@ impl Cache {
     /// Returns how many bytes the cache can hold at present. A disk that accepts no writes counts
     /// only with its content.
     pub fn get_capacity(&self) -> u64 {
-        let accepts_writes = self.0.failed_write_count.load(Relaxed) < MAX_FAILED_WRITE_COUNT;
         match &self.0.disk {
-            Some(disk) if accepts_writes => disk.limit,
-            Some(disk) => disk.get_size().max(self.0.memory.get_capacity()).min(disk.limit),
+            Some(disk) if self.accepts_disk_writes() => disk.get_limit(),
+            Some(disk) => disk.get_size().max(self.0.memory.get_capacity()).min(disk.max_limit),
             None => self.0.memory.get_capacity(),
         }
+    }
+
+    fn accepts_disk_writes(&self) -> bool {
+        self.0.disk.is_some() && self.0.failed_write_count.load(Relaxed) < MAX_FAILED_WRITE_COUNT
     }
 
     /// Returns the payload of a block if it is in memory, without I/O or allocation.
@@ -198,7 +204,7 @@ impl Cache {
         let payload = payload.into();
         if payload.get_size() == object.size {
             self.limit_remote_objects(object).await;
-            self.write_range(object, 0, payload).await;
+            self.write_range(object, 0, payload, WriteSource::Build).await;
         }
     }
 
@@ -212,15 +218,13 @@ impl Cache {
         self.prefetch_range(object, 0..end, priority).await
     }
 
-    /// Without a disk tier, only an object that is small enough to be kept whole is downloaded.
+    /// Without a writable disk tier, only an object that is small enough to be kept whole in memory
+    /// is downloaded.
     fn needs_download(&self, object: &ObjectHandle, range: &Range<u64>) -> bool {
-        match &self.0.disk {
-            Some(disk) => !disk.contains(object, range),
-            None => {
-                !MAX_WHOLE_OBJECT_SIZE.is_exceeded_by(object.size as usize)
-                    && self.0.memory.get_object_size(object) == 0
-            }
-        }
+        !self.0.disk.as_ref().is_some_and(|disk| disk.contains(object, range))
+            && (self.accepts_disk_writes()
+                || (!MAX_WHOLE_OBJECT_SIZE.is_exceeded_by(object.size as usize)
+                    && self.0.memory.get_object_size(object) == 0))
     }
 
     /// Downloads the parts of `range` that are not cached yet.
@@ -293,17 +297,24 @@ impl Cache {
         if self.0.disk.is_none()
             || self.find_remote_offset(object).is_none_or(|start| offset < start)
         {
-            self.write_range(object, offset, payload).await;
+            self.write_range(object, offset, payload, WriteSource::Download).await;
         }
     }
 
     /// Keeps a page-aligned range on disk or, failing that, a whole small object in memory.
-    async fn write_range(&self, object: &ObjectHandle, offset: u64, payload: Payload) {
+    async fn write_range(
+        &self,
+        object: &ObjectHandle,
+        offset: u64,
+        payload: Payload,
+        source: WriteSource,
+    ) {
         if self.0.disk.is_some() {
             let (cache, handle, chunks) = (self.clone(), object.clone(), payload.clone());
+            let now = self.0.runtime.now();
             let write = move || {
                 cache.0.disk.iter().try_for_each(|disk| {
-                    let result = disk.write(&handle, offset, chunks.get_chunks());
+                    let result = disk.write(&handle, offset, chunks.get_chunks(), source, now);
                     result.inspect_err(|_| disk.remove_object(&handle.key))
                 })
             };

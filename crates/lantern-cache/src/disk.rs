@@ -13,9 +13,10 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -29,12 +30,33 @@ pub(crate) const PAGE_SIZE: u64 = 16 << 10;
 /// File sizes are rounded up to the usual file system block for the disk limit.
 const ALLOCATION_UNIT: u64 = 4096;
 
+/// The index of an object that this process has built is retained for this long. The retained
+/// prefixes can name it only after its checkpoint has been installed.
+const BUILT_INDEX_RETENTION: Duration = Duration::from_secs(5);
+
+/// The tier takes this share of the space that the file system has for it. The rest covers the
+/// writes in progress, which are charged before they are allocated.
+const MAX_FILE_SYSTEM_PERCENT: u64 = 97;
+
 const COMPLETE_EXTENSION: &str = "object";
 const PARTIAL_EXTENSION: &str = "partial";
 
+/// Returns the free space of the file system of a directory, if it is known.
+pub(crate) type FreeBytesReader = fn(&Path) -> Option<u64>;
+
+/// Where the bytes of a write come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteSource {
+    Build,
+    Download,
+}
+
 pub(crate) struct DiskTier {
     directory: PathBuf,
-    pub(crate) limit: u64,
+    pub(crate) max_limit: u64,
+    /// `max_limit`, or less if the file system had less space at the latest write.
+    limit: AtomicU64,
+    read_free_bytes: FreeBytesReader,
     files: RwLock<foldhash::HashMap<u128, Arc<CachedFile>>>,
     /// Serializes every insertion and removal. Acquired before `files`. It is held while a file is
     /// created or renamed, which a busy device can stall, so no read and no metric takes it.
@@ -63,6 +85,8 @@ struct CachedFile {
     charge: AtomicU64,
     is_complete: AtomicBool,
     is_referenced: AtomicBool,
+    /// When this process built the object, if it did.
+    build_time: OnceLock<Duration>,
     /// One bit for each page that has been written.
     pages: Box<[AtomicU64]>,
 }
@@ -72,6 +96,13 @@ impl CachedFile {
         for index in get_page_indexes(range) {
             self.pages[index / 64].fetch_or(1 << (index % 64), Ordering::Release);
         }
+    }
+
+    /// Returns the end of the index, if there is one and [`BUILT_INDEX_RETENTION`] applies to it.
+    fn find_built_index_end(&self, now: Duration) -> Option<u64> {
+        self.build_time.get().filter(|time| now < **time + BUILT_INDEX_RETENTION)?;
+        let end = self.object.payload_offset?;
+        (end > 0).then(|| end.next_multiple_of(PAGE_SIZE))
     }
 
     fn contains(&self, range: &Range<u64>) -> bool {
@@ -85,14 +116,20 @@ impl CachedFile {
 
 impl DiskTier {
     /// Opens `directory` and adopts the files in it.
-    pub(crate) fn open(directory: PathBuf, limit: u64) -> io::Result<Self> {
+    pub(crate) fn open(
+        directory: PathBuf,
+        limit: u64,
+        read_free_bytes: FreeBytesReader,
+    ) -> io::Result<Self> {
         fs::create_dir_all(&directory)?;
         let open_file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
         let descriptor_count = (open_file_limit.unwrap_or(u64::MAX) / 4).clamp(16, 16_384);
         let entries = fs::read_dir(&directory)?.collect::<io::Result<Vec<_>>>()?;
         let tier = Self {
             directory,
-            limit,
+            max_limit: limit,
+            limit: limit.into(),
+            read_free_bytes,
             files: RwLock::default(),
             usage: Mutex::default(),
             size: AtomicU64::new(0),
@@ -122,7 +159,23 @@ impl DiskTier {
                 fs::remove_file(&path)?;
             }
         }
+        tier.update_limit();
         Ok(tier)
+    }
+
+    pub(crate) fn get_limit(&self) -> u64 {
+        self.limit.load(Ordering::Relaxed)
+    }
+
+    /// Adapts the limit to the file system, so that a full one causes evictions instead of failed
+    /// writes. Returns the new limit.
+    fn update_limit(&self) -> u64 {
+        let limit = (self.read_free_bytes)(&self.directory).map_or(u64::MAX, |free_bytes| {
+            free_bytes.saturating_add(self.get_size()) / 100 * MAX_FILE_SYSTEM_PERCENT
+        });
+        let limit = limit.min(self.max_limit);
+        self.limit.store(limit, Ordering::Relaxed);
+        limit
     }
 
     pub(crate) fn contains(&self, object: &ObjectHandle, range: &Range<u64>) -> bool {
@@ -159,10 +212,17 @@ impl DiskTier {
         object: &ObjectHandle,
         offset: u64,
         chunks: &[Bytes],
+        source: WriteSource,
+        now: Duration,
     ) -> io::Result<()> {
         let size: u64 = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         let range = offset..offset + size;
-        let Some((file, descriptor)) = self.reserve_space(object, &range)? else { return Ok(()) };
+        let Some((file, descriptor)) = self.reserve_space(object, &range, now)? else {
+            return Ok(());
+        };
+        if source == WriteSource::Build {
+            file.build_time.get_or_init(|| now);
+        }
         let mut position = offset;
         for chunk in chunks {
             descriptor.write_all_at(&object.apply_disk_mask(position, chunk.clone()), position)?;
@@ -224,26 +284,35 @@ impl DiskTier {
         &self,
         object: &ObjectHandle,
         range: &Range<u64>,
+        now: Duration,
     ) -> io::Result<Option<(Arc<CachedFile>, Arc<File>)>> {
         let charge = (range.end - range.start).next_multiple_of(ALLOCATION_UNIT);
-        if charge > self.limit || self.contains(object, range) {
+        if charge > self.max_limit || self.contains(object, range) {
             return Ok(None);
+        }
+        let limit = self.update_limit();
+        if charge > limit {
+            return Err(io::ErrorKind::StorageFull.into());
         }
         let mut usage = self.usage.lock();
         let (mut evicted_files, retained_ends) = (Vec::new(), self.retained_ends.lock().clone());
-        // Two passes over the queue evict every file that is not retained.
-        let mut remaining_skip_count = 2 * usage.eviction_queue.len();
-        while self.get_size() + charge > self.limit
+        // Two passes over the queue evict every file that is neither retained nor newly built, and
+        // a third one the newly built ones.
+        let pass_length = usage.eviction_queue.len();
+        let mut remaining_skip_count = 3 * pass_length;
+        while self.get_size() + charge > limit
             && let Some((key, number)) = usage.eviction_queue.pop_front()
         {
             let Some(file) = usage.files_by_key.get(&key).filter(|file| file.number == number)
             else {
                 continue;
             };
-            let keep_prefix = |&end: &u64| self.truncate_file(file, end).is_ok();
+            let built_end =
+                file.find_built_index_end(now).filter(|_| remaining_skip_count > pass_length);
+            let retained_end = retained_ends.get(&file.object.id).copied().or(built_end);
             // Reads of a retained index must not protect the payload behind it.
             if remaining_skip_count > 0
-                && (retained_ends.get(&file.object.id).is_some_and(keep_prefix)
+                && (retained_end.is_some_and(|end| self.truncate_file(file, end).is_ok())
                     || file.is_referenced.swap(false, Ordering::Relaxed))
             {
                 remaining_skip_count -= 1;
@@ -321,6 +390,7 @@ impl DiskTier {
             charge: AtomicU64::new(charge),
             is_complete: AtomicBool::new(false),
             is_referenced: AtomicBool::new(false),
+            build_time: OnceLock::new(),
             pages: (0..word_count).map(|_| AtomicU64::new(0)).collect(),
         });
         let Usage { files_by_key, eviction_queue, .. } = usage;
@@ -367,6 +437,12 @@ impl DiskTier {
         let escaped_key = file.object.key.replace('%', "%25").replace('/', "%2F");
         self.directory.join(format!("{escaped_key}.{}.{extension}", file.number))
     }
+}
+
+/// Returns `None` also for a file system that reports no size.
+pub(crate) fn read_free_bytes(directory: &Path) -> Option<u64> {
+    let statistics = rustix::fs::statvfs(directory).ok()?;
+    (statistics.f_blocks > 0).then(|| statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
 /// Returns the object key, the file number and the extension of a file that this tier created.

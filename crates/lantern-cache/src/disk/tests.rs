@@ -1,4 +1,4 @@
-//! A hung disk. The tests hold the locks that a thread holds during a hung system call.
+//! A full or hung disk. The tests hold the locks that a thread holds during a hung system call.
 
 use std::time::Duration;
 
@@ -18,13 +18,20 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with_disk_limit(CacheOptions::default().disk_limit)
+    }
+
+    fn with_disk_limit(disk_limit: u64) -> Self {
         let (executor, directory) =
             (tokio::runtime::Runtime::new().unwrap(), TempDir::new().unwrap());
         let _guard = executor.enter();
         let (store, runtime) =
             (MemoryBucket::new(FaultProfile::STANDARD, 1), Runtime::from_current());
-        let options =
-            CacheOptions { directory: Some(directory.path().into()), ..Default::default() };
+        let options = CacheOptions {
+            directory: Some(directory.path().into()),
+            disk_limit,
+            ..Default::default()
+        };
         let cache = Cache::new(store.open_bucket(&runtime), runtime, options);
         Self { executor, store, cache, _directory: directory }
     }
@@ -88,4 +95,43 @@ fn hung_read_falls_back_to_the_bucket() {
     let _pending_open = descriptors.get_value_or_guard(&0, None);
     fixture.assert_readable(&object);
     assert_eq!(fixture.cache.get_metrics().miss_count, 1);
+}
+
+#[test]
+fn small_file_system_lowers_the_limit_and_causes_evictions() {
+    const FILE_SYSTEM_BYTES: u64 = 1 << 20;
+    let read_free_bytes: FreeBytesReader = |directory| {
+        let sizes =
+            fs::read_dir(directory).ok()?.map(|entry| entry.unwrap().metadata().unwrap().len());
+        Some(FILE_SYSTEM_BYTES.checked_sub(sizes.sum()).expect("the file system is full"))
+    };
+    let directory = TempDir::new().unwrap();
+    let disk = DiskTier::open(directory.path().into(), 1 << 30, read_free_bytes).unwrap();
+    for index in 0..40 {
+        let object = ObjectHandle::new(format!("object{index}"), 4 * PAGE_SIZE);
+        let chunks = [Bytes::from(vec![1; object.size as usize])];
+        disk.write(&object, 0, &chunks, WriteSource::Download, Duration::ZERO).unwrap();
+        assert!(disk.contains(&object, &(0..object.size)));
+        assert!((FILE_SYSTEM_BYTES / 10 * 9..FILE_SYSTEM_BYTES).contains(&disk.get_limit()));
+    }
+}
+
+#[test]
+fn capacity_does_not_exceed_the_file_system() {
+    let fixture = Fixture::with_disk_limit(u64::MAX);
+    let statistics = rustix::fs::statvfs(&fixture.get_disk().directory).unwrap();
+    assert!(fixture.cache.get_capacity() <= statistics.f_blocks * statistics.f_frsize);
+}
+
+#[test]
+fn disk_that_accepts_no_writes_causes_no_repeated_downloads() {
+    let fixture = Fixture::new();
+    let directory = &fixture.get_disk().directory;
+    fs::remove_dir(directory).unwrap();
+    fs::write(directory, "not a directory").unwrap();
+    let objects = Vec::from_iter((0..8).map(|index| fixture.insert_object(&index.to_string()).0));
+    for object in objects.iter().chain([&ObjectHandle::new("too large for memory", 1 << 30)]) {
+        assert_eq!(fixture.cache.count_missing_bytes(object, 0..object.size), 0);
+    }
+    assert_eq!(fixture.cache.count_missing_bytes(&ObjectHandle::new("small", 9), 0..9), 9);
 }

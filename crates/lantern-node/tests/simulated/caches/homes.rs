@@ -1,6 +1,6 @@
 //! A tenant of three times one node's cache, whose payload is spread over cache homes.
 
-mod known_issues_eviction;
+mod eviction;
 
 use std::{cell::Cell, path::PathBuf, time::Duration};
 
@@ -251,9 +251,6 @@ async fn merge_reads_from_the_homes_and_erased_data_leaves_them() {
     let operations: Vec<_> = ids.map(|id| json!({"op": "delete", "id": id.to_string()})).collect();
     let commit = json!({"request_id": "delete", "operations": operations});
     assert_eq!(cluster.send_request(OWNER, TENANT, Commit, &commit).await.unwrap().status, 200);
-    // The merge's output can evict the new dead marks until a warming pass has retained them.
-    assert_eq!(cluster.call_operation(OWNER, TENANT, Checkpoint).await.status, 200);
-    sleep_seconds(2).await;
     assert_eq!(cluster.call_operation(OWNER, TENANT, Compact).await.status, 200);
     let after = cluster.get_metrics(OWNER).cache;
     assert!(after.home_hit_count > before.home_hit_count + 500, "{before:?}, {after:?}");

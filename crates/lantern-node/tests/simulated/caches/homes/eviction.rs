@@ -1,4 +1,4 @@
-//! The merge test without a checkpoint and a wait before `Compact`. It is expected to fail.
+//! A merge's output evicts no object that the same compaction has just built.
 
 use super::*;
 
@@ -13,17 +13,24 @@ async fn count_compaction_misses(seed: u64) -> u64 {
     assert_eq!(cluster.call_operation(OWNER, TENANT, Compact).await.status, 200);
     let after = cluster.get_metrics(OWNER).cache;
     assert!(after.home_hit_count > before.home_hit_count + 500, "{before:?}, {after:?}");
+    // A running node keeps its cache files open.
+    (0..HOST_COUNT).for_each(|index| cluster.kill_node(index));
     after.miss_count - before.miss_count
 }
 
 /// The eviction depends on random keys, which any added request changes, so the test names no seed.
 #[test]
-#[should_panic(expected = "known issue: ")]
+#[expect(clippy::disallowed_methods, reason = "each thread runs separate simulations")]
 fn compaction_keeps_its_own_checkpoint_cached() {
-    for seed in 1..=200 {
+    const THREAD_COUNT: usize = 8;
+    let check_seed = |seed: usize| {
         let mut builder = tokio::runtime::Builder::new_current_thread();
         let runtime = builder.enable_all().start_paused(true).build().unwrap();
-        let miss_count = runtime.block_on(count_compaction_misses(seed));
-        assert_eq!(miss_count, 0, "known issue: seed {seed} reads from the bucket");
-    }
+        let miss_count = runtime.block_on(count_compaction_misses(seed as u64));
+        assert_eq!(miss_count, 0, "seed {seed} reads from the bucket");
+    };
+    let threads = Vec::from_iter((1..=THREAD_COUNT).map(|first_seed| {
+        std::thread::spawn(move || (first_seed..=200).step_by(THREAD_COUNT).for_each(check_seed))
+    }));
+    threads.into_iter().for_each(|thread| thread.join().unwrap());
 }
