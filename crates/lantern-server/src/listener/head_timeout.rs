@@ -7,7 +7,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicI64, AtomicU8, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicI64, AtomicU8, Ordering::Relaxed},
     },
     task::{Context, Poll},
     time::Duration,
@@ -35,28 +35,55 @@ struct PhaseState {
     /// The bytes read after the last head, less the length of its body. If this is positive, Hyper
     /// may have buffered the start of the next head, for which no further read starts the timer.
     surplus_bytes: AtomicI64,
+    /// Whether those bytes include a chunked body, whose length is unknown. It ends with
+    /// [`HEAD_END`], so any other last bytes belong to the next head.
+    has_chunked_body: AtomicBool,
+    /// The length of the longest prefix of [`HEAD_END`] with which the bytes read so far end.
+    matched_length: AtomicU8,
+}
+
+/// Returns [`PhaseState::matched_length`] after `byte`, if it was `length` before.
+fn extend_match(length: u8, byte: &u8) -> u8 {
+    match HEAD_END.get(usize::from(length)) == Some(byte) {
+        true => length + 1,
+        false => u8::from(*byte == HEAD_END[0]),
+    }
 }
 
 impl ConnectionPhase {
     /// Records the `length` of an HTTP/1 request's body, which is `None` if that is chunked.
     pub(crate) fn record_body_length(&self, length: Option<u64>) {
-        let length = length.unwrap_or(u64::MAX);
+        self.0.has_chunked_body.fetch_or(length.is_none(), Relaxed);
+        let length = length.unwrap_or(0);
         let surplus_bytes = self.0.surplus_bytes.load(Relaxed).saturating_sub_unsigned(length);
         self.0.surplus_bytes.store(surplus_bytes, Relaxed);
     }
 
     fn record_read(&self, bytes: &[u8]) {
+        let previous_length = self.0.matched_length.load(Relaxed);
         if self.0.phase.load(Relaxed) == SERVING {
             self.0.surplus_bytes.fetch_add(bytes.len() as i64, Relaxed);
         } else {
-            let offset = bytes.windows(HEAD_END.len()).position(|window| window == HEAD_END);
-            let byte_count = offset.map_or(0, |offset| bytes.len() - offset - HEAD_END.len());
+            let mut length = previous_length;
+            let last_index = bytes.iter().position(|byte| {
+                length = extend_match(length, byte);
+                usize::from(length) == HEAD_END.len()
+            });
+            let byte_count = last_index.map_or(0, |index| bytes.len() - index - 1);
             self.0.surplus_bytes.store(byte_count as i64, Relaxed);
+            self.0.has_chunked_body.store(false, Relaxed);
         }
+        let last_bytes = &bytes[bytes.len().saturating_sub(HEAD_END.len())..];
+        let length = if bytes.len() < HEAD_END.len() { previous_length } else { 0 };
+        self.0.matched_length.store(last_bytes.iter().fold(length, extend_match), Relaxed);
     }
 
     fn has_pipelined_head(&self) -> bool {
-        self.0.phase.load(Relaxed) == AWAITING_HEAD && self.0.surplus_bytes.load(Relaxed) > 0
+        self.0.phase.load(Relaxed) == AWAITING_HEAD
+            && match self.0.has_chunked_body.load(Relaxed) {
+                true => usize::from(self.0.matched_length.load(Relaxed)) < HEAD_END.len(),
+                false => self.0.surplus_bytes.load(Relaxed) > 0,
+            }
     }
 
     pub(crate) fn finish_head(&self) {
@@ -206,17 +233,43 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_bytes_beyond_the_body_start_the_next_head() {
-        for (body_length, expected) in [(Some(4), None), (None, None), (Some(3), Some(TIMEOUT))] {
+        for (body_length, last_bytes, expected) in [
+            (Some(4), "cd", None),
+            (Some(3), "cd", Some(TIMEOUT)),
+            (None, "\r\n\r\n", None),
+            (None, "\r\n\r\nGET /\r\n", Some(TIMEOUT)),
+        ] {
             let (mut client, server) = duplex(64);
             let mut server = HeadTimeoutStream::new(server, TIMEOUT, None);
             client.write_all(b"PUT\r\n\r\nab").await.unwrap();
             server.read_exact(&mut [0; 9]).await.unwrap();
             server.get_phase().finish_head();
             server.get_phase().record_body_length(body_length);
-            client.write_all(b"cd").await.unwrap();
+            client.write_all(last_bytes.as_bytes()).await.unwrap();
             assert_eq!(measure_failure_time(&mut server).await, None);
             server.get_phase().await_head();
             assert_eq!(measure_failure_time(&mut server).await, expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn blank_line_may_be_split_between_reads() {
+        for (text, body_length, expected) in [
+            ("GET\r\n\r\nGET", Some(0), Some(TIMEOUT)),
+            ("GET\r\n\r\n", Some(0), None),
+            ("PUT\r\n\r\n0\r\n\r\n", None, None),
+        ] {
+            for first_length in 1..7 {
+                let (mut client, server) = duplex(64);
+                let mut server = HeadTimeoutStream::new(server, TIMEOUT, None);
+                client.write_all(text.as_bytes()).await.unwrap();
+                server.read_exact(&mut vec![0; first_length]).await.unwrap();
+                server.read_exact(&mut vec![0; text.len() - first_length]).await.unwrap();
+                server.get_phase().finish_head();
+                server.get_phase().record_body_length(body_length);
+                server.get_phase().await_head();
+                assert_eq!(measure_failure_time(&mut server).await, expected, "{text:?}");
+            }
         }
     }
 

@@ -155,10 +155,15 @@ async fn stalled_head_behind_a_complete_request_times_out() {
         tokio::time::timeout(timeout, socket.read_to_end(&mut Vec::new())).await.is_ok()
     };
     let head = "GET /healthz HTTP/1.1\r\nhost: localhost\r\n";
-    let (is_plain_closed, is_pipelined_closed) = tokio::join!(
+    let chunked_request = format!("{head}transfer-encoding: chunked\r\n\r\n0\r\n\r\n");
+    let (is_plain_closed, is_pipelined_closed, is_closed_behind_chunks, is_idle_closed) = tokio::join!(
         is_closed_after(head.to_owned()),
-        is_closed_after(format!("{head}\r\n{head}"))
+        is_closed_after(format!("{head}\r\n{head}")),
+        is_closed_after(format!("{chunked_request}{head}")),
+        is_closed_after(chunked_request.clone())
     );
     assert!(is_plain_closed);
     assert!(is_pipelined_closed, "a pipelined head has no timeout");
+    assert!(is_closed_behind_chunks, "a head behind a chunked body has no timeout");
+    assert!(!is_idle_closed, "a connection that is idle after a chunked body has the head timeout");
 }
