@@ -526,7 +526,7 @@ panicking. `text_queries_are_answered_up_to_their_limits` is unchanged.
 
 ## Strict versions, restored beside the weaker ones
 
-These replace the lists of open and unrestored checks [above](#lost-checks-restored). Those that fail are in `known_issues_*.rs`, marked as expected to fail.
+These replace the lists of open and unrestored checks [above](#lost-checks-restored). The results are those at the time of the restoration. Those that still fail are in `known_issues_*.rs`, marked as expected to fail.
 
 | Former check | Test | Result |
 |---|---|---|
@@ -609,9 +609,9 @@ the bodies of renamed tests were not read.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `Fixture::wait_for_standbys` | Waits 2 s more after a move | Weaker, and not restored: any earlier move gives every tenant that time |
-| `test_generated_ids_equal_the_released_ones` | Stores the released rows first | Narrower: an empty tenant need not get the released ids |
-| Both `pages_of_a_hybrid_search…` | Another reference ranking | Narrower: pages need not equal the search without `offset` |
+| `Fixture::wait_for_standbys` | Waits 2 s more after a move | Weaker: any earlier move gave every tenant that time. [Restored](standby-indexes-did-not-fit.md#no-standby-during-a-move) |
+| `test_generated_ids_equal_the_released_ones` | Stores the released rows first | Narrower: an empty tenant need not get the released ids. The former test [contradicts another](generated-ids-after-upgrade.md) |
+| Both `pages_of_a_hybrid_search…` | Another reference ranking | Narrower: pages need not equal the search without `offset`. The former versions were run again, and both fail on the first page. Pages [must not depend on the runs](offset-pages-of-another-view.md), and an approximate search does, so both could hold only if every search scanned all codes |
 | `drop_of_a_dotted_text_path…` | Replaced | The requirement is reversed, so this fixes no erasure |
 | `test_decoded_json_column…` | A refusal, then the exact value | A changed requirement, since the input is ambiguous |
 | Five log tests, two clock tests | No end record; no `Date` header | The same assertions, for that case only |
