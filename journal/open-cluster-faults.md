@@ -1,16 +1,21 @@
-# Open faults of saturation
+# A restart at the bucket's read limit
 
-Model testers found these on real processes, or earlier benchmarks did. None is fixed, and no fix was attempted. Each test runs on virtual time, asserts
-the promise, and is expected to fail. It first checks the same cluster without the trigger.
+Benchmarks at full size found that commits fail for a long time after all nodes restart on empty disks. `restart_on_empty_disks_meets_the_bound_at_the_read_limit`
+shows it on virtual time, and is expected to fail. It first checks the same cluster without the limit.
 
-| Test | Measured | Suspected cause |
-|---|---|---|
-| `takeover_meets_the_bound_after_commits_have_saturated_the_link` | 26 s, against 7.5 s at an eighth of the load | No commit is refused for the size of the tail |
-| `restart_on_empty_disks_meets_the_bound_at_the_read_limit` | Over 10 s | The reads that open all tenants exceed the limit |
+The test allows 660 reads in 10 s for 120 tenants. A trace of the 21 s outage had about 1,400:
 
-One result of a benchmark has no test:
+| Reads | Count |
+|---|---|
+| Manifests, by routers and by owners | 330 |
+| Headers of slots, for seals and as probes of uploads | 290 |
+| Segments and packs | 220 |
+| Runs, for request ids, replays, header prefetches and queries | 430 |
+| The member list, trims and end records | 130 |
 
-- Commits that are refused for lagging checkpoints after a restart on empty disks. Nine simulated workloads with 30 to 120 tenants were tried. Those above 10 s
-  were so without queries too, which the test above shows.
+**Tried.** [Without header prefetches](takeover-downloads-whole-indexes.md), and with whole small runs for commits while reads are throttled, the outage is 17 s.
+
+Commits that are refused for lagging checkpoints after such a restart have no test. Nine simulated workloads with 30 to 120 tenants were tried. Those above 10 s
+were so without queries too.
 
 The tests of [the goodput of 145 commits a second](admission.md) and of [`reader-growth`](overload-scenarios.md) are described with those results.

@@ -19,6 +19,10 @@ In one run, attempts with that priority asked for 5 MB, half of it in hedges, be
 
 Later tests were the first guess. They caused takeovers of the congested node.
 
-**Still open.** `congested_link_fails_no_commit_with_any_seed` remains an expected failure.
+**Still open.** `congested_link_fails_no_commit_with_any_seed` remains an expected failure. Of seeds 1 to 400, one has a 504 and one a takeover of 10.2 s, on a link of 0.8 Mbit/s.
+In the first, tests and resent segments fill the link for 15 s, and at 80% load the backlog does not drain in time.
+
+**A failed attempt.** The age of a pending upload was reduced by a multiple of the last large upload's latency, at most 2 s, so that a link which is merely slow starts no test and
+counts no stall. With factors of 1, 2 and 4, there were 17, 13 and 11 failing seeds instead of 2. So the tests are not the only cause.
 
 **Cost.** A lost test of 128 KiB is repeated after 4 s. A slow segment can wait for two reads of the end record instead of one.

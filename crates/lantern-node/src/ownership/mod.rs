@@ -9,6 +9,7 @@ mod damaged_tenants;
 mod key_downloads;
 mod maintenance;
 mod request_budget;
+mod saturation;
 mod streams;
 mod table;
 mod tail;
