@@ -5,7 +5,10 @@
 **Cause.** Five loops read 256 rows at a time, with one or two round trips to the bucket for each batch.
 
 **Fix.** They share `RowBatchReader`. It locates all rows at once, and doubles its batches up to about 32 MiB, or an eighth of what one request may reserve.
-That size comes from the mean row, so a batch whose memory is refused is read again with the former size.
+A batch whose memory is refused is read again with the former size.
+
+**A regression.** At first the size of a batch came from the mean row. A model tester of the fix put 1,500 rows of 200 KB among 300,000 small ones: one batch held 300 MB, and
+concurrent queries got 429. Larger batches now add up the sizes of their rows. `large_rows_among_small_ones_do_not_enlarge_a_batch` shows it.
 
 **Tests.** The three of `cold_commits.rs`. The tester's script took 6.2 s (one run, debug build, load average 70).
 

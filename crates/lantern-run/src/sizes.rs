@@ -142,6 +142,23 @@ impl Run {
         }
     }
 
+    /// Returns a function that estimates the size of a decompressed and patched row by its ordinal.
+    pub async fn load_row_sizes(
+        &self,
+        options: ReadOptions,
+    ) -> Result<impl Fn(u32) -> usize + '_, RunError> {
+        let (section, reference) = (self.load_sizes(options).await?, self.get_reference());
+        let size = reference.summary.logical_size;
+        // Without the section, a batch of the largest rows may be 8 times too large. Version 1 does
+        // not know their size.
+        let min_bytes = if reference.get_version() == 1 { 0 } else { size.max_row_bytes / 8 };
+        let default_bytes = min_bytes.max(size.row_bytes / u64::from(self.get_row_count().max(1)));
+        Ok(move |ordinal: u32| {
+            *section.sizes.get(ordinal as usize).unwrap_or(&(default_bytes as u32)) as usize
+                + self.get_overlay().count_patch_bytes(ordinal)
+        })
+    }
+
     /// Divides `ordinals` so that the decompressed and patched rows of each batch take bounded memory.
     pub async fn split_into_batches<'a>(
         &self,
@@ -151,18 +168,9 @@ impl Run {
         if ordinals.is_empty() {
             return Ok(Vec::new());
         }
-        let (section, reference) = (self.load_sizes(options).await?, self.get_reference());
-        let size = reference.summary.logical_size;
-        // Without the section, a batch of the largest rows may be 8 times too large. Version 1 does
-        // not know their size.
-        let min_bytes = if reference.get_version() == 1 { 0 } else { size.max_row_bytes / 8 };
-        let default_bytes = min_bytes.max(size.row_bytes / u64::from(self.get_row_count().max(1)));
-        let mut batch_bytes = 0;
+        let (get_row_bytes, mut batch_bytes) = (self.load_row_sizes(options).await?, 0);
         let ends_batch = |&ordinal: &u32| {
-            let stored_bytes = section.sizes.get(ordinal as usize);
-            batch_bytes += ROW_OVERHEAD_BYTES
-                + *stored_bytes.unwrap_or(&(default_bytes as u32)) as usize
-                + self.get_overlay().count_patch_bytes(ordinal);
+            batch_bytes += ROW_OVERHEAD_BYTES + get_row_bytes(ordinal);
             BATCH_BYTES.is_reached_by(batch_bytes).then(|| batch_bytes = 0).is_some()
         };
         Ok(ordinals.split_inclusive(ends_batch).collect())

@@ -1,8 +1,10 @@
 //! Reads many rows in few round trips, within the request's memory.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lantern_run::{Row, RunError, VectorField};
+use futures::future::try_join_all;
+use lantern_run::{QUERY_READ_OPTIONS, Row, RunError, VectorField};
 use lantern_scheduler::MemoryAccount;
 use lantern_threshold::Threshold;
 
@@ -28,7 +30,7 @@ pub struct RowBatchReader<'a, I> {
     pending: Vec<RowLocation>,
     min_row_count: usize,
     row_count: usize,
-    max_row_count: usize,
+    max_batch_bytes: u64,
 }
 
 impl Snapshot {
@@ -46,7 +48,6 @@ impl Snapshot {
         let row_count = ((FIRST_BATCH_BYTES / row_bytes).max(MIN_BATCH_ROW_COUNT) as usize)
             .min(FIRST_BATCH_ROW_COUNT.get_limit_for(self.get_row_count() as usize));
         let request_bytes = MemoryAccount::get_current().get_max_request_bytes();
-        let max_bytes = MAX_BATCH_BYTES.min(request_bytes / BATCHES_PER_REQUEST_LIMIT);
         RowBatchReader {
             snapshot: self,
             locations: locations.into_iter(),
@@ -54,7 +55,7 @@ impl Snapshot {
             pending: Vec::new(),
             min_row_count: row_count,
             row_count,
-            max_row_count: row_count.max((max_bytes / (row_bytes + ROW_OVERHEAD_BYTES)) as usize),
+            max_batch_bytes: MAX_BATCH_BYTES.min(request_bytes / BATCHES_PER_REQUEST_LIMIT),
         }
     }
 }
@@ -65,19 +66,45 @@ impl<I: Iterator<Item = RowLocation>> RowBatchReader<'_, I> {
         let missing_count = self.row_count.saturating_sub(self.pending.len());
         self.pending.extend(self.locations.by_ref().take(missing_count));
         while !self.pending.is_empty() {
-            let row_count = self.row_count.min(self.pending.len());
+            let row_count = self.count_fitting_rows().await?;
             match self.snapshot.read_rows(&self.pending[..row_count], self.vector_fields).await {
-                // The mean size of the rows may be far below that of these.
+                // Other requests may hold the memory.
                 Err(RunError::MemoryRefused(_)) if row_count > self.min_row_count => {
-                    (self.row_count, self.max_row_count) = (self.min_row_count, self.min_row_count);
+                    (self.row_count, self.max_batch_bytes) = (self.min_row_count, 0);
                 }
                 result => {
                     let rows = result?;
-                    self.row_count = self.max_row_count.min(2 * self.row_count);
+                    let max_row_count = (self.max_batch_bytes / ROW_OVERHEAD_BYTES) as usize;
+                    self.row_count = max_row_count.min(2 * row_count).max(self.min_row_count);
                     return Ok(Some(self.pending.drain(..row_count).zip(rows).collect()));
                 }
             }
         }
         Ok(None)
+    }
+
+    /// Returns the size of the next batch. Above `min_row_count`, it follows from each row's size.
+    async fn count_fitting_rows(&self) -> Result<usize, RunError> {
+        let candidates = &self.pending[..self.row_count.min(self.pending.len())];
+        if candidates.len() <= self.min_row_count {
+            return Ok(candidates.len());
+        }
+        let (parts, mut loads) = (self.snapshot.load_parts().await?, Vec::new());
+        for index in BTreeSet::from_iter(candidates.iter().map(|location| location.part_index)) {
+            // The rows of a memory part are not copied.
+            if let Some(run) = parts.get(index).and_then(|part| part.data.get_run()) {
+                loads.push(async move {
+                    Ok::<_, RunError>((index, run.load_row_sizes(QUERY_READ_OPTIONS).await?))
+                });
+            }
+        }
+        let (sizes, mut batch_bytes) = (BTreeMap::from_iter(try_join_all(loads).await?), 0);
+        let fits_batch = |location: &&RowLocation| {
+            let row_bytes =
+                sizes.get(&location.part_index).map(|get_bytes| get_bytes(location.ordinal));
+            batch_bytes += ROW_OVERHEAD_BYTES + row_bytes.unwrap_or(0) as u64;
+            batch_bytes <= self.max_batch_bytes
+        };
+        Ok(candidates.iter().take_while(fits_batch).count().max(self.min_row_count))
     }
 }

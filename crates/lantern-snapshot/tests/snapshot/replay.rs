@@ -6,7 +6,7 @@ use std::time::Duration;
 use lantern_api::Position;
 use lantern_bucket::FaultProfile;
 use lantern_run::{BulkPatch, RowPatch, TenantSchema};
-use lantern_snapshot::{Change, Effect, Snapshot};
+use lantern_snapshot::{Change, Effect, RowLocation, Snapshot};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -115,4 +115,23 @@ async fn bulk_patches_and_schema_changes_share_their_round_trips() {
         assert_eq!(read_fields(&snapshot, 5000).await, json!({"n": 5}));
         assert_eq!(snapshot.get_row_count(), 130_000);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_rows_among_small_ones_do_not_enlarge_a_batch() {
+    let (fixture, large_fields) = (Fixture::new(), json!({"a": "x".repeat(100_000)}).to_string());
+    let get_fields = |number| if (9000..9800).contains(&number) { &large_fields[..] } else { "{}" };
+    let rows = (0..100_000).map(|number| put_row(&format!("{number:06}"), get_fields(number)));
+    let snapshot = commit(&fixture.create_snapshot(), rows.collect()).await;
+    let snapshot = fixture.compact(&snapshot, 0).await;
+    let locations = (0..20_000).map(|ordinal| RowLocation { part_index: 0, ordinal });
+    let mut reader = snapshot.create_row_reader(locations, &[]);
+    let (mut ids, mut batch_count) = (Vec::new(), 0);
+    while let Some(batch) = reader.read_batch().await.unwrap() {
+        let batch_bytes: usize = batch.iter().map(|(_, row)| row.get_byte_count()).sum();
+        assert!(batch_bytes <= 32 << 20, "{batch_bytes}");
+        ids.extend(batch.iter().map(|(_, row)| row.id.parse::<u32>().unwrap()));
+        batch_count += 1;
+    }
+    assert!(ids.into_iter().eq(0..20_000) && batch_count < 20, "{batch_count} batches");
 }
