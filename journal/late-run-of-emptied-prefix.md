@@ -4,7 +4,10 @@
 
 **Cause.** Any object under `runs/<name>/` counts as evidence of a lost manifest, and a run does not name its database.
 
-**Not fixed.** That needs the database id in runs or their keys, a format change that also affects backups and restores. It was not tried, for lack of time.
-Ignoring such a run would hide the real loss of a manifest.
+**Not fixed.** One attempt put a hash of the database's id into each run's key. A run with another hash was no evidence, unless it was older than `cluster/id`, since a copied bucket gets a new id and
+keeps its runs. It first broke eight tests of copies, which relied on the shape of keys. With that corrected, the expected failure and all simulated tests passed.
+
+It was undone in review. It changes every key, and lets a hash and modification times of whole seconds decide that a run proves nothing. If they are wrong, as after a copy of the bucket by another tool, the real
+loss of a manifest goes undetected, while this bug gives an error and loses nothing. A late blob would also have kept the same effect, because every reader computes its key.
 
 **Test.** `late_run_of_an_emptied_prefix_leaves_its_name_usable` is an expected failure. It first passes without the late run.
