@@ -2,33 +2,13 @@
 //!
 //! The rules for requests do not apply to them, since an earlier version accepted more field names.
 
-use serde::{Deserialize, Deserializer, de::Error as _};
-use serde_json::{Error, Result, Value, from_value, json, value::RawValue};
+use serde::{Deserializer, de::Error as _};
+use serde_json::{Error, Result, Value, from_value, json};
 
 use crate::{
     ELEMENT_PATH, Fields, Filter, Operation, Reachable, TraversalStep, deserialize_verbatim,
     filter::{is_valid_path, parse_operator},
-    limits::MAX_JSON_DEPTH,
-    parse_json, split_json_array, split_json_object,
 };
-
-/// Earlier versions stored the normal form, which takes up to three levels for one of a request.
-const MAX_STORED_DEPTH: usize = 3 * MAX_JSON_DEPTH;
-
-/// Parses valid JSON, and splits up to `max_depth` outer levels if it exceeds the parser's depth.
-fn parse_deep_json(text: &str, max_depth: usize) -> Result<Value> {
-    let error = match parse_json(text.as_bytes()) {
-        Err(error) if max_depth > 0 => error,
-        result => return result,
-    };
-    let parse_member = |text| parse_deep_json(text, max_depth - 1);
-    match split_json_array(text) {
-        Some(elements) => elements.into_iter().map(parse_member).collect(),
-        None => (split_json_object(text.as_bytes()).ok_or(error)?.into_iter())
-            .map(|(name, text)| Ok((name, parse_member(text)?)))
-            .collect(),
-    }
-}
 
 fn parse_list<T>(value: Value, parse_member: fn(Value) -> Result<T>) -> Result<Vec<T>> {
     let Value::Array(members) = value else { return Err(Error::custom("expected a list")) };
@@ -81,8 +61,7 @@ fn parse_step(mut value: Value) -> Result<TraversalStep> {
 pub(crate) fn deserialize_stored_operation<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> std::result::Result<Operation, D::Error> {
-    let text = Box::<RawValue>::deserialize(deserializer)?;
-    let mut value = parse_deep_json(text.get(), MAX_STORED_DEPTH).map_err(D::Error::custom)?;
+    let mut value: Value = deserialize_verbatim(deserializer)?;
     let filter = take_filter(&mut value, "filter").map_err(D::Error::custom)?;
     let mut operation = from_value(value).map_err(D::Error::custom)?;
     match (&mut operation, filter) {
