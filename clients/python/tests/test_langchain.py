@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import time
 import urllib.request
 
@@ -357,6 +358,41 @@ def test_store_that_declares_the_field_of_stored_rows_searches_them_once_they_ar
         assert time.monotonic() < deadline
         time.sleep(0.02)
     assert [document.id for document in store.similarity_search("log")] == ["a"]
+
+
+@contextlib.contextmanager
+def open_overtaken_store(cluster, tenant, run_other_load):
+    """Yields a store with the documents `a` and `b`, each of whose commits follows `run_other_load()`."""
+    LanternVectorStore(tenant, TableEmbeddings()).add_texts(["log", "log"], ids=["a", "b"])
+    tenant.load([], edges=[{"source": "a", "label": "cites", "target": "old"}])
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        proxy.is_delayed = lambda body: not run_other_load()
+        yield LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings())
+
+
+@pytest.mark.parametrize("arguments", [{"ids": ["a", "b"]}, {"filter": {"text": "log"}}], ids=["ids", "filter"])
+@pytest.mark.parametrize("writes_row", [False, True])
+def test_deletion_completes_although_other_loads_overtake_it(cluster, tenant, arguments, writes_row):
+    def run_other_load():
+        rows = [{"id": "a", "text": "log"}] * writes_row
+        return tenant.load(rows, edges=[{"source": "c", "label": "cites", "target": "d"}])
+
+    with open_overtaken_store(cluster, tenant, run_other_load) as store:
+        store.delete(**arguments)
+    rows, edges = tenant.query({"type": "scan"}, {"type": "edges"}, linearizable=True)["results"]
+    assert [row["id"] for row in rows["rows"]] == ["a"] * writes_row
+    # The filter never matches a row that a later load has replaced.
+    keeps_edge = writes_row and "filter" in arguments
+    assert [edge["target"] for edge in edges["edges"]] == ["old"] * keeps_edge + ["d"]
+
+
+def test_deletion_fails_while_other_loads_keep_adding_edges_of_its_row(cluster, tenant):
+    def run_other_load():
+        return tenant.load([], edges=[{"source": "a", "label": "cites", "target": "d"}])
+
+    with open_overtaken_store(cluster, tenant, run_other_load) as store, pytest.raises(RefusedError, match="ticket"):
+        store.delete(["a"])
+    assert tenant.describe()["row_count"] == 2
 
 
 def test_delete_with_a_filter_removes_documents_without_a_vector(tenant):

@@ -7,6 +7,8 @@ import type { Transaction } from "./transaction.js";
 
 /** The errors of `resolve` after which the request id can no longer commit. */
 const FINAL_ERROR_CODES = ["tenant_not_found", "request_expired"];
+/** A commit fails at this refusal of its ticket. The owner admits it earlier, unless newer loads keep overlapping it. */
+const MAX_REFUSAL_COUNT = 32;
 
 /** A commit of a failed load. Other URLs may belong to its database or to another, so each resolves it once. */
 interface UnresolvedCommit {
@@ -67,7 +69,7 @@ export class LoadCommits {
   }
 
   async #commitWithTicket(transaction: Transaction): Promise<void> {
-    for (;;) {
+    for (let refusalCount = 1; ; refusalCount++) {
       const sentTicket = this.#loadTicket;
       transaction.generation = { ...this.generation, load_ticket: sentTicket };
       try {
@@ -75,7 +77,7 @@ export class LoadCommits {
         return;
       } catch (error) {
         const validTicket = error instanceof LanternError && error.details.load_ticket;
-        if (!sentTicket || typeof validTicket !== "string") throw error;
+        if (!sentTicket || typeof validTicket !== "string" || refusalCount >= MAX_REFUSAL_COUNT) throw error;
         this.#loadTicket = validTicket;
       }
     }

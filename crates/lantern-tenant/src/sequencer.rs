@@ -32,7 +32,8 @@ use lantern_threshold::Threshold;
 
 use self::append_gate::{AppendGate, ExclusiveGuard};
 use self::indexing::Indexing;
-use self::load_fence::{LOAD_TICKET_WRITE_VERSION, LoadFence, omit_operations};
+use self::load_fence::{LOAD_TICKET_WRITE_VERSION, LoadFence};
+use self::load_writes::{SupersededKeys, omit_keys};
 use self::revalidation::{
     MAX_EXCLUSIVE_RECORD_BYTES, MIN_REVALIDATED_EVALUATION_TIME, advance_reads,
 };
@@ -320,8 +321,8 @@ impl Sequencer {
         }
         let mut exclusive_guard = None;
         let (mut conflict_count, mut is_after_checkpoint) = (0, false);
-        // The operations that later loads have superseded, and the request without them.
-        let (mut omitted_indexes, mut reduced_request) = (Vec::new(), None);
+        // The keys that later loads have superseded, and the request without its writes of them.
+        let (mut omitted_keys, mut reduced_request) = (SupersededKeys::new(), None);
         let complete_request = request;
         loop {
             let request = reduced_request.as_ref().or(complete_request);
@@ -395,8 +396,8 @@ impl Sequencer {
                     .transpose()
                     .inspect_err(|_| state.refund_commit(runtime))?;
                     match admission {
-                        Some(admission) if admission.superseded_indexes != omitted_indexes => {
-                            omitted_indexes = admission.superseded_indexes;
+                        Some(admission) if admission.superseded_keys != omitted_keys => {
+                            omitted_keys = admission.superseded_keys;
                         }
                         _ => {
                             let position = self.append_record(&mut state, record, Some(key))?;
@@ -428,7 +429,7 @@ impl Sequencer {
             }
             drop(reads);
             reduced_request =
-                complete_request.and_then(|request| omit_operations(request, &omitted_indexes));
+                complete_request.and_then(|request| omit_keys(request, &omitted_keys));
         }
     }
 

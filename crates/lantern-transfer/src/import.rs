@@ -27,6 +27,9 @@ use crate::{
 };
 
 const PROGRESS_STEP_COUNT: f64 = 10_000.0;
+/// A commit fails at this refusal of its ticket. The owner admits it earlier, unless newer loads keep
+/// overlapping it.
+const MAX_REFUSAL_COUNT: usize = 32;
 
 /// Loads files into `tenant`, which is created if it is missing. Of two records with one id, the
 /// later wins. Each commit is atomic; the import as a whole is not.
@@ -308,7 +311,7 @@ async fn commit_batch(
         return Ok((batch, false));
     }
     reuse_legacy_ids(&tenant, &retries, &mut batch).await?;
-    let mut has_unknown_attempt = false;
+    let (mut refusal_count, mut has_unknown_attempt) = (0, false);
     loop {
         let sent_ticket = load_ticket.get_ticket();
         let body = batch.encode_body(&request.format_id(), sent_ticket.as_deref());
@@ -324,8 +327,9 @@ async fn commit_batch(
             }
             Err(lantern_client::Error::Api(ref error))
                 if let Some(Value::String(valid_ticket)) = error.details.get("load_ticket")
-                    && sent_ticket.is_some() =>
+                    && refusal_count + 1 < MAX_REFUSAL_COUNT =>
             {
+                refusal_count += 1;
                 load_ticket.renew_ticket(valid_ticket);
                 has_unknown_attempt = error.outcome == Outcome::Unknown;
             }

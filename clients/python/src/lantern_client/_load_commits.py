@@ -1,5 +1,6 @@
 """Keeps the commits of a load in one generation of the tenant, and those of a failed load from arriving late."""
 
+import itertools
 import threading
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -14,6 +15,8 @@ if TYPE_CHECKING:
 
 # The errors of `resolve` after which the request id can no longer commit.
 FINAL_ERROR_CODES = ("tenant_not_found", "request_expired")
+# A commit fails at this refusal of its ticket. The owner admits it earlier, unless newer loads keep overlapping it.
+MAX_REFUSAL_COUNT = 32
 
 
 class UnresolvedCommit(NamedTuple):
@@ -84,24 +87,24 @@ def is_generation_error(error: Exception) -> bool:
 
 
 def commit_batch(tenant: "Tenant", commits: LoadCommits, transaction: Transaction) -> None:
-    while True:
+    for refusal_count in itertools.count(1):
         transaction._load_ticket = commits.load_ticket
         try:
             tenant.commit(transaction)
             return
         except LanternError as error:
-            if not commits.renew_ticket(transaction, error):
+            if refusal_count >= MAX_REFUSAL_COUNT or not commits.renew_ticket(transaction, error):
                 raise
 
 
 async def commit_batch_async(tenant: "AsyncTenant", commits: LoadCommits, transaction: Transaction) -> None:
-    while True:
+    for refusal_count in itertools.count(1):
         transaction._load_ticket = commits.load_ticket
         try:
             await tenant.commit(transaction)
             return
         except LanternError as error:
-            if not commits.renew_ticket(transaction, error):
+            if refusal_count >= MAX_REFUSAL_COUNT or not commits.renew_ticket(transaction, error):
                 raise
 
 

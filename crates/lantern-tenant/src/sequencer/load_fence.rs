@@ -6,13 +6,13 @@
 //!
 //! A stream of short loads would refuse a slow commit forever. So once a commit is *starved*, the
 //! fence records what later tickets write, and admits the commits that do not overlap that. A starved
-//! commit that overlaps is admitted without those upserts, as if it had preceded the later loads.
+//! commit that overlaps is admitted without those writes, as if it had preceded the later loads.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use lantern_api::{ApiError, CommitRequest, Epoch, ErrorCode, Outcome, abbreviate_text};
 
-use super::load_writes::{LoadWrites, is_upsert};
+use super::load_writes::{LoadWrites, SupersededKeys, can_omit_keys};
 
 /// Nodes of earlier versions reject a commit that has a ticket.
 pub(super) const LOAD_TICKET_WRITE_VERSION: u8 = 4;
@@ -43,8 +43,8 @@ struct RefusedCommit {
 #[derive(Debug)]
 pub(super) struct Admission {
     pub number: u64,
-    /// The operations that the commit must omit, in ascending order.
-    pub superseded_indexes: Vec<usize>,
+    /// The keys whose writes the commit must omit.
+    pub superseded_keys: SupersededKeys,
 }
 
 impl LoadFence {
@@ -70,12 +70,12 @@ impl LoadFence {
             .filter(|number| *number <= self.last_issued_number);
         let valid_ticket = match number {
             Some(number) if number >= self.last_used_number => {
-                return Ok(Admission { number, superseded_indexes: Vec::new() });
+                return Ok(Admission { number, superseded_keys: SupersededKeys::new() });
             }
             Some(number) => {
                 self.last_overtaken_time = now;
                 match self.check_overtaken_commit(number, request) {
-                    Ok(superseded_indexes) => return Ok(Admission { number, superseded_indexes }),
+                    Ok(superseded_keys) => return Ok(Admission { number, superseded_keys }),
                     Err(valid_number) => {
                         self.record_refusal(&request.request_id);
                         format!("{epoch}.{valid_number}")
@@ -107,13 +107,13 @@ impl LoadFence {
         }
     }
 
-    /// Returns the superseded operations, or else the ticket number for the refusal. That is never a
+    /// Returns the superseded keys, or else the ticket number for the refusal. That is never a
     /// new one, with which two running loads would keep refusing each other.
     fn check_overtaken_commit(
         &self,
         number: u64,
         request: &CommitRequest,
-    ) -> Result<Vec<usize>, u64> {
+    ) -> Result<SupersededKeys, u64> {
         let writes = self.writes.as_ref().ok_or(self.last_used_number)?;
         // With an older ticket, the commit may have been built after the writes that overlap it.
         let is_starved = self.refused_commits.get(&request.request_id).is_some_and(|commit| {
@@ -125,13 +125,8 @@ impl LoadFence {
         if number < writes.get_base_number() {
             return Err(writes.get_base_number());
         }
-        let may_omit_upserts = || {
-            is_starved
-                && request.preconditions.is_empty()
-                && request.operations.iter().all(is_upsert)
-        };
-        (writes.find_superseded_operations(number, &request.operations))
-            .filter(|indexes| indexes.is_empty() || may_omit_upserts())
+        (writes.find_superseded_keys(number, &request.operations))
+            .filter(|keys| keys.is_empty() || (is_starved && can_omit_keys(request)))
             .ok_or(self.last_used_number)
     }
 
@@ -150,23 +145,11 @@ impl LoadFence {
     }
 }
 
-/// Returns `request` without the operations at the ascending `indexes`, unless there are none.
-pub(super) fn omit_operations(request: &CommitRequest, indexes: &[usize]) -> Option<CommitRequest> {
-    (!indexes.is_empty()).then(|| CommitRequest {
-        request_id: request.request_id.clone(),
-        operations: (request.operations.iter().enumerate())
-            .filter(|(index, _)| indexes.binary_search(index).is_err())
-            .map(|(_, operation)| operation.clone())
-            .collect(),
-        ..CommitRequest::default()
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use serde_json::{Value, json};
 
-    use super::*;
+    use super::{super::load_writes::omit_keys, *};
 
     const EPOCH: Epoch = Epoch(2);
 
@@ -178,7 +161,7 @@ mod tests {
         create_request(request_id, ids.iter().map(|id| json!({"op": "upsert", "id": id})).collect())
     }
 
-    /// Returns the superseded operations, or else the ticket of the refusal.
+    /// Returns the indexes of the omitted or changed operations, or else the ticket of the refusal.
     fn send_commit(
         fence: &mut LoadFence,
         ticket: &str,
@@ -186,9 +169,13 @@ mod tests {
     ) -> Result<Vec<usize>, String> {
         let admission = (fence.check_ticket(ticket, request, EPOCH, Duration::ZERO))
             .map_err(|error| error.details["load_ticket"].as_str().unwrap().to_owned())?;
-        let reduced_request = omit_operations(request, &admission.superseded_indexes);
+        let reduced_request = omit_keys(request, &admission.superseded_keys);
         fence.record_commit(admission.number, reduced_request.as_ref().unwrap_or(request));
-        Ok(admission.superseded_indexes)
+        let applied_operations = &reduced_request.as_ref().unwrap_or(request).operations;
+        let is_changed = |index: &usize| {
+            reduced_request.is_some() && !applied_operations.contains(&request.operations[*index])
+        };
+        Ok((0..request.operations.len()).filter(is_changed).collect())
     }
 
     fn use_ticket(fence: &mut LoadFence, ticket: &str) -> Result<Vec<usize>, String> {
@@ -275,10 +262,12 @@ mod tests {
             (&upsert, &deletion("b"), false),
             (&upsert, &deletion("c"), true),
             (&upsert, &any_deletion, false),
-            (&deletion("b"), &upsert, false),
+            (&deletion("b"), &deletion("b"), false),
             (&deletion("c"), &upsert, true),
             (&any_deletion, &upsert, false),
             (&deletion("c"), &create_request("edge", json!([edge])), false),
+            (&deletion("d"), &create_request("edge", json!([edge])), false),
+            (&deletion("b"), &create_request("edge", json!([edge])), true),
         ] {
             let mut fence = LoadFence::default();
             let ticket = starve_commit(&mut fence, request).pop().unwrap();

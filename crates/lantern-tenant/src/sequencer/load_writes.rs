@@ -1,12 +1,18 @@
 //! The rows and edges that loads have written with recent tickets.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
-use lantern_api::{Condition, DeleteWhere, Filter, ID_FIELD, Operation, PatchWhere};
+use lantern_api::{
+    CommitRequest, Condition, Delete, DeleteEdges, DeleteWhere, EdgeDeletion, Filter, ID_FIELD,
+    Operation, PatchWhere,
+};
 use twox_hash::XxHash3_128;
 
 /// About 8 MB. Beyond this, the writes of the earlier tickets are forgotten.
 const MAX_KEY_COUNT: usize = 100_000;
+
+/// The hashes of the rows and edges that later tickets have replaced.
+pub(super) type SupersededKeys = BTreeSet<u128>;
 
 #[derive(Clone, Copy)]
 struct LoadWrite {
@@ -18,15 +24,13 @@ struct LoadWrite {
 pub(super) struct LoadWrites {
     /// `writes` covers every commit with a higher ticket number.
     base_number: u64,
-    /// By the hash of its key, the write with the highest ticket number.
+    /// By the hash of a row, an edge or an edge's end, the write with the highest ticket number.
     writes: HashMap<u128, LoadWrite>,
-    /// The highest ticket number that has written an edge, which the deletion of a row may remove.
-    edge_number: u64,
 }
 
 impl LoadWrites {
     pub fn new(base_number: u64) -> Self {
-        Self { base_number, writes: HashMap::new(), edge_number: 0 }
+        Self { base_number, writes: HashMap::new() }
     }
 
     pub fn get_base_number(&self) -> u64 {
@@ -39,17 +43,17 @@ impl LoadWrites {
                 return;
             }
             let keys = list_keys(operation);
-            let Some(keys) = keys.filter(|keys| self.writes.len() + keys.len() <= MAX_KEY_COUNT)
+            let Some(mut keys) =
+                keys.filter(|keys| self.writes.len() + keys.len() <= MAX_KEY_COUNT)
             else {
                 self.base_number = ticket_number;
                 self.writes.retain(|_, write| write.ticket_number > ticket_number);
                 return;
             };
-            if matches!(operation, Operation::UpsertEdge(_)) {
-                self.edge_number = self.edge_number.max(ticket_number);
+            if let Operation::UpsertEdge(edge) = operation {
+                keys.extend([hash_edge_end(&edge.source), hash_edge_end(&edge.target)]);
             }
-            let is_replacement = is_upsert(operation) || matches!(operation, Operation::Delete(_));
-            let write = LoadWrite { ticket_number, is_replacement };
+            let write = LoadWrite { ticket_number, is_replacement: is_replacement(operation) };
             for key in keys {
                 let latest_write = self.writes.entry(key).or_insert(write);
                 if latest_write.ticket_number <= ticket_number {
@@ -59,56 +63,119 @@ impl LoadWrites {
         }
     }
 
-    /// Returns the indexes of the upserts whose row or edge a later ticket has replaced. Returns
-    /// `None` if `operations` may overlap the write of a later ticket in another way.
-    pub fn find_superseded_operations(
+    /// Returns `None` if `operations` may overlap the write of a later ticket in another way.
+    pub fn find_superseded_keys(
         &self,
         ticket_number: u64,
         operations: &[Operation],
-    ) -> Option<Vec<usize>> {
-        let mut indexes = Vec::new();
-        for (index, operation) in operations.iter().enumerate() {
-            let is_deletion = matches!(operation, Operation::Delete(_) | Operation::DeleteWhere(_));
-            if is_deletion && self.edge_number > ticket_number {
+    ) -> Option<SupersededKeys> {
+        let find_later_write =
+            |key| self.writes.get(&key).filter(|write| write.ticket_number > ticket_number);
+        let mut superseded_keys = SupersededKeys::new();
+        for operation in operations {
+            if let Operation::Delete(Delete { edges, .. })
+            | Operation::DeleteWhere(DeleteWhere { edges, .. }) = operation
+                && *edges != EdgeDeletion::None
+                && list_row_ids(operation)?
+                    .iter()
+                    .any(|id| find_later_write(hash_edge_end(id)).is_some())
+            {
                 return None;
             }
-            for write in list_keys(operation)?.iter().filter_map(|key| self.writes.get(key)) {
-                if write.ticket_number > ticket_number {
-                    indexes.push((write.is_replacement && is_upsert(operation)).then_some(index)?);
+            for key in list_keys(operation)? {
+                if let Some(write) = find_later_write(key) {
+                    superseded_keys.insert(write.is_replacement.then_some(key)?);
                 }
             }
         }
-        Some(indexes)
+        Some(superseded_keys)
     }
 }
 
-pub(super) fn is_upsert(operation: &Operation) -> bool {
-    matches!(operation, Operation::Upsert(_) | Operation::UpsertEdge(_))
+/// Returns whether the other effects of `request` are the same without its writes of some keys.
+pub(super) fn can_omit_keys(request: &CommitRequest) -> bool {
+    request.preconditions.is_empty()
+        && (request.operations.iter()).all(|operation| {
+            is_replacement(operation) || matches!(operation, Operation::DeleteWhere(_))
+        })
+}
+
+/// Returns `request` without its writes of `keys`, unless there are none. Requires [`can_omit_keys`].
+pub(super) fn omit_keys(request: &CommitRequest, keys: &SupersededKeys) -> Option<CommitRequest> {
+    if keys.is_empty() {
+        return None;
+    }
+    let mut operations = Vec::new();
+    for operation in &request.operations {
+        match operation {
+            _ if !list_keys(operation).iter().flatten().any(|key| keys.contains(key)) => {
+                operations.push(operation.clone());
+            }
+            // The later write has kept the edges of the row.
+            Operation::Delete(Delete { id, edges }) => {
+                if *edges != EdgeDeletion::None {
+                    operations.push(
+                        DeleteEdges { source: Some(id.clone()), ..Default::default() }.into(),
+                    );
+                }
+                if *edges == EdgeDeletion::All {
+                    operations.push(
+                        DeleteEdges { target: Some(id.clone()), ..Default::default() }.into(),
+                    );
+                }
+            }
+            Operation::DeleteWhere(deletion) => {
+                let ids = (list_row_ids(operation).into_iter().flatten())
+                    .filter(|id| keys.contains(&hash_key(&[id])));
+                let condition = Condition::In(ids.map(Into::into).collect());
+                let exclusion =
+                    Filter::Not(Filter::Field { path: ID_FIELD.into(), condition }.into());
+                let filter = Filter::And(vec![deletion.filter.clone(), exclusion]);
+                operations.push(DeleteWhere { filter, ..*deletion }.into());
+            }
+            _ => {}
+        }
+    }
+    Some(CommitRequest { request_id: request.request_id.clone(), operations, ..Default::default() })
+}
+
+fn is_replacement(operation: &Operation) -> bool {
+    matches!(operation, Operation::Upsert(_) | Operation::UpsertEdge(_) | Operation::Delete(_))
 }
 
 /// Returns the hashes of the rows or of the edge that `operation` names, unless it may write any.
 fn list_keys(operation: &Operation) -> Option<Vec<u128>> {
     match operation {
-        Operation::Upsert(row) => Some(vec![hash_key(&[&row.id])]),
-        Operation::Patch(row) => Some(vec![hash_key(&[&row.id])]),
-        Operation::Delete(row) => Some(vec![hash_key(&[&row.id])]),
         Operation::UpsertEdge(edge) => {
             Some(vec![hash_key(&[&edge.source, &edge.label, &edge.target])])
         }
-        Operation::PatchWhere(PatchWhere { filter, .. })
-        | Operation::DeleteWhere(DeleteWhere { filter, .. }) => list_filter_keys(filter),
-        Operation::DeleteEdges(_) => None,
+        _ => Some(list_row_ids(operation)?.into_iter().map(|id| hash_key(&[id])).collect()),
     }
 }
 
-fn list_filter_keys(filter: &Filter) -> Option<Vec<u128>> {
+fn list_row_ids(operation: &Operation) -> Option<Vec<&str>> {
+    match operation {
+        Operation::Upsert(row) => Some(vec![&row.id]),
+        Operation::Patch(row) => Some(vec![&row.id]),
+        Operation::Delete(row) => Some(vec![&row.id]),
+        Operation::PatchWhere(PatchWhere { filter, .. })
+        | Operation::DeleteWhere(DeleteWhere { filter, .. }) => list_filter_ids(filter),
+        Operation::UpsertEdge(_) | Operation::DeleteEdges(_) => None,
+    }
+}
+
+fn list_filter_ids(filter: &Filter) -> Option<Vec<&str>> {
     match filter {
-        Filter::And(members) => members.iter().find_map(list_filter_keys),
+        Filter::And(members) => members.iter().find_map(list_filter_ids),
         Filter::Field { path, condition: Condition::In(ids) } if path == ID_FIELD => {
-            ids.iter().map(|id| Some(hash_key(&[id.as_str()?]))).collect()
+            ids.iter().map(|id| id.as_str()).collect()
         }
         _ => None,
     }
+}
+
+fn hash_edge_end(id: &str) -> u128 {
+    hash_key(&[id, ""])
 }
 
 /// The byte 0xFF does not occur in UTF-8.
