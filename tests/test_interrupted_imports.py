@@ -122,6 +122,25 @@ def test_import_is_resumed_only_with_all_its_edges(importer, tenant, is_deleted)
         importer.run_import(*arguments)
 
 
+def test_resumption_reads_each_edge_once(importer, tenant):
+    """Each batch has all sources and all targets, but a tenth of the edges."""
+    pairs = ((source, (source + offset) % 200) for offset in range(200) for source in range(200))
+    edges = ({"source": source, "label": "cites", "target": target} for source, target in pairs)
+    (importer.directory / "edges.jsonl").write_text("\n".join(map(json.dumps, edges)))
+    arguments = "--concurrency=1", "edges.jsonl", "rows.jsonl"
+    importer.interrupt_import(*arguments)
+    forward_request, edge_counts = importer.proxy.forward_request, []
+
+    def count_edges(*request):
+        status, body = forward_request(*request)
+        edge_counts.append(body.count(b'"cites"'))
+        return status, body
+
+    importer.proxy.forward_request = count_edges
+    importer.run_import(*arguments)
+    assert sum(edge_counts) == tenant.get_usage()["edge_count"] == 40_000
+
+
 def test_import_is_not_resumed_if_a_schema_change_alters_its_batches(importer, tenant):
     with (importer.directory / "rows.jsonl").open("a") as file:
         file.write('\n{"id": "last", "w": [1, 2]}')

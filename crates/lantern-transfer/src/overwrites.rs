@@ -13,7 +13,7 @@ use crate::{
     resumption::BatchRequest,
     source::Dataset,
     state_file::ImportState,
-    stored_records::{RecordChange, find_record_changes},
+    stored_records::{CommittedEdges, RecordChange, find_row_changes},
 };
 
 const CONCURRENT_BATCH_COUNT: usize = 8;
@@ -29,25 +29,27 @@ pub(crate) async fn find_record_change(
     let check_batch = |(index, mut batch): (usize, Batch)| async move {
         let mut request = BatchRequest::new(&state.import_id, index);
         let Some(position) = request.find_commit(tenant).await? else { return Ok(None) };
-        let changes = find_record_changes(tenant, retries, &mut batch, position).await?;
-        anyhow::Ok(Some(batch.key_hashes.into_iter().zip(changes)))
+        find_row_changes(tenant, retries, &mut batch, position).await.map(Some)
     };
     let batches = read_batches(dataset.clone()).enumerate();
     let mut results = pin!(batches.map(check_batch).buffered(CONCURRENT_BATCH_COUNT));
     let (mut changes, mut uncommitted_count) = (HashMap::new(), 0);
+    let mut committed_edges = CommittedEdges::default();
     while uncommitted_count < state.concurrency
         && let Some(records) = results.try_next().await?
     {
         uncommitted_count += usize::from(records.is_none());
         // The last committed record of a key decides.
-        for (key_hash, change) in records.into_iter().flatten() {
+        let (row_changes, edges) = records.unwrap_or_default();
+        edges.into_iter().for_each(|edge| committed_edges.add_edge(edge));
+        for (key_hash, change) in row_changes {
             match change {
                 Some(change) => changes.insert(key_hash, change),
                 None => changes.remove(&key_hash),
             };
         }
     }
-    Ok(changes.into_values().max())
+    Ok(changes.into_values().max().max(committed_edges.find_change(tenant, retries).await?))
 }
 
 /// Returns the batches that an import commits, which end at the first error that stops it.

@@ -1,15 +1,18 @@
 //! Looks up the records of a batch in the tenant.
 
-use std::collections::HashMap;
+use std::{
+    collections::{BTreeSet, HashMap},
+    hash::{BuildHasher, RandomState},
+};
 
 use anyhow::{Context, Result};
 use lantern_api::{
-    EdgesQuery, Fields, GetQuery, NodeSet, Operation, Position, QueryRequest,
+    EdgesQuery, GetQuery, NodeSet, Operation, Position, QueryRequest, UpsertEdge,
     limits::MAX_RESULT_COUNT,
 };
 use lantern_client::{Error, TenantClient};
 
-use crate::{batch::Batch, overload::OverloadRetries};
+use crate::{batch::Batch, overload::OverloadRetries, source::MAX_CHUNK_RECORD_COUNT};
 
 /// Makes `batch` overwrite the rows that an earlier release has imported from its records.
 pub(crate) async fn reuse_legacy_ids(
@@ -31,68 +34,86 @@ pub(crate) enum RecordChange {
     Deleted,
 }
 
-/// Returns, for each record of `batch`, how it has changed since the commit at `position` wrote it.
-/// Edges have no version, so their fields decide.
-pub(crate) async fn find_record_changes(
+/// Returns, for each row of `batch`, its key hash and how it has changed since the commit at
+/// `position` wrote it, and also the edges of `batch`.
+pub(crate) async fn find_row_changes(
     tenant: &TenantClient,
     retries: &OverloadRetries,
     batch: &mut Batch,
     position: Position,
-) -> Result<Vec<Option<RecordChange>>> {
+) -> Result<(Vec<(u64, Option<RecordChange>)>, Vec<UpsertEdge>)> {
     reuse_legacy_ids(tenant, retries, batch).await?;
-    let operations = batch.decode_operations()?;
-    let (mut ids, mut sources, mut targets) = (Vec::new(), Vec::new(), Vec::new());
-    for operation in &operations {
-        if let Operation::Upsert(row) = operation {
-            ids.push(row.id.clone());
-        } else if let Operation::UpsertEdge(edge) = operation {
-            sources.push(edge.source.clone());
-            targets.push(edge.target.clone());
+    let (mut ids, mut key_hashes, mut edges) = (Vec::new(), Vec::new(), Vec::new());
+    for (operation, key_hash) in batch.decode_operations()?.into_iter().zip(&batch.key_hashes) {
+        match operation {
+            Operation::Upsert(row) => {
+                ids.push(row.id);
+                key_hashes.push(*key_hash);
+            }
+            Operation::UpsertEdge(edge) => edges.push(edge),
+            _ => {}
         }
     }
     let versions = read_versions(tenant, retries, &ids).await?;
-    let edges = retries
-        .repeat_call(tenant, || read_edges(tenant, sources.clone(), targets.clone()))
-        .await?;
-    let find_change = |operation| {
-        let is_intact = match operation {
-            Operation::Upsert(row) => versions.get(&row.id).map(|version| *version == position),
-            Operation::UpsertEdge(edge) => (edges.get(&[edge.source, edge.label, edge.target]))
-                .map(|fields| *fields == edge.fields),
-            _ => Some(true),
-        };
-        match is_intact {
-            Some(is_intact) => (!is_intact).then_some(RecordChange::Overwritten),
-            None => Some(RecordChange::Deleted),
-        }
-    };
-    Ok(operations.into_iter().map(find_change).collect())
+    let changes = ids.iter().map(|id| match versions.get(id) {
+        Some(version) => (*version != position).then_some(RecordChange::Overwritten),
+        None => Some(RecordChange::Deleted),
+    });
+    Ok((key_hashes.into_iter().zip(changes).collect(), edges))
 }
 
-/// Returns the fields of the edges from `sources` to `targets`, by source, label and target.
-async fn read_edges(
-    tenant: &TenantClient,
-    sources: Vec<String>,
-    targets: Vec<String>,
-) -> Result<HashMap<[String; 3], Fields>, Error> {
-    let mut edges = HashMap::new();
-    if sources.is_empty() {
-        return Ok(edges);
+/// The edges that an import has committed. They have no version, so their fields decide.
+#[derive(Default)]
+pub(crate) struct CommittedEdges {
+    sources: BTreeSet<String>,
+    /// By the hash of an edge's key, that of its fields.
+    field_hashes: HashMap<u64, u64>,
+    hasher: RandomState,
+}
+
+impl CommittedEdges {
+    /// Replaces an earlier edge with that key.
+    pub(crate) fn add_edge(&mut self, UpsertEdge { source, label, target, fields }: UpsertEdge) {
+        let key_hash = self.hasher.hash_one([&source, &label, &target]);
+        self.field_hashes.insert(key_hash, self.hasher.hash_one(fields));
+        self.sources.insert(source);
     }
-    let query = EdgesQuery {
-        source: Some(NodeSet::Ids(sources)),
-        target: Some(NodeSet::Ids(targets)),
-        limit: Some(MAX_RESULT_COUNT),
-        ..Default::default()
-    };
-    let mut pages =
-        tenant.query_pages(QueryRequest { queries: vec![query.into()], ..Default::default() });
-    while let Some(page) = pages.read_next_page().await? {
-        for edge in page.edges.into_iter().flatten() {
-            edges.insert([edge.source, edge.label, edge.target], edge.fields);
+
+    /// Reads the edges of each source once. A deletion precedes an overwrite.
+    pub(crate) async fn find_change(
+        mut self,
+        tenant: &TenantClient,
+        retries: &OverloadRetries,
+    ) -> Result<Option<RecordChange>, Error> {
+        let mut change = None;
+        for sources in Vec::from_iter(self.sources).chunks(MAX_CHUNK_RECORD_COUNT) {
+            let mut cursor = None;
+            loop {
+                let query = EdgesQuery {
+                    source: Some(NodeSet::Ids(sources.to_vec())),
+                    limit: Some(MAX_RESULT_COUNT),
+                    cursor,
+                    ..Default::default()
+                };
+                let request = QueryRequest { queries: vec![query.into()], ..Default::default() };
+                let mut response =
+                    retries.repeat_call(tenant, || tenant.query(request.clone())).await?;
+                let page = response.results.pop().unwrap_or_default();
+                for edge in page.edges.into_iter().flatten() {
+                    let key_hash = self.hasher.hash_one([&edge.source, &edge.label, &edge.target]);
+                    let field_hash = self.field_hashes.remove(&key_hash);
+                    if field_hash.is_some_and(|hash| hash != self.hasher.hash_one(&edge.fields)) {
+                        change = Some(RecordChange::Overwritten);
+                    }
+                }
+                cursor = page.next_cursor;
+                if cursor.is_none() {
+                    break;
+                }
+            }
         }
+        Ok(if self.field_hashes.is_empty() { change } else { Some(RecordChange::Deleted) })
     }
-    Ok(edges)
 }
 
 /// Returns the version of each of `ids` that is a row.
