@@ -101,3 +101,11 @@ def test_released_ids_of_delimited_text_are_kept_with_any_flags(run_command, ten
     run_command("import", "--generate-ids", "--id-key=none", *flags.split(), PAPERS_DIRECTORY / name)
     rows = [json.loads(line) for line in run_command("export").splitlines()[1:-1]]
     assert [(row["id"], bool(row["fields"])) for row in rows] == [(row_id, True) for row_id in released_ids]
+
+
+def test_records_that_spell_a_missing_cell_differently_are_separate_rows(run_command, tenant, tmp_path):
+    for directory, cell in [("first", ""), ("second", "NA")]:
+        (tmp_path / directory).mkdir()
+        (tmp_path / directory / "a.csv").write_text(f"name,year\nann,{cell}\n{directory},2024\n")
+    run_command("import", "first", "second", "--generate-ids", "--concurrency=1")
+    assert tenant.describe()["row_count"] == 4

@@ -213,10 +213,7 @@ fn parse_row(
         [] => Record::Flat(fields),
         _ => Record::Converted {
             fields,
-            id_fields: (id_columns.iter().zip(row.iterate_cells()))
-                .filter(|(_, cell)| !cell.bytes.is_empty())
-                .map(|((name, _), cell)| Ok((name.clone(), decode_utf8(cell.bytes)?.into())))
-                .collect::<Result<_>>()?,
+            id_fields: read_id_fields(id_columns, row)?,
             legacy_readings: LegacyReadings {
                 fields: legacy_columns.and_then(|columns| parse_fields(columns, row).ok()),
                 default_fields: Some(parse_default_fields(id_columns, row)?),
@@ -234,6 +231,15 @@ fn parse_fields(columns: &[(String, ColumnType)], row: &Row) -> Result<Fields> {
         }
     }
     Ok(fields)
+}
+
+/// Nests the text of the cells under the empty name, which no column has, so that the id of one
+/// record cannot be the legacy id of another.
+fn read_id_fields(columns: &[(String, ColumnType)], row: &Row) -> Result<Fields> {
+    let cells = (columns.iter().zip(row.iterate_cells()))
+        .filter(|(_, cell)| !cell.bytes.is_empty())
+        .map(|((name, _), cell)| Ok((name.as_str(), decode_utf8(cell.bytes)?)));
+    Ok(Fields::from_iter([(String::new(), cells.collect::<Result<Value>>()?)]))
 }
 
 /// Keeps each list of floats in the form of a declared vector.

@@ -109,10 +109,10 @@ fn write_shard(cluster: &TestCluster, path: &str, content: &str) {
 async fn generated_ids_do_not_depend_on_the_schema_or_the_column_types() {
     let cluster = start_cluster().await;
     for (name, expected_ids) in [
-        ("pandas.csv", ["0233d1c17407a6f5c75780abbb2e4fcf", "7f5b3abe58c21e30ed3adaef1e4a1826"]),
+        ("pandas.csv", ["51328af86cbd358c5efac211fd5813f9", "97bfa2549a2a628452d9d97714c33d2e"]),
         (
             "postgresql.tsv",
-            ["013a4b5b550b5f32c6497d7ca54f3d4f", "0c698f3e3f6d99d6e28c730a039dd58e"],
+            ["3a5a98536471343959b2478e9bb441bb", "6974cd4cb3dcd642ba997c15af52ba50"],
         ),
         (
             "pandas.parquet",
