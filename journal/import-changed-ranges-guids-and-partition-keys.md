@@ -12,3 +12,6 @@ or `target` is a string only in an edge: treating it so everywhere would turn th
 `test_offsets_and_arrays_of_uuids_need_no_column_type` and `test_label_partition_of_rows_has_a_type` cover the ordinary cases.
 
 **Cost.** A `uuid[]` column of PostgreSQL in which every array has one element needs the flag.
+
+**Regressions.** A model tester of the fixes found that `14:00 -0500` needed the flag too, and that an empty `label=` replaced `--label`. Both are as before again:
+`test_offset_without_a_colon_needs_no_column_type` and `test_edge_in_an_empty_label_partition_gets_the_default_label`.

@@ -325,3 +325,16 @@ def test_load_refuses_a_renamed_column_that_has_lost_its_type(run_command, tenan
     with pytest.raises(LoadError, match="of a renamed column"):
         tenant.load(frame.rename(columns={"old": "new"}))
     assert tenant.load(frame.drop(columns="old").assign(title="[draft] Fencing", score=0.5)).row_count == 2
+
+
+def test_offset_without_a_colon_needs_no_column_type(run_command, tmp_path):
+    (tmp_path / "rows.csv").write_text("id,time\na,2026-03-04 14:00 -0500\n")
+    run_command("import", "rows.csv")
+    assert json.loads(run_command("export").splitlines()[1])["fields"] == {"time": "2026-03-04T14:00:00-05:00"}
+
+
+def test_edge_in_an_empty_label_partition_gets_the_default_label(run_command, tmp_path):
+    (tmp_path / "edges/label=").mkdir(parents=True)
+    (tmp_path / "edges/label=/part.jsonl").write_text('{"source": "a", "target": "b"}')
+    run_command("import", "edges", "--label", "cites")
+    assert json.loads(run_command("export").splitlines()[1])["label"] == "cites"

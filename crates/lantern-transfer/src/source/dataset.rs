@@ -194,7 +194,8 @@ impl Dataset {
                         .column_type
                         .iter()
                         .any(|(other, _)| other.eq_ignore_ascii_case(name)))
-                .then(|| text.clone()),
+                .then(|| text.clone())
+                .filter(|text| !text.is_empty()),
                 legacy_value: legacy_type.parse_cell(name, text).unwrap_or_default(),
             })
         };

@@ -82,9 +82,11 @@ impl NumberSpellings {
                 && text.split('.').count() == 3
                 && !text.split('.').map(str::len).eq([2, 2, 4]);
             record_cell(&mut self.version_cell, is_version);
-            let is_time_range = text.rsplit_once('-').is_some_and(|(start, _)| {
+            let is_time_range = text.rsplit_once('-').is_some_and(|(start, end)| {
                 let time = start.trim_end().rsplit(' ').next().unwrap_or_default();
-                has_only_digits(time, b':') && time.split(':').count() == 2
+                // `14:00 -0500` is an offset.
+                let is_offset = start.ends_with(' ') && !end.contains(':');
+                has_only_digits(time, b':') && time.split(':').count() == 2 && !is_offset
             });
             record_cell(&mut self.time_range_cell, is_time_range);
         }
