@@ -57,6 +57,17 @@ function formatId(name: string, value: unknown): string {
   throw new TypeError(`"${name}" must be a string or an integer, but is ${String(value)}`);
 }
 
+/** Returns whether the class of `record` has getters, while it has no own property other than `idField`. */
+function hasOnlyGetters(record: object, idField: string | undefined): boolean {
+  if (Object.keys(record).some((key) => key !== idField)) return false;
+  let prototype = Object.getPrototypeOf(record) as object | null;
+  for (; prototype && prototype !== Object.prototype; prototype = Object.getPrototypeOf(prototype) as object | null) {
+    const descriptors = Object.entries(Object.getOwnPropertyDescriptors(prototype));
+    if (descriptors.some(([name, descriptor]) => name !== "__proto__" && descriptor.get !== undefined)) return true;
+  }
+  return false;
+}
+
 class Batch {
   readonly transaction = new Transaction();
   readonly keys = new Set<string>();
@@ -127,8 +138,8 @@ async function* iterateBatches(
         // The model of an ORM has no own properties for its fields.
         const { toJSON } = record as { toJSON?: unknown };
         const fields = typeof toJSON === "function" ? (toJSON.call(record) as Fields) : record;
-        if (fields === record && Object.keys(record).length === 0 && (record[idField] ?? record.source) !== undefined) {
-          throw new TypeError("it has getters, but no own properties; give it a toJSON method");
+        if (fields === record && hasOnlyGetters(record, kind === "row" ? idField : undefined)) {
+          throw new TypeError("its fields are getters, and not own properties; give it a toJSON method");
         }
         if (kind === "row") batch.addRow({ [idField]: record[idField], ...fields }, idField, vectorFields);
         else batch.addEdge(fields);

@@ -191,7 +191,14 @@ test("a load refuses a record that has only getters", async () => {
       return "a";
     }
   }
-  await assert.rejects(tenant.load([new Chunk()]), /no own properties/);
+  await assert.rejects(tenant.load([new Chunk()]), /not own properties/);
+  class Paper {
+    id = "a";
+    get title() {
+      return "Fencing";
+    }
+  }
+  await assert.rejects(tenant.load([new Paper()]), /not own properties/);
   assert.equal((await tenant.load([Object.assign(new Chunk(), { title: "Fencing" })])).rowCount, 1);
 });
 
