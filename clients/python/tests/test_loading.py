@@ -279,6 +279,14 @@ def test_overtaken_load_precedes_the_later_load_of_its_row(create_client, tenant
     assert b'"replayed":true' in reply
 
 
+def test_error_of_an_overtaken_load_names_its_invalid_row(create_client, tenant, delaying_proxy):
+    tenant.put_schema({"text": {"body": {}}})
+    delaying_proxy.is_delayed = lambda body: not tenant.load([{"id": "a"}])
+    rows = [{"id": "a"}, {"id": "valid"}, {"id": "invalid", "body": 5}]
+    with pytest.raises(LoadError, match=r"operations\[2\].*row 'invalid'"):
+        create_client(delaying_proxy.url).get_tenant(tenant.name).load(rows)
+
+
 def test_only_one_commit_of_an_overtaken_load_is_repeated(create_client, tenant, delaying_proxy):
     attempt_sizes = []
 

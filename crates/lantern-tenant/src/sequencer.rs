@@ -395,14 +395,18 @@ impl Sequencer {
                     }))
                     .transpose()
                     .inspect_err(|_| state.refund_commit(runtime))?;
+                    let is_committed = matches!(outcome, RequestOutcome::Committed { .. });
                     match admission {
-                        Some(admission) if admission.superseded_keys != omitted_keys => {
+                        // An abort writes nothing, and its error has an index of the complete request.
+                        Some(admission)
+                            if is_committed && admission.superseded_keys != omitted_keys =>
+                        {
                             omitted_keys = admission.superseded_keys;
                         }
                         _ => {
                             let position = self.append_record(&mut state, record, Some(key))?;
                             if let Some((admission, request)) = admission.zip(request)
-                                && matches!(outcome, RequestOutcome::Committed { .. })
+                                && is_committed
                             {
                                 self.load_fence.lock().record_commit(admission.number, request);
                             }
