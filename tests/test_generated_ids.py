@@ -109,3 +109,16 @@ def test_records_that_spell_a_missing_cell_differently_are_separate_rows(run_com
         (tmp_path / directory / "a.csv").write_text(f"name,year\nann,{cell}\n{directory},2024\n")
     run_command("import", "first", "second", "--generate-ids", "--concurrency=1")
     assert tenant.describe()["row_count"] == 4
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a legacy id depends on the types of its file")
+def test_released_id_survives_an_appended_record_that_changes_a_column_type(run_command, tenant, tmp_path):
+    tenant.put_schema()
+    tenant.load([{"id": "f1b7cb8a4d82730064ccb64619405581"}])
+    (tmp_path / "log.csv").write_text("name,zip\na,10000\n")
+    run_command("import", "log.csv", "--generate-ids")
+    assert tenant.describe()["row_count"] == 1
+    (tmp_path / "log.csv").write_text("name,zip\na,10000\nb,01234\n")
+    run_command("import", "log.csv", "--generate-ids")
+    if tenant.describe()["row_count"] != 2:
+        pytest.fail("the first record is stored twice")

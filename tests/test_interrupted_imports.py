@@ -292,3 +292,10 @@ def test_import_completes_although_other_loads_overtake_its_commits(importer, te
     importer.proxy.is_delayed = run_other_load
     importer.run_import("rows.jsonl")
     assert importer.count_rows(revision=1) == ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the check of the committed records needs queries")
+def test_import_is_resumed_with_a_query_quota_of_zero(importer, tenant):
+    importer.interrupt_import("rows.jsonl")
+    tenant.put_settings({"quotas": {"queries_per_second": 0}})
+    importer.run_import("--timeout=5s", "rows.jsonl")
