@@ -29,7 +29,12 @@ pub struct SettingsArguments {
 
 /// Returns a duration in seconds.
 pub fn parse_retention(text: &str) -> Result<u64> {
-    let seconds = humantime::parse_duration(text)?.as_secs();
+    let duration = humantime::parse_duration(text)?;
+    anyhow::ensure!(
+        duration.subsec_nanos() == 0,
+        "the retention must be a whole number of seconds"
+    );
+    let seconds = duration.as_secs();
     check_limit("the retention in seconds", seconds as usize, MAX_RETENTION_SECONDS)?;
     Ok(seconds)
 }

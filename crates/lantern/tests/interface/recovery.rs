@@ -209,3 +209,17 @@ async fn copy_reads_only_the_named_source_incarnation_through_every_node() {
         }
     }
 }
+
+#[tokio::test]
+async fn retention_with_a_fraction_of_a_second_is_refused() {
+    let cluster =
+        TestCluster::start_in(tempfile::tempdir().unwrap(), 1, vec!["--retention=1h".into()]).await;
+    cluster.write_file("rows.jsonl", create_rows(1));
+    cluster.run_lantern("import --tenant a rows.jsonl").await.unwrap();
+    for retention in ["500ms", "1500ms"] {
+        let command = format!("settings --tenant a --retention {retention}");
+        let error = cluster.run_lantern(&command).await.unwrap_err();
+        assert!(error.to_string().contains("whole number of seconds"), "{error}");
+    }
+    cluster.run_lantern("changes --tenant a").await.unwrap();
+}
