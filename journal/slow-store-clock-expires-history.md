@@ -6,7 +6,7 @@ Pins, history and deleted tenants of that period expired early by the offset.
 **Cause.** Timestamps and deadlines followed the store's `Date`, and kept its error after the correction.
 
 **Fix.** The time is a range between the wall clock and the store's. Timestamps and deadlines take its end, and expiry waits for both clocks, so neither can shorten anything.
-A probe's reply carries the peer's wall time, which decides between the two. Peers never lower the time below the store's, since all nodes can share one slow time source.
+A probe's reply carries the peer's wall time. One that agrees with the store confirms it; one that agrees with the node [confirms nothing](shared-fast-clock.md).
 A wall clock that jumps more than 15 minutes ahead of the store is ignored, because S3 accepts none of its requests. Reminders that are due at once keep the store's time, which all nodes share.
 
 | Option | Why not |

@@ -18,7 +18,7 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_secs(2);
 const MIN_DISAGREEMENT_TIME: Duration = Duration::from_secs(5);
 /// S3 rejects the requests of a host whose clock differs from its own by more.
 const MAX_SIGNATURE_SKEW: Duration = Duration::from_secs(900);
-/// A peer's time confirms a clock for this long.
+/// A peer's time confirms the store's clock for this long.
 const MAX_PEER_SAMPLE_AGE: Duration = Duration::from_secs(10);
 
 pub struct StoreClock {
@@ -31,9 +31,8 @@ struct ClockState {
     last_sample: Option<ClockSample>,
     /// How far the wall clock was ahead when the store's time last changed.
     store_lag: Duration,
-    /// The last time of a peer that agreed with the store's clock, and with the wall clock.
+    /// The last time of a peer that agreed with the store's clock.
     store_confirmation: Option<PeerSample>,
-    wall_confirmation: Option<PeerSample>,
     /// The first sample since which the clocks have differed by the same offset.
     skew_start: Option<ClockSample>,
     /// The first and the last sample of the last skew that a correction of the earlier clock ended.
@@ -80,20 +79,16 @@ impl StoreClock {
         let state = self.state.lock();
         let sample = self.extrapolate_sample(state.last_sample);
         let ClockSample { store_time, wall_time, monotonic_time } = sample;
-        let is_confirmed = |time, confirmation: Option<PeerSample>| {
-            confirmation.is_some_and(|peer| {
-                let age = monotonic_time.saturating_sub(peer.monotonic_time);
-                age <= MAX_PEER_SAMPLE_AGE && is_within_skew(time, peer.wall_time + age)
-            })
-        };
+        // Nodes can share a wrong host or time source, so no peer confirms the wall clock.
+        let is_confirmed = state.store_confirmation.is_some_and(|peer| {
+            let age = monotonic_time.saturating_sub(peer.monotonic_time);
+            age <= MAX_PEER_SAMPLE_AGE && is_within_skew(store_time, peer.wall_time + age)
+        });
         if is_within_skew(store_time, wall_time)
-            || is_confirmed(store_time, state.store_confirmation)
+            || is_confirmed
             || wall_time > store_time + state.store_lag + MAX_SIGNATURE_SKEW
         {
             store_time..=store_time
-        } else if wall_time > store_time && is_confirmed(wall_time, state.wall_confirmation) {
-            // Nodes can share a wrong time source, so peers never lower the time below the store's.
-            wall_time..=wall_time
         } else {
             sample.get_min_time()..=sample.get_max_time()
         }
@@ -147,9 +142,6 @@ impl StoreClock {
         let peer = PeerSample { wall_time, monotonic_time: sample.monotonic_time };
         if is_within_skew(wall_time, sample.store_time) {
             state.store_confirmation = Some(peer);
-        }
-        if is_within_skew(wall_time, sample.wall_time) {
-            state.wall_confirmation = Some(peer);
         }
     }
 

@@ -223,7 +223,7 @@ async fn read_window(
     Ok(changes)
 }
 
-async fn find_position(tenant: &TenantClient, time_ms: u64) -> Result<u64> {
+async fn find_position(tenant: &TenantClient, time_ms: u64) -> Result<u64, Error> {
     let (at_time, queries) =
         (Some(format_time_ms(time_ms)), vec![Query::Count(CountQuery::default())]);
     Ok(tenant.query(QueryRequest { at_time, queries, ..Default::default() }).await?.position.0)
@@ -247,7 +247,13 @@ async fn find_search_range(
     };
     let start = match arguments.since {
         Some(time_ms) if time_ms > parse_time_ms("earliest_time", &earliest_time)? => {
-            find_position(tenant, time_ms).await?
+            match find_position(tenant, time_ms).await {
+                // The time is ambiguous, and the search needs only a lower bound.
+                Err(Error::Api(error)) => (error.details.get("min_position"))
+                    .and_then(|position| position.as_u64())
+                    .ok_or(Error::Api(error))?,
+                result => result?,
+            }
         }
         Some(_) => 0,
         None => end.saturating_sub(DEFAULT_SCAN_LENGTH),

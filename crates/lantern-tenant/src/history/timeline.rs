@@ -102,7 +102,7 @@ impl<'a> Timeline<'a> {
         };
         let time = format_time_ms(time_ms);
         let message = format!("time {time} is ambiguous: {problem}; give a position");
-        Err(ApiError::invalid_request(message).into())
+        Err(ApiError::invalid_request(message).with_detail("min_position", position.0).into())
     }
 
     fn is_range_end_confirmed(&self, range_ms: [u64; 2]) -> bool {

@@ -9,7 +9,9 @@ use lantern_log::Manifest;
 use lantern_run::{RunError, TenantSchema};
 use lantern_snapshot::{Snapshot, encode_empty_state};
 
-use super::{History, Predecessor, RootCandidate, predecessors::update_predecessors};
+use super::{
+    History, Predecessor, RootCandidate, archive::Restoration, predecessors::update_predecessors,
+};
 use crate::{
     TenantContext,
     checkpoint_state::{CheckpointState, StateTrailer},
@@ -193,11 +195,15 @@ impl TenantContext {
         // An earlier release has not done this for the deletion.
         Box::pin(state.add_final_root(scope)).await?;
         trailer.predecessors = state.get_predecessors().to_vec();
-        if let Some(history) = &state.history.take_if(|_| self.supports_predecessors()) {
-            // No time that may belong to the new tenant selects the predecessor.
-            let (position, [time_ms, _]) =
-                (tombstone.checkpoint_position.next(), scope.get_time_range_ms());
-            trailer.predecessors.push(Predecessor::store(scope, history, position, time_ms).await?);
+        if let Some(mut history) = state.history.take_if(|_| self.supports_predecessors()) {
+            let (position, time_ms) =
+                (tombstone.checkpoint_position.next(), scope.get_unix_time_ms());
+            // If clocks differ, this record makes the times that may be the new tenant's ambiguous.
+            let recreation = Restoration { source_position: None };
+            history.tail.records.push(recreation.encode_record(scope, time_ms));
+            trailer
+                .predecessors
+                .push(Predecessor::store(scope, &history, position, time_ms).await?);
         }
         if let Some(history) = &state.history {
             let retention_ms = history.retention_ms.max(schema.get_retention_ms());

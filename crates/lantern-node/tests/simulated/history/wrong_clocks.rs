@@ -69,7 +69,7 @@ impl Scenario {
 
 fn list_faults() -> impl Iterator<Item = (usize, WrongClock, bool)> {
     use WrongClock::*;
-    let clocks = [(1, Store), (1, Owner), (2, Store), (2, Owner), (3, Owner)];
+    let clocks = [(1, Store), (1, Owner), (2, Store), (2, Owner), (3, Owner), (2, AllNodes)];
     clocks.into_iter().flat_map(|(count, clock)| [(count, clock, false), (count, clock, true)])
 }
 
@@ -89,7 +89,7 @@ async fn time_is_exact_or_refused_with_one_wrong_clock() {
         tenant.upsert_row("c", "text").await;
         states.push((scenario.record_time().await, json!(["a", "c"])));
         tenant.upsert_row("d", "text").await;
-        let may_refuse = node_count == 1 || (clock == WrongClock::Store && is_ahead);
+        let may_refuse = node_count == 1 || clock != WrongClock::Owner;
         for _ in 0..2 {
             for (time, expected) in &states {
                 let ids = tenant.list_ids(json!({"at_time": time})).await;
@@ -109,8 +109,7 @@ async fn time_is_exact_or_refused_with_one_wrong_clock() {
 
 #[tokio::test(start_paused = true)]
 async fn wrong_clock_expires_nothing_early_and_delays_expiry_at_most_by_its_offset() {
-    let shared_faults = [false, true].map(|is_ahead| (2, WrongClock::AllNodes, is_ahead));
-    for fault @ (node_count, clock, is_ahead) in list_faults().chain(shared_faults) {
+    for fault @ (node_count, clock, is_ahead) in list_faults() {
         let scenario = Scenario::start(node_count, clock, is_ahead).await;
         let tenant = &scenario.tenant;
         let [pinned, deleted] = ["pinned", "deleted"].map(|name| tenant.with_name(name));
@@ -140,5 +139,29 @@ async fn wrong_clock_expires_nothing_early_and_delays_expiry_at_most_by_its_offs
             let ids = tenant.list_ids(json!({"at_position": position})).await;
             assert_eq!(ids, "snapshot_expired", "{fault:?}: {}", tenant.name);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_near_the_reuse_of_a_name_is_ambiguous_and_names_a_position() {
+    for is_ahead in [false, true] {
+        let scenario = Scenario::start(1, WrongClock::Owner, is_ahead).await;
+        let tenant = &scenario.tenant;
+        tenant.call_operation(PutSettings, json!({"retention_seconds": 86_400})).await;
+        let position = tenant.upsert_row("old", "text").await;
+        sleep_seconds(2 * OFFSET.as_secs()).await;
+        let earlier_time = scenario.record_time().await;
+        tenant.recreate().await;
+        let later_time = scenario.record_time().await;
+        let time = if is_ahead { later_time } else { earlier_time };
+        let (target, source) = (tenant.with_name("target"), tenant.name.parse().unwrap());
+        let copy = json!({"request_id": "copy", "target": target.name, "time": time});
+        let error = target.send_as(true, CopyFrom { source }, copy).await["error"].take();
+        assert_eq!(error["code"], "invalid_request", "{error}");
+        assert_eq!(error["min_position"], position, "{error}");
+        assert_eq!(
+            tenant.list_copied_ids(true, json!({"position": position})).await,
+            json!(["old"])
+        );
     }
 }
