@@ -11,5 +11,5 @@ Only excess records get one, and it precedes the pin. It uses no quota, so a rea
 
 **Tests.** `forgotten_pin_call_with_any_key_does_not_run_again`, `forgotten_pin_call_with_a_key_from_the_future_does_not_run_again` and `many_pins_use_no_commit_quota_and_keep_the_manifest_bounded`.
 
-**Cost.** Once a list is full, a call takes a lookup of a request id, a log record and a position. A key without a time is stored for good. Such a call is refused while the backlog refuses commits.
+**Cost.** Once a list is full, a call takes a lookup of a request id, and [every 256 calls](pin-records-move-the-position.md) take a log record and a position each. A key without a time is stored for good. Such a call is refused while the backlog refuses commits.
 Keys that an earlier release has forgotten or stored without a time stay unprotected.

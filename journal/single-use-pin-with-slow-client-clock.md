@@ -9,4 +9,4 @@ rejected: it needs a change of all three SDKs, and helps no released client.
 
 **Tests.** `client_with_a_slow_clock_can_create_a_single_use_pin` and `single_use_pin_is_not_recreated_after_its_record_has_expired`.
 
-**Cost.** The manifest keeps up to 1,024 ended pins for a day instead of 15 minutes, which by calculation is up to 16 KB.
+**Cost.** The manifest keeps up to 1,280 ended pins for a day instead of 15 minutes, which by calculation is up to 20 KB.

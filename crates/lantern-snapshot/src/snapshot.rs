@@ -142,6 +142,13 @@ impl Snapshot {
         Ok(self.0.with_parts(self.load_parts().await?.to_vec()))
     }
 
+    /// Returns this snapshot as of `position`. No later change may have had an effect.
+    pub async fn rewind_to(&self, position: Position) -> Result<Self, RunError> {
+        let mut state = self.fork_state().await?;
+        state.position = position;
+        Ok(state.into_snapshot())
+    }
+
     /// Describes each part without reading anything.
     pub fn get_part_statistics(&self) -> Vec<PartStatistics> {
         self.0.parts.iterate_metadata().map(|part| part.get_statistics(&self.0.schema)).collect()

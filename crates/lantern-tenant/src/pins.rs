@@ -155,6 +155,16 @@ impl Pins {
         if let Some(time_ms) = sealed_time_ms {
             self.checkpointer.set_sealed_time(time_ms);
         }
+        // Records without effects, such as those of earlier pins, must not use up the positions.
+        if pins.len() >= self.scope.get_options().max_pin_count
+            && sealed_time_ms.is_none()
+            && let Some((&position, _)) = pins.last_key_value()
+            && checkpoint.get_view().last_write_position <= position
+        {
+            return self
+                .publish_holder(&mut checkpoint, pins, position, id, ttl_seconds, call)
+                .await;
+        }
         let encoded_snapshot = checkpoint.encode_snapshot(&self.scope).await?;
         let position = checkpoint.get_position();
         // Opening it again gives a view that holds exactly the objects that the encoding names.

@@ -225,8 +225,11 @@ impl Reads {
         if let Ok(view) = self.pins.get_pinned_view(position) {
             return Ok(view);
         }
-        // After a takeover, a tenant that nobody has written is still at the cursor's position.
-        let view = self.replica.apply_confirmed().await?;
+        // After a takeover, a tenant that nobody has written still has the cursor's state.
+        let mut view = self.replica.apply_confirmed().await?;
+        if (view.last_write_position..view.get_position()).contains(&position) {
+            view.snapshot = view.snapshot.rewind_to(position).await?;
+        }
         if view.get_position() != position {
             if view.snapshot.get_schema().get_retention_ms() > 0 {
                 return self.read_past_view(position).await;

@@ -199,7 +199,7 @@ async fn resent_creation_neither_extends_nor_recreates_a_single_use_pin() {
     );
 }
 
-/// Repeats a removal after 1,099 calls of `operation`. Returns whether the later pin of its id remains.
+/// Repeats a removal after 1,399 calls of `operation`. Returns whether the later pin of its id remains.
 async fn send_forgotten_removal(
     create_key: impl Fn(u64, u64) -> String,
     operation: TenantOperation,
@@ -211,7 +211,7 @@ async fn send_forgotten_removal(
     send_with_key(&cluster, &removal, &create_key(start_seconds, 0)).await;
     create_pin(&cluster, "nightly", 3600).await;
     sleep_seconds(1000).await;
-    for index in 1..1100 {
+    for index in 1..1400 {
         let key = create_key(start_seconds + 1000 + index / 100, index);
         let reply = send_with_key(&cluster, &operation, &key).await;
         assert_eq!(reply["id"], "nightly");
@@ -222,7 +222,7 @@ async fn send_forgotten_removal(
     sleep_seconds(10).await;
     send_with_key(&cluster, &removal, &create_key(start_seconds, 0)).await;
     let has_pin = list_pins(&cluster).await != json!([]);
-    send_with_key(&cluster, &removal, &create_key(start_seconds + 1011, 1100)).await;
+    send_with_key(&cluster, &removal, &create_key(start_seconds + 1014, 1400)).await;
     assert_eq!(list_pins(&cluster).await, json!([]));
     has_pin
 }
@@ -267,7 +267,7 @@ async fn forgotten_pin_call_with_any_key_does_not_run_again() {
 async fn client_with_a_slow_clock_can_create_a_single_use_pin() {
     let cluster = start_cluster().await;
     let start_seconds = read_unix_seconds(&cluster).await;
-    for id in (0..1100).map(|index| create_uuid(start_seconds, index)) {
+    for id in (0..1400).map(|index| create_uuid(start_seconds, index)) {
         create_pin(&cluster, &id, 3600).await;
         cluster.call_operation(0, "lab", DeletePin { id }).await;
     }
@@ -296,7 +296,9 @@ async fn many_pins_use_no_commit_quota_and_keep_the_manifest_bounded() {
         cluster.call_operation(0, "lab", DeletePin { id }).await;
         sizes.push(cluster.store.inspect_object("tenants/lab/manifest").unwrap().len());
     }
-    assert!(sizes[1999] < sizes[1100] + 4000, "{} and {} bytes", sizes[1100], sizes[1999]);
+    let [early_bytes, late_bytes] =
+        [&sizes[..1300], &sizes[1300..]].map(|sizes| *sizes.iter().max().unwrap());
+    assert!(late_bytes < early_bytes + 4000, "{early_bytes} and {late_bytes} bytes");
     cluster.call_operation(0, "lab", Compact).await;
     cluster.kill_node(0);
     cluster.start_nodes([0]).await;
@@ -328,4 +330,45 @@ async fn unpin_by_position_keeps_the_pins_that_have_an_id() {
     send_body(&cluster, PinSnapshot, json!({})).await;
     cluster.call_operation(0, "lab", UnpinSnapshot { position: Position(1) }).await;
     assert_eq!(list_pins(&cluster).await, json!([kept]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_pins_of_an_idle_tenant_reach_no_limit_and_end_no_cursor() {
+    let cluster = start_cluster().await;
+    let position = cluster.commit_row(0, "lab", "second").await.body["position"].take();
+    let mut query = json!({"queries": [{"type": "scan", "limit": 1}]});
+    let mut page = send_body(&cluster, Query, query.clone()).await;
+    query["queries"][0]["cursor"] = page["results"][0]["next_cursor"].take();
+    let start_seconds = read_unix_seconds(&cluster).await;
+    for index in 0..1400 {
+        let id = create_uuid(start_seconds, index + 40);
+        assert_eq!(create_pin(&cluster, &id, 3600).await["id"], id);
+        cluster.call_operation(0, "lab", DeletePin { id: create_uuid(start_seconds, index) }).await;
+    }
+    for index in 1400..1440 {
+        cluster.call_operation(0, "lab", DeletePin { id: create_uuid(start_seconds, index) }).await;
+    }
+    assert_ne!(cluster.call_operation(0, "lab", Describe).await.body["position"], position);
+    cluster.kill_node(0);
+    cluster.start_nodes([0]).await;
+    let page = send_body(&cluster, Query, query.clone()).await;
+    assert_eq!(page["results"][0]["rows"][0]["id"], "second", "{page}");
+    assert_eq!(page["position"], position);
+
+    cluster.commit_row(0, "lab", "third").await;
+    cluster.kill_node(0);
+    cluster.start_nodes([0]).await;
+    assert_eq!(send_body(&cluster, Query, query).await["error"]["code"], "snapshot_expired");
+}
+
+#[tokio::test(start_paused = true)]
+async fn pin_beyond_the_position_limit_joins_the_newest_only_without_a_later_write() {
+    let cluster = start_cluster().await;
+    for index in 0..40 {
+        let request_id = format!("unused-{index}");
+        send_body(&cluster, Resolve, json!({"request_id": request_id})).await;
+        assert_eq!(create_pin(&cluster, &request_id, 3600).await["position"], (index + 2).min(33));
+    }
+    cluster.commit_row(0, "lab", "second").await;
+    assert_eq!(create_pin(&cluster, "last", 3600).await["error"]["code"], "limit_exceeded");
 }

@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 
 /// A client whose clock is behind by less than this gets no new pin refused as forgotten.
 const MIN_RECORD_LIFETIME_MS: u64 = 24 * 3600 * 1000;
-/// These take up to 24 KB of the manifest.
+/// These and one batch take up to 30 KB of the manifest.
 pub(super) const MAX_RECORD_COUNT: usize = 1024;
+/// Excess records leave a list together, since they give the next pin a new position and a run.
+const EXCESS_BATCH_SIZE: usize = 256;
 /// The time of a record without a UUIDv7, which no horizon can cover.
 pub(super) const UNKNOWN_TIME_MS: u64 = u64::MAX;
 
@@ -70,9 +72,10 @@ impl<T> PinRecords<T> {
         }
     }
 
-    /// Returns the records before the last [`MAX_RECORD_COUNT`], with their times.
+    /// Returns the records before the last [`MAX_RECORD_COUNT`] with their times, once they fill a batch.
     pub fn iterate_excess(&self) -> impl Iterator<Item = (&T, u64)> {
         let excess_count = self.records.len().saturating_sub(MAX_RECORD_COUNT);
+        let excess_count = if excess_count < EXCESS_BATCH_SIZE { 0 } else { excess_count };
         self.records.iter().zip(self.times.times_ms.iter().copied()).take(excess_count)
     }
 
