@@ -1,12 +1,14 @@
 //! Promises of the history that do not hold. Each test is expected to fail at its last assertion.
 
 use lantern_api::TenantOperation::*;
+use lantern_log::{format::decode_manifest, get_manifest_key};
 use serde_json::json;
 
 use super::{
     TestTenant, damaged_predecessors::is_successor_of_old_key_erased,
     restores::start_with_replaced_run, reused_names::OLD_ID,
 };
+use crate::harness::sleep_seconds;
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: an old owner drops a separated predecessor")]
@@ -41,4 +43,22 @@ async fn restore_to_a_damaged_state_can_be_undone_after_a_commit() {
     let code = tenant.get_error_code(Restore, restore).await;
     assert!(code.is_null(), "known issue: a restore needs a checkpoint of the damaged state");
     assert_eq!(tenant.list_ids(json!({})).await, json!(["b"]));
+}
+
+/// Build `f51facf` reports a state of version 2 whose history has an extended schema as damage.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a state of version 2 has an extended schema")]
+async fn state_of_write_version_3_is_a_newer_format_for_format_2() {
+    let tenant = TestTenant::start_at_version(3).await;
+    tenant.call_operation(PutSchema, json!({})).await;
+    tenant.upsert_row("row", "text").await;
+    let vectors = json!({"vector": {"dimensions": 2, "metric": "dot"}});
+    let schema = json!({"text": {"text": {"language": "english"}}, "vectors": vectors});
+    tenant.call_operation(PutSchema, schema).await;
+    sleep_seconds(30).await;
+    tenant.call_operation(Checkpoint, json!({})).await;
+    let name = tenant.name.parse().unwrap();
+    let object = tenant.cluster.store.inspect_object(&get_manifest_key(&name)).unwrap();
+    let version = decode_manifest(&name, &object).unwrap().checkpoint_state[0];
+    assert!(version > 2, "known issue: a state of version 2 has an extended schema");
 }
