@@ -18,7 +18,7 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_secs(2);
 const MIN_DISAGREEMENT_TIME: Duration = Duration::from_secs(5);
 /// S3 rejects the requests of a host whose clock differs from its own by more.
 const MAX_SIGNATURE_SKEW: Duration = Duration::from_secs(900);
-/// A peer's time confirms the store's clock for this long.
+/// A peer's time confirms or contradicts the store's clock for this long.
 const MAX_PEER_SAMPLE_AGE: Duration = Duration::from_secs(10);
 
 pub struct StoreClock {
@@ -33,6 +33,8 @@ struct ClockState {
     store_lag: Duration,
     /// The last time of a peer that agreed with the store's clock.
     store_confirmation: Option<PeerSample>,
+    /// The monotonic time at which a peer last disagreed with the store's clock.
+    contradiction_time: Option<Duration>,
     /// The first sample since which the clocks have differed by the same offset.
     skew_start: Option<ClockSample>,
     /// The first and the last sample of the last skew that a correction of the earlier clock ended.
@@ -80,12 +82,15 @@ impl StoreClock {
         let sample = self.extrapolate_sample(state.last_sample);
         let ClockSample { store_time, wall_time, monotonic_time } = sample;
         // Nodes can share a wrong host or time source, so no peer confirms the wall clock.
+        let is_contradicted = state
+            .contradiction_time
+            .is_some_and(|time| monotonic_time <= time + MAX_PEER_SAMPLE_AGE);
         let is_confirmed = state.store_confirmation.is_some_and(|peer| {
             let age = monotonic_time.saturating_sub(peer.monotonic_time);
             age <= MAX_PEER_SAMPLE_AGE && is_within_skew(store_time, peer.wall_time + age)
         });
         if is_within_skew(store_time, wall_time)
-            || is_confirmed
+            || is_confirmed && !is_contradicted
             || wall_time > store_time + state.store_lag + MAX_SIGNATURE_SKEW
         {
             store_time..=store_time
@@ -128,6 +133,8 @@ impl StoreClock {
             }
             sample.store_time = date + (DATE_RESOLUTION + round_trip_time) / 2;
             state.store_lag = sample.wall_time.saturating_sub(sample.store_time);
+        } else if !is_within_skew(sample.store_time, sample.wall_time) {
+            sample.store_time = clamp_time(sample.store_time);
         }
         state.record_sample(sample);
     }
@@ -142,6 +149,8 @@ impl StoreClock {
         let peer = PeerSample { wall_time, monotonic_time: sample.monotonic_time };
         if is_within_skew(wall_time, sample.store_time) {
             state.store_confirmation = Some(peer);
+        } else {
+            state.contradiction_time = Some(sample.monotonic_time);
         }
     }
 

@@ -61,7 +61,7 @@ const RESOLUTIONS_WRITE_VERSION: u8 = 3;
 /// The same for a [`CONDITIONAL_RECORD`].
 const PRECONDITIONS_WRITE_VERSION: u8 = 4;
 /// The same for a [`TIME_RANGE_RECORD`].
-const TIME_RANGE_WRITE_VERSION: u8 = 4;
+pub(crate) const TIME_RANGE_WRITE_VERSION: u8 = 4;
 /// A timestamp counts as wrong if it is further ahead of a clock.
 pub(crate) const MAX_TIMESTAMP_SKEW_MS: u64 = 2000;
 /// The type and the time of a record that has a timestamp.

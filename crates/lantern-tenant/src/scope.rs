@@ -67,12 +67,22 @@ impl TenantScope {
         &self.context.store.runtime
     }
 
+    /// Returns the time for a timestamp.
     pub fn get_unix_time_ms(&self) -> u64 {
+        self.get_time_range_ms()[1]
+    }
+
+    /// Returns the latest possible Unix time, from which a deadline counts.
+    pub fn get_max_time_ms(&self) -> u64 {
         self.get_context().store.cache.get_bucket().get_unix_time().as_millis() as u64
     }
 
     /// Returns the earliest and the latest possible Unix time. The latter is [`Self::get_unix_time_ms`].
     pub fn get_time_range_ms(&self) -> [u64; 2] {
+        // A record without a range must choose one clock, and a node's is more often wrong.
+        if self.get_context().get_write_version() < crate::record::TIME_RANGE_WRITE_VERSION {
+            return [self.get_store_time_ms(); 2];
+        }
         let range = self.get_context().store.cache.get_bucket().get_time_range();
         [range.start(), range.end()].map(|time| time.as_millis() as u64)
     }

@@ -105,3 +105,26 @@ async fn end_of_a_range_is_confirmed_only_by_a_correction_of_the_earlier_clock()
         assert_eq!(clock.is_range_end_confirmed(range), is_store_corrected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn peer_confirms_the_store_only_if_no_other_contradicts_it() {
+    let (process, clock, store) = create_clock();
+    process.set_unix_time(store.get_unix_time() + OFFSET);
+    receive_response(&clock, &store, Duration::ZERO).await;
+    clock.record_peer_time(store.get_unix_time() + OFFSET, Duration::ZERO);
+    clock.record_peer_time(store.get_unix_time(), Duration::ZERO);
+    assert_eq!(measure_range(&clock, &store), [0, 600]);
+    tokio::time::sleep(MAX_PEER_SAMPLE_AGE + DATE_RESOLUTION).await;
+    clock.record_peer_time(store.get_unix_time(), Duration::ZERO);
+    assert_eq!(measure_range(&clock, &store), [0, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn responses_narrow_the_estimate_of_a_skewed_node() {
+    let (process, clock, store) = create_clock();
+    process.set_unix_time(store.get_unix_time() + OFFSET);
+    for _ in 0..20 {
+        receive_response(&clock, &store, Duration::ZERO).await;
+    }
+    assert!(clock.get_store_time().abs_diff(store.get_unix_time()) <= Duration::from_millis(150));
+}

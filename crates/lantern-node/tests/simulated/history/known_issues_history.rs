@@ -62,3 +62,14 @@ async fn state_of_write_version_3_is_a_newer_format_for_format_2() {
     let version = decode_manifest(&name, &object).unwrap().checkpoint_state[0];
     assert!(version > 2, "known issue: a state of version 2 has an extended schema");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a record of write version 3 has the store's time")]
+async fn history_of_write_version_3_survives_a_slow_store_clock() {
+    let mut tenant = TestTenant::start_at_version(3).await;
+    tenant.call_operation(PutSchema, json!({})).await;
+    tenant.call_operation(PutSettings, json!({"retention_seconds": 300})).await;
+    let position = tenant.run_with_slow_store_clock(600, TestTenant::upsert_two_rows).await;
+    let ids = tenant.list_ids(json!({"at_position": position})).await;
+    assert_eq!(ids, json!(["a"]), "known issue: a record of write version 3 has the store's time");
+}
