@@ -11,4 +11,4 @@ so they do not raise the horizon of the others either. A new key after the refus
 
 **Cost.** A field at the end of the manifest's trailer, which earlier releases drop. A copy of a renewal that arrives after 256 such calls extends its pin again.
 
-A single-use id has the client's time too, and [was still refused](single-use-pin-with-slow-client-clock.md).
+A single-use id has the client's time too, and [can still be refused](single-use-pin-with-slow-client-clock.md).

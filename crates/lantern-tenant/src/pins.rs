@@ -204,7 +204,7 @@ impl Pins {
         let hashes = self.checkpointer.get_ended_pin_hashes();
         Ok(hashes.records.contains(&hash)
             || find_position(&self.checkpointer.get_published_pins(), id).is_some()
-            || self.may_have_removed(&hashes, MIN_ENDED_PIN_COUNT, hash, time_ms).await?)
+            || self.may_have_removed(&hashes, hash, time_ms).await?)
     }
 
     /// Returns `None` if `call` is new, and fails if that matters and its position is forgotten.
@@ -215,9 +215,7 @@ impl Pins {
             unrepeatable.records.iter().chain(&repeatable).find(|(hash, _)| *hash == call.hash);
         if record.is_none()
             && !call.is_repeatable
-            && self
-                .may_have_removed(&unrepeatable, MAX_RECORD_COUNT, call.hash, call.time_ms)
-                .await?
+            && self.may_have_removed(&unrepeatable, call.hash, call.time_ms).await?
         {
             let message = "Idempotency-Key is older than the pin calls that the tenant remembers";
             return Err(ApiError::new(ErrorCode::RequestExpired, message).into());
@@ -225,17 +223,15 @@ impl Pins {
         Ok(record.map(|(_, position)| *position))
     }
 
-    /// Returns whether `list`, which keeps at least `min_count` records, may have had this one.
+    /// Returns whether `list` may have had this record.
     async fn may_have_removed<T>(
         &self,
         list: &PinRecords<T>,
-        min_count: usize,
         hash: u64,
         time_ms: u64,
     ) -> Result<bool> {
         Ok(list.may_have_forgotten(time_ms)
-            || list.records.len() >= min_count
-                && self.sequencer.is_id_reserved(&format_request_id(hash, time_ms)).await?)
+            || self.sequencer.is_id_reserved(&format_request_id(hash)).await?)
     }
 
     /// Turns the records that exceed the manifest's lists into request ids. Call before a call that
@@ -243,15 +239,9 @@ impl Pins {
     async fn store_excess_records(&self) -> Result<()> {
         let (ended_pins, calls) =
             (self.checkpointer.get_ended_pin_hashes(), self.checkpointer.get_pin_calls());
-        let (mut hashes, mut ids) = (Vec::new(), Vec::new());
-        for (hash, time_ms) in ended_pins.iterate_excess() {
-            hashes.push(*hash);
-            ids.push(format_request_id(*hash, time_ms));
-        }
-        for ((hash, _), time_ms) in calls.unrepeatable.iterate_excess() {
-            hashes.push(*hash);
-            ids.push(format_request_id(*hash, time_ms));
-        }
+        let call_hashes = calls.unrepeatable.iterate_excess().map(|(hash, _)| hash);
+        let hashes = Vec::from_iter(ended_pins.iterate_excess().chain(call_hashes).copied());
+        let ids = Vec::from_iter(hashes.iter().copied().map(format_request_id));
         if !ids.is_empty() {
             try_join_all(Vec::from_iter(ids.iter().map(|id| self.sequencer.reserve_id(id))))
                 .await?;

@@ -1,5 +1,7 @@
 //! Each holder has its own pin, and a compaction names the holders of replaced data.
 
+mod known_issues_pins;
+
 use lantern_api::{Position, RequestConditions, TenantOperation, TenantOperation::*};
 use lantern_node::Layout;
 use serde_json::{Value, json};
@@ -264,19 +266,6 @@ async fn forgotten_pin_call_with_any_key_does_not_run_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn client_with_a_slow_clock_can_create_a_single_use_pin() {
-    let cluster = start_cluster().await;
-    let start_seconds = read_unix_seconds(&cluster).await;
-    for id in (0..1400).map(|index| create_uuid(start_seconds, index)) {
-        create_pin(&cluster, &id, 3600).await;
-        cluster.call_operation(0, "lab", DeletePin { id }).await;
-    }
-    let id = create_uuid(start_seconds - 60, 0);
-    let reply = create_pin(&cluster, &id, 3600).await;
-    assert_eq!(reply["id"], id, "a new pin id counts as forgotten");
-}
-
-#[tokio::test(start_paused = true)]
 async fn forgotten_pin_call_with_a_key_from_the_future_does_not_run_again() {
     let create_key = |time_seconds, index| create_uuid(time_seconds + 86_400, index);
     assert!(send_forgotten_removal(create_key, CreatePin { id: "nightly".into() }).await);
@@ -289,8 +278,8 @@ async fn many_pins_use_no_commit_quota_and_keep_the_manifest_bounded() {
         send_body(&cluster, PutSettings, json!({"quotas": {"commits_per_second": 0}})).await;
     assert!(reply["error"].is_null(), "{reply}");
     let (start_seconds, mut sizes) = (read_unix_seconds(&cluster).await, Vec::new());
-    // The later ids have the times of a clock that is a day ahead.
-    let create_id = |index| create_uuid(start_seconds + index / 700 * 86_400, index);
+    // No horizon covers the times of a clock that is a day ahead.
+    let create_id = |index| create_uuid(start_seconds + 86_400, index);
     for id in (0..2000).map(create_id) {
         assert_eq!(create_pin(&cluster, &id, 3600).await["id"], id);
         cluster.call_operation(0, "lab", DeletePin { id }).await;
@@ -339,7 +328,8 @@ async fn many_pins_of_an_idle_tenant_reach_no_limit_and_end_no_cursor() {
     let mut query = json!({"queries": [{"type": "scan", "limit": 1}]});
     let mut page = send_body(&cluster, Query, query.clone()).await;
     query["queries"][0]["cursor"] = page["results"][0]["next_cursor"].take();
-    let start_seconds = read_unix_seconds(&cluster).await;
+    // Only the pins of a clock that is ahead take positions.
+    let start_seconds = read_unix_seconds(&cluster).await + 86_400;
     for index in 0..1400 {
         let id = create_uuid(start_seconds, index + 40);
         assert_eq!(create_pin(&cluster, &id, 3600).await["id"], id);
@@ -371,4 +361,17 @@ async fn pin_beyond_the_position_limit_joins_the_newest_only_without_a_later_wri
     }
     cluster.commit_row(0, "lab", "second").await;
     assert_eq!(create_pin(&cluster, "last", 3600).await["error"]["code"], "limit_exceeded");
+}
+
+#[tokio::test(start_paused = true)]
+async fn pins_and_keys_with_a_past_time_take_no_position() {
+    let cluster = start_cluster().await;
+    cluster.start_nodes([1]).await;
+    let start_seconds = read_unix_seconds(&cluster).await;
+    for index in 0..1400 {
+        let id = create_uuid(start_seconds + index / 100, index);
+        assert_eq!(create_pin(&cluster, &id, 3600).await["position"], 1);
+        send_with_key(&cluster, &DeletePin { id: "nightly".into() }, &id).await;
+        cluster.call_operation(0, "lab", DeletePin { id }).await;
+    }
 }

@@ -1,12 +1,12 @@
 //! What a tenant remembers of past pins and pin calls, so that a late request has no second effect.
 //!
-//! The manifest lists the newest records. One that is a day old leaves it by raising a horizon, and
+//! The manifest lists the newest records. One with a past time leaves it by raising a horizon, and
 //! any other becomes an aborted request id first.
 
 use lantern_api::Position;
 use serde::{Deserialize, Serialize};
 
-/// A client whose clock is behind by less than this gets no new pin refused as forgotten.
+/// A client whose clock is behind by less than this gets no new pin refused, unless the list is full.
 const MIN_RECORD_LIFETIME_MS: u64 = 24 * 3600 * 1000;
 /// These and one batch take up to 30 KB of the manifest.
 pub(super) const MAX_RECORD_COUNT: usize = 1024;
@@ -15,14 +15,9 @@ const EXCESS_BATCH_SIZE: usize = 256;
 /// The time of a record without a UUIDv7, which no horizon can cover.
 pub(super) const UNKNOWN_TIME_MS: u64 = u64::MAX;
 
-/// Returns the request id that stands for a record. With a time, it expires like that of a commit.
-pub(super) fn format_request_id(hash: u64, time_ms: u64) -> String {
-    if time_ms == UNKNOWN_TIME_MS {
-        return format!("_pin_call_{hash:016x}");
-    }
-    let mut bytes = [0; 10];
-    bytes[2..].copy_from_slice(&hash.to_be_bytes());
-    uuid::Builder::from_unix_timestamp_millis(time_ms, &bytes).into_uuid().to_string()
+/// Returns the request id that stands for the record with `hash`. It never expires.
+pub(super) fn format_request_id(hash: u64) -> String {
+    format!("_pin_call_{hash:016x}")
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -64,24 +59,30 @@ impl<T> PinRecords<T> {
         let RecordTimes { times_ms, horizon_ms } = &mut self.times;
         self.records.push(record);
         times_ms.push(time_ms);
-        while times_ms.len() > min_count
-            && now_ms.saturating_sub(times_ms[0]) > MIN_RECORD_LIFETIME_MS
-        {
-            self.records.remove(0);
-            *horizon_ms = (*horizon_ms).max(times_ms.remove(0) + 1);
+        let mut index = 0;
+        while index + min_count < times_ms.len() {
+            let is_excess = index + MAX_RECORD_COUNT < times_ms.len();
+            // A horizon in the future would refuse all clients with a correct clock.
+            match now_ms.checked_sub(times_ms[index]) {
+                Some(age_ms) if is_excess || age_ms > MIN_RECORD_LIFETIME_MS => {
+                    self.records.remove(index);
+                    *horizon_ms = (*horizon_ms).max(times_ms.remove(index) + 1);
+                }
+                _ => index += 1,
+            }
         }
     }
 
-    /// Returns the records before the last [`MAX_RECORD_COUNT`] with their times, once they fill a batch.
-    pub fn iterate_excess(&self) -> impl Iterator<Item = (&T, u64)> {
+    /// Returns the records before the last [`MAX_RECORD_COUNT`], once they fill a batch.
+    pub fn iterate_excess(&self) -> impl Iterator<Item = &T> {
         let excess_count = self.records.len().saturating_sub(MAX_RECORD_COUNT);
         let excess_count = if excess_count < EXCESS_BATCH_SIZE { 0 } else { excess_count };
-        self.records.iter().zip(self.times.times_ms.iter().copied()).take(excess_count)
+        self.records.iter().take(excess_count)
     }
 
     /// Removes those of [`Self::iterate_excess`] from the start for which `is_stored` holds.
     pub fn remove_excess(&mut self, is_stored: impl Fn(&T) -> bool) {
-        let count = self.iterate_excess().take_while(|(record, _)| is_stored(record)).count();
+        let count = self.iterate_excess().take_while(|record| is_stored(record)).count();
         self.records.drain(..count);
         self.times.times_ms.drain(..count);
     }

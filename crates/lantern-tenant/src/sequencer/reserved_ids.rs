@@ -2,25 +2,20 @@
 
 use std::sync::Arc;
 
-use lantern_api::ErrorCode;
 use lantern_run::RequestKey;
 
 use super::Sequencer;
 use crate::{
-    TenantError,
     error::{Result, verify_corruption},
     fingerprint::Fingerprint,
     record::{RecordWriter, RequestOutcome},
 };
 
 impl Sequencer {
-    /// Returns whether `id` has a record, which may be unconfirmed, or is behind the request horizon.
+    /// Returns whether `id` has a record, which may be unconfirmed.
     pub async fn is_id_reserved(&self, id: &str) -> Result<bool> {
         let result = self.find_decision(id, &RequestKey::new(id), None).await;
-        match verify_corruption(&self.log, result).await {
-            Err(TenantError::Api(error)) if error.code == ErrorCode::RequestExpired => Ok(true),
-            result => Ok(result?.0.is_some()),
-        }
+        Ok(verify_corruption(&self.log, result).await?.0.is_some())
     }
 
     /// Makes [`Self::is_id_reserved`] hold durably. Unlike [`Self::resolve`], it uses no quota.
