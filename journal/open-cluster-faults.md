@@ -13,7 +13,8 @@ The test allows 660 reads in 10 s for 120 tenants. A trace of the 21 s outage ha
 | Runs, for request ids, replays, header prefetches and queries | 430 |
 | The member list, trims and end records | 130 |
 
-**Tried.** [Without header prefetches](takeover-downloads-whole-indexes.md), and with whole small runs for commits while reads are throttled, the outage is 17 s.
+**Tried.** [Without header prefetches](takeover-downloads-whole-indexes.md), and with whole small runs for commits while reads are throttled, the outage is 17 to 20 s. Even the reads that cannot be avoided are about 470, so a fix must remove nearly all
+others: the second read of each manifest, the probes, and the reads of queries and collections. That was not attempted.
 
 Commits that are refused for lagging checkpoints after such a restart have no test. Nine simulated workloads with 30 to 120 tenants were tried. Those above 10 s
 were so without queries too.

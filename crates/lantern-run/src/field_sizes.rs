@@ -192,6 +192,12 @@ impl FieldSizeCache {
         *self.stored.lock() = sizes;
     }
 
+    /// Returns whether [`Self::select_for_storage`] would change anything.
+    pub fn has_unstored_sizes(&self) -> bool {
+        let measured = self.get_measured();
+        !measured.is_empty() && !Arc::ptr_eq(&self.get_stored(), &measured)
+    }
+
     /// Makes later checkpoints store all measured sizes, and returns whether that changes them.
     pub fn select_for_storage(&self) -> bool {
         let measured = self.get_measured();

@@ -4,7 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lantern_run::{QUERY_READ_OPTIONS, Row, RunError, SizePrecision};
 
 use crate::part_list::PartMetadata;
-use crate::{MergeOutput, Part, Snapshot};
+use crate::{MergeOutput, Part, PartKind, Snapshot};
 
 /// Each measurement of a part's rows may hold one batch of them.
 const MAX_CONCURRENT_PART_COUNT: usize = 4;
@@ -92,6 +92,12 @@ impl Snapshot {
     pub fn select_field_sizes_for_storage(&self) -> bool {
         let parts = self.0.parts.iterate_metadata();
         parts.filter(|part| part.get_shared_state().field_sizes.select_for_storage()).count() > 0
+    }
+
+    pub fn has_unstored_field_sizes(&self) -> bool {
+        let mut runs =
+            self.0.parts.iterate_metadata().filter(|part| part.get_kind() == PartKind::Stored);
+        runs.any(|part| part.get_shared_state().field_sizes.has_unstored_sizes())
     }
 
     pub fn has_stored_field_sizes(&self) -> bool {

@@ -86,3 +86,29 @@ async fn takeover_reads_no_rows_that_were_patched_during_a_merge() {
     tokio::join!(fixture.call_each_tenant(Compact, json!({})), patch_later);
     assert_short_outage(fixture).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn patch_near_the_quota_does_not_wait_for_a_long_checkpoint() {
+    let fixture = SlowLinkCluster::start(1, 0).await;
+    let fields = json!({"readers": "a".repeat(200), "group": 1});
+    let upserts =
+        (0..300).map(|index| json!({"op": "upsert", "id": index.to_string(), "fields": fields}));
+    fixture.commit_operations(upserts).await;
+    fixture.call_each_tenant(Checkpoint, json!({})).await;
+    let create_upsert = |index: usize| json!({"op": "upsert", "id": format!("new{index}"), "fields": {"note": fixture.create_random_text(3000)}});
+    fixture.commit_operations((0..400).map(create_upsert)).await;
+    set_quota(&fixture, 100).await;
+    let profile = lantern_bucket::FaultProfile::STANDARD;
+    fixture
+        .cluster
+        .store
+        .set_profile(lantern_bucket::FaultProfile { link_bytes_per_second: 50e3, ..profile });
+    let patch_later = async {
+        sleep_seconds(1).await;
+        patch_readers(&fixture).await;
+    };
+    tokio::select! {
+        () = patch_later => {}
+        _ = fixture.call_each_tenant(Checkpoint, json!({})) => panic!("the checkpoint ended first"),
+    }
+}

@@ -19,7 +19,8 @@ impl Maintenance {
         self.scope.get_context().get_write_version() >= FIELD_SIZES_WRITE_VERSION
     }
 
-    /// Returns when the manifest has all field sizes that have been measured in its runs.
+    /// Returns when the manifest has all field sizes that have been measured in its runs. Dropping
+    /// the future does not cancel the write.
     pub async fn store_field_sizes(self: &Arc<Self>) -> Result<()> {
         let maintenance = self.clone();
         let store = async move {

@@ -8,6 +8,7 @@
 use std::{
     cmp::Reverse,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -30,6 +31,9 @@ const MAX_INDEXING_GROWTH_FACTOR: u64 = 3;
 const MEASUREMENT_START_PERCENT: u64 = 90;
 /// It reads the patched rows unless the dead rows alone take the bound below this percentage.
 const MEASUREMENT_END_PERCENT: u64 = 80;
+
+/// A running checkpoint may delay the manifest write for longer. That then follows the append.
+const FIELD_SIZES_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn has_bulk_patch(record: &[u8]) -> bool {
     measure_expanded_record(record) > record.len() as u64
@@ -165,7 +169,7 @@ impl Sequencer {
     }
 
     /// If only a measurement admits the bulk patch in `record`, makes it and stores its result. That
-    /// precedes the append, so no successor finds the record without the sizes.
+    /// precedes the append, so a successor does not find the record without the sizes.
     pub(super) async fn store_patch_sizes(
         self: &Arc<Self>,
         request: &CommitRequest,
@@ -175,8 +179,11 @@ impl Sequencer {
         let Some(quota) = quota else { return Ok(()) };
         if has_bulk_patch(record) && self.maintenance.may_store_field_sizes() {
             let growth = self.measure_growth(record.clone(), quota, Class::Commit).await?;
-            if !growth.is_some_and(|growth| growth.exceeds_quota(quota)) {
-                self.maintenance.store_field_sizes().await?;
+            if !growth.is_some_and(|growth| growth.exceeds_quota(quota))
+                && self.replica.get_view().snapshot.has_unstored_field_sizes()
+            {
+                let store = self.maintenance.store_field_sizes();
+                tokio::time::timeout(FIELD_SIZES_TIMEOUT, store).await.unwrap_or(Ok(()))?;
             }
         }
         Ok(())
