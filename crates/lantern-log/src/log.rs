@@ -1,10 +1,7 @@
 //! The entry point: the state that all logs of one process share.
 
 use std::{
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -90,7 +87,6 @@ pub(crate) struct LogContext {
     pub(crate) options: LogOptions,
     pub(crate) counters: Mutex<LogCounters>,
     pub(crate) max_request_rate: Mutex<f64>,
-    are_copies_suspended: AtomicBool,
     pub(crate) tails: TailCache,
     pub(crate) blob_listing: SharedListing,
     blob_hash_condition: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
@@ -124,7 +120,6 @@ impl Log {
         Self(Arc::new(LogContext {
             blob_listing: SharedListing::new(store.bucket.clone(), "blobs/"),
             blob_hash_condition: OnceLock::new(),
-            are_copies_suspended: false.into(),
             store,
             runtime,
             identity,
@@ -160,15 +155,6 @@ impl Log {
     /// segments still start at once, and no record waits more than a second for its segment.
     pub fn set_max_request_rate(&self, request_rate: f64) {
         *self.0.max_request_rate.lock() = request_rate;
-    }
-
-    /// While `is_suspended`, no segment is sent twice at once, which leaves the link to checkpoints.
-    pub fn set_copies_suspended(&self, is_suspended: bool) {
-        self.0.are_copies_suspended.store(is_suspended, Relaxed);
-    }
-
-    pub(crate) fn are_copies_suspended(&self) -> bool {
-        self.0.are_copies_suspended.load(Relaxed)
     }
 
     /// Makes segments store the key hashes of their blobs while `condition` holds. Only the first

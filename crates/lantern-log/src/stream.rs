@@ -206,8 +206,7 @@ impl StreamWriter {
         let mut batches = queue.start_segment(now, max_bytes);
         let record_count = batches.iter().map(|batch| batch.records.len() as u64).sum();
         demand.record_segment(now, record_count);
-        let mut plan = schedule.start_segment(now, record_count);
-        plan.sends_copy &= !self.log.are_copies_suspended();
+        let plan = schedule.start_segment(now, record_count);
         let previous_issue_time = state.last_issue_time.replace(now);
         drop(state);
 

@@ -36,25 +36,11 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// Refusals let the I/O threads park, so they count as saturated for this long after the last sign.
 const SATURATION_HOLD_TIME: Duration = Duration::from_secs(1);
 
-/// A tenant may hold this multiple of the free [`LinkSpace`]. So the largest is refused first, but even
-/// a single one only near the bound.
-const LINK_SHARE_FACTOR: u64 = 16;
-
-/// What the tail may still take while the link to the bucket is congested.
-#[derive(Clone, Copy)]
-pub(crate) struct LinkSpace {
-    pub max_bytes: u64,
-    pub free_bytes: u64,
-    /// A tenant with a memtable up to this size is admitted in any case.
-    pub guaranteed_bytes: u64,
-}
-
 pub(crate) struct Admission {
     context: Arc<NodeContext>,
     cpu: CpuScheduler,
     /// How many more bytes of records may await a checkpoint.
     free_log_bytes: AtomicU64,
-    link_space: parking_lot::Mutex<Option<LinkSpace>>,
     /// Whether even small bodies wait in the CPU queue. Their backlog would otherwise be in
     /// the sockets, where it is neither fair nor visible.
     is_io_saturated: AtomicBool,
@@ -77,7 +63,6 @@ impl Admission {
             cpu: context.tenant_context.get_cpu_scheduler().clone(),
             context,
             free_log_bytes: u64::MAX.into(),
-            link_space: None.into(),
             is_io_saturated: false.into(),
             scheduling_delay_micros: 0.into(),
         }
@@ -91,34 +76,11 @@ impl Admission {
         self.free_log_bytes.store(free_bytes, Relaxed);
     }
 
-    pub fn set_link_space(&self, space: Option<LinkSpace>) {
-        *self.link_space.lock() = space;
-    }
-
-    fn check_link_space(&self, held_bytes: u64) -> Result<(), ApiError> {
-        match *self.link_space.lock() {
-            Some(space)
-                if held_bytes
-                    > space.guaranteed_bytes.max(LINK_SHARE_FACTOR * space.free_bytes) =>
-            {
-                let message = format!(
-                    "the link to the bucket has no capacity for checkpoints: {held_bytes} bytes of \
-                     the tenant await one, and a takeover could download {} more in time",
-                    space.free_bytes
-                );
-                Err(ApiError::overloaded(Gate::Checkpoints, message))
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// Refuses the commit of a tenant that is above its share already, before it is parsed. The
     /// tenant reserves the size of the record itself when it appends.
     pub fn check_log_space(&self, tenant: &Tenant) -> Result<(), ApiError> {
         let budget = self.context.tenant_context.get_ledger().get_memtable_budget();
-        let held_bytes = tenant.get_memtable_bytes();
-        (budget.check_share(held_bytes, self.free_log_bytes.load(Relaxed)))
-            .and_then(|()| self.check_link_space(held_bytes))
+        (budget.check_share(tenant.get_memtable_bytes(), self.free_log_bytes.load(Relaxed)))
             .inspect_err(|_| tenant.request_checkpoint())
     }
 

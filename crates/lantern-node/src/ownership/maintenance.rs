@@ -8,7 +8,7 @@ use std::{
 use lantern_api::UnavailableTenant;
 use lantern_scheduler::MemoryUse;
 
-use super::{Ownership, saturation::Congestion, table::OpenTenant, tail::BandwidthEstimate};
+use super::{Ownership, table::OpenTenant, tail::BandwidthEstimate};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const TICKS_PER_SAMPLE: u64 = 10;
@@ -29,7 +29,6 @@ const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
 impl Ownership {
     pub(super) async fn run_maintenance(self: Arc<Self>) {
         let (mut last_renewal_tick, mut bandwidth) = (0, BandwidthEstimate::default());
-        let mut congestion = Congestion::default();
         for tick in 1u64.. {
             tokio::time::sleep(TICK_INTERVAL).await;
             if self.context.has_failed() {
@@ -37,7 +36,7 @@ impl Ownership {
             }
             let tenants = self.table.list_open();
             tenants.iter().for_each(|open| self.remove_deposed_tenant(open));
-            self.bound_tails(&tenants, &mut bandwidth, &mut congestion);
+            self.bound_tails(&tenants, &mut bandwidth);
             self.update_memtable_budget(&tenants);
             self.bound_key_downloads(&tenants);
             if self.has_leased_read.swap(false, Relaxed) {

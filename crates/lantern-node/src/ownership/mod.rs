@@ -9,7 +9,6 @@ mod damaged_tenants;
 mod key_downloads;
 mod maintenance;
 mod request_budget;
-mod saturation;
 mod streams;
 mod table;
 mod tail;

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_log::{Stream, StreamTail, TenantTail};
 
-use super::{Ownership, saturation::Congestion, table::OpenTenant};
+use super::{Ownership, table::OpenTenant};
 use crate::context::NodeContext;
 
 /// Every successor reads the segments after the newest pack. They are many only in a dedicated
@@ -90,7 +90,6 @@ impl Ownership {
         &self,
         tenants: &[Arc<OpenTenant>],
         bandwidth: &mut BandwidthEstimate,
-        congestion: &mut Congestion,
     ) {
         self.bound_dedicated_tails(tenants);
         let stream = self.shared_stream.get_current().filter(|stream| !stream.is_stopped());
@@ -99,30 +98,25 @@ impl Ownership {
         let free_tail_bytes =
             stream.map_or(u64::MAX, |stream| self.bound_shared_tail(&stream, &tail));
         let memtable_bytes = self.context.tenant_context.get_metrics().memtable_bytes;
-        let bytes_per_second = self.estimate_link_rate(bandwidth);
-        let link_space =
-            self.bound_saturated_tail(&tail, memtable_bytes, bytes_per_second, congestion);
-        self.admission.set_link_space(link_space);
-        // One successor gets the whole tail if that has few tenants, or if it is this node after a restart.
-        let download_bytes = (bytes_per_second * MAX_DOWNLOAD_TIME.as_secs_f64()) as u64;
-        // A checkpoint that is slow for lack of bandwidth does not make the link look congested.
-        self.context.log.set_copies_suspended(memtable_bytes > download_bytes / 10 * 11);
-        // On a congested link, checkpoints take longer, and must end before commits are refused.
-        let congested_bytes = link_space.map_or(u64::MAX, |space| space.max_bytes / 2);
-        let max_bytes =
-            download_bytes.min(congested_bytes).min(self.context.options.max_tail_bytes);
-        self.bound_memtables(tenants, &tail, memtable_bytes, max_bytes);
+        self.bound_memtables(
+            tenants,
+            &tail,
+            memtable_bytes,
+            self.compute_max_uncovered_bytes(bandwidth),
+        );
         self.bound_run_headers(tenants);
         let free_memtable_bytes =
             self.context.memory.get_memtable_limit().saturating_sub(memtable_bytes);
         self.admission.set_free_log_bytes(free_tail_bytes.min(free_memtable_bytes));
     }
 
-    /// Returns the bytes that one successor downloads in a second.
-    fn estimate_link_rate(&self, bandwidth: &mut BandwidthEstimate) -> f64 {
+    /// Returns what one successor can download in [`MAX_DOWNLOAD_TIME`], at most `max_tail_bytes`.
+    /// One gets the whole tail if that has few tenants, or if it is this node after a restart.
+    fn compute_max_uncovered_bytes(&self, bandwidth: &mut BandwidthEstimate) -> u64 {
         let NodeContext { options, runtime, cache, .. } = &*self.context;
         bandwidth.record_total(cache.get_bucket().get_metrics().uploaded_bytes, runtime.now());
-        bandwidth.bytes_per_second.max(options.min_link_bytes_per_second)
+        let bytes_per_second = bandwidth.bytes_per_second.max(options.min_link_bytes_per_second);
+        options.max_tail_bytes.min((bytes_per_second * MAX_DOWNLOAD_TIME.as_secs_f64()) as u64)
     }
 
     /// Returns `tail` as a fraction of the bound that it is closest to, for a stream that has
