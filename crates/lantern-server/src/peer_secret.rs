@@ -43,9 +43,15 @@ fn parse_secret(bytes: Bytes) -> Result<HeaderValue, ServerError> {
 impl PeerSecret {
     pub(crate) async fn load_or_create(bucket: &Bucket) -> Result<Arc<Self>, ServerError> {
         let mut object = bucket.get(SECRET_KEY, Priority::Log).await?;
-        if object.is_none() {
+        if object.as_ref().is_none_or(|object| parse_secret(object.bytes.clone()).is_err()) {
             let secret = base64_simd::STANDARD.encode_to_string(rand::random::<[u8; 32]>());
-            bucket.create(SECRET_KEY, Bytes::from(secret), Priority::Log).await?;
+            let etag = object.map(|object| object.etag);
+            if etag.is_some() {
+                tracing::warn!("{SECRET_KEY} is damaged; this node replaces it");
+            }
+            bucket
+                .compare_and_swap(SECRET_KEY, etag.as_ref(), secret.into(), Priority::Log)
+                .await?;
             object = bucket.get(SECRET_KEY, Priority::Log).await?;
         }
         let value = parse_secret(object.map(|object| object.bytes).unwrap_or_default())?;

@@ -20,7 +20,7 @@ async fn nodes_agree_on_a_lost_or_damaged_peer_secret() {
     let options = S3Options { uri: description.uri, endpoint: Some(description.url), credentials };
     let backend = S3Backend::new(options, runtime.clone()).unwrap();
     let (bucket, key) = (Bucket::new(std::sync::Arc::new(backend), runtime), "cluster/peer-secret");
-    for content in [None, Some(vec![b'x'; 44])] {
+    for content in [None, Some(vec![b'x'; 44]), Some(vec![b'x'; 20]), Some(vec![0; 44])] {
         bucket.delete_many(&[key.to_owned()], Priority::Log).await.unwrap();
         if let Some(content) = content {
             bucket.create(key, content, Priority::Log).await.unwrap();
