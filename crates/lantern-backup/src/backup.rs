@@ -142,6 +142,11 @@ pub async fn back_up_database(
     // A tenant that has failed stays at its old state, and must not cost the others a generation.
     let completion = backup.record.finish_run(source, target, &backup.record_etag).await;
     let summary = summary.and_then(|summary| completion.map(|()| summary))?;
+    for (database, name) in [(source, "source"), (target, "backup")] {
+        database.read_pending_restores().await.map_err(|error| {
+            anyhow!("in the {name}: {error:#}\nthe tenants are copied, but no run deletes what it may hold")
+        })?;
+    }
     backup.retained_keys.map(|_| summary).map_err(|damage| {
         anyhow!("{damage:#}\nthe tenants are copied, but no run deletes objects until that generation is put back or has expired")
     })
@@ -447,8 +452,7 @@ impl Backup<'_> {
             &(&stored_keys - &keys) - self.retained_keys.as_ref().unwrap_or(&stored_keys),
         );
         if let Some(old) = old_manifest.filter(|_| is_changed || !unused_keys.is_empty()) {
-            let held_keys = self.target.retain_held_copy(self.source, old, &manifest).await?;
-            unused_keys.retain(|key| !held_keys.contains(key));
+            self.target.retain_held_copy(self.source, old, &manifest, &mut unused_keys).await?;
         }
         if !is_changed && unused_keys.is_empty() {
             return Ok(());

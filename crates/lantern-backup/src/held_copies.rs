@@ -3,7 +3,7 @@
 //! The source names the position of that copy. Before a run replaces its manifest, it stores that
 //! among the tenant's runs. After the hold it is an unused object like any other, and is deleted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -50,24 +50,32 @@ impl Database {
         Ok(object.map(|object| object.bytes).filter(|bytes| decode_manifest(name, bytes).is_ok()))
     }
 
-    /// Call before `new` replaces `old` in this backup of `source`. Returns the keys that the
-    /// tenant's held copy needs.
+    /// Call before `new` replaces `old` in this backup of `source`. Removes from `unused_keys` what
+    /// the tenant's held copy needs. If the holds are damaged, any copy may be held.
     pub(crate) async fn retain_held_copy(
         &self,
         source: &Database,
         old: &Manifest,
         new: &Manifest,
-    ) -> Result<BTreeSet<String>> {
-        let held_position = source.read_undamaged_restores().await?.find_held_position(new);
-        let Some(position) = held_position else { return Ok(BTreeSet::new()) };
-        let key = format_held_key(&new.tenant, position);
-        if old.checkpoint_position == position && new.checkpoint_position != position {
-            self.bucket.create(&key, encode_manifest(old), PRIORITY).await?;
-        }
-        let Some(bytes) = self.read_held_manifest(&new.tenant, position).await? else {
-            return Ok(BTreeSet::new());
+        unused_keys: &mut Vec<String>,
+    ) -> Result<()> {
+        let position = match source.read_undamaged_restores().await? {
+            Some(stored) => stored.find_held_position(new),
+            None => {
+                unused_keys.clear();
+                Some(old.checkpoint_position)
+            }
         };
-        Ok(&list_object_keys(&decode_manifest(&new.tenant, &bytes)?)? | &[key].into())
+        let Some(position) = position else { return Ok(()) };
+        let held_key = format_held_key(&new.tenant, position);
+        if old.checkpoint_position == position && new.checkpoint_position != position {
+            self.bucket.create(&held_key, encode_manifest(old), PRIORITY).await?;
+        }
+        if let Some(bytes) = self.read_held_manifest(&new.tenant, position).await? {
+            let keys = list_object_keys(&decode_manifest(&new.tenant, &bytes)?)?;
+            unused_keys.retain(|key| *key != held_key && !keys.contains(key));
+        }
+        Ok(())
     }
 
     /// Replaces the newest `manifests` of this backup by the copies that `stored` holds. Returns

@@ -76,17 +76,22 @@ impl StoredRestores {
 }
 
 impl Database {
-    /// A damaged object counts as empty; `verify` reports it.
-    pub(crate) async fn read_undamaged_restores(&self) -> Result<StoredRestores> {
+    /// Returns `None` if the object is damaged, and so may hold anything.
+    pub(crate) async fn read_undamaged_restores(&self) -> Result<Option<StoredRestores>> {
         match self.read_pending_restores().await {
-            Err(error) if !error.is::<BucketError>() => Ok(StoredRestores::default()),
-            result => result,
+            Err(error) if !error.is::<BucketError>() => Ok(None),
+            result => result.map(Some),
         }
     }
 
-    /// Returns the generations of this prefix's holds.
-    pub(crate) async fn list_held_generations(&self) -> Result<Vec<Generation>> {
-        let holds = self.read_undamaged_restores().await?.holds;
-        Ok(holds.into_iter().filter_map(|hold| hold.generation).collect())
+    /// Returns those of `generations` that this prefix's holds may need.
+    pub(crate) async fn filter_held_generations(
+        &self,
+        generations: &[Generation],
+    ) -> Result<Vec<Generation>> {
+        Ok(match self.read_undamaged_restores().await? {
+            Some(stored) => stored.holds.into_iter().filter_map(|hold| hold.generation).collect(),
+            None => generations.to_vec(),
+        })
     }
 }

@@ -7,6 +7,7 @@
 mod adoption;
 mod backup;
 mod catalog;
+mod checked_json;
 mod claim;
 mod database;
 mod generations;

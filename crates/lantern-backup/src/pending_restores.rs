@@ -9,7 +9,10 @@ use lantern_bucket::{CasOutcome, Etag};
 use lantern_log::{Manifest, ManifestState};
 use serde::{Deserialize, Serialize};
 
-use crate::{Database, database::PRIORITY, held_copies::HeldPositions, holds::Hold};
+use crate::{
+    Database, checked_json::CheckedJson, database::PRIORITY, held_copies::HeldPositions,
+    holds::Hold,
+};
 
 /// The key of the object with the unfinished restores and their holds.
 pub const PENDING_RESTORES_KEY: &str = "cluster/restores";
@@ -45,6 +48,14 @@ pub(crate) struct StoredRestores {
     /// The copies, in a backup of this database, that `restores` and `holds` have selected.
     #[serde(default)]
     pub held_positions: HeldPositions,
+    #[serde(default)]
+    checksum: Option<u64>,
+}
+
+impl CheckedJson for StoredRestores {
+    fn get_checksum_mut(&mut self) -> &mut Option<u64> {
+        &mut self.checksum
+    }
 }
 
 impl StoredRestores {
@@ -59,7 +70,7 @@ impl StoredRestores {
 
 /// Fails unless `bytes` are a valid object [`PENDING_RESTORES_KEY`].
 pub fn check_pending_restores(bytes: &[u8]) -> serde_json::Result<()> {
-    serde_json::from_slice::<StoredRestores>(bytes).map(drop)
+    StoredRestores::decode_object(bytes).map(drop)
 }
 
 impl Database {
@@ -67,8 +78,8 @@ impl Database {
         let Some(object) = self.bucket.get(PENDING_RESTORES_KEY, PRIORITY).await? else {
             return Ok(Default::default());
         };
-        let mut stored: StoredRestores = serde_json::from_slice(&object.bytes)
-            .with_context(|| format!("object {PENDING_RESTORES_KEY} is damaged; delete it"))?;
+        let mut stored = StoredRestores::decode_object(&object.bytes)
+            .with_context(|| format!("object {PENDING_RESTORES_KEY} is damaged; put it back, or delete it to abandon the unfinished restores and their holds"))?;
         stored.remove_inactive_holds(self.get_unix_time_ms());
         Ok((stored, Some(object.etag)))
     }
@@ -90,8 +101,8 @@ impl Database {
             if new == old {
                 return Ok(());
             }
-            new.nonce = self.runtime.random_u64();
-            let bytes = serde_json::to_vec(&new)?;
+            (new.nonce, new.checksum) = (self.runtime.random_u64(), Some(0));
+            let bytes = new.encode_object()?;
             let write = self.bucket.compare_and_swap(
                 PENDING_RESTORES_KEY,
                 etag.as_ref(),

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BackupOptions, Database,
+    checked_json::CheckedJson,
     database::PRIORITY,
     generations::{GENERATION_PREFIX, Generation},
     lineage::continues_backup,
@@ -46,32 +47,18 @@ pub(crate) struct BackupRecord {
     /// it. Build `4e462dd` would delete such a generation, and refuses a record with this field.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub retained_ranges: BTreeMap<u64, u64>,
-    /// The XXH3-64 of the encoding in which this value is 0. Build `4e462dd` refuses this field.
+    /// Build `4e462dd` refuses this field.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     checksum: Option<u64>,
 }
 
+impl CheckedJson for BackupRecord {
+    fn get_checksum_mut(&mut self) -> &mut Option<u64> {
+        &mut self.checksum
+    }
+}
+
 impl BackupRecord {
-    fn compute_checksum(&self) -> serde_json::Result<u64> {
-        let bytes = serde_json::to_vec(&Self { checksum: Some(0), ..self.clone() })?;
-        Ok(twox_hash::XxHash3_64::oneshot(&bytes))
-    }
-
-    fn encode_object(&self) -> serde_json::Result<Vec<u8>> {
-        let checksum = self.checksum.and(Some(self.compute_checksum()?));
-        serde_json::to_vec(&Self { checksum, ..self.clone() })
-    }
-
-    fn decode_object(bytes: &[u8]) -> serde_json::Result<Self> {
-        let record: Self = serde_json::from_slice(bytes)?;
-        match record.checksum {
-            Some(checksum) if checksum != record.compute_checksum()? => {
-                Err(serde::de::Error::custom("wrong checksum"))
-            }
-            _ => Ok(record),
-        }
-    }
-
     /// Stores the record of a new run. It fails, without a write, unless `target` is empty or a
     /// backup of `source`.
     pub async fn start_run(
@@ -211,8 +198,8 @@ impl BackupRecord {
         let mut retained = target.filter_last_copies(expired.to_vec()).await?;
         retained_ranges.extend(retained.iter().map(|old| (old.time_ms, old.time_ms)));
         if !expired.is_empty() {
-            retained.extend(source.list_held_generations().await?);
-            retained.extend(target.list_held_generations().await?);
+            retained.extend(source.filter_held_generations(expired).await?);
+            retained.extend(target.filter_held_generations(expired).await?);
         }
         let mut generations = Vec::new();
         for (index, old) in expired.iter().enumerate().filter(|(_, old)| retained.contains(old)) {

@@ -171,7 +171,10 @@ impl Ownership {
             return Ok(false);
         };
         let (position, epoch) = self.context.log.get_recovery_origin();
-        let restore_position = String::from_utf8_lossy(&marker.bytes).parse().unwrap_or(0);
+        // The marker has no checksum. It is a past Unix time, so a value this far ahead is damage.
+        let max_position = bucket.get_unix_time().as_micros() as u64 + Log::POSITIONS_PER_ERA;
+        let restore_position = String::from_utf8_lossy(&marker.bytes).parse().ok();
+        let restore_position = restore_position.filter(|value| *value <= max_position).unwrap_or(0);
         let position = position.max(Position(restore_position));
         self.context.log.reserve_name(tenant, None, position, epoch).await?;
         Ok(true)

@@ -240,11 +240,33 @@ async fn restore_reports_a_lost_held_copy_before_it_selects_the_newest() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn damaged_holds_stop_no_backup_of_a_live_tenant() {
-    let (tenant, backup) = create_backup(0).await;
-    tenant.cluster.store.overwrite_object("cluster/restores", Some("{".into()));
-    tenant.upsert_row("b", "x").await;
-    assert_eq!(tenant.write_backup(&backup).await.unwrap().written_tenant_count, 1);
+async fn damaged_holds_are_reported_and_drop_no_copy_and_no_commit() {
+    for uses_generation in [false, true] {
+        let (mut tenant, backup) = create_generation().await;
+        let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
+        let mut options = create_options(None, uses_generation.then_some(time_ms));
+        tenant.restore_backup_with(&backup, &options).await.unwrap_err();
+        let store = tenant.cluster.store.clone();
+        let original = store.inspect_object("cluster/restores").unwrap();
+        let text = str::from_utf8(&original).unwrap().replace("\"holds\"", "\"holdr\"");
+        store.overwrite_object("cluster/restores", Some(text.into()));
+        assert_eq!(tenant.list_damaged_keys(&store).await, ["cluster/restores"]);
+        let backup_options =
+            BackupOptions { retention: Some(Duration::ZERO), ..Default::default() };
+        for id in ["b", "c"] {
+            tenant.upsert_row(id, "x").await;
+            tenant.call_operation(Compact, json!({})).await;
+            let message = tenant.write_backup_with(&backup, &backup_options).await.unwrap_err();
+            assert!(message.contains("cluster/restores is damaged"), "{message}");
+        }
+        store.overwrite_object("cluster/restores", Some(original));
+        tenant.write_backup(&backup).await.unwrap();
+        options.new_name = "held".parse().ok();
+        tenant.restore_backup_with(&backup, &options).await.unwrap();
+        assert_eq!(tenant.with_name("held").list_ids(json!({})).await, json!(["a"]));
+        tenant.lose_bucket(&backup).await;
+        assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b", "c"]));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -91,3 +91,15 @@ async fn restore_starts_above_the_positions_of_a_repair_after_the_last_backup() 
     let position = tenant.upsert_row("b", "x").await;
     assert!(position > seen_position, "known issue: positions fall");
 }
+
+#[tokio::test(start_paused = true)]
+async fn damaged_marker_of_a_restore_gives_a_new_name_no_position_that_json_rounds() {
+    let (mut tenant, backup) = (TestTenant::start(0).await, &MemoryBucket::default());
+    tenant.write_backup(backup).await.unwrap();
+    tenant.lose_bucket(backup).await;
+    let marker = tenant.cluster.store.inspect_object("restored").unwrap();
+    let min_position: u64 = str::from_utf8(&marker).unwrap().parse().unwrap();
+    tenant.cluster.store.overwrite_object("restored", Some("9800000000000000".into()));
+    let reply = tenant.with_name("new").call_operation(PutSchema, json!({})).await;
+    assert!((min_position..1 << 53).contains(&reply["position"].as_u64().unwrap()), "{reply}");
+}
