@@ -62,6 +62,7 @@ pub async fn restore_database(
         format_time_ms(backup_time_ms)
     );
     let database_id = record.as_ref().ok().and_then(|record| record.database_id.clone());
+    let is_record_damaged = record.is_err();
     let generation = match time_ms {
         Some(time_ms) => Some(record?.find_generation(*time_ms)?.clone()),
         None => record
@@ -142,21 +143,33 @@ pub async fn restore_database(
         generation: generation.clone(),
         failed_tenants: BTreeSet::new(),
     };
-    let mut held_positions = HeldPositions::new();
+    let (mut held_positions, mut is_name_held) = (HeldPositions::new(), false);
     if claim.is_none() {
         let stored = target.read_pending_restores().await?;
+        is_name_held = stored
+            .holds
+            .iter()
+            .any(|old| old.generation == generation && !old.failed_tenants.is_disjoint(&names));
         let newest_positions = manifests.list_positions();
         let mut lost_copies = HeldPositions::new();
         // Only the backups of `target` read its holds.
-        if generation.is_none() && target_id == database_id {
+        if generation.is_none() && (target_id == database_id || is_record_damaged) {
             lost_copies = backup.select_held_copies(&stored, &mut manifests).await?;
             held_positions = manifests.list_positions();
+        }
+        if new_name.is_some() {
+            // No purge depends on this command, and the held copy may be in another backup.
+            for (name, position) in std::mem::take(&mut lost_copies) {
+                progress.suspend(|| {
+                    eprintln!("warning: {name}: an earlier restore holds the copy at position {position}, which this backup lacks; this command selects its newest copy")
+                });
+            }
         }
         for (name, position) in &held_positions {
             let newest_position = newest_positions[name];
             if *position != newest_position {
                 progress.suspend(|| {
-                    eprintln!("warning: {name}: this command selects the copy at position {position}, which an earlier restore holds; for the newest one, at {newest_position}, delete the target's object {PENDING_RESTORES_KEY} first")
+                    eprintln!("warning: {name}: this command selects the copy at position {position}, which an earlier restore holds; for the newest one, at {newest_position}, delete the target's object {PENDING_RESTORES_KEY} and restore again, before a backup replaces it")
                 });
             }
         }
@@ -202,7 +215,9 @@ pub async fn restore_database(
         let update = target.update_pending_restores(|stored| {
             stored.insert_restores(&restores);
             stored.insert_hold(&hold);
-            stored.held_positions.extend(held_positions.clone());
+            if new_name.is_none() {
+                stored.held_positions.extend(held_positions.clone());
+            }
         });
         update.await?;
     }
@@ -236,11 +251,23 @@ pub async fn restore_database(
                     "the name {new_name} is in use in the target; pass another --as, or delete tenant {new_name} with purge=true and repeat this command"
                 ),
                 Some(TenantPlan::Refused) => {
-                    backup.verify_objects(&source).await.context(
+                    let verification = backup.verify_objects(&source).await;
+                    if generation.is_none()
+                        && verification.as_ref().is_err_and(|error| !error.is::<BucketError>())
+                    {
+                        // A damaged copy must not hide the intact one of the next backup.
+                        let update = target.update_pending_restores(|stored| {
+                            if stored.held_positions.get(&name) == held_positions.get(&name) {
+                                stored.held_positions.remove(&name);
+                            }
+                        });
+                        update.await?;
+                    }
+                    verification.context(
                         "the name is in use in the target; do not delete that tenant, because the backup's copy cannot be read",
                     )?;
                     bail!(
-                        "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup. If an earlier run has already restored it, end that hold by deleting the target's object {PENDING_RESTORES_KEY}",
+                        "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, or until this copy is restored with --as, that deletion erases nothing in the backup. If an earlier run has already restored it, end that hold by deleting the target's object {PENDING_RESTORES_KEY}",
                         format_time_ms(hold.expiry_time_ms)
                     )
                 }
@@ -307,7 +334,8 @@ pub async fn restore_database(
             // A copy from a backup of another database does not replace the held one.
             let mut released_names = restored_names.clone();
             released_names.retain(|name| {
-                generation.is_some() || stored.held_positions.get(name) == held_positions.get(name)
+                let position = stored.held_positions.get(name);
+                generation.is_some() || position.is_none() || position == held_positions.get(name)
             });
             stored.finish_hold(&hold, &released_names, &failed_names, new_name.is_none());
             if failed_names.is_empty() {
@@ -317,6 +345,11 @@ pub async fn restore_database(
             }
         });
         update.await?;
+        if new_name.is_some() && is_name_held && failed_names.is_empty() {
+            progress.suspend(|| {
+                eprintln!("warning: a refused restore no longer holds this copy; run it again before you delete tenant {}", tenants[0])
+            });
+        }
     }
     if has_hold_in_backup {
         let update = backup.update_pending_restores(|stored| {

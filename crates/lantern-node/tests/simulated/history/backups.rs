@@ -7,6 +7,7 @@ mod holds;
 mod identity;
 mod indexing;
 mod known_issues_generations;
+mod known_issues_holds;
 mod newer_formats;
 mod positions;
 mod read_faults;

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::harness::sleep_seconds;
 
-async fn create_backup(retention_seconds: u64) -> (TestTenant, MemoryBucket) {
+pub(super) async fn create_backup(retention_seconds: u64) -> (TestTenant, MemoryBucket) {
     let (tenant, backup) = (TestTenant::start(retention_seconds).await, MemoryBucket::default());
     tenant.upsert_row("a", "x").await;
     tenant.write_backup(&backup).await.unwrap();
@@ -159,7 +159,7 @@ async fn held_copy_keeps_the_rows_that_the_live_tenant_has_lost() {
     assert_eq!(ids, json!(["a"]), "a backup overwrites a held copy");
 }
 
-fn create_options(new_name: Option<&str>, time_ms: Option<u64>) -> RestoreOptions {
+pub(super) fn create_options(new_name: Option<&str>, time_ms: Option<u64>) -> RestoreOptions {
     let new_name = new_name.map(|name| name.parse().unwrap());
     RestoreOptions { tenants: vec!["tenant".parse().unwrap()], new_name, time_ms }
 }
@@ -363,4 +363,47 @@ async fn tenant_with_a_damaged_manifest_is_held_and_stops_no_other_restore() {
     tenant.restore_backup(&backup, &["other", "tenant"]).await.unwrap();
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
     assert_eq!(tenant.with_name("other").list_ids(json!({})).await, json!(["b"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_from_a_second_backup_under_a_new_name_keeps_the_hold() {
+    let ((tenant, weekly_backup), backup) = (create_backup(0).await, MemoryBucket::default());
+    tenant.upsert_row("b", "x").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.commit_operations([json!({"op": "delete", "id": "b"})]).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    let options = create_options(Some("weekly"), None);
+    tenant.restore_backup_with(&weekly_backup, &options).await.unwrap();
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.write_backup(&backup).await.unwrap_err();
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_new_name_or_damaged_copy_hides_no_later_backup() {
+    for is_damaged in [false, true] {
+        let (tenant, backup) = create_backup(0).await;
+        tenant.create_with_row("used", "a").await;
+        if is_damaged {
+            backup.overwrite_object(&backup.inspect_keys("runs/")[0], None);
+        }
+        let options = create_options((!is_damaged).then_some("used"), None);
+        tenant.restore_backup_with(&backup, &options).await.unwrap_err();
+        tenant.upsert_row("b", "x").await;
+        tenant.write_backup(&backup).await.unwrap();
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+        assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_copy_is_selected_although_the_record_is_damaged() {
+    let (tenant, backup) = create_replaced_held_copy().await;
+    backup.overwrite_object("backup.json", Some("damaged".into()));
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
