@@ -18,6 +18,7 @@ A wall clock that jumps more than 15 minutes ahead of the store is ignored, beca
 **Tests.** `history_from_a_slow_store_clock_survives_a_restart`, `wrong_clock_expires_nothing_early_and_delays_expiry_at_most_by_its_offset`, and those of `StoreClock`.
 
 **Changed tests.** `jump_of_either_local_clock_leaves_the_time_exact` and `wall_clock_that_is_wrong_from_the_start_is_corrected` asserted that the store always wins against a lone node, which is this bug.
-They now have a peer, and assert the same exactness for both ends of the range. `jump_of_the_wall_clock_widens_the_range_unless_the_store_would_reject_it` covers the lone node.
+They now have a peer, and assert the same exactness for both ends of the range. `jump_of_the_wall_clock_widens_the_range_unless_the_store_would_reject_it` covers a lone node's forward jump.
+A tester found that its other jumps had lost their assertion. They are exact again, in `backward_jump_or_jump_of_the_monotonic_clock_leaves_the_time_exact_without_a_peer`.
 
 **Cost.** Eight bytes in a probe's reply. What a lone node with a fast clock writes expires late by its offset, and its change feed shows that clock's times.

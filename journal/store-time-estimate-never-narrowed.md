@@ -4,8 +4,9 @@
 
 **Cause.** The estimate was the middle of the second in the first response's `Date`.
 
-**Fix.** While the clocks differ, each response clamps the estimate to its own second and round trip. Times remain only as exact as that, or as the node's clock if it agrees with the store.
+**Fix.** A range includes a second on either side of such an estimate, and a peer's time within that replaces it. Each response also clamps the estimate. That alone was the first attempt, and failed the
+tester's script: a node polls once a second, so its responses have one phase. Times remain only as exact as the node's clock if that agrees with the store.
 
-**Test.** `responses_narrow_the_estimate_of_a_skewed_node`.
+**Tests.** `range_contains_the_true_time_at_every_phase_of_the_date` and `responses_narrow_the_estimate_of_a_skewed_node`.
 
-**Cost.** None.
+**Cost.** An undecided range is a second wider.

@@ -31,6 +31,8 @@ struct ClockState {
     last_sample: Option<ClockSample>,
     /// How far the wall clock was ahead when the store's time last changed.
     store_lag: Duration,
+    /// Whether the store's time comes from a `Date`, instead of a wall time that agreed with one.
+    is_estimated: bool,
     /// The last time of a peer that agreed with the store's clock.
     store_confirmation: Option<PeerSample>,
     /// The monotonic time at which a peer last disagreed with the store's clock.
@@ -85,17 +87,26 @@ impl StoreClock {
         let is_contradicted = state
             .contradiction_time
             .is_some_and(|time| monotonic_time <= time + MAX_PEER_SAMPLE_AGE);
-        let is_confirmed = state.store_confirmation.is_some_and(|peer| {
+        let peer_time = state.store_confirmation.and_then(|peer| {
             let age = monotonic_time.saturating_sub(peer.monotonic_time);
-            age <= MAX_PEER_SAMPLE_AGE && is_within_skew(store_time, peer.wall_time + age)
+            (age <= MAX_PEER_SAMPLE_AGE).then_some(peer.wall_time + age)
         });
-        if is_within_skew(store_time, wall_time)
-            || is_confirmed && !is_contradicted
-            || wall_time > store_time + state.store_lag + MAX_SIGNATURE_SKEW
-        {
+        let error = if state.is_estimated { DATE_RESOLUTION } else { Duration::ZERO };
+        let (min_store_time, max_store_time) =
+            (store_time.saturating_sub(error), store_time + error);
+        // A jump ahead can be a correction after a pause, but a jump back from the store's time cannot.
+        let has_wall_clock_jumped = wall_time < store_time && !state.is_estimated
+            || wall_time > store_time + state.store_lag + MAX_SIGNATURE_SKEW;
+        if is_within_skew(store_time, wall_time) || has_wall_clock_jumped {
             store_time..=store_time
+        } else if let Some(time) = peer_time
+            && is_within_skew(store_time, time)
+            && !is_contradicted
+        {
+            let time = time.clamp(min_store_time, max_store_time);
+            time..=time
         } else {
-            sample.get_min_time()..=sample.get_max_time()
+            min_store_time.min(wall_time)..=max_store_time.max(wall_time)
         }
     }
 
@@ -125,6 +136,7 @@ impl StoreClock {
             |time: Duration| time.clamp(date, date + DATE_RESOLUTION + round_trip_time);
         if clamp_time(sample.wall_time) == sample.wall_time {
             (sample.store_time, state.store_lag) = (sample.wall_time, Duration::ZERO);
+            state.is_estimated = false;
         } else if !is_within_skew(clamp_time(sample.store_time), sample.store_time) {
             let min_time =
                 state.last_sample.map(|last| last.monotonic_time + MIN_DISAGREEMENT_TIME);
@@ -133,6 +145,7 @@ impl StoreClock {
             }
             sample.store_time = date + (DATE_RESOLUTION + round_trip_time) / 2;
             state.store_lag = sample.wall_time.saturating_sub(sample.store_time);
+            state.is_estimated = true;
         } else if !is_within_skew(sample.store_time, sample.wall_time) {
             sample.store_time = clamp_time(sample.store_time);
         }

@@ -44,6 +44,37 @@ async fn jump_of_either_local_clock_leaves_the_time_exact_with_a_peer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn backward_jump_or_jump_of_the_monotonic_clock_leaves_the_time_exact_without_a_peer() {
+    let jumps: [fn(&SimulatedProcess, Duration); 2] = [
+        |process, now| process.set_unix_time(now - OFFSET),
+        |process, _| process.advance_boot_time(OFFSET),
+    ];
+    for jump_clock in jumps {
+        let (process, clock, store) = create_clock();
+        receive_response(&clock, &store, Duration::ZERO).await;
+        jump_clock(&process, store.get_unix_time());
+        for _ in 0..20 {
+            assert_eq!(clock.get_time_range(), store.get_unix_time()..=store.get_unix_time());
+            receive_response(&clock, &store, Duration::ZERO).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn range_contains_the_true_time_at_every_phase_of_the_date() {
+    for (is_ahead, phase_ms) in (0..20).map(|index| (index % 2 == 0, index * 100)) {
+        let (process, clock, store) = create_clock();
+        let now = store.get_unix_time();
+        process.set_unix_time(if is_ahead { now + OFFSET } else { now - OFFSET });
+        tokio::time::sleep(Duration::from_millis(phase_ms)).await;
+        receive_response(&clock, &store, Duration::ZERO).await;
+        assert!(clock.get_time_range().contains(&store.get_unix_time()), "{phase_ms} ms");
+        clock.record_peer_time(store.get_unix_time(), Duration::ZERO);
+        assert_eq!(clock.get_time_range(), store.get_unix_time()..=store.get_unix_time());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn jump_of_the_wall_clock_widens_the_range_unless_the_store_would_reject_it() {
     for (offset, expected) in [(OFFSET, [0, 600]), (2 * OFFSET, [0, 0])] {
         let (process, clock, store) = create_clock();
@@ -87,7 +118,7 @@ async fn only_a_lasting_change_of_the_date_is_followed() {
     for _ in 0..10 {
         receive_response(&clock, &store, OFFSET).await;
     }
-    let time = *clock.get_time_range().end();
+    let time = clock.get_store_time();
     assert!(time.abs_diff(store.get_unix_time() + OFFSET) < DATE_RESOLUTION);
 }
 

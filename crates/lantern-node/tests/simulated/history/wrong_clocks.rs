@@ -144,16 +144,15 @@ async fn wrong_clock_expires_nothing_early_and_delays_expiry_at_most_by_its_offs
 
 #[tokio::test(start_paused = true)]
 async fn time_near_the_reuse_of_a_name_is_ambiguous_and_names_a_position() {
-    for is_ahead in [false, true] {
-        let scenario = Scenario::start(1, WrongClock::Owner, is_ahead).await;
+    // A store that is ahead gives the readings of a node that is behind from its start.
+    for clock in [WrongClock::Store, WrongClock::Owner] {
+        let scenario = Scenario::start(1, clock, true).await;
         let tenant = &scenario.tenant;
         tenant.call_operation(PutSettings, json!({"retention_seconds": 86_400})).await;
         let position = tenant.upsert_row("old", "text").await;
         sleep_seconds(2 * OFFSET.as_secs()).await;
-        let earlier_time = scenario.record_time().await;
         tenant.recreate().await;
-        let later_time = scenario.record_time().await;
-        let time = if is_ahead { later_time } else { earlier_time };
+        let time = scenario.record_time().await;
         let (target, source) = (tenant.with_name("target"), tenant.name.parse().unwrap());
         let copy = json!({"request_id": "copy", "target": target.name, "time": time});
         let error = target.send_as(true, CopyFrom { source }, copy).await["error"].take();
