@@ -1,6 +1,6 @@
 //! Promises of the history that do not hold. Each test is expected to fail at its last assertion.
 
-use lantern_api::TenantOperation::*;
+use lantern_api::{RequestConditions, TenantOperation::*};
 use lantern_log::{format::decode_manifest, get_manifest_key};
 use serde_json::json;
 
@@ -72,4 +72,31 @@ async fn history_of_write_version_3_survives_a_slow_store_clock() {
     let position = tenant.run_with_slow_store_clock(600, TestTenant::upsert_two_rows).await;
     let ids = tenant.list_ids(json!({"at_position": position})).await;
     assert_eq!(ids, json!(["a"]), "known issue: a record of write version 3 has the store's time");
+}
+
+/// Build `f51facf` drops the list of pin calls, and `4e462dd` shortens it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an old owner forgets pin calls")]
+async fn pin_call_does_not_run_again_after_an_owner_of_an_earlier_release() {
+    let count_pins = async |has_old_owner| {
+        let mut tenant = TestTenant::start_at_version(2).await;
+        tenant.call_operation(PutSchema, json!({})).await;
+        let send_removal = async |tenant: &TestTenant| {
+            let conditions =
+                RequestConditions { idempotency_key: Some("key".into()), ..Default::default() };
+            let (removal, body) = (DeletePin { id: "nightly".into() }, json!({}));
+            let reply =
+                tenant.cluster.send_conditional_request(0, tenant.name, removal, &body, conditions);
+            assert!(reply.await.unwrap().status < 300);
+        };
+        send_removal(&tenant).await;
+        tenant.call_operation(CreatePin { id: "nightly".into() }, json!({})).await;
+        if has_old_owner {
+            tenant.restart_without_trailer(2).await;
+        }
+        send_removal(&tenant).await;
+        tenant.call_operation(ListSnapshots, json!({})).await["snapshots"].as_array().unwrap().len()
+    };
+    assert_eq!(count_pins(false).await, 1);
+    assert_eq!(count_pins(true).await, 1, "known issue: an old owner forgets pin calls");
 }
