@@ -263,7 +263,12 @@ impl Verifier<'_> {
         let (mut reads, mut manifests) = (reads.buffered(CONCURRENCY), Vec::new());
         while let Some((tenant, mut result)) = reads.try_next().await? {
             let is_unfinished = match &result {
-                Some(result) => result.as_ref().is_ok_and(lantern_backup::is_unfinished_tombstone),
+                // In a database, such a tombstone reserves the target of a copy.
+                Some(result) => {
+                    result.as_ref().is_ok_and(lantern_backup::is_unfinished_tombstone)
+                        && (bucket.contains_key(lantern_backup::RECORD_KEY, PRIORITY).await?
+                            || bucket.contains_key(lantern_backup::CATALOG_KEY, PRIORITY).await?)
+                }
                 None => self.unfinished_tenants.contains(&tenant),
             };
             if is_unfinished {

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use indicatif::ProgressBar;
-use lantern_api::{TenantName, TenantOperation::*, parse_time_ms};
+use lantern_api::{Epoch, Position, TenantName, TenantOperation::*, parse_time_ms};
 use lantern_backup::{BackupOptions, RestoreOptions, restore_database};
 use lantern_bucket::{FaultProfile, MemoryBucket, Priority};
+use lantern_log::{Log, NodeIdentity};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -355,4 +356,16 @@ async fn unfinished_name_that_the_source_lacks_is_finished_by_the_next_run() {
     assert_eq!(backup.inspect_keys("generations/"), [""; 0]);
     let expected = json!([["second"], "tenant_not_found", ["second"]]);
     assert_eq!(list_restored_ids(first, backup).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reserved_name_in_a_database_is_not_unfinished() {
+    let tenant = TestTenant::start(0).await;
+    let (runtime, name) = (&tenant.cluster.runtime, "target".parse().unwrap());
+    let bucket = tenant.cluster.store.open_bucket(runtime);
+    let identity = NodeIdentity { address: "copy".into(), instance_id: 0 };
+    let log = Log::new(bucket.clone(), runtime.clone(), identity, Default::default());
+    log.reserve_name(&name, None, Position(0), Epoch(0)).await.unwrap();
+    let report = lantern_verify::verify_bucket(&bucket, vec![name], &ProgressBar::hidden()).await;
+    assert!(report.unwrap().unfinished_tenants.is_empty());
 }
