@@ -273,11 +273,13 @@ impl Channel {
     pub(crate) fn admit_query(&mut self, tenant: TenantKey, now: Duration) -> bool {
         let is_crowded = self.query_backlogs.len() >= MAX_WAITING_TENANT_COUNT;
         let is_cold = self.cold_tenants.contains(&tenant);
+        let wait = self.estimate_query_wait(tenant);
         let misses_deadline = WorkContext::get_current().deadline.is_some_and(|deadline| {
-            self.estimate_query_wait(tenant)
-                > deadline.saturating_sub(now).mul_f64(MAX_QUEUED_TIMEOUT_FRACTION)
+            wait > deadline.saturating_sub(now).mul_f64(MAX_QUEUED_TIMEOUT_FRACTION)
         });
         match self.query_backlogs.get_mut(&tenant) {
+            // A new backlog has no completions yet, so by its own measure two GETs exceed the target.
+            Some(_) if wait <= QUERY_TARGET_DELAY => true,
             // Each query of a cold tenant's burst would add tens of GETs.
             Some(backlog) if is_cold || misses_deadline => backlog.is_within_target(now),
             Some(backlog) => backlog.admit_task(now),

@@ -105,6 +105,13 @@ impl CachedFile {
         (end > 0).then(|| end.next_multiple_of(PAGE_SIZE))
     }
 
+    /// `range` must start at a page.
+    fn count_cached_bytes(&self, range: &Range<u64>) -> u64 {
+        let starts = range.clone().step_by(PAGE_SIZE as usize);
+        let pages = starts.map(|start| start..range.end.min(start + PAGE_SIZE));
+        pages.filter(|page| self.contains(page)).map(|page| page.end - page.start).sum()
+    }
+
     fn contains(&self, range: &Range<u64>) -> bool {
         self.is_complete.load(Ordering::Acquire)
             || get_page_indexes(range).all(|index| {
@@ -279,15 +286,17 @@ impl DiskTier {
     }
 
     /// Evicts files until `range` fits and returns the file to write, unless that is unnecessary
-    /// or impossible.
+    /// or impossible. Only a retained range evicts a retained one.
     fn reserve_space(
         &self,
         object: &ObjectHandle,
         range: &Range<u64>,
         now: Duration,
     ) -> io::Result<Option<(Arc<CachedFile>, Arc<File>)>> {
-        let charge = (range.end - range.start).next_multiple_of(ALLOCATION_UNIT);
-        if charge > self.max_limit || self.contains(object, range) {
+        let cached_bytes =
+            self.files.read().get(&object.id).map_or(0, |file| file.count_cached_bytes(range));
+        let charge = (range.end - range.start - cached_bytes).next_multiple_of(ALLOCATION_UNIT);
+        if charge > self.max_limit || charge == 0 {
             return Ok(None);
         }
         let limit = self.update_limit();
@@ -300,6 +309,8 @@ impl DiskTier {
         // a third one the newly built ones.
         let pass_length = usage.eviction_queue.len();
         let mut remaining_skip_count = 3 * pass_length;
+        let is_retained = retained_ends.get(&object.id).is_some_and(|end| range.start < *end);
+        let mut has_space = true;
         while self.get_size() + charge > limit
             && let Some((key, number)) = usage.eviction_queue.pop_front()
         {
@@ -317,14 +328,18 @@ impl DiskTier {
             {
                 remaining_skip_count -= 1;
                 usage.eviction_queue.push_back((key, number));
+            } else if !is_retained && retained_ends.contains_key(&file.object.id) {
+                usage.eviction_queue.push_back((key, number));
+                has_space = false;
+                break;
             } else {
                 evicted_files.extend(self.unregister_file(&mut usage, &key));
             }
         }
-        let reservation = self.charge_file(&mut usage, object, charge);
+        let reservation = has_space.then(|| self.charge_file(&mut usage, object, charge));
         drop(usage);
         self.delete_files(evicted_files);
-        reservation.map(Some)
+        reservation.transpose()
     }
 
     /// Evicts the pages from the offset `end` on. The caller holds `usage`. A concurrent read or

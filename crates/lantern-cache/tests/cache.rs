@@ -291,6 +291,23 @@ async fn retained_object_is_evicted_only_if_no_other_is_left() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn retained_objects_yield_neither_to_another_object_nor_to_their_own_cached_pages() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(2_200_000);
+    let [first, second, other] = ["a", "b", "c"].map(|key| fixture.store_object(key, 100));
+    let size = first.handle.get_size();
+    cache.retain_prefixes([&first, &second].map(|object| (&object.handle, size)).into_iter());
+    cache.insert_object(&first.handle, first.content.clone()).await;
+    cache.prefetch_range(&second.handle, 0..size / 2, Priority::Warming).await.unwrap();
+    for object in [&second, &other] {
+        cache.insert_object(&object.handle, object.content.clone()).await;
+    }
+    let missing_bytes =
+        [&first, &second, &other].map(|object| cache.count_missing_bytes(&object.handle, 0..size));
+    assert_eq!(missing_bytes, [0, 0, size]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn capacity_excludes_a_disk_that_is_disabled_or_accepts_no_writes() {
     let fixture = Fixture::new();
     let (cache, path) = (fixture.open_cache(1 << 30), fixture.directory.path().join("objects"));

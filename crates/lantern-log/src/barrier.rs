@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use lantern_bucket::Priority;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::sleep};
 
 use crate::{LogError, ManifestState, TenantLog, mutation::Mutation, stream::StreamWriter};
 
@@ -25,6 +25,11 @@ const BUSY_PERIOD: Duration = Duration::from_millis(50);
 /// segments that all of them share cost less.
 const MANIFEST_READ_INTERVAL: Duration = Duration::from_millis(5);
 const MANIFEST_READ_BURST: Duration = Duration::from_millis(50);
+
+/// A barrier whose manifest read takes longer also requests a segment. The store then throttles
+/// reads, or they queue behind cache misses, so for the suspension time barriers read no manifest.
+const MANIFEST_READ_TIMEOUT: Duration = Duration::from_millis(500);
+const MANIFEST_READ_SUSPENSION: Duration = Duration::from_secs(5);
 
 /// Decides when readers need a segment that writers would not have caused.
 #[derive(Default)]
@@ -82,7 +87,7 @@ impl TenantLog {
     /// this call. Call it when a read arrives, run the query, and await it before replying.
     ///
     /// On a busy stream it waits for the next segment and costs no request. On an idle one it
-    /// reads the manifest.
+    /// reads the manifest, unless such reads are slow.
     pub fn take_barrier(&self) -> impl Future<Output = Result<(), LogError>> + Send + use<> {
         let (sender, receiver) = oneshot::channel();
         let writer = self.get_writer();
@@ -117,7 +122,23 @@ impl TenantLog {
                 return;
             }
         }
-        match store.read_manifest(self.get_tenant(), Priority::Query).await {
+        let wait_for_segment = async {
+            sleep(MANIFEST_READ_TIMEOUT).await;
+            writer.state.lock().demand.next_manifest_read_time =
+                writer.log.0.runtime.now() + MANIFEST_READ_SUSPENSION;
+            let (sender, receiver) = oneshot::channel();
+            self.add_segment_barrier(sender);
+            receiver.await
+        };
+        let result = tokio::select! {
+            biased;
+            result = store.read_manifest(self.get_tenant(), Priority::Query) => result,
+            proof = wait_for_segment => {
+                let _ = proof.map(|()| barrier.send(()));
+                return;
+            }
+        };
+        match result {
             Ok(Some(manifest)) if manifest.epoch == self.get_epoch() => {
                 if manifest.state == ManifestState::Open {
                     let _ = barrier.send(());
@@ -125,13 +146,17 @@ impl TenantLog {
             }
             Ok(Some(manifest)) => self.depose_for(&manifest),
             // A segment is an equally good proof, and its upload is retried until it has an outcome.
-            Ok(None) | Err(_) => {
-                let mut state = writer.state.lock();
-                if !self.is_deposed() {
-                    state.queue.barriers.push(barrier);
-                    state.demand.request_segment(writer);
-                }
-            }
+            Ok(None) | Err(_) => self.add_segment_barrier(barrier),
+        }
+    }
+
+    /// Completes `barrier` with the next proof, or drops it if the tenant is deposed.
+    fn add_segment_barrier(&self, barrier: oneshot::Sender<()>) {
+        let writer = self.get_writer();
+        let mut state = writer.state.lock();
+        if !self.is_deposed() {
+            state.queue.barriers.push(barrier);
+            state.demand.request_segment(writer);
         }
     }
 

@@ -41,6 +41,22 @@ async fn idle_stream_reads_the_manifest_for_a_few_barriers_and_shares_a_segment_
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_manifest_read_makes_barriers_use_segments_for_5_seconds() {
+    let [node] = start_nodes(&MemoryBucket::default());
+    let log = node.create_tenant("t").await;
+    let gate = node.backend.add_gate(RequestKind::Get, "tenants/", Stage::AfterEffect);
+    let count_proofs = async || {
+        log.take_barrier().await.unwrap();
+        let counters = node.log.get_counters();
+        (counters.manifest_barrier_count, counters.segment_count)
+    };
+    assert_eq!([count_proofs().await, count_proofs().await], [(1, 1), (1, 2)]);
+    gate.open();
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(count_proofs().await, (2, 2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn segment_issued_before_the_read_is_no_barrier() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let log = old.create_tenant("t").await;

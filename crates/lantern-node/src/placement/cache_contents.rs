@@ -38,6 +38,7 @@ impl CacheUse {
 }
 
 /// A range of an object that a role needs.
+#[derive(Clone)]
 pub(super) struct Extent {
     pub tenant: TenantName,
     pub object: ObjectHandle,
@@ -45,6 +46,7 @@ pub(super) struct Extent {
     pub cache_use: CacheUse,
     /// Orders the extents of one use, highest first: the tenant's recent queries for each of its
     /// bytes on its owner, and elsewhere its size, since a small tenant is quickly downloaded.
+    /// Shared payload always has the size, since a node is a home of its own tenants and of others.
     pub weight: f64,
     pub missing_bytes: u64,
 }
@@ -124,7 +126,7 @@ impl Placement {
                     missing_bytes: self.context.cache.count_missing_bytes(handle, range.clone()),
                     range,
                     cache_use,
-                    weight,
+                    weight: if cache_use == CacheUse::SharedPayload { byte_count } else { weight },
                 }));
             }
         }

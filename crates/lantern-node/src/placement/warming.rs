@@ -33,6 +33,9 @@ const MAX_FILL_PERCENT: u64 = 94;
 /// A cached extent yields its space only to one with this many times its weight.
 const REPLACEMENT_FACTOR: f64 = 4.0;
 
+/// A part of an extent is a multiple of this, so that it does not change with every checkpoint.
+const PARTIAL_EXTENT_UNIT: u64 = 1 << 20;
+
 /// Downloads start until either bound is reached. They are a little more than the bucket's scheduler
 /// sends at once, so an urgent extent waits behind few others.
 const MAX_DOWNLOAD_COUNT: usize = 32;
@@ -48,7 +51,7 @@ const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
 impl Placement {
     pub(super) async fn run_warming(self: Arc<Self>) {
         let (mut downloads, mut download_bytes) = (FuturesUnordered::new(), 0);
-        let mut retry_times = BTreeMap::<(u128, u64), Duration>::new();
+        let mut retry_times = BTreeMap::<(u128, u64, u64), Duration>::new();
         let max_download_bytes =
             MAX_DOWNLOAD_BYTES_PER_CORE * self.context.runtime.get_core_count() as u64;
         loop {
@@ -69,9 +72,11 @@ impl Placement {
                             }
                         })
                 {
-                    if let Entry::Vacant(entry) =
-                        retry_times.entry((extent.object.get_id(), extent.range.start))
-                    {
+                    if let Entry::Vacant(entry) = retry_times.entry((
+                        extent.object.get_id(),
+                        extent.range.start,
+                        extent.range.end,
+                    )) {
                         entry.insert(now + DOWNLOAD_RETRY_DELAY);
                         download_bytes += extent.missing_bytes;
                         downloads.push(download_extent(&self.context.cache, extent));
@@ -94,7 +99,10 @@ impl Placement {
         let (cache, announcements) = (&self.context.cache, self.list_announcements());
         let mut extents = self.list_extents(&announcements);
         cache.get_bucket().set_cold_tenants(list_cold_tenants(&extents));
-        let excess = select_extents(&mut extents, cache.get_capacity() / 100 * MAX_FILL_PERCENT);
+        let max_bytes = cache.get_capacity() / 100 * MAX_FILL_PERCENT;
+        let excess = select_extents(&mut extents, max_bytes, |extent| {
+            cache.count_missing_bytes(&extent.object, extent.range.clone())
+        });
         cache.retain_prefixes(extents.iter().map(|extent| (&extent.object, extent.range.end)));
         extents.retain(|extent| extent.missing_bytes > 0);
 
@@ -132,17 +140,47 @@ fn list_cold_tenants(extents: &[Extent]) -> BTreeSet<TenantKey> {
 }
 
 /// Keeps the most valuable `extents` that fit into `free_bytes`, in that order. Returns the others.
-fn select_extents(extents: &mut Vec<Extent>, mut free_bytes: u64) -> Vec<Extent> {
+///
+/// Only warming fills a cache home, so shared payload that does not fit is cached in part.
+/// `count_missing_bytes` returns the `missing_bytes` of such a part.
+fn select_extents(
+    extents: &mut Vec<Extent>,
+    mut free_bytes: u64,
+    count_missing_bytes: impl Fn(&Extent) -> u64,
+) -> Vec<Extent> {
     extents.sort_by_cached_key(|extent| {
         let factor = if extent.missing_bytes == 0 { REPLACEMENT_FACTOR } else { 1.0 };
         // The bits of positive numbers have the same order as the numbers.
         (extent.cache_use, Reverse((extent.weight * factor).to_bits()))
     });
-    let is_excess = |extent: &mut Extent| {
-        let remaining_bytes = free_bytes.checked_sub(extent.range.end - extent.range.start);
-        remaining_bytes.inspect(|bytes| free_bytes = *bytes).is_none()
-    };
-    extents.extract_if(.., is_excess).collect()
+    let mut excess = Vec::new();
+    let mut candidates = std::mem::take(extents).into_iter().peekable();
+    while let Some(extent) = candidates.next() {
+        let is_last_shared = extent.cache_use == CacheUse::SharedPayload
+            && candidates.peek().is_none_or(|next| next.cache_use != extent.cache_use);
+        match free_bytes.checked_sub(extent.range.end - extent.range.start) {
+            Some(remaining_bytes) => {
+                free_bytes = remaining_bytes;
+                extents.push(extent);
+            }
+            None => excess.push(extent),
+        }
+        let length = free_bytes / PARTIAL_EXTENT_UNIT * PARTIAL_EXTENT_UNIT;
+        if is_last_shared
+            && length > 0
+            && let Some(rest) = excess.last_mut()
+            && rest.cache_use == CacheUse::SharedPayload
+        {
+            let mut prefix = rest.clone();
+            prefix.range.end = prefix.range.start + length;
+            rest.range.start = prefix.range.end;
+            prefix.missing_bytes = count_missing_bytes(&prefix);
+            rest.missing_bytes = count_missing_bytes(rest);
+            free_bytes -= length;
+            extents.push(prefix);
+        }
+    }
+    excess
 }
 
 /// Returns the `missing_bytes` of `extent`. After a failure, queries go on reading single blocks.
@@ -181,8 +219,37 @@ mod tests {
             ]
             .map(create_extent),
         );
-        select_extents(&mut extents, 35);
+        select_extents(&mut extents, 35, |_| unreachable!());
         let keys: Vec<_> = extents.iter().map(|extent| extent.object.get_key()).collect();
         assert_eq!(keys, ["owner index", "much busier payload", "cached payload"]);
+    }
+
+    #[test]
+    fn shared_payload_that_does_not_fit_gets_the_space_that_whole_extents_leave() {
+        let create_extent = |(key, cache_use, size)| Extent {
+            tenant: TenantName::new("lab").unwrap(),
+            object: ObjectHandle::new(key, size),
+            range: 0..size,
+            cache_use,
+            weight: 1.0,
+            missing_bytes: size,
+        };
+        let mut extents = Vec::from(
+            [
+                ("large", SharedPayload, 12 << 20),
+                ("small", SharedPayload, 2 << 20),
+                ("standby", StandbyIndex, 1 << 20),
+            ]
+            .map(create_extent),
+        );
+        let excess =
+            select_extents(&mut extents, 10 << 20, |extent| extent.range.end - extent.range.start);
+        let list_parts = |extents: &[Extent]| {
+            Vec::from_iter(
+                extents.iter().map(|extent| (extent.range.clone(), extent.missing_bytes)),
+            )
+        };
+        assert_eq!(list_parts(&extents), [(0..2 << 20, 2 << 20), (0..8 << 20, 8 << 20)]);
+        assert_eq!(list_parts(&excess), [(8 << 20..12 << 20, 4 << 20), (0..1 << 20, 1 << 20)]);
     }
 }

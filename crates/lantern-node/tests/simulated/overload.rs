@@ -1,5 +1,7 @@
 //! One tenant wants more CPU time than its node has. Each poll takes 1 ms on one of two cores.
 
+mod surge;
+
 use std::time::Duration;
 
 use futures::future::join_all;

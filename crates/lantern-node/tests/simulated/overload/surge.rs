@@ -115,7 +115,6 @@ async fn count_failures_after_surge(seed: u64, surge_factor: u32) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue: ")]
 #[expect(clippy::disallowed_methods, reason = "each thread runs a separate simulation")]
 fn queries_succeed_30_seconds_after_a_surge_on_full_caches() {
     // The load is near the capacity. A seed whose control fails says nothing about the surge.
@@ -123,7 +122,7 @@ fn queries_succeed_30_seconds_after_a_surge_on_full_caches() {
         ..=MAX_FAILURE_COUNT => Some((seed, count_failures_after_surge(seed, 3).await)),
         _ => None,
     };
-    // About a quarter of all seeds show the bug, and any change of timing alters which.
+    // A lasting overload showed on a quarter of all seeds, and any change of timing alters which.
     let threads = Vec::from_iter((1..=40).map(|seed| {
         std::thread::spawn(move || {
             let mut builder = tokio::runtime::Builder::new_current_thread();
@@ -134,6 +133,6 @@ fn queries_succeed_30_seconds_after_a_surge_on_full_caches() {
     assert!(!results.is_empty(), "the control failed with every seed");
     assert!(
         results.iter().all(|(_, failure_count)| *failure_count <= MAX_FAILURE_COUNT),
-        "known issue: failed queries by seed: {results:?}"
+        "failed queries by seed: {results:?}"
     );
 }
