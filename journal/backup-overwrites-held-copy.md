@@ -6,8 +6,8 @@ The backup replaced the held copy, and the restore exited 0 without those rows. 
 **Cause.** A [hold](backup-between-purge-and-restore.md) named a tenant but no state, and a backup checked it only for a deletion or a new incarnation.
 
 **Fix.** `cluster/restores` has the position of each held copy. Before a backup replaces that manifest, it stores it as `runs/<name>/held-<position>`, and it keeps its
-objects during the hold. Afterwards they are unused objects, which the existing cleanup deletes. Every restore of that name without `--at` into the same database selects the held
-copy, also a second refusal and `--as`, and warns if there is a newer one. If the held copy is gone, the restore fails once and holds the newest. That happens after a
+objects during the hold. Afterwards they are unused objects, which the existing cleanup deletes. Every restore of that name without `--at` into the same database then
+[needs `--position`](holds-cannot-know-the-intent.md) if the held and the newest copy differ. If the held copy is gone, the restore fails once and holds the newest. That happens after a
 backup of a released build, with another backup of the same database, or if the hold is stored between a run's check and its manifest write.
 
 | Rejected, without being built | Why |
@@ -17,8 +17,7 @@ backup of a released build, with another backup of the same database, or if the 
 | A generation | It would delay the erasures of all other tenants |
 | A second refusal holds the newest copy | A deletion without `purge` is refused again, and that would drop the copy in the middle of the procedure |
 
-**Cost.** One GET for each tenant that a run changes. Rows that the live tenant erases stay in the held copy until the hold ends. An operator who abandons a refusal, and
-restores that tenant within 24 hours for another reason, gets the earlier copy and the warning.
+**Cost.** One GET for each tenant that a run changes. Rows that the live tenant erases stay in the held copy until the hold ends.
 
 **Tests.** `held_copy_keeps_the_rows_that_the_live_tenant_has_lost` failed before the fix. The tests after it in `backups/holds.rs` cover a killed restore, `--as`, expiry and a lost copy.
 

@@ -1,12 +1,12 @@
-# A hold cannot know what the operator intends (open)
+# Two fixes of holds guessed the operator's intent, and lost data
 
-**Found by** a model tester of the fixes to backups. Each case sends the same requests as one that needs the opposite result, so no rule gives both.
+**Found by** a model tester of the fixes to backups. Each case sends the same requests as one that needs the opposite result.
 
-| Case | Effect | Same requests as | Expected failure |
+| How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| Step 1, `--as` to inspect the copy, the deletion of that tenant, the purge, a backup | The hold has ended, and the backup erases the only copy | [A restore with `--as` instead of the replacement](hold-outlives-renamed-restore.md), and then an erasure | `hold_outlasts_an_inspection_of_its_copy` |
-| A refusal is abandoned, backups go on, and within 24 hours the tenant is deleted and restored | The restore gives the held copy, and the next backup replaces the newest | [Steps 1 to 3 with a backup between them](backup-overwrites-held-copy.md) | `restore_after_an_abandoned_refusal_selects_the_newest_copy` |
+| Step 1, `--as` to inspect the copy, its deletion, the purge and a backup erased the only copy | `--as` [ended the hold](hold-outlives-renamed-restore.md) | That was undone, since a late erasure is milder | `hold_outlasts_an_inspection_of_its_copy` |
+| After an abandoned refusal, a restore in the evening gave the morning's copy, and the next backup replaced the newest | It always selected the [held copy](backup-overwrites-held-copy.md), with a warning | If the two differ, the tenant fails and stays held until `--position` chooses | `restore_after_an_abandoned_refusal_needs_a_position_and_can_select_the_newest_copy` |
 
-**Cause.** No command abandons a replacement, or marks a restore as an inspection. A fix needs such an option.
+**Cost.** A new option, and one more command if a backup has copied the live tenant during the hold.
 
-The refusal now says that `--as` ends its hold, and `--as` says so when it does. A restore that selects an older copy prints both positions and how to get the newest.
+**Changed tests.** `held_copy_keeps_the_rows_that_the_live_tenant_has_lost` and the others that restore a held copy now require that failure first, and then the same rows with `--position`.

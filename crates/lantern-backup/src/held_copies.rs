@@ -41,7 +41,7 @@ impl StoredRestores {
 
 impl Database {
     /// A damaged manifest counts as lost.
-    async fn read_held_manifest(
+    pub(crate) async fn read_held_manifest(
         &self,
         name: &TenantName,
         position: Position,

@@ -26,6 +26,9 @@ pub(crate) struct Hold {
     /// The names in the backup for which the command has failed. Empty until it has ended.
     #[serde(default)]
     pub failed_tenants: BTreeSet<TenantName>,
+    /// Whether the command has `--as`, so that no purge of `tenants` depends on it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_new_name: bool,
 }
 
 impl StoredRestores {
@@ -36,8 +39,8 @@ impl StoredRestores {
     }
 
     /// Ends the run of `hold`, which has restored `restored_names` and failed for `failed_names`.
-    /// Failed commands need `restored_names` no longer if they have selected the same generation,
-    /// or with `is_replacement` any.
+    /// Failed commands need `restored_names` no longer with `is_replacement`, or if they have a
+    /// new name and the same generation.
     pub fn finish_hold(
         &mut self,
         hold: &Hold,
@@ -49,7 +52,7 @@ impl StoredRestores {
             if old.command_hash == hold.command_hash {
                 old.failed_tenants = failed_names.clone();
             } else if old.failed_tenants.is_empty()
-                || !(is_replacement || old.generation == hold.generation)
+                || !(is_replacement || (old.has_new_name && old.generation == hold.generation))
             {
                 return true;
             }

@@ -35,6 +35,8 @@ pub struct RestoreOptions {
     pub new_name: Option<TenantName>,
     /// Selects the generation that was the newest at this Unix time.
     pub time_ms: Option<u64>,
+    /// Selects the newest or the held copy of the only one of `tenants`.
+    pub position: Option<Position>,
 }
 
 /// Copies `tenants` from `backup` to `target`, whose cluster may be running. Without `tenants`, it
@@ -43,7 +45,7 @@ pub struct RestoreOptions {
 pub async fn restore_database(
     backup: &Database,
     target: &Database,
-    RestoreOptions { tenants, new_name, time_ms }: &RestoreOptions,
+    RestoreOptions { tenants, new_name, time_ms, position: selected_position }: &RestoreOptions,
     progress: &ProgressBar,
 ) -> Result<TransferSummary> {
     ensure!(new_name.is_none() || tenants.len() == 1, "--as needs exactly one --tenant");
@@ -87,6 +89,21 @@ pub async fn restore_database(
             "{name}: the tenant was deleted before the backup"
         );
     }
+    let newest_positions = manifests.list_positions();
+    if let Some(position) = *selected_position {
+        let ([name], None) = (tenants.as_slice(), time_ms) else {
+            bail!("--position needs exactly one --tenant, and no --at")
+        };
+        if position != newest_positions[name] {
+            let bytes = backup.read_held_manifest(name, position).await?.with_context(|| {
+                format!(
+                    "{name}: the backup has no copy at --position {position}; its newest is at {}",
+                    newest_positions[name]
+                )
+            })?;
+            manifests.0.insert(name.clone(), Some(bytes));
+        }
+    }
     let command_hash = format_hash(&(&database_id, &generation, &selected_names, new_name))?;
     let content_hash = format_hash(&(&command_hash, &manifests.0))?;
     let names = if tenants.is_empty() { manifests.list_names() } else { selected_names };
@@ -94,7 +111,7 @@ pub async fn restore_database(
 
     let mut offsets = ClockOffsets::default();
     offsets.add_manifests(&manifests, backup_time_ms);
-    if generation.is_some() || new_name.is_some() {
+    if generation.is_some() || new_name.is_some() || selected_position.is_some() {
         let names = Vec::from_iter(tenants.iter().chain(new_name).cloned());
         offsets.add_manifests(&backup.read_manifests(&names).await?, backup_time_ms);
     }
@@ -142,19 +159,17 @@ pub async fn restore_database(
         tenants: BTreeSet::new(),
         generation: generation.clone(),
         failed_tenants: BTreeSet::new(),
+        has_new_name: new_name.is_some(),
     };
-    let (mut held_positions, mut is_name_held) = (HeldPositions::new(), false);
+    let mut held_positions = HeldPositions::new();
     if claim.is_none() {
         let stored = target.read_pending_restores().await?;
-        is_name_held = stored
-            .holds
-            .iter()
-            .any(|old| old.generation == generation && !old.failed_tenants.is_disjoint(&names));
-        let newest_positions = manifests.list_positions();
         let mut lost_copies = HeldPositions::new();
         // Only the backups of `target` read its holds.
         if generation.is_none() && (target_id == database_id || is_record_damaged) {
-            lost_copies = backup.select_held_copies(&stored, &mut manifests).await?;
+            if selected_position.is_none() {
+                lost_copies = backup.select_held_copies(&stored, &mut manifests).await?;
+            }
             held_positions = manifests.list_positions();
         }
         if new_name.is_some() {
@@ -162,14 +177,6 @@ pub async fn restore_database(
             for (name, position) in std::mem::take(&mut lost_copies) {
                 progress.suspend(|| {
                     eprintln!("warning: {name}: an earlier restore holds the copy at position {position}, which this backup lacks; this command selects its newest copy")
-                });
-            }
-        }
-        for (name, position) in &held_positions {
-            let newest_position = newest_positions[name];
-            if *position != newest_position {
-                progress.suspend(|| {
-                    eprintln!("warning: {name}: this command selects the copy at position {position}, which an earlier restore holds; for the newest one, at {newest_position}, delete the target's object {PENDING_RESTORES_KEY} and restore again, before a backup replaces it")
                 });
             }
         }
@@ -193,6 +200,11 @@ pub async fn restore_database(
                 Some(position) => TenantPlan::Failed(format!(
                     "an earlier restore holds the copy at position {position}, which this backup lacks; repeat this command to select its copy at position {}",
                     source.checkpoint_position
+                )),
+                // Only the operator knows whether the earlier restore has been abandoned.
+                None if selected_position.is_none() && source.checkpoint_position != newest_positions[&name] => TenantPlan::Failed(format!(
+                    "an earlier restore holds the copy at position {}, and the backup has a newer one; restore this tenant alone, with --position {0} for the held copy or --position {} for the newest",
+                    source.checkpoint_position, newest_positions[&name]
                 )),
                 None => (plan_restore(target, restore, &old_restores, generation.is_some()).await)
                     .unwrap_or_else(|error| TenantPlan::Failed(format!("{error:#}"))),
@@ -267,7 +279,7 @@ pub async fn restore_database(
                         "the name is in use in the target; do not delete that tenant, because the backup's copy cannot be read",
                     )?;
                     bail!(
-                        "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, or until this copy is restored with --as, that deletion erases nothing in the backup. If an earlier run has already restored it, end that hold by deleting the target's object {PENDING_RESTORES_KEY}",
+                        "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup. If an earlier run has already restored it, end that hold by deleting the target's object {PENDING_RESTORES_KEY}",
                         format_time_ms(hold.expiry_time_ms)
                     )
                 }
@@ -331,13 +343,7 @@ pub async fn restore_database(
             _ => None,
         }));
         let update = target.update_pending_restores(|stored| {
-            // A copy from a backup of another database does not replace the held one.
-            let mut released_names = restored_names.clone();
-            released_names.retain(|name| {
-                let position = stored.held_positions.get(name);
-                generation.is_some() || position.is_none() || position == held_positions.get(name)
-            });
-            stored.finish_hold(&hold, &released_names, &failed_names, new_name.is_none());
+            stored.finish_hold(&hold, &restored_names, &failed_names, new_name.is_none());
             if failed_names.is_empty() {
                 stored.restores.retain(|old| old.command_hash != command_hash);
             } else {
@@ -345,11 +351,6 @@ pub async fn restore_database(
             }
         });
         update.await?;
-        if new_name.is_some() && is_name_held && failed_names.is_empty() {
-            progress.suspend(|| {
-                eprintln!("warning: a refused restore no longer holds this copy; run it again before you delete tenant {}", tenants[0])
-            });
-        }
     }
     if has_hold_in_backup {
         let update = backup.update_pending_restores(|stored| {

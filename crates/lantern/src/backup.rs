@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
-use lantern_api::{TenantName, parse_time_ms};
+use lantern_api::{Position, TenantName, parse_time_ms};
 use lantern_backup::{
     BackupOptions, Database, RestoreOptions, TransferSummary, back_up_database, restore_database,
 };
@@ -61,6 +61,9 @@ pub struct RestoreArguments {
     /// Restore the last generation that was complete at this RFC 3339 time [default: the newest state]
     #[arg(long, value_name = "TIME")]
     at: Option<String>,
+    /// Choose between the held and the newest copy of the one --tenant, if they differ
+    #[arg(long, value_name = "POSITION", conflicts_with = "at")]
+    position: Option<u64>,
     /// Restore the one --tenant under this name
     #[arg(long = "as", value_name = "NAME")]
     new_name: Option<TenantName>,
@@ -87,11 +90,11 @@ pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
 }
 
 pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
-    let RestoreArguments { database, tenants, new_name, at, .. } = arguments;
+    let RestoreArguments { database, tenants, new_name, at, position, .. } = arguments;
     let backup =
         database.locate_backup(arguments.from, arguments.from_endpoint, arguments.from_region);
     let time_ms = at.map(|time| parse_time_ms("--at", &time)).transpose()?;
-    let options = RestoreOptions { tenants, new_name, time_ms };
+    let options = RestoreOptions { tenants, new_name, time_ms, position: position.map(Position) };
     run_transfer(backup, database, async |source, target, progress| {
         restore_database(source, target, &options, progress).await
     })

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use indicatif::ProgressBar;
-use lantern_api::TenantOperation::*;
+use lantern_api::{Position, TenantOperation::*};
 use lantern_backup::{BackupOptions, RestoreOptions, restore_database};
 use lantern_bucket::MemoryBucket;
 use serde_json::json;
@@ -54,8 +54,12 @@ async fn generation_stays_while_a_restore_reads_it() {
     tenant.write_backup(&backup).await.unwrap();
     sleep_seconds(RETENTION_SECONDS - 5).await;
     let source = tenant.open_with_fault(&backup, ReadFault::delay_prefix("runs/", 15));
-    let options =
-        RestoreOptions { tenants: vec![tenant.name.parse().unwrap()], new_name: None, time_ms };
+    let options = RestoreOptions {
+        tenants: vec![tenant.name.parse().unwrap()],
+        new_name: None,
+        time_ms,
+        position: None,
+    };
     let (result, _backup_result) =
         tokio::join!(restore_database(&source, &target, &options, &progress), async {
             sleep_seconds(7).await;
@@ -104,7 +108,10 @@ async fn hold_stops_no_backup_of_an_undeleted_or_restored_tenant() {
     tenant.write_backup(&backup).await.unwrap();
 
     tenant.call_operation(Delete, json!({"purge": true})).await;
-    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    tenant
+        .restore_backup_with(&backup, &select_held_copy(&tenant, &backup, None).await)
+        .await
+        .unwrap();
     tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
     tenant.write_backup(&backup).await.unwrap();
 }
@@ -125,8 +132,12 @@ async fn expired_generation_stays_until_its_killed_restore_is_repeated_or_abando
         }
         let ([target, _], progress) = (restored.open_databases(&backup), ProgressBar::hidden());
         let source = tenant.open_with_fault(&backup, ReadFault::delay_prefix("runs/", 15));
-        let options =
-            RestoreOptions { tenants: vec![tenant.name.parse().unwrap()], new_name: None, time_ms };
+        let options = RestoreOptions {
+            tenants: vec![tenant.name.parse().unwrap()],
+            new_name: None,
+            time_ms,
+            position: None,
+        };
         let restore = restore_database(&source, &target, &options, &progress);
         timeout(Duration::from_secs(5), restore).await.unwrap_err();
         for _ in 0..2 {
@@ -154,14 +165,17 @@ async fn held_copy_keeps_the_rows_that_the_live_tenant_has_lost() {
     // A backup that fails for the tenant would be correct too.
     let _ = tenant.write_backup(&backup).await;
     tenant.call_operation(Delete, json!({"purge": true})).await;
-    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    tenant
+        .restore_backup_with(&backup, &select_held_copy(&tenant, &backup, None).await)
+        .await
+        .unwrap();
     let ids = tenant.list_ids(json!({})).await;
     assert_eq!(ids, json!(["a"]), "a backup overwrites a held copy");
 }
 
-pub(super) fn create_options(new_name: Option<&str>, time_ms: Option<u64>) -> RestoreOptions {
+fn create_options(new_name: Option<&str>, time_ms: Option<u64>) -> RestoreOptions {
     let new_name = new_name.map(|name| name.parse().unwrap());
-    RestoreOptions { tenants: vec!["tenant".parse().unwrap()], new_name, time_ms }
+    RestoreOptions { tenants: vec!["tenant".parse().unwrap()], new_name, time_ms, position: None }
 }
 
 /// Returns a backup whose held copy has only row `a`, and whose newest has only `b` and `c`.
@@ -190,7 +204,7 @@ async fn killed_restore_keeps_its_held_copy_after_the_hold_duration() {
     let ([target, _], progress) = (tenant.open_databases(&backup), ProgressBar::hidden());
     // The held run has epoch 2.
     let source = tenant.open_with_fault(&backup, ReadFault::delay_prefix("runs/tenant/2-", 15));
-    let options = create_options(None, None);
+    let options = select_held_copy(&tenant, &backup, None).await;
     let restore = restore_database(&source, &target, &options, &progress);
     timeout(Duration::from_secs(5), restore).await.unwrap_err();
     tenant.cluster.kill_node(0);
@@ -206,7 +220,10 @@ async fn killed_restore_keeps_its_held_copy_after_the_hold_duration() {
 #[tokio::test(start_paused = true)]
 async fn held_copy_is_selected_under_a_new_name_but_not_for_another_database() {
     let (mut tenant, backup) = create_replaced_held_copy().await;
-    tenant.restore_backup_with(&backup, &create_options(Some("renamed"), None)).await.unwrap();
+    tenant
+        .restore_backup_with(&backup, &select_held_copy(&tenant, &backup, Some("renamed")).await)
+        .await
+        .unwrap();
     assert_eq!(tenant.with_name("renamed").list_ids(json!({})).await, json!(["a"]));
     tenant.lose_bucket(&backup).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["b", "c"]));
@@ -262,55 +279,11 @@ async fn damaged_holds_are_reported_and_drop_no_copy_and_no_commit() {
         store.overwrite_object("cluster/restores", Some(original));
         tenant.write_backup(&backup).await.unwrap();
         options.new_name = "held".parse().ok();
+        options.position = (!uses_generation).then_some(Position(1));
         tenant.restore_backup_with(&backup, &options).await.unwrap();
         assert_eq!(tenant.with_name("held").list_ids(json!({})).await, json!(["a"]));
         tenant.lose_bucket(&backup).await;
         assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b", "c"]));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn restore_under_a_new_name_releases_the_hold_of_its_refusal() {
-    let (tenant, backup) = create_backup(0).await;
-    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
-    let options = RestoreOptions {
-        tenants: vec![tenant.name.parse().unwrap()],
-        new_name: Some("renamed".parse().unwrap()),
-        time_ms: None,
-    };
-    tenant.restore_backup_with(&backup, &options).await.unwrap();
-    tenant.call_operation(Delete, json!({"purge": true})).await;
-    let message = tenant.write_backup(&backup).await.err();
-    assert!(message.as_ref().is_none_or(|text| text.contains("keeps it until")), "{message:?}");
-    assert_eq!(message, None, "a hold outlives its restore");
-}
-
-#[tokio::test(start_paused = true)]
-async fn refusal_holds_its_generation_until_all_of_its_tenants_are_restored() {
-    for is_other_database in [false, true] {
-        let (tenant, backup) = create_generation().await;
-        tenant.create_with_row("other", "a").await;
-        tenant.write_backup(&backup).await.unwrap();
-        let time_ms = Some(tenant.cluster.runtime.get_unix_time().as_millis() as u64);
-        let mut target = tenant.with_name("tenant");
-        if is_other_database {
-            target.lose_bucket(&backup).await;
-        }
-        let tenants = Vec::from(["other", "tenant"].map(|name| name.parse().unwrap()));
-        let options = RestoreOptions { tenants: tenants.clone(), new_name: None, time_ms };
-        target.restore_backup_with(&backup, &options).await.unwrap_err();
-        let backup_options =
-            BackupOptions { retention: Some(Duration::ZERO), ..Default::default() };
-        for name in tenants {
-            tenant.write_backup_with(&backup, &backup_options).await.unwrap();
-            let key = backup.inspect_keys("generations/").pop().unwrap();
-            let time_ms = key.split(['/', '-']).nth(1).unwrap().parse().ok();
-            let new_name = format!("{name}-old").parse().ok();
-            let options = RestoreOptions { tenants: vec![name], new_name, time_ms };
-            target.restore_backup_with(&backup, &options).await.unwrap();
-        }
-        tenant.write_backup_with(&backup, &backup_options).await.unwrap();
-        assert_eq!(backup.inspect_keys("generations/"), [""; 0]);
     }
 }
 
@@ -377,7 +350,10 @@ async fn restore_from_a_second_backup_under_a_new_name_keeps_the_hold() {
     tenant.write_backup(&backup).await.unwrap();
     tenant.call_operation(Delete, json!({"purge": true})).await;
     tenant.write_backup(&backup).await.unwrap_err();
-    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    tenant
+        .restore_backup_with(&backup, &select_held_copy(&tenant, &backup, None).await)
+        .await
+        .unwrap();
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
 }
 
@@ -404,6 +380,64 @@ async fn held_copy_is_selected_although_the_record_is_damaged() {
     let (tenant, backup) = create_replaced_held_copy().await;
     backup.overwrite_object("backup.json", Some("damaged".into()));
     tenant.call_operation(Delete, json!({"purge": true})).await;
-    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    tenant
+        .restore_backup_with(&backup, &select_held_copy(&tenant, &backup, None).await)
+        .await
+        .unwrap();
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn hold_outlasts_an_inspection_of_its_copy() {
+    let (tenant, backup) = create_backup(0).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    tenant.restore_backup_with(&backup, &create_options(Some("inspected"), None)).await.unwrap();
+    for name in ["inspected", "tenant"] {
+        tenant.with_name(name).call_operation(Delete, json!({"purge": true})).await;
+    }
+    let _ = tenant.write_backup(&backup).await;
+    let result = tenant.restore_backup(&backup, &["tenant"]).await;
+    assert!(result.is_ok(), "an inspection ends the hold");
+}
+
+/// Asserts that a restore asks for a choice and creates no tenant. Returns the options for the held copy.
+async fn select_held_copy(
+    tenant: &TestTenant,
+    backup: &MemoryBucket,
+    new_name: Option<&str>,
+) -> RestoreOptions {
+    let (options, keys) =
+        (create_options(new_name, None), tenant.cluster.store.inspect_keys("runs/"));
+    let message = tenant.restore_backup_with(backup, &options).await.unwrap_err();
+    assert!(tenant.cluster.store.inspect_keys("runs/").iter().all(|key| keys.contains(key)));
+    let position = message.split("--position ").nth(1).expect(&message).split(' ').next().unwrap();
+    RestoreOptions { position: Some(Position(position.parse().unwrap())), ..options }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_after_an_abandoned_refusal_needs_a_position_and_can_select_the_newest_copy() {
+    let (tenant, backup) = create_backup(0).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    let newest_position = tenant.upsert_row("b", "x").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.call_operation(Delete, json!({})).await;
+    let mut options = select_held_copy(&tenant, &backup, None).await;
+    options.position = Some(Position(newest_position + 1));
+    assert!(tenant.restore_backup_with(&backup, &options).await.unwrap_err().contains("no copy"));
+    options.position = Some(Position(newest_position));
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.write_backup(&backup).await.unwrap();
+    assert_eq!(backup.inspect_keys("runs/"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_under_an_unused_name_releases_the_hold_of_a_refused_new_name() {
+    let (tenant, backup) = create_backup(0).await;
+    tenant.create_with_row("used", "a").await;
+    tenant.restore_backup_with(&backup, &create_options(Some("used"), None)).await.unwrap_err();
+    tenant.restore_backup_with(&backup, &create_options(Some("unused"), None)).await.unwrap();
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.write_backup(&backup).await.unwrap();
 }

@@ -1,33 +1,25 @@
-//! Holds that end too early or too late for what the operator intends.
+//! A hold that lasts longer than the operator needs it.
 
 use lantern_api::TenantOperation::Delete;
+use lantern_backup::RestoreOptions;
 use serde_json::json;
 
-use super::holds::{create_backup, create_options};
+use super::holds::create_backup;
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an inspection ends the hold")]
-async fn hold_outlasts_an_inspection_of_its_copy() {
+#[should_panic(expected = "known issue: a hold outlives its restore")]
+async fn restore_under_a_new_name_releases_the_hold_of_its_refusal() {
     let (tenant, backup) = create_backup(0).await;
     tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
-    tenant.restore_backup_with(&backup, &create_options(Some("inspected"), None)).await.unwrap();
-    for name in ["inspected", "tenant"] {
-        tenant.with_name(name).call_operation(Delete, json!({"purge": true})).await;
-    }
-    let _ = tenant.write_backup(&backup).await;
-    let result = tenant.restore_backup(&backup, &["tenant"]).await;
-    assert!(result.is_ok(), "known issue: an inspection ends the hold");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an abandoned hold selects its copy")]
-async fn restore_after_an_abandoned_refusal_selects_the_newest_copy() {
-    let (tenant, backup) = create_backup(0).await;
-    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
-    tenant.upsert_row("b", "x").await;
-    tenant.write_backup(&backup).await.unwrap();
-    tenant.call_operation(Delete, json!({})).await;
-    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
-    let ids = tenant.list_ids(json!({})).await;
-    assert_eq!(ids, json!(["a", "b"]), "known issue: an abandoned hold selects its copy");
+    let options = RestoreOptions {
+        tenants: vec![tenant.name.parse().unwrap()],
+        new_name: Some("renamed".parse().unwrap()),
+        time_ms: None,
+        position: None,
+    };
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    let message = tenant.write_backup(&backup).await.err();
+    assert!(message.as_ref().is_none_or(|text| text.contains("keeps it until")), "{message:?}");
+    assert_eq!(message, None, "known issue: a hold outlives its restore");
 }

@@ -33,6 +33,7 @@ fn create_options(names: &[&str], new_name: Option<&str>) -> RestoreOptions {
         tenants: names.iter().map(|name| name.parse().unwrap()).collect(),
         new_name: new_name.map(|name| name.parse().unwrap()),
         time_ms: None,
+        position: None,
     }
 }
 
