@@ -9,6 +9,9 @@
 **Fix.** `tracing-appender` writes the lines from a thread of its own, and discards those beyond 16,384 waiting ones. That thread also ignores
 [failed writes](failed-log-write-ends-the-process.md).
 
-**Test.** `node_with_a_blocked_log_reader_serves_after_a_failure` failed before the fix.
+A model tester of that fix found that the node did not exit after SIGTERM if standard output was blocked too: with a full queue, the library prints there at the end.
+That flush and the line `listening on` now have their own threads.
+
+**Tests.** `node_with_a_blocked_log_reader_serves_after_a_failure` and `node_with_a_blocked_reader_of_both_outputs_exits_after_sigterm` failed before their fixes. Only the tester's script fills the queue.
 
 **Cost.** A killed process can lose its last lines. The message of a panic is still written directly.

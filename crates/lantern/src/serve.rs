@@ -13,7 +13,7 @@ use lantern_log::SegmentCopies;
 use lantern_node::{Layout, NodeOptions};
 use lantern_runtime::{Runtime, ThreadPools};
 use lantern_server::{Server, ServerOptions, TlsFiles};
-use tracing_appender::non_blocking::NonBlockingBuilder;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
 use crate::process::{ignore_file_size_signal, listen_for_interrupt, listen_for_termination};
@@ -183,6 +183,18 @@ fn find_cgroup_memory_limit() -> Option<ByteSize> {
     limits.map(|limits| ByteSize(limits.total_memory / 10 * 7))
 }
 
+/// Waits up to 2 s for the remaining log lines. With a full queue, the drop of a [`WorkerGuard`]
+/// prints to standard output, which may block or panic.
+struct LogFlushGuard(Option<WorkerGuard>);
+
+impl Drop for LogFlushGuard {
+    fn drop(&mut self) {
+        let (guard, (sender, receiver)) = (self.0.take(), std::sync::mpsc::channel::<()>());
+        std::thread::spawn(move || drop((guard, sender)));
+        let _ = receiver.recv_timeout(std::time::Duration::from_secs(2));
+    }
+}
+
 pub fn run_node(arguments: ServeArguments) -> Result<()> {
     let memory_limit =
         arguments.memory_limit.or_else(find_cgroup_memory_limit).unwrap_or(ByteSize::gib(4));
@@ -198,9 +210,10 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
     );
     let filter = EnvFilter::try_new(&arguments.log).context("invalid --log")?;
     // A reader that blocks standard error must not block the threads that log.
-    let (log_writer, _flush_guard) = NonBlockingBuilder::default()
+    let (log_writer, worker_guard) = NonBlockingBuilder::default()
         .buffered_lines_limit(MAX_BUFFERED_LOG_LINE_COUNT)
         .finish(std::io::stderr());
+    let _flush_guard = LogFlushGuard(Some(worker_guard));
     (tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter))
         .with_writer(log_writer)
         .init();
@@ -248,8 +261,9 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
             () = &mut termination => return Ok(()),
         };
         server.wait_for_readiness().await;
-        // A full disk or a closed pipe must not stop the node.
-        let _ = writeln!(std::io::stdout(), "listening on {}", server.get_listen_url());
+        // A full disk, or a closed or blocked pipe, must not stop the node.
+        let url = server.get_listen_url().to_owned();
+        std::thread::spawn(move || writeln!(std::io::stdout(), "listening on {url}"));
         termination.await;
         tracing::info!("received a termination signal; handing the tenants over");
         server.stop(tokio::time::timeout(*arguments.shutdown_grace, interrupt)).await;
