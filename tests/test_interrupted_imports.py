@@ -294,8 +294,31 @@ def test_import_completes_although_other_loads_overtake_its_commits(importer, te
     assert importer.count_rows(revision=1) == ROW_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the check of the committed records needs queries")
 def test_import_is_resumed_with_a_query_quota_of_zero(importer, tenant):
     importer.interrupt_import("rows.jsonl")
     tenant.put_settings({"quotas": {"queries_per_second": 0}})
+    tenant.commit(Transaction().patch("7", {"revision": 2}))
     importer.run_import("--timeout=5s", "rows.jsonl")
+    tenant.put_settings({"quotas": {"queries_per_second": None}})
+    assert (importer.count_rows(revision=1), importer.count_rows(revision=2)) == (ROW_COUNT - 1, 1)
+
+
+@pytest.mark.parametrize("deleted_kind", [None, "row", "edge"])
+def test_resumption_detects_a_deletion_with_a_query_quota_of_zero(importer, tenant, deleted_kind):
+    tenant.put_settings({"quotas": {"queries_per_second": 0}})
+    (importer.directory / "edges.jsonl").write_text('{"source": "a", "label": "cites", "target": "b"}')
+    arguments = "--concurrency=1", "edges.jsonl", "rows.jsonl"
+    for _ in range(2):
+        importer.interrupt_import(*arguments)
+    importer.proxy.deliver_commits()
+    if deleted_kind is None:
+        importer.run_import(*arguments)
+        assert tenant.describe()["row_count"] == ROW_COUNT
+        return
+    transaction, cause = {
+        "row": (Transaction().patch("7", {"revision": 2}).delete(str(BATCH_SIZE - 1)), "deleted"),
+        "edge": (Transaction().delete_edges(source="a"), "queries_per_second"),
+    }[deleted_kind]
+    tenant.commit(transaction)
+    with pytest.raises(RuntimeError, match=rf"{cause}.*--restart"):
+        importer.run_import(*arguments)

@@ -7,6 +7,7 @@ use std::sync::{
 
 use lantern_api::{ApiError, Outcome};
 use lantern_client::{Error, TenantClient};
+use tokio::sync::OnceCell;
 
 /// A call is repeated until no call has succeeded for this many times the client's timeout.
 const MAX_OVERLOADED_CALL_COUNT: usize = 30;
@@ -15,9 +16,19 @@ const MAX_OVERLOADED_CALL_COUNT: usize = 30;
 #[derive(Clone, Default)]
 pub(crate) struct OverloadRetries {
     success_count: Arc<AtomicUsize>,
+    allows_queries: Arc<OnceCell<bool>>,
 }
 
 impl OverloadRetries {
+    /// Returns false if `queries_per_second` was 0 at the first call.
+    pub(crate) async fn allows_queries(&self, tenant: &TenantClient) -> bool {
+        let read_quota = || async {
+            let settings = tenant.get_settings().await;
+            !settings.is_ok_and(|settings| settings.quotas.queries_per_second == Some(0))
+        };
+        *self.allows_queries.get_or_init(read_quota).await
+    }
+
     pub(crate) async fn repeat_call<T, F: Future<Output = Result<T, Error>>>(
         &self,
         tenant: &TenantClient,

@@ -53,6 +53,7 @@ impl ImportIdentity {
             concurrency: dataset.arguments.concurrency.get(),
             resolved_urls: Vec::new(),
             is_superseded: false,
+            verified_position: Position::default(),
         };
         let mut directory = match StateDirectory::open_directory(tenant.get_name()) {
             Ok(directory) => directory,
@@ -231,7 +232,7 @@ async fn resolve_batches(tenant: &TenantClient, state: &ImportState) -> Result<b
 /// Fails unless the committed batches of `state` are still stored, and `dataset` has the same ones.
 /// A restore and a field drop remove data, but keep the outcomes of request ids.
 async fn check_resumption(
-    state: &ImportState,
+    state: &mut ImportState,
     new_state: &ImportState,
     dataset: &Arc<Dataset>,
     tenant: &TenantClient,
@@ -251,6 +252,10 @@ async fn check_resumption(
     } else {
         match find_record_change(state, dataset, tenant).await? {
             Some(RecordChange::Deleted) => "some of its records have been deleted".into(),
+            Some(RecordChange::Unknown) => {
+                "other commits may have changed its edges, which a queries_per_second of 0 hides"
+                    .into()
+            }
             Some(RecordChange::Overwritten) if state.is_superseded => {
                 "a later import or commit has overwritten some of its records".into()
             }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use lantern_api::{Schema, TenantGeneration, TenantName};
+use lantern_api::{Position, Schema, TenantGeneration, TenantName};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
@@ -32,6 +32,9 @@ pub(crate) struct ImportState {
     /// Whether another import may have overwritten its records since the interruption.
     #[serde(default)]
     pub(crate) is_superseded: bool,
+    /// No other writer has changed its edges up to this position. Only set without queries.
+    #[serde(default)]
+    pub(crate) verified_position: Position,
 }
 
 /// A locked file whose last complete line is the state of an import.

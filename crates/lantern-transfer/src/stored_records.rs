@@ -1,16 +1,19 @@
 //! Looks up the records of a batch in the tenant.
+//!
+//! Under a `queries_per_second` of 0, commits with only preconditions replace the queries.
 
 use std::{
     collections::{BTreeSet, HashMap},
     hash::{BuildHasher, RandomState},
+    iter::repeat_n,
 };
 
 use anyhow::{Context, Result};
 use lantern_api::{
-    EdgesQuery, GetQuery, NodeSet, Operation, Position, QueryRequest, UpsertEdge,
-    limits::MAX_RESULT_COUNT,
+    CommitRequest, EdgesQuery, ErrorCode, GetQuery, NodeSet, Operation, Position, Precondition,
+    QueryRequest, UpsertEdge, limits::MAX_RESULT_COUNT,
 };
-use lantern_client::{Error, TenantClient};
+use lantern_client::{Error, TenantClient, generate_request_id};
 
 use crate::{batch::Batch, overload::OverloadRetries, source::MAX_CHUNK_RECORD_COUNT};
 
@@ -21,7 +24,7 @@ pub(crate) async fn reuse_legacy_ids(
     batch: &mut Batch,
 ) -> Result<()> {
     let ids = Vec::from_iter(batch.legacy_ids.iter().map(|(_, id)| id.clone()));
-    let versions = (read_versions(tenant, retries, &ids).await)
+    let versions = (read_versions(tenant, retries, &ids, None).await)
         .context("cannot look up the ids that an earlier release generated")?;
     batch.apply_legacy_ids(|id| versions.contains_key(id));
     Ok(())
@@ -31,6 +34,8 @@ pub(crate) async fn reuse_legacy_ids(
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum RecordChange {
     Overwritten,
+    /// Another writer may have changed an edge, and the tenant allows no query that could tell.
+    Unknown,
     Deleted,
 }
 
@@ -54,7 +59,7 @@ pub(crate) async fn find_row_changes(
             _ => {}
         }
     }
-    let versions = read_versions(tenant, retries, &ids).await?;
+    let versions = read_versions(tenant, retries, &ids, Some(position)).await?;
     let changes = ids.iter().map(|id| match versions.get(id) {
         Some(version) => (*version != position).then_some(RecordChange::Overwritten),
         None => Some(RecordChange::Deleted),
@@ -116,18 +121,72 @@ impl CommittedEdges {
     }
 }
 
-/// Returns the version of each of `ids` that is a row.
+/// Returns the version of each of `ids` that is a row. `expected_version` affects only the cost.
 async fn read_versions(
     tenant: &TenantClient,
     retries: &OverloadRetries,
     ids: &[String],
-) -> Result<HashMap<String, Position>, Error> {
-    if ids.is_empty() {
-        return Ok(HashMap::new());
+    expected_version: Option<Position>,
+) -> Result<HashMap<String, Position>> {
+    let mut versions = HashMap::new();
+    for ids in ids.chunks(MAX_RESULT_COUNT) {
+        if !retries.allows_queries(tenant).await {
+            versions.extend(probe_versions(tenant, retries, ids, expected_version).await?);
+            continue;
+        }
+        let query = GetQuery { ids: ids.to_vec(), limit: None, select: Some(Vec::new()) };
+        let request = QueryRequest { queries: vec![query.into()], ..Default::default() };
+        let response = retries.repeat_call(tenant, || tenant.query(request.clone())).await?;
+        let rows = response.results.into_iter().filter_map(|result| result.rows).flatten();
+        versions.extend(rows.map(|row| (row.id, row.version)));
     }
-    let query = GetQuery { ids: ids.to_vec(), limit: None, select: Some(Vec::new()) };
-    let request = QueryRequest { queries: vec![query.into()], ..Default::default() };
-    let response = retries.repeat_call(tenant, || tenant.query(request.clone())).await?;
-    let rows = response.results.into_iter().filter_map(|result| result.rows).flatten();
-    Ok(rows.map(|row| (row.id, row.version)).collect())
+    Ok(versions)
+}
+
+/// Like [`read_versions`], with a further commit for each id that lacks `expected_version`.
+async fn probe_versions(
+    tenant: &TenantClient,
+    retries: &OverloadRetries,
+    mut ids: &[String],
+    mut expected_version: Option<Position>,
+) -> Result<HashMap<String, Position>> {
+    let (mut versions, mut max_id_count) = (HashMap::new(), ids.len());
+    while !ids.is_empty() {
+        let probed_ids = &ids[..ids.len().min(max_id_count)];
+        let preconditions = (probed_ids.iter())
+            .map(|id| Precondition::Row { id: id.clone(), version: expected_version })
+            .collect();
+        let (match_count, next_version) = match commit_preconditions(tenant, retries, preconditions)
+            .await
+        {
+            Ok(_) => (probed_ids.len(), expected_version),
+            // The error names the first precondition that has failed.
+            Err(Error::Api(error)) if error.code == ErrorCode::PreconditionFailed => {
+                let failed_id = error.details.get("id").and_then(|id| id.as_str());
+                let index = probed_ids.iter().position(|id| Some(id.as_str()) == failed_id);
+                let version = error.details.get("current_version").and_then(|value| value.as_u64());
+                (index.context(error.message)?, version.map(Position))
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let known_versions = repeat_n(expected_version, match_count).chain([next_version]);
+        for (id, version) in probed_ids.iter().zip(known_versions) {
+            versions.extend(version.map(|version| (id.clone(), version)));
+            ids = &ids[1..];
+        }
+        // Adjacent rows tend to share a commit. `max_id_count` keeps the total size of the probes linear.
+        (expected_version, max_id_count) = (next_version, 64 * (match_count + 1));
+    }
+    Ok(versions)
+}
+
+/// Returns a position at which `preconditions` hold. The commit writes nothing.
+pub(crate) async fn commit_preconditions(
+    tenant: &TenantClient,
+    retries: &OverloadRetries,
+    preconditions: Vec<Precondition>,
+) -> Result<Position, Error> {
+    let request =
+        CommitRequest { request_id: generate_request_id(), preconditions, ..Default::default() };
+    Ok(retries.repeat_call(tenant, || tenant.commit(&request)).await?.position)
 }
