@@ -16,6 +16,8 @@ and 4 for 2 with the CSV header `Body` and `--text body`, or with a list of floa
 
 **Test.** `test_generated_ids_equal_the_released_ones` failed before the fix. As an expected failure, it required the release's ids in an empty tenant.
 No import can meet that together with `generated_ids_do_not_depend_on_other_shards`, since the release gave `month=10` one id alone and another beside `month=09`.
+The two single files contradict another promise. `4e462dd` gives the record of `notes.csv` the id `7a43f667…`, but `74e80c7d…` with `--text body`, and that of `points.parquet` `f3c47332…`, but `264715b2…` with `--vector`.
+`test_id_in_an_empty_tenant_does_not_depend_on_a_declaration` requires one id for each.
 The test now stores all or some of the release's rows first, and requires that two imports overwrite them and add no duplicate.
 
 **Cost.** A second hash of each converted record, and one query for each batch in which the ids differ.

@@ -11,6 +11,6 @@
 `generated_ids_do_not_depend_on_the_schema_or_the_column_types` required the release's typed ids in an empty tenant, which is this bug. It now fixes the new ids of its two
 delimited files, and `test_released_ids_of_delimited_text_are_kept_with_any_flags` requires the release's ids, with the same files and flags, where those rows exist.
 
-**Limit.** A row with an id of an earlier release is found only while the file gives its columns the same types, or `--column-type` fixes them as it did then.
+Rows with the ids of an earlier release needed [a further fix](legacy-id-in-a-grown-file.md).
 
 **Cost.** One query for each batch of a CSV file.

@@ -1,9 +1,14 @@
-# Open: a row of an earlier release is duplicated once its CSV file changes a column's type
+# A row of an earlier release was duplicated once its CSV file changed a column's type
 
 **Found** by a model tester of the client fixes. The release of format 3 imported 100 records with `--generate-ids`. After a record with `01234` was appended, this release stored 201 rows, as that release does.
 
 **Cause.** The legacy id hashes values under the types of the file as it was then, which nothing records.
 
-**Not attempted.** The import could also look up the id under each type that the column had for a prefix of the file. That takes one more lookup for each change of a type.
+**Fix.** The first pass records each row that changes a type. A record is also looked up under the types of each prefix of the input that includes it.
+Probing only a sample of the records was rejected, since those rows may have been deleted.
 
-**Test.** `test_released_id_survives_an_appended_record_that_changes_a_column_type` is an expected failure.
+**Tests.** `test_released_id_survives_an_appended_record_that_changes_a_column_type` failed before the fix. `test_released_ids_of_each_prefix_of_a_file_are_kept` has ids that `4e462dd` generated.
+
+**Limit.** If a file other than the last has grown, the files after it are looked up under the present types and under those that each gives alone. The changelog's upgrade step for changed other files covers the rest.
+
+**Cost.** A hash and a looked-up id for each record and each later row that changes the type of one of its cells.

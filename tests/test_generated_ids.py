@@ -111,7 +111,6 @@ def test_records_that_spell_a_missing_cell_differently_are_separate_rows(run_com
     assert tenant.describe()["row_count"] == 4
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a legacy id depends on the types of its file")
 def test_released_id_survives_an_appended_record_that_changes_a_column_type(run_command, tenant, tmp_path):
     tenant.put_schema()
     tenant.load([{"id": "f1b7cb8a4d82730064ccb64619405581"}])
@@ -122,3 +121,29 @@ def test_released_id_survives_an_appended_record_that_changes_a_column_type(run_
     run_command("import", "log.csv", "--generate-ids")
     if tenant.describe()["row_count"] != 2:
         pytest.fail("the first record is stored twice")
+
+
+@pytest.mark.parametrize(
+    "released_ids",
+    [["6697858c7e542076f77ad86892e52278"], ["47953f8756defde0c8761f822fbb6322", "33b0a830dfe855cf485d7326eb37fd2c"]],
+)
+def test_released_ids_of_each_prefix_of_a_file_are_kept(run_command, tenant, tmp_path, released_ids):
+    tenant.put_schema()
+    tenant.load({"id": row_id} for row_id in released_ids)
+    records = "a,10000,NA,2026-01-02\nb,10001,5,2026-01-03\nc,01234,NA,2026-01-04\n"
+    (tmp_path / "log.csv").write_text("name,zip,score,day\n" + records)
+    run_command("import", "log.csv", "--generate-ids")
+    assert tenant.describe()["row_count"] == 3
+
+
+@pytest.mark.parametrize(("path", "flag"), [("notes.csv", "--text=body"), ("points.parquet", "--vector=point:2")])
+def test_id_in_an_empty_tenant_does_not_depend_on_a_declaration(run_command, tenant, tmp_path, path, flag):
+    """The release gave each of these records one id with the flag, and another without it."""
+    (tmp_path / "notes.csv").write_text("Title,Body\na,b\n")
+    pq.write_table(pa.table({"point": [[0.1, 0.2]]}), tmp_path / "points.parquet")
+    generated_ids = set()
+    for flags in ([], [flag]):
+        run_command("import", "--generate-ids", *flags, path)
+        generated_ids.add(json.loads(run_command("export").splitlines()[1])["id"])
+        tenant.delete()
+    assert len(generated_ids) == 1

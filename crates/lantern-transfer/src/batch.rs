@@ -160,10 +160,8 @@ pub(crate) fn convert_record(
         Record::Converted { fields, id_fields, legacy_readings } => {
             convert_flat_record(fields, arguments, schema, |fields| {
                 let id = generate_id(&id_fields);
-                let readings = legacy_readings.default_fields.iter();
-                let readings = readings.chain([legacy_readings.fields.as_ref().unwrap_or(fields)]);
-                legacy_ids.extend(readings.map(generate_id).filter(|legacy_id| *legacy_id != id));
-                legacy_ids.dedup();
+                legacy_ids = legacy_readings.generate_ids(fields, generate_id);
+                legacy_ids.retain(|legacy_id| *legacy_id != id);
                 id
             })?
         }

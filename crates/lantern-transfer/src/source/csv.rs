@@ -1,6 +1,9 @@
 //! Delimited text. A first pass over all files gives each column one type.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use lantern_api::{Fields, Schema};
@@ -10,13 +13,14 @@ use super::{
     ChunkBuilder, ChunkSink, ColumnType, ColumnTypes, InputFile, LegacyReadings, Location, Record,
     decode_utf8,
     dialect::Dialect,
-    inference::TableInference,
+    inference::{TableInference, TypeChange},
     tokenizer::{Cell, Row},
 };
 use crate::{ImportArguments, batch::EDGE_KEYS};
 
 /// The dialect and the column names of one file.
 pub(super) struct CsvTable {
+    file_index: usize,
     dialect: Dialect,
     column_names: Vec<String>,
     /// With `--generate-ids`, the columns as this file alone gives them.
@@ -29,6 +33,7 @@ impl CsvTable {
     /// Passes all cells of `file` to both inferences. Returns `None` for an empty file.
     pub(super) fn scan_file(
         file: &InputFile,
+        file_index: usize,
         arguments: &ImportArguments,
         inference: &mut TableInference,
         legacy_inference: &mut TableInference,
@@ -70,6 +75,9 @@ impl CsvTable {
             if is_valid(row) {
                 for (index, cell) in legacy_indexes.iter().zip(row.iterate_cells()) {
                     legacy_inference.observe_cell(*index, cell, &file.name, row.line);
+                }
+                if arguments.generate_ids {
+                    legacy_inference.record_type_changes((file_index, row.line));
                 }
                 for (index, cell) in column_indexes.iter().zip(row.iterate_cells()) {
                     inference.observe_cell(*index, cell, &file.name, row.line);
@@ -115,9 +123,10 @@ impl CsvTable {
             for (index, cell) in legacy_indexes.iter().zip(row.iterate_cells()) {
                 legacy_inference.observe_cell(*index, cell, &file.name, row.line);
             }
+            legacy_inference.record_type_changes((file_index, row.line));
         }
         let id_columns = id_inference.map(TableInference::resolve_id_types).unwrap_or_default();
-        Ok(Some(Self { dialect, column_names, id_columns, legacy_names }))
+        Ok(Some(Self { file_index, dialect, column_names, id_columns, legacy_names }))
     }
 
     pub(super) fn read_chunks(
@@ -125,6 +134,7 @@ impl CsvTable {
         file: &InputFile,
         column_types: &ColumnTypes,
         legacy_types: &ColumnTypes,
+        type_changes: Arc<[TypeChange]>,
         sink: ChunkSink,
     ) -> Result<()> {
         let columns: Arc<[(String, ColumnType)]> =
@@ -134,8 +144,15 @@ impl CsvTable {
             self.legacy_names.iter().map(|name| (name.clone(), legacy_types[name])).collect();
         let legacy_columns = (legacy_columns != columns).then_some(legacy_columns);
         let (input, handle) = file.open_text()?;
+        let file_index = self.file_index;
+        let cell_indexes = Arc::new(HashMap::from_iter(self.legacy_names.iter().cloned().zip(0..)));
         let mut chunks = ChunkBuilder::new(handle, sink, move |row| {
-            parse_row(&columns, &id_columns, legacy_columns.as_deref(), &row)
+            let mut record = parse_row(&columns, &id_columns, legacy_columns.as_deref(), &row)?;
+            if let Record::Converted { legacy_readings, .. } = &mut record {
+                legacy_readings.previous_values =
+                    parse_previous_values(&type_changes, &cell_indexes, file_index, &row);
+            }
+            Ok(record)
         });
         self.dialect.visit_rows(input, |row| {
             chunks.push_record(
@@ -217,6 +234,7 @@ fn parse_row(
             legacy_readings: LegacyReadings {
                 fields: legacy_columns.and_then(|columns| parse_fields(columns, row).ok()),
                 default_fields: Some(parse_default_fields(id_columns, row)?),
+                previous_values: Vec::new(),
             },
         },
     })
@@ -231,6 +249,25 @@ fn parse_fields(columns: &[(String, ColumnType)], row: &Row) -> Result<Fields> {
         }
     }
     Ok(fields)
+}
+
+/// Returns [`LegacyReadings::previous_values`] for the changes that may be newer than `row`.
+fn parse_previous_values(
+    type_changes: &[TypeChange],
+    cell_indexes: &HashMap<String, usize>,
+    file_index: usize,
+    row: &Row,
+) -> Vec<Vec<(String, Option<Value>)>> {
+    let cells = Vec::from_iter(row.iterate_cells());
+    let parse_value = |(name, column_type): &(String, ColumnType)| {
+        let cell = cells.get(*cell_indexes.get(name)?).filter(|cell| !cell.bytes.is_empty())?;
+        Some((name.clone(), column_type.parse_cell(name, str::from_utf8(cell.bytes).ok()?).ok()?))
+    };
+    (type_changes.iter().rev())
+        .take_while(|change| change.location > (file_index, row.line))
+        .map(|change| Vec::from_iter(change.previous_types.iter().filter_map(parse_value)))
+        .filter(|values| !values.is_empty())
+        .collect()
 }
 
 /// Nests the text of the cells under the empty name, which no column has, so that the id of one

@@ -10,8 +10,11 @@ use lantern_api::{Fields, Schema, check_format_version};
 use serde_json::Value;
 
 use super::{
-    Chunk, ChunkSink, ColumnType, ColumnTypes, InputFile, Record, csv::CsvTable,
-    generated_ids::IdGenerator, inference::TableInference, jsonl, parquet,
+    Chunk, ChunkSink, ColumnType, ColumnTypes, InputFile, Record,
+    csv::CsvTable,
+    generated_ids::IdGenerator,
+    inference::{TableInference, TypeChange},
+    jsonl, parquet,
 };
 use crate::{
     ImportArguments, batch::EDGE_KEYS, export::EXPORT_FORMAT_VERSION, file_type::Format,
@@ -30,6 +33,8 @@ pub(crate) struct Dataset {
     column_types: ColumnTypes,
     /// With `--generate-ids`, the types that releases up to format 3 chose.
     legacy_types: ColumnTypes,
+    /// Gives `legacy_types` for each prefix of the input.
+    type_changes: Arc<[TypeChange]>,
 }
 
 /// Returns the schema in `file`, if `lantern export` wrote it.
@@ -56,12 +61,16 @@ impl Dataset {
         let mut legacy_inference =
             TableInference::with_legacy_rules(&schema, &arguments.column_type);
         let (mut tables, mut column_names) = (Vec::new(), BTreeSet::new());
-        for file in &files {
+        for (index, file) in files.iter().enumerate() {
             let table = match file.format {
                 Format::Jsonl => Ok(None),
-                Format::Csv => {
-                    CsvTable::scan_file(file, &arguments, &mut inference, &mut legacy_inference)
-                }
+                Format::Csv => CsvTable::scan_file(
+                    file,
+                    index,
+                    &arguments,
+                    &mut inference,
+                    &mut legacy_inference,
+                ),
                 Format::Parquet => parquet::check_columns(file, &arguments).map(|names| {
                     column_names.extend(names);
                     None
@@ -95,9 +104,18 @@ impl Dataset {
         }
         let files = files.into_iter().map(Arc::new).collect();
         let id_generator = IdGenerator::default();
+        let type_changes = std::mem::take(&mut legacy_inference.type_changes).into();
         let legacy_types = legacy_inference.resolve_id_types().into_iter().collect();
-        let mut dataset =
-            Self { arguments, schema, files, id_generator, tables, column_types, legacy_types };
+        let mut dataset = Self {
+            arguments,
+            schema,
+            files,
+            id_generator,
+            tables,
+            column_types,
+            legacy_types,
+            type_changes,
+        };
         if dataset.arguments.generate_ids {
             dataset.id_generator = dataset.create_id_generator()?;
         }
@@ -167,9 +185,13 @@ impl Dataset {
                     .filter_map(|field| Some((field.name.clone(), field.value.clone()?)));
                 parquet::read_chunks(file, &self.arguments, &self.schema, cells.collect(), sink)
             }
-            (Format::Csv, Some(table)) => {
-                table.read_chunks(file, &self.column_types, &self.legacy_types, sink)
-            }
+            (Format::Csv, Some(table)) => table.read_chunks(
+                file,
+                &self.column_types,
+                &self.legacy_types,
+                self.type_changes.clone(),
+                sink,
+            ),
             (Format::Csv, None) => Ok(()),
         }
     }

@@ -44,6 +44,14 @@ pub(super) struct TableInference {
     columns: Vec<ColumnInference>,
     /// Unless some cell is unquoted, quotes do not tell strings from numbers.
     has_unquoted_cell: bool,
+    pub(super) type_changes: Vec<TypeChange>,
+}
+
+/// A row that has changed the types of columns with earlier cells.
+pub(super) struct TypeChange {
+    /// The index of its file, and its line.
+    pub(super) location: (usize, u64),
+    pub(super) previous_types: Vec<(String, ColumnType)>,
 }
 
 impl TableInference {
@@ -58,6 +66,7 @@ impl TableInference {
             column_indexes: BTreeMap::new(),
             columns: Vec::new(),
             has_unquoted_cell: false,
+            type_changes: Vec::new(),
         }
     }
 
@@ -105,6 +114,7 @@ impl TableInference {
 
     pub(super) fn observe_cell(&mut self, index: usize, cell: Cell, file_name: &str, line: u64) {
         self.has_unquoted_cell |= !cell.is_quoted && !cell.bytes.is_empty();
+        self.columns[index].has_nonempty_cell |= !cell.bytes.is_empty();
         if self.columns[index].known_type.is_none() {
             self.columns[index].observe_cell(cell, file_name, line);
         }
@@ -127,17 +137,27 @@ impl TableInference {
     pub(super) fn resolve_id_types(self) -> Vec<(String, ColumnType)> {
         let mut names: Vec<_> = self.column_indexes.into_iter().collect();
         names.sort_by_key(|(_, index)| *index);
-        let resolve_type = |column: &ColumnInference| {
-            if let Some(known_type) = column.known_type {
-                return known_type;
+        let resolve_type =
+            |index: usize| self.columns[index].resolve_id_type(self.has_unquoted_cell);
+        names.into_iter().map(|(name, index)| (name, resolve_type(index))).collect()
+    }
+
+    /// Follows the cells of the row at `location`.
+    pub(super) fn record_type_changes(&mut self, location: (usize, u64)) {
+        let mut previous_types = Vec::new();
+        for (name, index) in &self.column_indexes {
+            let column = &mut self.columns[*index];
+            let id_type = column.resolve_id_type(self.has_unquoted_cell);
+            if column.has_nonempty_cell
+                && let Some(previous_type) = column.recorded_type.replace(id_type)
+                && previous_type != id_type
+            {
+                previous_types.push((name.clone(), previous_type));
             }
-            let has_quoted_string = self.has_unquoted_cell && column.has_optional_quotes;
-            match column.candidates.first().filter(|_| column.value_count > 0) {
-                Some(Boolean | Number | DecimalComma) if has_quoted_string => ColumnType::String,
-                candidate => candidate.copied().unwrap_or(ColumnType::String),
-            }
-        };
-        names.into_iter().map(|(name, index)| (name, resolve_type(&self.columns[index]))).collect()
+        }
+        if !previous_types.is_empty() {
+            self.type_changes.push(TypeChange { location, previous_types });
+        }
     }
 
     pub(super) fn resolve_types(self) -> Result<ColumnTypes> {
@@ -161,6 +181,9 @@ impl TableInference {
 #[derive(Default)]
 struct ColumnInference {
     known_type: Option<ColumnType>,
+    /// The type at the last [`TableInference::record_type_changes`].
+    recorded_type: Option<ColumnType>,
+    has_nonempty_cell: bool,
     candidates: Vec<ColumnType>,
     /// Once no candidate is left: the types that fit all cells without number formats, such as `$5`.
     formatted_candidates: Vec<ColumnType>,
@@ -182,6 +205,17 @@ struct ColumnInference {
 }
 
 impl ColumnInference {
+    fn resolve_id_type(&self, quotes_mark_strings: bool) -> ColumnType {
+        if let Some(known_type) = self.known_type {
+            return known_type;
+        }
+        let has_quoted_string = quotes_mark_strings && self.has_optional_quotes;
+        match self.candidates.first().filter(|_| self.value_count > 0) {
+            Some(Boolean | Number | DecimalComma) if has_quoted_string => ColumnType::String,
+            candidate => candidate.copied().unwrap_or(ColumnType::String),
+        }
+    }
+
     fn observe_cell(&mut self, cell: Cell, file_name: &str, line: u64) {
         // The second pass reports a cell that is not UTF-8.
         let text = str::from_utf8(cell.bytes).unwrap_or_default().trim();

@@ -23,7 +23,7 @@ mod parquet;
 mod range_index;
 mod tokenizer;
 
-use std::{fmt, fs::File, io::Seek};
+use std::{borrow::Cow, fmt, fs::File, io::Seek};
 
 use anyhow::Result;
 pub(crate) use column_type::ColumnType;
@@ -33,6 +33,7 @@ pub(crate) use files::{InputFile, list_files};
 pub(crate) use json_text::parse_exact_json;
 use lantern_api::{Fields, Operation};
 pub(crate) use literal::parse_vector;
+use serde_json::Value;
 pub(crate) use tokenizer::Quoting;
 
 const MAX_CHUNK_BYTES: usize = 1 << 20;
@@ -76,6 +77,33 @@ pub(crate) struct LegacyReadings {
     pub(crate) fields: Option<Fields>,
     /// Without `--column-type` and other files, if that may differ from the id fields.
     pub(crate) default_fields: Option<Fields>,
+    /// For each later row that has changed column types, from the last: the values before it.
+    previous_values: Vec<Vec<(String, Option<Value>)>>,
+}
+
+impl LegacyReadings {
+    /// Returns the id of each reading, in ascending order of preference.
+    pub(crate) fn generate_ids(
+        self,
+        converted_fields: &Fields,
+        generate_id: impl Fn(&Fields) -> String,
+    ) -> Vec<String> {
+        let mut fields = self.fields.map_or(Cow::Borrowed(converted_fields), Cow::Owned);
+        let mut ids = vec![generate_id(&fields)];
+        ids.extend(self.default_fields.as_ref().map(&generate_id));
+        for values in self.previous_values {
+            for (name, value) in values {
+                match value {
+                    Some(value) => fields.to_mut().insert(name, value),
+                    None => fields.to_mut().remove(&name),
+                };
+            }
+            ids.push(generate_id(&fields));
+        }
+        ids.reverse();
+        ids.dedup();
+        ids
+    }
 }
 
 pub(crate) type ParsedRecords = Vec<(Location, Result<Record>)>;
