@@ -106,6 +106,7 @@ export function encodeJson(value: unknown, isInFilter = false, path = ""): strin
   if ("toJSON" in value && typeof value.toJSON === "function") return encodeJson(value.toJSON(), isInFilter, path);
   const tag = Object.prototype.toString.call(value);
   if (tag !== "[object Object]") throw createError(path, `JSON cannot represent ${tag}`);
+  rejectGetters(value, path);
   let members = "";
   for (const [key, member] of Object.entries(value)) {
     if (member === undefined && !isInFilter) continue;
@@ -114,6 +115,17 @@ export function encodeJson(value: unknown, isInFilter = false, path = ""): strin
     members += `${members && ","}${encodeJson(key, false, path)}:${encoded}`;
   }
   return `{${members}}`;
+}
+
+/** Throws if a prototype of `value` has a getter outside `allowedNames`, whose value an encoding would omit. */
+export function rejectGetters(value: object, path: string, allowedNames: readonly string[] = []): void {
+  let prototype = Object.getPrototypeOf(value) as object | null;
+  for (; prototype && prototype !== Object.prototype; prototype = Object.getPrototypeOf(prototype) as object | null) {
+    for (const [name, descriptor] of Object.entries(Object.getOwnPropertyDescriptors(prototype))) {
+      if (!descriptor.get || name === "__proto__" || allowedNames.includes(name) || Object.hasOwn(value, name)) continue;
+      throw createError(path, `"${name}" is a getter, and not an own property; pass a plain object, or add a toJSON method`);
+    }
+  }
 }
 
 function createError(path: string, message: string): TypeError {

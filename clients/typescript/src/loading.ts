@@ -2,6 +2,7 @@
 
 import { setImmediate } from "node:timers/promises";
 
+import { rejectGetters } from "./encoding.js";
 import { LanternError } from "./errors.js";
 import type { LoadCommits } from "./load-commits.js";
 import { Transaction } from "./transaction.js";
@@ -57,17 +58,6 @@ function formatId(name: string, value: unknown): string {
   throw new TypeError(`"${name}" must be a string or an integer, but is ${String(value)}`);
 }
 
-/** Returns whether the class of `record` has getters, while it has no own property other than `idField`. */
-function hasOnlyGetters(record: object, idField: string | undefined): boolean {
-  if (Object.keys(record).some((key) => key !== idField)) return false;
-  let prototype = Object.getPrototypeOf(record) as object | null;
-  for (; prototype && prototype !== Object.prototype; prototype = Object.getPrototypeOf(prototype) as object | null) {
-    const descriptors = Object.entries(Object.getOwnPropertyDescriptors(prototype));
-    if (descriptors.some(([name, descriptor]) => name !== "__proto__" && descriptor.get !== undefined)) return true;
-  }
-  return false;
-}
-
 class Batch {
   readonly transaction = new Transaction();
   readonly keys = new Set<string>();
@@ -99,12 +89,16 @@ class Batch {
   }
 }
 
+/** The iterators that a failed load has closed, which would look empty to the next. */
+const closedIterators = new WeakSet<Records>();
+
 /**
  * @internal Requests the first record of an asynchronous source before `load` sends its first request, because a
  * `readline` interface discards the lines that precede its iteration.
  */
 export async function startSource<T>(records: Records, load: (records: Records) => Promise<T>): Promise<T> {
   if (!(Symbol.asyncIterator in records)) return load(records);
+  if (closedIterators.has(records)) throw new TypeError("a failed load has closed `rows`; pass a new generator");
   const iterator = (async function* () {
     yield* records;
   })();
@@ -118,6 +112,10 @@ export async function startSource<T>(records: Records, load: (records: Records) 
   }
   try {
     return await load(continueSource());
+  } catch (error) {
+    if ("return" in records) closedIterators.add(records);
+    // A `RefusedError` would claim that the call can be repeated with the same source.
+    throw error instanceof LanternError ? new LoadError(error, { rowCount: 0, edgeCount: 0 }) : error;
   } finally {
     // A source that has not produced its first record would block this.
     iterator.return().catch(() => undefined);
@@ -138,9 +136,7 @@ async function* iterateBatches(
         // The model of an ORM has no own properties for its fields.
         const { toJSON } = record as { toJSON?: unknown };
         const fields = typeof toJSON === "function" ? (toJSON.call(record) as Fields) : record;
-        if (fields === record && hasOnlyGetters(record, kind === "row" ? idField : undefined)) {
-          throw new TypeError("its fields are getters, and not own properties; give it a toJSON method");
-        }
+        rejectGetters(fields, "", kind === "row" ? [idField] : ["source", "label", "target"]);
         if (kind === "row") batch.addRow({ [idField]: record[idField], ...fields }, idField, vectorFields);
         else batch.addEdge(fields);
       } catch (cause) {

@@ -9,6 +9,7 @@ import {
   encodeJson,
   type FloatArray,
   isFloatArray,
+  rejectGetters,
   rejectMissingRestrictions,
 } from "./encoding.js";
 import type { TenantGeneration } from "./sessions.js";
@@ -131,8 +132,10 @@ export class Transaction {
 
   #addOperation(operation: Record<string, unknown>): this {
     const [index, key] = [this.#operations.length, operation.op === "upsert" ? "fields" : "set"];
-    const fields = (operation[key] ?? {}) as Record<string, unknown>;
+    const record = (operation[key] ?? {}) as { toJSON?: () => unknown };
+    const fields = (typeof record.toJSON === "function" ? record.toJSON() : record) as Record<string, unknown>;
     const arrays = Object.entries(fields).filter((entry): entry is [string, FloatArray] => isFloatArray(entry[1]));
+    if (arrays.length > 0) rejectGetters(fields, key);
     const vectors = Object.fromEntries(arrays.map(([name, array]) => [name, new Base64Vector(array)]));
     this.#setOperation(index, arrays.length > 0 ? { ...operation, [key]: { ...fields, ...vectors } } : operation);
     for (const [name, array] of arrays) {

@@ -8,7 +8,7 @@ import { buffer } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, LoadError, UnknownOutcomeError } from "lantern-client";
+import { Client, LoadError, Transaction, UnknownOutcomeError } from "lantern-client";
 
 import { startCluster, timeoutMs } from "./cluster.js";
 
@@ -191,15 +191,49 @@ test("a load refuses a record that has only getters", async () => {
       return "a";
     }
   }
-  await assert.rejects(tenant.load([new Chunk()]), /not own properties/);
+  class Passage extends Chunk {
+    get body() {
+      return "Sealing";
+    }
+  }
+  await assert.rejects(tenant.load([new Passage()]), /"body" is a getter/);
   class Paper {
     id = "a";
     get title() {
       return "Fencing";
     }
   }
-  await assert.rejects(tenant.load([new Paper()]), /not own properties/);
+  await assert.rejects(tenant.load([new Paper()]), /"title" is a getter/);
   assert.equal((await tenant.load([Object.assign(new Chunk(), { title: "Fencing" })])).rowCount, 1);
+});
+
+test("an object with a getter beside own properties is refused wherever it is encoded", async () => {
+  const tenant = await createTenant();
+  class Paper {
+    id = "a";
+    year = 2024;
+    get groups() {
+      return ["staff"];
+    }
+  }
+  const error = /"groups" is a getter/;
+  const edge = Object.assign(new Paper(), { source: "a", label: "cites", target: "b" });
+  await assert.rejects(tenant.load([new Paper()]), error);
+  await assert.rejects(tenant.load([{ id: "a", paper: new Paper() }]), error);
+  await assert.rejects(tenant.load([], { edges: [edge] }), error);
+  assert.throws(() => new Transaction().upsert("a", Object.assign(new Paper(), { v: Float32Array.of(1) })), error);
+  assert.throws(() => new Transaction().deleteWhere(new Paper()), error);
+});
+
+test("a load whose lookup fails reports that it has consumed its generator", async () => {
+  const tenant = await createTenant();
+  await tenant.delete();
+  const rows = (async function* () {
+    yield await sleep(0, { id: "a" });
+  })();
+  await assert.rejects(tenant.load(rows), (error) => error instanceof LoadError && error.cause.code === "tenant_not_found");
+  await tenant.putSchema({});
+  await assert.rejects(tenant.load(rows), /pass a new generator/);
 });
 
 function* generateRows(rowCount, createRow) {
