@@ -10,6 +10,17 @@
 
 **Cost.** One more commit, and so one more position, for each such `delete`. Concurrent `add_texts` calls without ids now refuse each other's tickets, and upload those commits again.
 
-**Still open.** A commit that has been [refused four times](late-commit-of-overtaken-load.md) is checked only against the ids that later loads name, and a deletion by filter
-cannot name a row that is absent. Refusing it again would starve a slow load beside a steady stream of such deletions, which is the more ordinary case.
-`test_late_commit_of_a_repeatedly_overtaken_call_does_not_undo_a_deletion_by_filter` is an expected failure. Likewise, an overtaken load can then add an edge of a row that has since been deleted.
+## A commit that had been refused four times
+
+[Such a commit](late-commit-of-overtaken-load.md) was checked only against the ids that later loads name, and a deletion by filter cannot name a row that is absent.
+Refusing it always would starve a slow load beside a steady stream of deletions, which is the more ordinary case.
+
+**Fix.** The first commit of a deletion is now a `delete_where` of no ids, which carries the filter. The owner refuses the starved commit if that filter may match one of its upserts.
+It evaluates the filter's plain field conditions outside its locks, and takes any other operator as true. Omitting the matching upserts was rejected, since an older row that does not match would survive both calls.
+
+**Tests.** `test_late_commit_of_a_repeatedly_overtaken_call_does_not_undo_a_deletion_by_filter` failed before the fix.
+`test_call_completes_although_deletions_of_other_documents_overtake_it` and `barrier_refuses_a_starved_commit_unless_it_is_known_not_to_match` cover running loads.
+
+**Cost.** Up to 256 KiB of filters, as JSON, for a tenant with a starved commit. A load fails if a deletion that may match its rows overtakes one commit 32 times.
+
+A late load can still add an edge of a deleted row, which any commit may: an edge needs no rows.

@@ -323,7 +323,15 @@ def test_late_commit_of_another_process_does_not_undo_a_deletion_by_filter(clust
         pytest.fail("the late commit stored its document after the deletion")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the deletion cannot name a row that is absent")
+def test_call_completes_although_deletions_of_other_documents_overtake_it(cluster, tenant):
+    store = LanternVectorStore(tenant, TableEmbeddings())
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        proxy.is_delayed = lambda body: not store.delete(filter={"metadata.source": "other"})
+        proxied_store = LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings())
+        proxied_store.add_texts(["log"], [{"source": "own"}])
+    assert tenant.describe()["row_count"] == 1
+
+
 def test_late_commit_of_a_repeatedly_overtaken_call_does_not_undo_a_deletion_by_filter(cluster, tenant, monkeypatch):
     store, attempt_bodies = LanternVectorStore(tenant, TableEmbeddings()), []
 

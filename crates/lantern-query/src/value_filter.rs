@@ -1,8 +1,9 @@
 //! Evaluates a filter on one JSON value: an array element, or the fields of an edge.
 
-use lantern_api::{ELEMENT_PATH, Filter};
+use lantern_api::{ELEMENT_PATH, Fields, Filter};
 use lantern_index::attribute::{Condition, collect_path_values};
 use lantern_run::DecodeError;
+use lantern_scheduler::yield_if_due;
 use serde_json::Value;
 
 use crate::filter::compile_condition;
@@ -57,6 +58,34 @@ impl<'a> ValueFilter<'a> {
                 .flatten())
             .any(|element| (element.is_object() || !needs_object) && filter.matches_value(element)),
         }
+    }
+}
+
+/// The field conditions that every row in a filter's result satisfies. They need no index.
+pub struct RowPrefilter<'a>(Vec<(&'a str, Condition)>);
+
+impl<'a> RowPrefilter<'a> {
+    /// Keeps the conjuncts of `filter` that compare a field.
+    pub fn new(filter: &'a Filter) -> Self {
+        Self(match filter {
+            Filter::And(members) => members.iter().flat_map(|member| Self::new(member).0).collect(),
+            Filter::Field { path, condition } if !path.starts_with('$') => {
+                vec![(path, compile_condition(condition))]
+            }
+            _ => Vec::new(),
+        })
+    }
+
+    /// Returns false only if the filter cannot match a row with `fields`.
+    pub async fn may_match_fields(&self, fields: &Fields) -> bool {
+        for (path, condition) in &self.0 {
+            yield_if_due().await;
+            if !collect_path_values(fields, path).iter().any(|value| condition.matches_value(value))
+            {
+                return false;
+            }
+        }
+        true
     }
 }
 

@@ -32,7 +32,7 @@ use lantern_threshold::Threshold;
 
 use self::append_gate::{AppendGate, ExclusiveGuard};
 use self::indexing::Indexing;
-use self::load_fence::{LOAD_TICKET_WRITE_VERSION, LoadFence};
+use self::load_fence::{BarrierCheck, LOAD_TICKET_WRITE_VERSION, LoadFence};
 use self::load_writes::{SupersededKeys, omit_keys};
 use self::revalidation::{
     MAX_EXCLUSIVE_RECORD_BYTES, MIN_REVALIDATED_EVALUATION_TIME, advance_reads,
@@ -324,6 +324,7 @@ impl Sequencer {
         // The keys that later loads have superseded, and the request without its writes of them.
         let (mut omitted_keys, mut reduced_request) = (SupersededKeys::new(), None);
         let complete_request = request;
+        let mut barrier_check = BarrierCheck::default();
         loop {
             let request = reduced_request.as_ref().or(complete_request);
             let (record, outcome, reads) = match request.zip(complete_request) {
@@ -373,6 +374,10 @@ impl Sequencer {
                 None => Some(self.append_gate.lock_shared().await),
                 Some(_) => None,
             };
+            if let Some(request) = complete_request.filter(|request| request.load_ticket.is_some())
+            {
+                barrier_check.evaluate_barriers(&self.load_fence, request).boxed().await;
+            }
             let verdict = {
                 let mut state = self.head.lock_state();
                 if let Some(record) = state.get_recent_records().find_request(&key) {
@@ -391,7 +396,8 @@ impl Sequencer {
                     let admission = (complete_request.and_then(|request| {
                         let ticket = request.load_ticket.as_ref()?;
                         let (epoch, now) = (self.log.get_epoch(), runtime.now());
-                        Some(self.load_fence.lock().check_ticket(ticket, request, epoch, now))
+                        let mut fence = self.load_fence.lock();
+                        Some(fence.check_ticket(ticket, request, &barrier_check, epoch, now))
                     }))
                     .transpose()
                     .inspect_err(|_| state.refund_commit(runtime))?;

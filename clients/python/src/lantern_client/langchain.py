@@ -207,8 +207,9 @@ class LanternVectorStore(VectorStore):
                 commits.record_unknown_outcomes()
 
         if ids is None and commits.load_ticket:
-            # A late commit of an earlier call now either precedes the scan, or is refused.
-            commit_transaction(Transaction())
+            # A late commit of an earlier call now either precedes the scan, or is refused if it has a match.
+            barrier_filter = {"$and": [{"$id": {"$in": []}}, self._create_deletion_filter(filter)]}
+            commit_transaction(Transaction().delete_where(barrier_filter))
         for batch in self._iterate_id_batches(ids, filter):
             transaction = Transaction()
             if filter is None:
@@ -347,11 +348,14 @@ class LanternVectorStore(VectorStore):
         if ids is not None:
             row_ids = _collect_list("ids", ids)
             return (row_ids[start : start + MAX_ID_COUNT] for start in range(0, len(row_ids), MAX_ID_COUNT))
-        # A hybrid search with `filter` also returns rows without a vector. Without one, they may be another store's.
-        filters = [{self._text_field: {"$exists": True}}, filter or {self._vector_field: {"$exists": True}}]
-        scan: ScanQuery = {"type": "scan", "filter": {"$and": filters}, "select": [], "limit": MAX_ID_COUNT}
+        filter = self._create_deletion_filter(filter)
+        scan: ScanQuery = {"type": "scan", "filter": filter, "select": [], "limit": MAX_ID_COUNT}
         # All pages are read first, so that the deletions cannot outlast the cursor.
         return [[row["id"] for row in page["rows"]] for page in self._tenant.query_pages(scan) if page["rows"]]
+
+    def _create_deletion_filter(self, filter: Filter | None) -> Filter:
+        # A hybrid search with `filter` also returns rows without a vector. Without one, they may be another store's.
+        return {"$and": [{self._text_field: {"$exists": True}}, filter or {self._vector_field: {"$exists": True}}]}
 
     def _encode_metadata(self, metadata: dict[str, Any]) -> dict[str, Any]:
         if not isinstance(metadata, Mapping | None):

@@ -7,18 +7,26 @@
 //! A stream of short loads would refuse a slow commit forever. So once a commit is *starved*, the
 //! fence records what later tickets write, and admits the commits that do not overlap that. A starved
 //! commit that overlaps is admitted without those writes, as if it had preceded the later loads.
+//!
+//! A deletion by filter cannot name the rows that are absent, so it first commits a barrier with its
+//! filter. That refuses even a starved commit, unless the filter matches none of its rows.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use lantern_api::{ApiError, CommitRequest, Epoch, ErrorCode, Outcome, abbreviate_text};
+use lantern_api::{
+    ApiError, CommitRequest, Epoch, ErrorCode, Filter, Operation, Outcome, abbreviate_text,
+};
+use lantern_query::RowPrefilter;
+use parking_lot::Mutex;
 
-use super::load_writes::{LoadWrites, SupersededKeys, can_omit_keys};
+use super::load_writes::{LoadWrites, SupersededKeys, can_omit_keys, find_barrier_filter};
 
 /// Nodes of earlier versions reject a commit that has a ticket.
 pub(super) const LOAD_TICKET_WRITE_VERSION: u8 = 4;
 /// A commit is starved after this many refusals.
 const MAX_REFUSAL_COUNT: u32 = 4;
 const MAX_REFUSED_COMMIT_COUNT: usize = 1024;
+const MAX_BARRIER_PASS_COUNT: usize = 4;
 /// Writes are recorded until no commit has been overtaken for this long.
 const RECORDING_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -26,8 +34,9 @@ const RECORDING_TIMEOUT: Duration = Duration::from_secs(600);
 pub(super) struct LoadFence {
     last_issued_number: u64,
     last_used_number: u64,
-    /// The last ticket of a commit without operations, which precedes a deletion by filter.
+    /// The highest ticket of a barrier.
     barrier_number: u64,
+    barrier_count: usize,
     /// By request id.
     refused_commits: BTreeMap<String, RefusedCommit>,
     writes: Option<LoadWrites>,
@@ -47,6 +56,52 @@ pub(super) struct Admission {
     pub superseded_keys: SupersededKeys,
 }
 
+/// The result of comparing a commit with the first `barrier_count` barriers.
+#[derive(Default)]
+pub(super) struct BarrierCheck {
+    barrier_count: usize,
+    /// The highest ticket of a barrier whose filter may match a row of the commit.
+    matching_number: u64,
+}
+
+impl BarrierCheck {
+    /// Evaluates the barriers that are new since the last call, without holding a lock.
+    pub async fn evaluate_barriers(&mut self, fence: &Mutex<LoadFence>, request: &CommitRequest) {
+        let ticket = request.load_ticket.as_deref().and_then(|ticket| ticket.split_once('.'));
+        let own_number = ticket.and_then(|(_, number)| number.parse().ok()).unwrap_or(0);
+        // Barriers can commit during a pass. Those after the last pass refuse the commit.
+        for _ in 0..MAX_BARRIER_PASS_COUNT {
+            let barriers = {
+                let fence = fence.lock();
+                if fence.find_starved_commit(request).is_none() {
+                    return;
+                }
+                let start = std::mem::replace(&mut self.barrier_count, fence.barrier_count);
+                fence.get_barriers_from(start).to_vec()
+            };
+            for (number, filter) in barriers {
+                if number > self.matching_number.max(own_number)
+                    && may_write_matching_row(request, &filter).await
+                {
+                    self.matching_number = number;
+                }
+            }
+        }
+    }
+}
+
+async fn may_write_matching_row(request: &CommitRequest, filter: &Filter) -> bool {
+    let prefilter = RowPrefilter::new(filter);
+    for operation in &request.operations {
+        match operation {
+            Operation::Upsert(row) if prefilter.may_match_fields(&row.fields).await => return true,
+            Operation::Patch(_) | Operation::PatchWhere(_) => return true,
+            _ => {}
+        }
+    }
+    false
+}
+
 impl LoadFence {
     pub fn issue_ticket(&mut self, epoch: Epoch) -> String {
         self.last_issued_number += 1;
@@ -58,6 +113,7 @@ impl LoadFence {
         &mut self,
         ticket: &str,
         request: &CommitRequest,
+        barrier_check: &BarrierCheck,
         epoch: Epoch,
         now: Duration,
     ) -> Result<Admission, ApiError> {
@@ -74,7 +130,7 @@ impl LoadFence {
             }
             Some(number) => {
                 self.last_overtaken_time = now;
-                match self.check_overtaken_commit(number, request) {
+                match self.check_overtaken_commit(number, request, barrier_check) {
                     Ok(superseded_keys) => return Ok(Admission { number, superseded_keys }),
                     Err(valid_number) => {
                         self.record_refusal(&request.request_id);
@@ -99,12 +155,29 @@ impl LoadFence {
     pub fn record_commit(&mut self, number: u64, request: &CommitRequest) {
         self.last_used_number = self.last_used_number.max(number);
         self.refused_commits.remove(&request.request_id);
-        if request.operations.is_empty() {
+        if let Some(filter) = find_barrier_filter(request) {
             self.barrier_number = self.barrier_number.max(number);
+            self.barrier_count += 1;
+            if let Some(writes) = &mut self.writes
+                && !writes.record_barrier(number, filter)
+            {
+                *writes = LoadWrites::new(self.last_used_number);
+            }
         }
         if let Some(writes) = &mut self.writes {
             writes.record_operations(number, &request.operations);
         }
+    }
+
+    /// Returns the recorded barriers after the first `skipped_count` of this epoch.
+    fn get_barriers_from(&self, skipped_count: usize) -> &[(u64, Arc<Filter>)] {
+        let barriers = self.writes.as_ref().map_or(&[][..], LoadWrites::get_barriers);
+        &barriers[barriers.len().saturating_sub(self.barrier_count - skipped_count)..]
+    }
+
+    fn find_starved_commit(&self, request: &CommitRequest) -> Option<&RefusedCommit> {
+        (self.refused_commits.get(&request.request_id))
+            .filter(|commit| commit.refusal_count >= MAX_REFUSAL_COUNT)
     }
 
     /// Returns the superseded keys, or else the ticket number for the refusal. That is never a
@@ -113,13 +186,17 @@ impl LoadFence {
         &self,
         number: u64,
         request: &CommitRequest,
+        barrier_check: &BarrierCheck,
     ) -> Result<SupersededKeys, u64> {
         let writes = self.writes.as_ref().ok_or(self.last_used_number)?;
         // With an older ticket, the commit may have been built after the writes that overlap it.
-        let is_starved = self.refused_commits.get(&request.request_id).is_some_and(|commit| {
-            commit.refusal_count >= MAX_REFUSAL_COUNT && number >= commit.concurrent_number
-        });
-        if number < self.barrier_number && !is_starved {
+        let is_starved = self
+            .find_starved_commit(request)
+            .is_some_and(|commit| number >= commit.concurrent_number);
+        let may_match_barrier = number < barrier_check.matching_number
+            || (self.get_barriers_from(barrier_check.barrier_count).iter())
+                .any(|(barrier_number, _)| number < *barrier_number);
+        if number < self.barrier_number && (!is_starved || may_match_barrier) {
             return Err(self.last_used_number);
         }
         if number < writes.get_base_number() {
@@ -147,6 +224,7 @@ impl LoadFence {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use serde_json::{Value, json};
 
     use super::{super::load_writes::omit_keys, *};
@@ -167,8 +245,9 @@ mod tests {
         ticket: &str,
         request: &CommitRequest,
     ) -> Result<Vec<usize>, String> {
-        let admission = (fence.check_ticket(ticket, request, EPOCH, Duration::ZERO))
-            .map_err(|error| error.details["load_ticket"].as_str().unwrap().to_owned())?;
+        let admission =
+            (fence.check_ticket(ticket, request, &BarrierCheck::default(), EPOCH, Duration::ZERO))
+                .map_err(|error| error.details["load_ticket"].as_str().unwrap().to_owned())?;
         let reduced_request = omit_keys(request, &admission.superseded_keys);
         fence.record_commit(admission.number, reduced_request.as_ref().unwrap_or(request));
         let applied_operations = &reduced_request.as_ref().unwrap_or(request).operations;
@@ -273,6 +352,33 @@ mod tests {
             let ticket = starve_commit(&mut fence, request).pop().unwrap();
             run_load(&mut fence, later_request);
             assert_eq!(send_commit(&mut fence, &ticket, request).ok(), is_admitted.then(Vec::new));
+        }
+    }
+
+    #[test]
+    fn barrier_refuses_a_starved_commit_unless_it_is_known_not_to_match() {
+        let upsert = json!({"op": "upsert", "id": "b", "fields": {"metadata": {"year": 1}}});
+        let request = create_request("slow", json!([upsert]));
+        for (condition, is_evaluated, is_admitted) in [
+            (json!({"metadata.year": 2}), true, true),
+            (json!({"metadata.year": 2}), false, false),
+            (json!({"metadata.year": 1}), true, false),
+            (json!({"metadata.year": {"$ne": 2}}), true, false),
+            (json!({"$id": "b"}), true, false),
+            (json!({"metadata.year": "x".repeat(256 << 10)}), true, false),
+        ] {
+            let fence = Mutex::new(LoadFence::default());
+            let ticket = starve_commit(&mut fence.lock(), &request).pop().unwrap();
+            let filter = json!({"$and": [{"$id": {"$in": []}}, condition]});
+            let barrier = json!([{"op": "delete_where", "filter": filter}]);
+            run_load(&mut fence.lock(), &create_request("barrier", barrier));
+            let mut check = BarrierCheck::default();
+            if is_evaluated {
+                check.evaluate_barriers(&fence, &request).now_or_never().unwrap();
+            }
+            let result =
+                fence.lock().check_ticket(&ticket, &request, &check, EPOCH, Duration::ZERO);
+            assert_eq!(result.is_ok(), is_admitted, "{condition}");
         }
     }
 

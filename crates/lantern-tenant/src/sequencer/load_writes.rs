@@ -1,6 +1,9 @@
 //! The rows and edges that loads have written with recent tickets.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use lantern_api::{
     CommitRequest, Condition, Delete, DeleteEdges, DeleteWhere, EdgeDeletion, Filter, ID_FIELD,
@@ -10,6 +13,8 @@ use twox_hash::XxHash3_128;
 
 /// About 8 MB. Beyond this, the writes of the earlier tickets are forgotten.
 const MAX_KEY_COUNT: usize = 100_000;
+/// The same for the JSON of the barriers' filters, which is that of about 2,000 deletions.
+const MAX_BARRIER_BYTES: usize = 256 << 10;
 
 /// The hashes of the rows and edges that later tickets have replaced.
 pub(super) type SupersededKeys = BTreeSet<u128>;
@@ -26,15 +31,30 @@ pub(super) struct LoadWrites {
     base_number: u64,
     /// By the hash of a row, an edge or an edge's end, the write with the highest ticket number.
     writes: HashMap<u128, LoadWrite>,
+    /// The ticket number and the filter of each barrier, in the order of their commits.
+    barriers: Vec<(u64, Arc<Filter>)>,
+    barrier_bytes: usize,
 }
 
 impl LoadWrites {
     pub fn new(base_number: u64) -> Self {
-        Self { base_number, writes: HashMap::new() }
+        Self { base_number, writes: HashMap::new(), barriers: Vec::new(), barrier_bytes: 0 }
     }
 
     pub fn get_base_number(&self) -> u64 {
         self.base_number
+    }
+
+    pub fn get_barriers(&self) -> &[(u64, Arc<Filter>)] {
+        &self.barriers
+    }
+
+    /// Returns false if the barriers exceed their limit.
+    pub fn record_barrier(&mut self, ticket_number: u64, filter: &Filter) -> bool {
+        self.barrier_bytes += serde_json::to_vec(filter).map_or(0, |json| json.len());
+        let is_within_limit = self.barrier_bytes <= MAX_BARRIER_BYTES;
+        self.barriers.extend(is_within_limit.then(|| (ticket_number, Arc::new(filter.clone()))));
+        is_within_limit
     }
 
     pub fn record_operations(&mut self, ticket_number: u64, operations: &[Operation]) {
@@ -137,6 +157,14 @@ pub(super) fn omit_keys(request: &CommitRequest, keys: &SupersededKeys) -> Optio
         }
     }
     Some(CommitRequest { request_id: request.request_id.clone(), operations, ..Default::default() })
+}
+
+/// Returns the filter of a *barrier*: a `delete_where` of no ids, which announces a deletion by filter.
+pub(super) fn find_barrier_filter(request: &CommitRequest) -> Option<&Filter> {
+    let [Operation::DeleteWhere(DeleteWhere { filter, .. })] = &request.operations[..] else {
+        return None;
+    };
+    list_filter_ids(filter)?.is_empty().then_some(filter)
 }
 
 fn is_replacement(operation: &Operation) -> bool {
