@@ -253,14 +253,16 @@ def test_export_runs_at_the_limit_of_pinned_positions(run_command, tenant):
     assert json.loads(run_command("export").splitlines()[-1]) == {"lantern_export_end": 32}
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="no commit may write a row of that size")
 def test_export_with_a_row_that_indexing_has_enlarged_is_imported(run_command, tenant):
     tenant.put_schema()
     tenant.load([{"id": "a", "v": [1] * 4000, "body": "x" * (2**20 - 8100)}])
     tenant.put_schema({"vectors": {"v": {"dimensions": 4000, "metric": "dot"}}})
     wait_until(lambda: not tenant.describe()["indexing"], TIMEOUT_SECONDS, "the end of the indexing")
     run_command("export", "large.jsonl")
+    expected_records = run_command("export").splitlines()[1:]
+    tenant.delete()
     run_command("import", "large.jsonl")
+    assert run_command("export").splitlines()[1:] == expected_records
 
 
 @pytest.mark.parametrize("path", ["export.jsonl", "export.parquet"])

@@ -52,3 +52,9 @@ pub const MAX_PAGE_BYTES: usize = 32 << 20;
 pub const MAX_DECLARED_FIELD_COUNT: usize = 256;
 /// `timeout_ms` of a query request.
 pub const MAX_TIMEOUT_MS: u64 = 600_000;
+
+/// Returns the size that [`MAX_ROW_BYTES`] limits. A vector component counts as 2 bytes, like its
+/// shortest JSON, so that indexing a vector field cannot take a row past the limit.
+pub fn measure_row_size(json_bytes: usize, vector_bytes: usize) -> usize {
+    json_bytes + vector_bytes / 2
+}

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::{
     ApiError, CommitRequest, EdgeDeletion, ErrorCode, Fields, Filter, Operation, Outcome, Patch,
     Position, Precondition, check_limit,
-    limits::{MAX_EFFECT_BYTES, MAX_ROW_BYTES},
+    limits::{MAX_EFFECT_BYTES, MAX_ROW_BYTES, measure_row_size},
     write_json_object,
 };
 use lantern_query::find_matching_rows;
@@ -334,11 +334,11 @@ impl Evaluation<'_, '_> {
         let (writer, schema) = (&mut *self.writer, &*self.reads.schema);
         check_text_values(schema, set)?;
         let start = writer.get_effect_bytes();
-        let mut size = 0;
+        let mut vector_bytes = 0;
         writer.start_row(id);
         for (name, field) in &schema.vectors {
             let old_vector = old_row.and_then(|row| row.get_vector(field.id));
-            size += match (set.get(name), old_vector) {
+            vector_bytes += match (set.get(name), old_vector) {
                 (Some(value), _) => writer.write_vector(field.id, |output| {
                     field.get_declaration().append_vector(name, value, output)
                 })?,
@@ -352,13 +352,13 @@ impl Evaluation<'_, '_> {
             };
         }
         let new_fields = ScalarFields(set, schema);
-        size += match old_row {
+        let json_bytes = match old_row {
             None => writer.finish_row(&new_fields),
             Some(old_row) => {
                 writer.finish_row_with_json(&merge_fields(old_row, &new_fields, unset)?)
             }
         };
-        check_row_size(id, size, old_row)?;
+        check_row_size(id, measure_row_size(json_bytes, vector_bytes), old_row)?;
 
         if let Some(row) = self.reads.rows.get_mut(id) {
             let range = start..writer.get_effect_bytes();

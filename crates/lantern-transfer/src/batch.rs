@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lantern_api::{
     Fields, MAX_FIELDS_DEPTH, Operation, Schema, Upsert, UpsertEdge, VectorEncoding,
     abbreviate_text, check_limit, encode_vector_bytes,
-    limits::{MAX_ID_BYTES, MAX_REQUEST_ID_BYTES, MAX_ROW_BYTES},
+    limits::{MAX_ID_BYTES, MAX_REQUEST_ID_BYTES, MAX_ROW_BYTES, measure_row_size},
 };
 use serde_json::Value;
 
@@ -260,7 +260,7 @@ pub(crate) fn take_id(fields: &mut Fields, key: &str) -> Result<Option<String>> 
     }
 }
 
-/// Checks the declared fields, encodes vectors as base64, and returns the stored size.
+/// Checks the declared fields, encodes vectors as base64, and returns the size for the row limit.
 fn prepare_fields(fields: &mut Fields, schema: &Schema) -> Result<usize> {
     for path in schema.text.keys() {
         lantern_api::visit_text_values(path, fields, &mut |_| ())?;
@@ -279,7 +279,7 @@ fn prepare_fields(fields: &mut Fields, schema: &Schema) -> Result<usize> {
             }
             let mut vector_bytes = Vec::new();
             field.append_vector(name, value, &mut vector_bytes)?;
-            row_bytes += vector_bytes.len();
+            row_bytes += measure_row_size(0, vector_bytes.len());
             if !value.is_string() {
                 *value = encode_vector_bytes(&vector_bytes, VectorEncoding::Base64);
             }

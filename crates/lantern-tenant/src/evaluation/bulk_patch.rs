@@ -7,7 +7,7 @@
 //! merge. Whether a transaction is aborted must not. So one that is too large only for the present
 //! layout is evaluated again after a checkpoint, and then ignores the entries of other transactions.
 
-use lantern_api::limits::{MAX_EFFECT_BYTES, MAX_ROW_BYTES};
+use lantern_api::limits::{MAX_EFFECT_BYTES, MAX_ROW_BYTES, measure_row_size};
 use lantern_api::{ApiError, ErrorCode, Fields, Gate, check_limit};
 use lantern_run::{Row, RowPatch, RunError};
 use lantern_scheduler::yield_if_due;
@@ -157,13 +157,16 @@ fn convert_patch(set: &Fields, unset: &[String]) -> RowPatch {
 fn check_patched_size(row: &Row, patch: &RowPatch) -> Result<(), ApiError> {
     let new_row =
         row.apply_patches([patch], row.version).map_err(RunError::from_memory_corruption)?;
-    check_row_size(&row.id, new_row.get_byte_count() - row.id.len(), Some(row))
+    check_row_size(&row.id, measure_stored_row(&new_row), Some(row))
 }
 
-/// `size` is that of the fields and the vectors. The activation of a vector field can take a row past
-/// the limit, so a patch that does not enlarge `old_row` always passes.
+fn measure_stored_row(row: &Row) -> usize {
+    measure_row_size(row.fields.len(), row.get_byte_count() - row.id.len() - row.fields.len())
+}
+
+/// `size` is from [`measure_row_size`]. A patch that does not enlarge `old_row` always passes.
 pub(crate) fn check_row_size(id: &str, size: usize, old_row: Option<&Row>) -> Result<(), ApiError> {
-    if old_row.is_some_and(|row| id.len() + size <= row.get_byte_count()) {
+    if old_row.is_some_and(|row| size <= measure_stored_row(row)) {
         return Ok(());
     }
     check_limit("the size in bytes of the row", size, MAX_ROW_BYTES)

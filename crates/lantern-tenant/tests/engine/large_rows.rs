@@ -26,7 +26,7 @@ async fn row_that_an_activation_took_past_the_limit_accepts_patches_that_add_not
     let options = TenantOptions { min_bulk_patch_row_count: 1, ..Default::default() };
     let owner = Owner::create_with(options).await;
     let fields =
-        json!({"readers": [1, 2, 3], "vector": vec![1; 4096], "text": "x".repeat(1_036_000)});
+        json!({"readers": [1, 2, 3], "vector": vec![1; 4096], "text": "x".repeat(1_040_344)});
     owner.commit(json!([upsert("a", fields)])).await;
     let schema = json!({"vectors": {"vector": {"dimensions": 4096}}});
     owner.tenant.update_schema(parse(schema)).await.unwrap();
@@ -41,7 +41,9 @@ async fn row_that_an_activation_took_past_the_limit_accepts_patches_that_add_not
         owner.commit(json!([patch])).await;
     }
     assert_eq!(owner.count_rows(json!({"readers": 1})).await, 0);
-    let growth = json!({"op": "patch", "id": "a", "set": {"title": "x"}});
+    // This title takes the row exactly to the limit.
+    owner.commit(json!([{"op": "patch", "id": "a", "set": {"title": "12345"}}])).await;
+    let growth = json!({"op": "patch", "id": "a", "set": {"title": "123456"}});
     let error = get_api_error(owner.send(json!({"operations": [growth]})).await);
     assert_eq!(error.code, ErrorCode::LimitExceeded);
 }
