@@ -13,3 +13,6 @@
 **Cost.** No requests. A position can stay pinned until the longest TTL ends.
 
 **Why the rest cannot be fixed.** After `pin_snapshot(600)` and `pin_snapshot(3600)` at one position, both callers' unpins are the same call with the same integer. Removing the long pin is right for one of them, and ends the other's snapshot early. So no rule passes both tests for both orders of pinning, and the SDKs take the safe side.
+
+**Attempt.** Removing the newest pin was tried in Python. It passes the expected failure, and fails `test_unpin_keeps_the_pin_that_expires_last` for the order (600, 3600), which was added for this proof:
+the two tests make the same three calls with the same arguments, and require different pins to remain. A subclass of `int` that carries the pin's id would pass both, but TypeScript and Rust have no such number, and it would not survive serialization.

@@ -362,10 +362,11 @@ def test_request_id_of_a_copy_is_resolved_in_its_target(proxy, tenant):
         assert get_status(failure.value.request_id)["outcome"] == "committed"
 
 
-def test_unpin_keeps_the_pin_that_expires_last(other):
-    long_pin = other.pin_snapshot(3600)
-    other.unpin_snapshot(other.pin_snapshot(600)["position"])
-    assert other.list_snapshots()["snapshots"] == [long_pin]
+@pytest.mark.parametrize("ttls", [(3600, 600), (600, 3600)])
+def test_unpin_keeps_the_pin_that_expires_last(other, ttls):
+    pins = {ttl_seconds: other.pin_snapshot(ttl_seconds) for ttl_seconds in ttls}
+    other.unpin_snapshot(pins[600]["position"])
+    assert other.list_snapshots()["snapshots"] == [pins[3600]]
 
 
 @pytest.mark.parametrize("method_name", ["renew_pin", "create_pin"])
