@@ -12,6 +12,6 @@ A batch whose memory is refused is read again with the former size.
 concurrent queries got 429. Larger batches now add up the sizes of their rows. `large_rows_among_small_ones_do_not_enlarge_a_batch` shows it.
 
 **Tests.** The three of `cold_commits.rs`. The tester's script took 6.2 s (one run, debug build, load average 70).
-The one with 2 GB of rows took 17 s and succeeded at its first attempt. A commit that reads much more than that from the bucket would still exceed its timeout of 20 s.
+The one with 2 GB of rows took 17 s and succeeded at its first attempt. A commit that reads much more than that from the bucket still exceeds its timeout of 20 s, and [its retry continues it](patch-outlasts-its-attempts.md).
 
 **Cost.** Such a commit or query holds up to 32 MiB of rows and blocks instead of about 2 MiB of typical rows.

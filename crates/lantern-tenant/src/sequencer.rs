@@ -9,6 +9,7 @@ mod append_gate;
 mod indexing;
 mod load_fence;
 mod load_writes;
+mod long_evaluation;
 mod quota_copy;
 mod reserved_ids;
 mod revalidation;
@@ -34,6 +35,7 @@ use self::append_gate::{AppendGate, ExclusiveGuard};
 use self::indexing::Indexing;
 use self::load_fence::{BarrierCheck, LOAD_TICKET_WRITE_VERSION, LoadFence};
 use self::load_writes::{SupersededKeys, omit_keys};
+use self::long_evaluation::{CommitTask, EvaluationState, report_discarded_evaluation};
 use self::revalidation::{
     MAX_EXCLUSIVE_RECORD_BYTES, MIN_REVALIDATED_EVALUATION_TIME, advance_reads,
 };
@@ -151,6 +153,7 @@ pub(crate) struct Sequencer {
     /// Whether there may be bulk patches that no run of `measurement_job` has covered.
     has_new_patches: AtomicBool,
     load_fence: parking_lot::Mutex<LoadFence>,
+    detached_tasks: parking_lot::Mutex<Vec<CommitTask>>,
 }
 
 impl Sequencer {
@@ -176,6 +179,7 @@ impl Sequencer {
             append_gate,
             size_bound: SizeBound::UNKNOWN.into(),
             load_fence: Default::default(),
+            detached_tasks: Default::default(),
         })
     }
 
@@ -191,11 +195,14 @@ impl Sequencer {
     ) -> Result<SequencedCommit> {
         let schema = self.head.lock_state().get_schema().clone();
         let result = if is_small_blind_write(&request, &schema) {
-            self.decide_commit(request, drop_generation).await
+            self.decide_commit(&request, drop_generation, None).await
+        } else if has_filter(&request) {
+            self.sequence_filtered_commit(request, drop_generation).boxed().await
         } else {
             self.scope.admit_task(Class::Commit, TaskSize::Unbounded)?;
             let sequencer = self.clone();
-            let decide = async move { sequencer.decide_commit(request, drop_generation).await };
+            let decide =
+                async move { sequencer.decide_commit(&request, drop_generation, None).await };
             self.scope.spawn_request_task(Class::Commit, TaskSize::Unbounded, decide).await
         };
         verify_corruption(&self.log, result).await
@@ -221,17 +228,19 @@ impl Sequencer {
 
     async fn decide_commit(
         self: &Arc<Self>,
-        request: CommitRequest,
+        request: &CommitRequest,
         drop_generation: u64,
+        evaluation: Option<&EvaluationState>,
     ) -> Result<SequencedCommit> {
+        let request_id = &request.request_id;
         let decision =
-            self.sequence_request(&request.request_id, Some(&request), drop_generation).await?;
+            self.sequence_request(request_id, Some(request), drop_generation, evaluation).await?;
         let (position, status) = (decision.position, decision.get_status());
         let is_reused = decision.first_fingerprint.is_some_and(|first_fingerprint| {
             let history = self.head.lock_state().get_vector_history().clone();
-            !history.is_retry(&request, position, first_fingerprint)
+            !history.is_retry(request, position, first_fingerprint)
         });
-        let (request_id, is_replay) = (&request.request_id, decision.first_fingerprint.is_some());
+        let is_replay = decision.first_fingerprint.is_some();
         let reply = match decision.outcome {
             RequestOutcome::Resolved => {
                 let message = format!("request_id {request_id:?} was aborted by resolve");
@@ -244,7 +253,7 @@ impl Sequencer {
             }
             RequestOutcome::Aborted(error) if is_replay => {
                 let schema = self.head.lock_state().get_schema().clone();
-                Err(complete_error(error, &request, &schema))
+                Err(complete_error(error, request, &schema))
             }
             RequestOutcome::Aborted(error) => Err(error),
             RequestOutcome::Committed { epoch, affected } => {
@@ -255,9 +264,8 @@ impl Sequencer {
     }
 
     pub async fn resolve(self: &Arc<Self>, request_id: &str) -> Result<RequestStatus> {
-        let decision =
-            verify_corruption(&self.log, self.sequence_request(request_id, None, u64::MAX).await)
-                .await?;
+        let result = self.sequence_request(request_id, None, u64::MAX, None).await;
+        let decision = verify_corruption(&self.log, result).await?;
         let is_replay = decision.first_fingerprint.is_some();
         self.confirm_record(decision.position, is_replay).await.map_err(report_unknown_outcome)?;
         Ok(decision.get_status())
@@ -310,6 +318,7 @@ impl Sequencer {
         request_id: &str,
         request: Option<&CommitRequest>,
         drop_generation: u64,
+        evaluation: Option<&EvaluationState>,
     ) -> Result<Decision> {
         let key = RequestKey::new(request_id);
         let (decision, base) = self.find_decision(request_id, &key, request).await?;
@@ -319,7 +328,10 @@ impl Sequencer {
         if request.is_some_and(has_filter) {
             self.append_gate.admit_transaction()?;
         }
-        let mut exclusive_guard = None;
+        if let Some(evaluation) = evaluation {
+            evaluation.start_evaluation(self.scope.get_runtime().now());
+        }
+        let (mut exclusive_guard, mut is_resumed) = (None, false);
         let (mut conflict_count, mut is_after_checkpoint) = (0, false);
         // The keys that later loads have superseded, and the request without its writes of them.
         let (mut omitted_keys, mut reduced_request) = (SupersededKeys::new(), None);
@@ -348,6 +360,9 @@ impl Sequencer {
                     });
                     if start_time.is_some() {
                         self.store_patch_sizes(request, &record).boxed().await?;
+                    }
+                    if let Some(evaluation) = evaluation {
+                        is_resumed = evaluation.finish_evaluation().boxed().await;
                     }
                     if is_slow && matches!(outcome, RequestOutcome::Committed { .. }) {
                         exclusive_guard =
@@ -426,6 +441,9 @@ impl Sequencer {
             if let Some(StorageVerdict::Exceeds(error)) = verdict {
                 self.confirm_head(self.log.get_last_position()).boxed().await?;
                 return Err(error.into());
+            }
+            if is_resumed {
+                return Err(report_discarded_evaluation().into());
             }
             conflict_count += 1;
             // Any write overtakes a filter, so a second optimistic attempt would not help it.

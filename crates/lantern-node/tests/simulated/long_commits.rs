@@ -1,0 +1,121 @@
+//! Commits whose rows exceed the cache, and take longer to read than one attempt may.
+
+use std::time::Duration;
+
+use lantern_api::TenantOperation::{Commit, Compact, Query, Resolve};
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use crate::harness::{Reply, sleep_seconds};
+use crate::slow_link::{SlowLinkCluster, create_blind_write};
+
+const ROW_COUNT: usize = 10_000;
+
+/// Returns a tenant whose rows take about 40 s to download.
+async fn create_uncached_rows() -> SlowLinkCluster {
+    let mut fixture = SlowLinkCluster::start(1, 0).await;
+    let create_upsert = |index: usize| {
+        let fields = json!({"note": fixture.create_random_text(3000), "group": 1, "count": 0});
+        json!({"op": "upsert", "id": index.to_string(), "fields": fields})
+    };
+    fixture.commit_operations((0..ROW_COUNT).map(create_upsert)).await;
+    fixture.call_each_tenant(Compact, json!({})).await;
+    fixture.cluster.options.memory_limit = 24 << 20;
+    fixture.limit_links(2).await;
+    fixture
+}
+
+async fn send_increment(fixture: &SlowLinkCluster, amount: u64) -> Reply {
+    let patch = json!({"op": "patch_where", "filter": {"group": 1}, "increment": {"count": amount}, "max_rows": ROW_COUNT});
+    let commit = json!({"request_id": "increment", "operations": [patch]});
+    fixture.cluster.send_request(1, &fixture.tenants[0], Commit, &commit).await.unwrap()
+}
+
+/// Makes up to 8 attempts, and returns the last reply.
+async fn retry_increment(fixture: &SlowLinkCluster, amount: u64) -> Reply {
+    for _ in 1..8 {
+        let reply = send_increment(fixture, amount).await;
+        if reply.status == 200 {
+            return reply;
+        }
+        assert!([429, 504].contains(&reply.status), "{reply:?}");
+        sleep_seconds(1).await;
+    }
+    send_increment(fixture, amount).await
+}
+
+/// Retries the increment while `operation` is committed every second, and never delayed for long.
+async fn retry_increment_beside(fixture: &SlowLinkCluster, operation: Value) -> Reply {
+    let write_repeatedly = async {
+        loop {
+            sleep_seconds(1).await;
+            let start_time = Instant::now();
+            fixture.commit_operations([operation.clone()]).await;
+            assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
+        }
+    };
+    tokio::select! {
+        biased;
+        reply = retry_increment(fixture, 1) => reply,
+        reply = write_repeatedly => reply,
+    }
+}
+
+async fn count_rows(fixture: &SlowLinkCluster, count_value: u64) -> Value {
+    let query = json!({"queries": [{"type": "count", "filter": {"count": count_value}}]});
+    fixture.call_each_tenant(Query, query).await["results"][0]["count"].clone()
+}
+
+fn create_matching_write() -> Value {
+    json!({"op": "upsert", "id": "0", "fields": {"group": 1, "count": 100}})
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_finish_a_patch_that_outlasts_the_commit_timeout() {
+    let fixture = create_uncached_rows().await;
+    assert_eq!(send_increment(&fixture, 1).await.status, 504);
+    let reply = retry_increment_beside(&fixture, create_blind_write()).await;
+    assert_eq!(reply.body["affected"], json!([ROW_COUNT]), "{reply:?}");
+    assert_eq!(send_increment(&fixture, 1).await.body["replayed"], true);
+    assert_eq!(count_rows(&fixture, 1).await, ROW_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumed_patch_keeps_a_write_between_its_attempts() {
+    let fixture = create_uncached_rows().await;
+    assert_eq!(send_increment(&fixture, 1).await.status, 504);
+    fixture.commit_operations([create_matching_write()]).await;
+    assert_eq!(retry_increment(&fixture, 1).await.status, 200);
+    assert_eq!(count_rows(&fixture, 1).await, ROW_COUNT - 1);
+    assert_eq!(count_rows(&fixture, 101).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumed_patch_stays_aborted_after_a_resolve() {
+    let fixture = create_uncached_rows().await;
+    let mut reply = send_increment(&fixture, 1).await;
+    assert_eq!(reply.status, 504);
+    fixture.call_each_tenant(Resolve, json!({"request_id": "increment"})).await;
+    for _ in 0..3 {
+        reply = send_increment(&fixture, 1).await;
+        assert_ne!(reply.status, 200);
+    }
+    assert_eq!(reply.body["error"]["code"], "request_aborted", "{reply:?}");
+    assert_eq!(count_rows(&fixture, 0).await, ROW_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_id_with_other_content_resumes_no_evaluation() {
+    let fixture = create_uncached_rows().await;
+    assert_eq!(send_increment(&fixture, 1).await.status, 504);
+    assert_eq!(retry_increment(&fixture, 2).await.status, 200);
+    assert_eq!(count_rows(&fixture, 2).await, ROW_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn patch_that_outlasts_the_commit_timeout_finishes_while_its_rows_are_written() {
+    let fixture = create_uncached_rows().await;
+    let reply = retry_increment_beside(&fixture, create_matching_write()).await;
+    assert_eq!(reply.status, 200, "known issue: {reply:?}");
+}

@@ -1,0 +1,189 @@
+//! Lets the retry of a commit with a filter continue the evaluation of an attempt that has ended.
+//!
+//! If its rows exceed the cache and take longer to read than one attempt may, each retry would
+//! otherwise start again. Only the first evaluation, which holds no lock, goes on without an attempt.
+//! The conflict check and the append need one, so a commit that nobody retries has no effect.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use lantern_api::{ApiError, CommitRequest, Gate};
+use lantern_runtime::AbortOnDrop;
+use lantern_scheduler::{Class, TaskSize};
+use tokio::{sync::watch, time::timeout};
+
+use super::{SequencedCommit, Sequencer};
+use crate::error::Result;
+
+/// A shorter evaluation ends with its attempt.
+const MIN_DETACHED_DURATION: Duration = Duration::from_secs(5);
+
+/// An evaluation ends after this long without an attempt.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The evaluations of one tenant that may wait for a retry at once.
+const MAX_DETACHED_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Phase {
+    /// Before and after the first evaluation, the task ends with its attempt.
+    #[default]
+    Cancellable,
+    Evaluating {
+        start_time: Duration,
+    },
+    /// It has no attempt.
+    Detached,
+    Resumed,
+}
+
+/// Shared by the task of a commit and its attempts.
+#[derive(Clone, Default)]
+pub(super) struct EvaluationState(watch::Sender<Phase>);
+
+impl EvaluationState {
+    pub fn start_evaluation(&self, start_time: Duration) {
+        self.0.send_replace(Phase::Evaluating { start_time });
+    }
+
+    /// Waits until the commit has an attempt, and returns whether that is a retry.
+    pub async fn finish_evaluation(&self) -> bool {
+        loop {
+            self.wait_for_phase(|phase| phase != Phase::Detached).await;
+            if let Some(phase) =
+                self.replace_phase_if(Phase::Cancellable, |phase| phase != Phase::Detached)
+            {
+                return phase == Phase::Resumed;
+            }
+        }
+    }
+
+    /// Returns the replaced phase.
+    fn replace_phase_if(
+        &self,
+        new_phase: Phase,
+        condition: impl FnOnce(Phase) -> bool,
+    ) -> Option<Phase> {
+        let mut old_phase = None;
+        self.0.send_if_modified(|phase| {
+            old_phase = condition(*phase).then(|| std::mem::replace(phase, new_phase));
+            old_phase.is_some()
+        });
+        old_phase
+    }
+
+    async fn wait_for_phase(&self, condition: impl Fn(Phase) -> bool) {
+        let mut receiver = self.0.subscribe();
+        receiver.wait_for(|phase| condition(*phase)).await.expect("self is a sender");
+    }
+
+    async fn wait_for_expiry(&self) {
+        loop {
+            self.wait_for_phase(|phase| phase == Phase::Detached).await;
+            let retry = self.wait_for_phase(|phase| phase != Phase::Detached);
+            if timeout(RETRY_TIMEOUT, retry).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+pub(super) struct CommitTask {
+    /// The task owns it.
+    request: Weak<CommitRequest>,
+    drop_generation: u64,
+    /// `HeadState::record_bytes` at its start. It keeps all later records in memory.
+    start_record_bytes: u64,
+    state: EvaluationState,
+    result: AbortOnDrop<Result<SequencedCommit>>,
+}
+
+/// Detaches or aborts its task when it is dropped.
+struct Attempt<'a> {
+    sequencer: &'a Sequencer,
+    task: Option<CommitTask>,
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        if let Some(task) = self.task.take() {
+            self.sequencer.detach_task(task);
+        }
+    }
+}
+
+/// A second evaluation would close the append gate for a whole attempt, and might still not finish.
+pub(super) fn report_discarded_evaluation() -> ApiError {
+    let message = "the commit's evaluation took longer than one attempt, and is out of date";
+    ApiError::overloaded(Gate::Transactions, message)
+}
+
+impl Sequencer {
+    pub(super) async fn sequence_filtered_commit(
+        self: &Arc<Self>,
+        request: CommitRequest,
+        drop_generation: u64,
+    ) -> Result<SequencedCommit> {
+        let task = match self.resume_task(&request, drop_generation) {
+            Some(task) => task,
+            None => self.spawn_commit_task(request, drop_generation)?,
+        };
+        let mut attempt = Attempt { sequencer: self, task: None };
+        let result = (&mut attempt.task.insert(task).result).await;
+        attempt.task = None;
+        result
+    }
+
+    fn spawn_commit_task(
+        self: &Arc<Self>,
+        request: CommitRequest,
+        drop_generation: u64,
+    ) -> Result<CommitTask> {
+        self.scope.admit_task(Class::Commit, TaskSize::Unbounded)?;
+        let start_record_bytes = self.head.lock_state().get_record_bytes();
+        let (request, state) = (Arc::new(request), EvaluationState::default());
+        let (weak_request, sequencer, task_state) =
+            (Arc::downgrade(&request), self.clone(), state.clone());
+        let decide = async move {
+            let decision = sequencer.decide_commit(&request, drop_generation, Some(&task_state));
+            tokio::select! {
+                biased;
+                result = decision => result,
+                () = task_state.wait_for_expiry() => Err(report_discarded_evaluation().into()),
+            }
+        };
+        let result = self.scope.spawn_request_task(Class::Commit, TaskSize::Unbounded, decide);
+        Ok(CommitTask { request: weak_request, drop_generation, start_record_bytes, state, result })
+    }
+
+    fn resume_task(&self, request: &CommitRequest, drop_generation: u64) -> Option<CommitTask> {
+        let mut tasks = self.detached_tasks.lock();
+        let index = tasks.iter().position(|task| {
+            task.drop_generation == drop_generation
+                && task.request.upgrade().is_some_and(|first_request| *first_request == *request)
+        })?;
+        tasks[index].state.0.send_replace(Phase::Resumed);
+        Some(tasks.remove(index))
+    }
+
+    /// Keeps `task` for a retry if it is in a long first evaluation, and aborts it otherwise.
+    fn detach_task(&self, task: CommitTask) {
+        let record_bytes = self.head.lock_state().get_record_bytes();
+        let retained_bytes = record_bytes.saturating_sub(task.start_record_bytes);
+        let now = self.scope.get_runtime().now();
+        let is_long_evaluation = |phase| match phase {
+            Phase::Evaluating { start_time } => now >= start_time + MIN_DETACHED_DURATION,
+            phase => phase == Phase::Resumed,
+        };
+        let mut tasks = self.detached_tasks.lock();
+        tasks.retain(|task| !task.result.is_finished());
+        if tasks.len() < MAX_DETACHED_COUNT
+            && retained_bytes <= self.scope.get_options().max_memtable_bytes
+            && task.state.replace_phase_if(Phase::Detached, is_long_evaluation).is_some()
+        {
+            tasks.push(task);
+        }
+    }
+}

@@ -1,0 +1,18 @@
+# A patch that outlasted each attempt never succeeded
+
+**Found by** a model tester of storage. A `patch_where` whose rows exceeded the cache, and took over 20 s to read, got 504 on every retry.
+
+**Cause.** The timeout cancelled the evaluation. The retry began at the first row, which the cache had evicted. [Larger batches](commits-read-rows-serially.md) had only moved that limit.
+
+**Fix.** If an attempt ends at least 5 s into the first evaluation of a commit with a filter, that evaluation goes on, and a retry with the same content takes it over. It holds no append gate.
+The check for conflicts, the check of the request id and the append are unchanged and wait for an attempt, so a commit that nobody retries takes no effect. Nothing is stored, and no message changes.
+
+**Rejected.** Detaching the whole commit, like a compaction, would let it take effect minutes after its client has left. A longer timeout would exceed those of clients and load balancers.
+
+**Tests.** `retries_finish_a_patch_that_outlasts_the_commit_timeout` got nine 504s before the fix. The others of `long_commits.rs` put a write, a `resolve` or other content between the attempts.
+
+**Cost.** Up to four abandoned evaluations of a tenant read on, and keep their memory, for 20 s. An evaluation also keeps the tenant's later records in memory, and is not continued once they exceed the memtable's limit.
+
+**Still open.** If one of its rows is written meanwhile, the result is discarded, and the attempt gets `overloaded`. Under steady writes to those rows it never finishes:
+`patch_that_outlasts_the_commit_timeout_finishes_while_its_rows_are_written` is expected to fail. Evaluating it again behind the closed gate would stop all commits of the tenant for over 20 s.
+A fix would have to evaluate only the changed rows again.
