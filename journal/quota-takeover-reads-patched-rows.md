@@ -23,5 +23,11 @@ the present overlay. It could be stored only after the patch was in the log, so 
 **Cost.** Near the quota, the first patch of a field in some rows takes one more manifest write, for which it waits up to 3 s. Later patches of that field read no rows.
 The marks grow by up to about 2 bytes for each measured field of a row, until the run is merged.
 
-**Limits.** If a checkpoint delays the manifest write beyond those 3 s and the owner fails before it ends, the successor reads the rows. An owner that fails during the background measurement leaves it to its successor. A commit waits for it only if the rest of the quota is used up first, as it would on that owner.
+**Still open.** If a checkpoint delays the manifest write beyond those 3 s and the owner fails before it ends, the successor reads the rows. A model tester of storage found that.
+`takeover_reads_no_rows_that_were_patched_during_a_long_checkpoint` is expected to fail, with 99 s of virtual time.
+
+A wait of 10 s was tried and undone. The outage remained, because hedges stretched a checkpoint of 7 s past 14 s, and on a slower link the patch got 504 again.
+A fix has to write the manifest during the checkpoint, and ahead of its uploads. That was not attempted: the same lock decides which objects are deleted, so a mistake there would lose data.
+
+**Limits.** An owner that fails during the background measurement leaves it to its successor. A commit waits for it only if the rest of the quota is used up first, as it would on that owner.
 Rows that are patched while a checkpoint writes them are measured by the next commit that needs them; they are at most one memtable.
