@@ -451,11 +451,13 @@ impl Backup<'_> {
         let mut unused_keys = Vec::from_iter(
             &(&stored_keys - &keys) - self.retained_keys.as_ref().unwrap_or(&stored_keys),
         );
-        if let Some(old) = old_manifest.filter(|_| is_changed || !unused_keys.is_empty()) {
-            self.target.retain_held_copy(self.source, old, &manifest, &mut unused_keys).await?;
-        }
-        if !is_changed && unused_keys.is_empty() {
-            return Ok(());
+        if !is_changed {
+            self.target.retain_held_copy(self.source, &manifest, &mut unused_keys).await?;
+            if unused_keys.is_empty() {
+                return Ok(());
+            }
+        } else if let Some(old) = old_manifest {
+            unused_keys.extend(self.target.save_replaced_manifest(old, &manifest).await?);
         }
         // Even an unchanged manifest is written, which fails a concurrent run that has copied those objects.
         let manifest = if self.record.retention_ms > 0 {
@@ -463,11 +465,12 @@ impl Backup<'_> {
         } else {
             self.target.log.write_unowned_manifest(old_manifest, manifest).await?
         };
-        (tenant.old_manifest, tenant.copied_keys) = (Some(manifest), keys);
+        (tenant.old_manifest, tenant.copied_keys) = (Some(manifest.clone()), keys);
         tenant.is_written |= is_changed;
+        self.target.retain_held_copy(self.source, &manifest, &mut unused_keys).await?;
         // If a later run has started, the one after it deletes them.
         if !unused_keys.is_empty() && self.is_newest_run().await? {
-            self.target.bucket.delete_many(&unused_keys, PRIORITY).await?;
+            self.target.delete_unused_objects(&tenant.name, unused_keys).await?;
         }
         Ok(())
     }

@@ -14,15 +14,18 @@ pub(crate) trait CheckedJson: Clone + Serialize + DeserializeOwned {
     }
 
     fn decode_object(bytes: &[u8]) -> serde_json::Result<Self> {
-        let mut value: Self = serde_json::from_slice(bytes)?;
-        match *update_checksum(value.clone())?.get_checksum_mut() == *value.get_checksum_mut() {
-            true => Ok(value),
+        serde_json::from_slice::<Self>(bytes)?.verify_checksum()
+    }
+
+    fn verify_checksum(mut self) -> serde_json::Result<Self> {
+        match *update_checksum(self.clone())?.get_checksum_mut() == *self.get_checksum_mut() {
+            true => Ok(self),
             false => Err(Error::custom("wrong checksum")),
         }
     }
 }
 
-fn update_checksum<T: CheckedJson>(mut value: T) -> serde_json::Result<T> {
+pub(crate) fn update_checksum<T: CheckedJson>(mut value: T) -> serde_json::Result<T> {
     if value.get_checksum_mut().is_some() {
         *value.get_checksum_mut() = Some(0);
         let checksum = twox_hash::XxHash3_64::oneshot(&serde_json::to_vec(&value)?);

@@ -66,11 +66,16 @@ impl StoredRestores {
         self.holds.retain(|hold| hold.command_hash != command_hash);
     }
 
-    /// Removes the holds that are empty or have expired by `time_ms`.
+    /// Removes the holds that are empty or have expired by `time_ms`, and the entries of the
+    /// commands that need no copy any more.
     pub fn remove_inactive_holds(&mut self, time_ms: u64) {
         self.holds.retain(|hold| {
             time_ms < hold.expiry_time_ms && (hold.generation.is_some() || !hold.tenants.is_empty())
         });
+        let guards = self.restores.iter().filter(|old| !old.tombstone_positions.is_empty());
+        let mut command_hashes = BTreeSet::from_iter(guards.map(|old| old.command_hash.clone()));
+        command_hashes.extend(self.holds.iter().map(|hold| hold.command_hash.clone()));
+        self.restores.retain(|old| command_hashes.contains(&old.command_hash));
         self.held_positions.retain(|name, _| {
             self.holds.iter().any(|hold| hold.tenants.contains(name))
                 || self.restores.iter().any(|restore| restore.guards_copy(name))

@@ -28,6 +28,7 @@ pub use backup::{BackupOptions, back_up_database};
 pub use catalog::{decode_catalog, decode_unfinished_tenants};
 pub use database::{Database, TransferSummary};
 pub use generations::{Generation, ManifestObjects};
+pub use held_copies::format_held_prefix;
 pub use lantern_cluster::BACKUP_CATALOG_KEY as CATALOG_KEY;
 pub use pending_restores::{PENDING_RESTORES_KEY, check_pending_restores};
 pub use record::{RECORD_KEY, decode_generations, is_record_lost};

@@ -10,13 +10,13 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use lantern_api::format_time_ms;
-use lantern_bucket::{Bucket, BucketError, Etag};
+use lantern_bucket::{Bucket, BucketError, CasOutcome, Etag};
 use lantern_cluster::{MEMBER_LIST_KEY, read_database_id, refuse_incomplete_restore};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::Error};
 
 use crate::{
     BackupOptions, Database,
-    checked_json::CheckedJson,
+    checked_json::{CheckedJson, update_checksum},
     database::PRIORITY,
     generations::{GENERATION_PREFIX, Generation},
     lineage::continues_backup,
@@ -28,6 +28,9 @@ pub(crate) const EMPTY_SOURCE_MESSAGE: &str = "the source has no tenants under t
 const ADOPTION_PREFIX: &str = "adopting:";
 /// The first write version of a source at which no tool of build `4e462dd` uses its backups.
 const CHECKSUM_WRITE_VERSION: u8 = 4;
+/// Stands between the stored `database_id` and the checksum. The `backup` of build `4e462dd` then
+/// refuses the record and prints this, while its `verify` would report a new field as damage.
+const CHECKSUM_SEPARATOR: &str = ", whose backup needs a newer Lantern, checksum ";
 /// The key of the object that names a backup's generations.
 pub const RECORD_KEY: &str = "backup.json";
 
@@ -47,7 +50,7 @@ pub(crate) struct BackupRecord {
     /// it. Build `4e462dd` would delete such a generation, and refuses a record with this field.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub retained_ranges: BTreeMap<u64, u64>,
-    /// Build `4e462dd` refuses this field.
+    /// Stored at the end of `database_id`, if there is one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     checksum: Option<u64>,
 }
@@ -55,6 +58,27 @@ pub(crate) struct BackupRecord {
 impl CheckedJson for BackupRecord {
     fn get_checksum_mut(&mut self) -> &mut Option<u64> {
         &mut self.checksum
+    }
+
+    fn encode_object(&self) -> serde_json::Result<Vec<u8>> {
+        let mut record = update_checksum(self.clone())?;
+        if let Some(id) = &mut record.database_id
+            && let Some(checksum) = record.checksum.take()
+        {
+            *id = format!("{id}{CHECKSUM_SEPARATOR}{checksum}");
+        }
+        serde_json::to_vec(&record)
+    }
+
+    fn decode_object(bytes: &[u8]) -> serde_json::Result<Self> {
+        let mut record: Self = serde_json::from_slice(bytes)?;
+        if let Some(text) = record.database_id.take_if(|id| id.contains(", ")) {
+            let (id, checksum) = (text.split_once(CHECKSUM_SEPARATOR))
+                .ok_or_else(|| serde_json::Error::custom("database_id has an invalid suffix"))?;
+            record.checksum = Some(checksum.parse().map_err(serde_json::Error::custom)?);
+            record.database_id = Some(id.to_owned());
+        }
+        record.verify_checksum()
     }
 }
 
@@ -107,8 +131,7 @@ impl BackupRecord {
         if !replaces_backup && !record.is_adopting() {
             record.database_id = database_id.clone();
         }
-        let has_checksum = source.read_write_version().await? >= Some(CHECKSUM_WRITE_VERSION);
-        record.checksum = has_checksum.then_some(0);
+        record.checksum = source.requires_record_checksum().await?.then_some(0);
         record.nonce = target.runtime.random_u64();
         record.start_time_ms = target.get_unix_time_ms();
         let retention_ms = match options.retention {
@@ -273,6 +296,39 @@ impl Database {
         let record = BackupRecord::decode_object(&object.bytes)
             .with_context(|| format!("object {RECORD_KEY} is damaged or needs a newer Lantern"))?;
         Ok((record, Some(object.etag)))
+    }
+
+    /// Returns whether build `4e462dd`, which ignores holds, must not write this database's backups.
+    async fn requires_record_checksum(&self) -> Result<bool> {
+        Ok(self.read_write_version().await? >= Some(CHECKSUM_WRITE_VERSION)
+            || (self.read_undamaged_restores().await?)
+                .is_none_or(|stored| !stored.holds.is_empty() || !stored.restores.is_empty()))
+    }
+
+    /// Adds or removes the checksum of the record, if this is a backup of `source` and that
+    /// requires the given `has_checksum`. A change fails a concurrent run.
+    pub(crate) async fn update_record_checksum(
+        &self,
+        source: &Database,
+        has_checksum: bool,
+    ) -> Result<()> {
+        loop {
+            let (mut record, etag) = self.read_record().await?;
+            if record.checksum.is_some() == has_checksum
+                || record.database_id.is_none()
+                || record.database_id != read_database_id(&source.bucket).await?
+                || source.requires_record_checksum().await? != has_checksum
+            {
+                return Ok(());
+            }
+            (record.nonce, record.checksum) =
+                (self.runtime.random_u64(), has_checksum.then_some(0));
+            let bytes = record.encode_object()?.into();
+            let write = self.bucket.compare_and_swap(RECORD_KEY, etag.as_ref(), bytes, PRIORITY);
+            if let CasOutcome::Won(_) = write.await? {
+                return Ok(());
+            }
+        }
     }
 
     async fn write_record(&self, record: &BackupRecord, expected: Option<&Etag>) -> Result<Etag> {

@@ -13,13 +13,13 @@ use lantern_api::{Epoch, Position, TenantName, format_time_ms};
 use lantern_bucket::BucketError;
 use lantern_cluster::{MEMBER_LIST_KEY, read_database_id};
 use lantern_log::{LogError, Manifest, ManifestState, format::decode_manifest, get_manifest_key};
-use lantern_tenant::{format_copied_key, has_history};
+use lantern_tenant::{TenantContext, format_copied_key, has_history};
 
 use crate::{
     Database, ManifestObjects, TENANT_CONCURRENCY, TransferSummary,
     claim::{RestoreClaim, format_hash},
     database::{PRIORITY, list_failed_tenants, list_object_keys},
-    held_copies::HeldPositions,
+    held_copies::get_copy_position,
     holds::{HOLD_DURATION, Hold},
     is_unfinished_tombstone,
     origin::{ClockOffsets, MAX_CLOCK_SKEW_MS},
@@ -49,6 +49,7 @@ pub async fn restore_database(
     progress: &ProgressBar,
 ) -> Result<TransferSummary> {
     ensure!(new_name.is_none() || tenants.len() == 1, "--as needs exactly one --tenant");
+    let new_name = &new_name.clone().filter(|name| !tenants.contains(name));
     // The newest state stays restorable if the record is damaged.
     let record = match backup.read_record().await {
         Err(error) if error.is::<BucketError>() => return Err(error),
@@ -64,7 +65,6 @@ pub async fn restore_database(
         format_time_ms(backup_time_ms)
     );
     let database_id = record.as_ref().ok().and_then(|record| record.database_id.clone());
-    let is_record_damaged = record.is_err();
     let generation = match time_ms {
         Some(time_ms) => Some(record?.find_generation(*time_ms)?.clone()),
         None => record
@@ -82,27 +82,35 @@ pub async fn restore_database(
     );
     ensure!(target.read_catalog().await?.is_none(), "the target is a backup");
     let selected_names = BTreeSet::from_iter(tenants.iter().cloned());
-    for name in &selected_names {
-        let state = manifests.decode_manifest(name).with_context(|| name.clone())?.state;
-        ensure!(
-            state != ManifestState::Deleted,
-            "{name}: the tenant was deleted before the backup"
-        );
-    }
-    let newest_positions = manifests.list_positions();
+    let mut newest_positions = manifests.list_positions();
     if let Some(position) = *selected_position {
         let ([name], None) = (tenants.as_slice(), time_ms) else {
             bail!("--position needs exactly one --tenant, and no --at")
         };
-        if position != newest_positions[name] {
+        let newest_position = find_copy_position(&manifests, name);
+        if newest_position.as_ref().ok() != Some(&position) {
             let bytes = backup.read_held_manifest(name, position).await?.with_context(|| {
-                format!(
-                    "{name}: the backup has no copy at --position {position}; its newest is at {}",
-                    newest_positions[name]
-                )
+                let newest = match newest_position {
+                    Ok(newest_position) => format!("its newest is at {newest_position}"),
+                    Err(error) => format!("{error:#}"),
+                };
+                format!("{name}: the backup has no copy at --position {position}; {newest}")
             })?;
             manifests.0.insert(name.clone(), Some(bytes));
+            newest_positions.entry(name.clone()).or_insert(position);
         }
+    }
+    for name in &selected_names {
+        let Err(error) = find_copy_position(&manifests, name) else { continue };
+        let stored = target.read_undamaged_restores().await?.unwrap_or_default();
+        let positions = stored.list_held_positions(name, Position(0));
+        let positions = backup.filter_held_copies(name, &positions).await?;
+        ensure!(
+            positions.is_empty() || generation.is_some(),
+            "{name}: {error:#}; restore this tenant alone, with {}",
+            format_held_choices(&positions)
+        );
+        return Err(error.context(name.clone()));
     }
     let command_hash = format_hash(&(&database_id, &generation, &selected_names, new_name))?;
     let content_hash = format_hash(&(&command_hash, &manifests.0))?;
@@ -161,26 +169,31 @@ pub async fn restore_database(
         failed_tenants: BTreeSet::new(),
         has_new_name: new_name.is_some(),
     };
-    let mut held_positions = HeldPositions::new();
+    // Only the backups of `target` read its holds, and one without an id may become such a backup.
+    let holds_copies = generation.is_none() && (target_id == database_id || database_id.is_none());
+    // The selected copies that no earlier command holds.
+    let mut new_positions = BTreeMap::new();
     if claim.is_none() {
-        let stored = target.read_pending_restores().await?;
-        let mut lost_copies = HeldPositions::new();
-        // Only the backups of `target` read its holds.
-        if generation.is_none() && (target_id == database_id || is_record_damaged) {
-            if selected_position.is_none() {
-                lost_copies = backup.select_held_copies(&stored, &mut manifests).await?;
-            }
-            held_positions = manifests.list_positions();
+        let (stored, write_version) =
+            (target.read_pending_restores().await?, target.read_write_version().await?);
+        let list_held_positions = |name: &TenantName| match holds_copies {
+            true => stored.list_held_positions(name, newest_positions[name]),
+            false => BTreeSet::new(),
+        };
+        let (mut held_positions, mut older_copies) = (manifests.list_positions(), BTreeMap::new());
+        for (name, position) in held_positions.iter().filter(|_| selected_position.is_none()) {
+            let positions = &list_held_positions(name) - &[*position].into();
+            older_copies.insert(name.clone(), backup.filter_held_copies(name, &positions).await?);
         }
-        if new_name.is_some() {
-            // No purge depends on this command, and the held copy may be in another backup.
-            for (name, position) in std::mem::take(&mut lost_copies) {
-                progress.suspend(|| {
-                    eprintln!("warning: {name}: an earlier restore holds the copy at position {position}, which this backup lacks; this command selects its newest copy")
-                });
-            }
-        }
-        let mut old_restores = stored.restores;
+        // No purge depends on a command with a new name, or on one that asks for `--position`.
+        held_positions.retain(|name, _| {
+            holds_copies
+                && new_name.is_none()
+                && older_copies.get(name).is_none_or(BTreeSet::is_empty)
+        });
+        new_positions = held_positions.clone();
+        new_positions.retain(|name, position| !list_held_positions(name).contains(position));
+        let mut old_restores = stored.restores.clone();
         // Once the backup has later commits of a restored tenant, the same command asks for another state.
         old_restores.retain(|old| {
             (newest_positions.get(&old.source_name))
@@ -196,19 +209,20 @@ pub async fn restore_database(
                 source_name: name.clone(),
                 tombstone_positions: Vec::new(),
             };
-            let plan = match lost_copies.get(&name) {
-                Some(position) => TenantPlan::Failed(format!(
-                    "an earlier restore holds the copy at position {position}, which this backup lacks; repeat this command to select its copy at position {}",
-                    source.checkpoint_position
-                )),
-                // Only the operator knows whether the earlier restore has been abandoned.
-                None if selected_position.is_none() && source.checkpoint_position != newest_positions[&name] => TenantPlan::Failed(format!(
-                    "an earlier restore holds the copy at position {}, and the backup has a newer one; restore this tenant alone, with --position {0} for the held copy or --position {} for the newest",
-                    source.checkpoint_position, newest_positions[&name]
-                )),
-                None => (plan_restore(target, restore, &old_restores, generation.is_some()).await)
-                    .unwrap_or_else(|error| TenantPlan::Failed(format!("{error:#}"))),
+            let plan = async {
+                if let Some(stored_positions) = older_copies.get(&name) {
+                    let (positions, has_new_name) = (list_held_positions(&name), new_name.is_some());
+                    check_newest_copy(&source, &positions, stored_positions, has_new_name, progress)?;
+                }
+                let min_version = TenantContext::get_min_write_version(&source)?;
+                if let Some(version) = write_version.filter(|version| *version < min_version) {
+                    bail!(
+                        "the copy needs write version {min_version}, and the target has {version}; upgrade its nodes first"
+                    );
+                }
+                plan_restore(target, restore, &old_restores, generation.is_some()).await
             };
+            let plan = plan.await.unwrap_or_else(|error| TenantPlan::Failed(format!("{error:#}")));
             anyhow::Ok((name, plan))
         });
         plans = reads.buffer_unordered(TENANT_CONCURRENCY).try_collect().await?;
@@ -227,8 +241,8 @@ pub async fn restore_database(
         let update = target.update_pending_restores(|stored| {
             stored.insert_restores(&restores);
             stored.insert_hold(&hold);
-            if new_name.is_none() {
-                stored.held_positions.extend(held_positions.clone());
+            for (name, position) in &held_positions {
+                stored.held_positions.entry(name.clone()).or_default().0.insert(*position);
             }
         });
         update.await?;
@@ -259,18 +273,26 @@ pub async fn restore_database(
             let mut origin = compute_origin(&source);
             match plans.get(&name) {
                 Some(TenantPlan::Finished) => return Ok(false),
-                Some(TenantPlan::Refused) if *new_name != name => bail!(
-                    "the name {new_name} is in use in the target; pass another --as, or delete tenant {new_name} with purge=true and repeat this command"
-                ),
                 Some(TenantPlan::Refused) => {
-                    let verification = backup.verify_objects(&source).await;
-                    if generation.is_none()
-                        && verification.as_ref().is_err_and(|error| !error.is::<BucketError>())
+                    let verification = async {
+                        if let Some(position) = new_positions.get(&name) {
+                            // A run that has replaced the copy may have read the holds before this one.
+                            let current = backup.read_manifests(std::slice::from_ref(&name)).await?;
+                            ensure!(
+                                find_copy_position(&current, &name).ok() == Some(*position),
+                                "a backup has replaced the copy at position {position} before it was held; repeat this command for the newest copy"
+                            );
+                        }
+                        backup.verify_objects(&source).await
+                    };
+                    let verification = verification.await;
+                    if verification.as_ref().is_err_and(|error| !error.is::<BucketError>())
+                        && let Some(position) = new_positions.get(&name)
                     {
                         // A damaged copy must not hide the intact one of the next backup.
                         let update = target.update_pending_restores(|stored| {
-                            if stored.held_positions.get(&name) == held_positions.get(&name) {
-                                stored.held_positions.remove(&name);
+                            if let Some(positions) = stored.held_positions.get_mut(&name) {
+                                positions.0.remove(position);
                             }
                         });
                         update.await?;
@@ -278,6 +300,15 @@ pub async fn restore_database(
                     verification.context(
                         "the name is in use in the target; do not delete that tenant, because the backup's copy cannot be read",
                     )?;
+                    ensure!(
+                        *new_name == name,
+                        "the name {new_name} is in use in the target; pass another --as, or delete tenant {new_name} with purge=true and repeat this command"
+                    );
+                    if database_id.is_some() {
+                        backup.update_record_checksum(target, true).await.context(
+                            "the name is in use in the target; do not delete that tenant yet, because the `backup` of an earlier release would erase its copy. Run this release's `backup`, and repeat this command",
+                        )?;
+                    }
                     bail!(
                         "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup. If an earlier run has already restored it, end that hold by deleting the target's object {PENDING_RESTORES_KEY}",
                         format_time_ms(hold.expiry_time_ms)
@@ -351,6 +382,10 @@ pub async fn restore_database(
             }
         });
         update.await?;
+        if failed_names.is_empty() {
+            // Without write access to the backup, its next run does this.
+            let _ = backup.update_record_checksum(target, false).await;
+        }
     }
     if has_hold_in_backup {
         let update = backup.update_pending_restores(|stored| {
@@ -359,6 +394,50 @@ pub async fn restore_database(
         update.await?;
     }
     summary
+}
+
+fn find_copy_position(manifests: &ManifestObjects, name: &TenantName) -> Result<Position> {
+    get_copy_position(&manifests.decode_manifest(name)?)
+        .context("the tenant was deleted before the backup")
+}
+
+fn format_held_choices(positions: &BTreeSet<Position>) -> String {
+    let options = Vec::from_iter(positions.iter().map(|position| format!("--position {position}")));
+    format!("{} for the held copy", options.join(" or "))
+}
+
+/// Fails unless a command without `--position` may select `newest`. `stored_positions` are the other
+/// `held_positions` that its backup has.
+fn check_newest_copy(
+    newest: &Manifest,
+    held_positions: &BTreeSet<Position>,
+    stored_positions: &BTreeSet<Position>,
+    has_new_name: bool,
+    progress: &ProgressBar,
+) -> Result<()> {
+    let (name, newest_position) = (&newest.tenant, newest.checkpoint_position);
+    let is_newest_held = held_positions.contains(&newest_position);
+    // Only the operator knows whether the earlier restore has been abandoned.
+    if let Some(position) = stored_positions.first() {
+        bail!(
+            "an earlier restore holds the copy at position {position}, and the backup has a newer one; restore this tenant alone, with {} or --position {newest_position} for the newest",
+            format_held_choices(stored_positions)
+        );
+    }
+    if let Some(position) = held_positions.first().filter(|_| !is_newest_held) {
+        let problem = format!(
+            "an earlier restore holds the copy at position {position}, which this backup lacks"
+        );
+        // No purge depends on a command with a new name, and the held copy may be in another backup.
+        ensure!(
+            has_new_name,
+            "{problem}; repeat this command to select its copy at position {newest_position}"
+        );
+        progress.suspend(|| {
+            eprintln!("warning: {name}: {problem}; this command selects its newest copy")
+        });
+    }
+    Ok(())
 }
 
 /// Fails unless `target` still has the manifest and the objects of `name`, restored as `new_name`.

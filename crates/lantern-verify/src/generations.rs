@@ -63,6 +63,7 @@ impl Verifier<'_> {
             }
             return Ok(Vec::new());
         };
+        self.is_backup = true;
         Ok(decode_generations(&record.bytes).unwrap_or_else(|error| {
             self.report.add_finding(Finding::new_invalid(RECORD_KEY, error), None);
             Vec::new()

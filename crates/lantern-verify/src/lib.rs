@@ -2,13 +2,14 @@
 //!
 //! For each tenant it reads the manifest, every byte of the runs that the checkpoint and the pinned
 //! snapshots reference, and every segment, pack and blob that a takeover would replay. In a backup, it
-//! also reads the runs of every generation.
+//! also reads the runs of every generation and held copy.
 //!
 //! The cluster may be running. A failed checksum is damage in any case. A missing object may only
 //! have been collected, so it counts if the tenant's manifest is unchanged afterwards, or if the
 //! next version needs the same object or the same record.
 
 mod generations;
+mod held_copies;
 mod pack;
 mod report;
 mod stream;
@@ -121,6 +122,7 @@ pub async fn verify_bucket(
         unfinished_tenants: BTreeSet::new(),
         backup_versions: ManifestVersions::default(),
         checks_whole_bucket: false,
+        is_backup: false,
     };
     let start_bytes = bucket.get_metrics().downloaded_bytes;
     if verifier.suspects.is_empty() {
@@ -129,6 +131,7 @@ pub async fn verify_bucket(
         verifier.unfinished_tenants = lantern_backup::decode_unfinished_tenants(&catalog.bytes);
     }
     if let Some(object) = bucket.get(VERSIONS_KEY, PRIORITY).await? {
+        verifier.is_backup = true;
         match serde_json::from_slice(&object.bytes) {
             Ok(versions) => verifier.backup_versions = versions,
             Err(error) => {
@@ -142,6 +145,7 @@ pub async fn verify_bucket(
         verifier.run_round().await?;
     }
     verifier.check_generations().await?;
+    verifier.check_held_copies().await?;
     let mut report = verifier.report;
     report.unchecked_tenants = verifier.suspects.into_keys().collect();
     report.read_bytes = bucket.get_metrics().downloaded_bytes - start_bytes;
@@ -163,6 +167,8 @@ struct Verifier<'a> {
     /// The versions of a backup's manifests before those were read.
     backup_versions: ManifestVersions,
     checks_whole_bucket: bool,
+    /// Whether the record or the versions of a backup have been found.
+    is_backup: bool,
 }
 
 impl Verifier<'_> {

@@ -71,6 +71,13 @@ impl TenantContext {
         Ok(Manifest { checkpoint_state: state.encode(), ..manifest.clone() })
     }
 
+    /// Returns the lowest write version whose nodes can read the snapshot of `manifest`. That is the
+    /// version of its state when encoded anew, since a backup may have raised the stored one.
+    pub fn get_min_write_version(manifest: &Manifest) -> Result<u8> {
+        let state = CheckpointState::decode(&manifest.checkpoint_state)?;
+        Ok(rename_state_objects(&state.snapshot, str::to_owned)?.first().copied().unwrap_or(0))
+    }
+
     /// Returns `checkpoint_state` with [`Snapshot::raise_state_version`] applied to its snapshot.
     pub fn raise_snapshot_version(checkpoint_state: &Bytes) -> Result<Bytes> {
         let state = CheckpointState::decode(checkpoint_state)?;

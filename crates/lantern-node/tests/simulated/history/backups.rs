@@ -3,6 +3,7 @@
 mod adoption;
 mod completeness;
 mod generations;
+mod held_copies;
 mod holds;
 mod identity;
 mod indexing;

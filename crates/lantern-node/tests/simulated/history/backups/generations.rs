@@ -339,4 +339,5 @@ async fn record_has_no_checksum_at_write_version_3() {
     let record: Value =
         lantern_api::parse_json(&backup.inspect_object("backup.json").unwrap()).unwrap();
     assert_eq!(record.as_object().unwrap().len(), 5, "{record}");
+    assert!(!record.to_string().contains("checksum"), "{record}");
 }

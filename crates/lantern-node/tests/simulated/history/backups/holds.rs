@@ -173,13 +173,13 @@ async fn held_copy_keeps_the_rows_that_the_live_tenant_has_lost() {
     assert_eq!(ids, json!(["a"]), "a backup overwrites a held copy");
 }
 
-fn create_options(new_name: Option<&str>, time_ms: Option<u64>) -> RestoreOptions {
+pub(super) fn create_options(new_name: Option<&str>, time_ms: Option<u64>) -> RestoreOptions {
     let new_name = new_name.map(|name| name.parse().unwrap());
     RestoreOptions { tenants: vec!["tenant".parse().unwrap()], new_name, time_ms, position: None }
 }
 
 /// Returns a backup whose held copy has only row `a`, and whose newest has only `b` and `c`.
-async fn create_replaced_held_copy() -> (TestTenant, MemoryBucket) {
+pub(super) async fn create_replaced_held_copy() -> (TestTenant, MemoryBucket) {
     let (tenant, backup) = create_backup(0).await;
     tenant.commit_operations([json!({"op": "delete", "id": "a"})]).await;
     for id in ["b", "c"] {
@@ -401,7 +401,7 @@ async fn hold_outlasts_an_inspection_of_its_copy() {
 }
 
 /// Asserts that a restore asks for a choice and creates no tenant. Returns the options for the held copy.
-async fn select_held_copy(
+pub(super) async fn select_held_copy(
     tenant: &TestTenant,
     backup: &MemoryBucket,
     new_name: Option<&str>,

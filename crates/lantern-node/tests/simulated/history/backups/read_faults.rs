@@ -7,13 +7,15 @@ use lantern_bucket::{
     Backend, BackendError, Bucket, Condition, ErrorKind, Etag, ListPage, ListRequest, MemoryBucket,
     Object, ObjectMetadata, Payload,
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::TestTenant;
 
 pub(super) enum ReadFault {
     /// GETs of keys with this prefix start no earlier than this instant.
     Delay(&'static str, Instant),
+    /// PUTs of keys with this prefix take this long to arrive, and as long again to return.
+    DelayWrites(&'static str, Duration),
     /// Allows only reads.
     DenyWrites,
     /// Changes each response.
@@ -45,6 +47,14 @@ impl Backend for FaultyBackend {
     ) -> Result<Etag, BackendError> {
         if let ReadFault::DenyWrites = self.1 {
             return Err(BackendError::new(ErrorKind::Rejected, "access denied"));
+        }
+        if let ReadFault::DelayWrites(prefix, delay) = self.1
+            && key.starts_with(prefix)
+        {
+            sleep(delay).await;
+            let result = self.0.put(key, payload, condition).await;
+            sleep(delay).await;
+            return result;
         }
         self.0.put(key, payload, condition).await
     }
