@@ -212,6 +212,8 @@ async fn build_sections(
     .await?;
     let header = word_builder.finish_section(writer).await?;
     writer.set_section_header(SectionId::Words, header).await?;
+    let header = vector::encode_max_norms(&vector_builders);
+    writer.set_section_header(SectionId::VectorNorms, header).await?;
     let header = vector::finish_section(vector_builders, writer).await?;
     writer.set_section_header(SectionId::Vector, header).await?;
     let header = text::build_section(&context, writer).await?;

@@ -12,7 +12,7 @@ use lantern_api::Metric;
 
 use super::Quantizer;
 use super::centroids::{ByteVectors, Centroids};
-use super::distance::decode_values;
+use super::distance::{compute_squared_norm, decode_values};
 use super::simd::{
     DIMENSION_ALIGNMENT, compute_dot, dispatch, extract_bit_plane, fold_lanes, quantize,
 };
@@ -227,12 +227,13 @@ pub struct ListEncoder<'a> {
     quantizer: &'a Quantizer,
     lists: Vec<ListBuffer>,
     buffered_bytes: usize,
+    max_squared_norm: f64,
 }
 
 impl<'a> ListEncoder<'a> {
     pub fn new(quantizer: &'a Quantizer) -> Self {
         let lists = (0..quantizer.get_list_count()).map(|_| ListBuffer::default()).collect();
-        Self { quantizer, lists, buffered_bytes: 0 }
+        Self { quantizer, lists, buffered_bytes: 0, max_squared_norm: 0.0 }
     }
 
     /// Encodes stored `vectors` of the quantizer's dimension count, which belong to `ordinals`.
@@ -269,6 +270,8 @@ impl<'a> ListEncoder<'a> {
                         if transform.metric == Metric::Dot {
                             self.quantizer.get_uncentred_centroid(list_index, &mut centroid);
                             offset = Some(compute_dot(&centroid, residual));
+                            self.max_squared_norm =
+                                self.max_squared_norm.max(compute_squared_norm(vectors[index]));
                         }
                         self.lists[list_index].push_residual(
                             ordinal,
@@ -281,6 +284,11 @@ impl<'a> ListEncoder<'a> {
             }
         }
         self.buffered_bytes += ordinals.len() * (length * 5 / 8 + 16);
+    }
+
+    /// For the dot product: returns the largest norm of all vectors that were added.
+    pub fn get_max_norm(&self) -> f64 {
+        self.max_squared_norm.sqrt()
     }
 
     /// Returns the size of the codes that were added since the last [`Self::take_chunks`].

@@ -7,6 +7,10 @@ use super::codes::{Lanes, encode_centroid_groups};
 use super::transform::Transform;
 use crate::codec::{DecodeError, Reader};
 
+/// A norm up to this multiple of the root mean square is typical. It covers unit vectors that were
+/// rounded to 16 bits.
+const MAX_TYPICAL_NORM_RATIO: f64 = 1.01;
+
 /// The transform and the centroids of one vector field in one run.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Quantizer {
@@ -45,6 +49,16 @@ impl Quantizer {
     /// Returns the number of lists, which is at least one.
     pub fn get_list_count(&self) -> usize {
         self.centroids.get_count().max(1)
+    }
+
+    /// Whether a search can skip lists only if the largest norm passes [`Self::is_typical_norm`]. A
+    /// vector with a larger norm can have the largest dot product, whatever the centroid of its list.
+    pub fn needs_max_norm(&self) -> bool {
+        self.get_metric() == Metric::Dot && self.get_list_count() > 1
+    }
+
+    pub fn is_typical_norm(&self, norm: f64) -> bool {
+        norm * self.transform.scale <= MAX_TYPICAL_NORM_RATIO
     }
 
     pub fn get_memory_bytes(&self) -> usize {

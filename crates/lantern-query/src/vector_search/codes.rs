@@ -34,6 +34,8 @@ pub(super) struct RunScan<'a> {
     query: RunQuery<'a>,
     ranking: ListRanking<'a>,
     plan: ProbePlan,
+    /// See [`VectorIndex::needs_full_scan`].
+    needs_full_scan: bool,
     skips_lists: bool,
     /// The ranks that the current round has yet to scan.
     pending_ranks: Range<usize>,
@@ -59,7 +61,7 @@ pub(super) async fn scan_codes(
     let total_count: usize = scans.iter().map(|scan| scan.allowed_count).sum();
     let get_share = |scan: &RunScan| scan.allowed_count as f64 / total_count as f64;
     for scan in &mut scans {
-        scan.skips_lists = mode == ScanMode::Approximate;
+        scan.skips_lists = mode == ScanMode::Approximate && !scan.needs_full_scan;
         scan.pending_ranks = match scan.skips_lists {
             true => scan.plan.plan_first_round(row_count, get_share(scan)),
             false => 0..scan.index.get_quantizer().get_list_count(),
@@ -156,6 +158,7 @@ impl<'a> RunScan<'a> {
         query: &QueryVector,
         allowed: &'a FixedBitSet,
         allowed_count: usize,
+        needs_full_scan: bool,
     ) -> Self {
         let query = RunQuery::new(index.get_quantizer(), query);
         let ranking = ListRanking::new(&query);
@@ -170,13 +173,15 @@ impl<'a> RunScan<'a> {
             query,
             ranking,
             plan,
+            needs_full_scan,
             skips_lists: true,
             pending_ranks: 0..0,
         }
     }
 
+    /// The lists of a full scan count as one, so that their rows do not end the scans of other runs.
     fn has_several_lists(&self) -> bool {
-        self.index.get_quantizer().get_list_count() > 1
+        self.index.get_quantizer().get_list_count() > 1 && !self.needs_full_scan
     }
 
     /// Downloads the pending lists that are not cached. If there are any, it also starts on the

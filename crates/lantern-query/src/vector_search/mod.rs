@@ -11,8 +11,8 @@ use fixedbitset::FixedBitSet;
 use futures::future::try_join;
 use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, VectorQuery};
 use lantern_index::vector::{Candidate, MIN_OBSERVED_ROW_COUNT, ProbePlan, sort_candidates};
-use lantern_run::RunError;
 use lantern_run::vector::VectorIndex;
+use lantern_run::{QUERY_READ_OPTIONS, RunError};
 use lantern_snapshot::{RowLocation, Snapshot};
 use lantern_threshold::Threshold;
 use tokio::sync::SetOnce;
@@ -153,6 +153,7 @@ async fn find_candidates(
                     &search.query,
                     allowed,
                     row_count,
+                    index.needs_full_scan(run, search.field, QUERY_READ_OPTIONS).await?,
                 ));
             }
             None if !is_exact => memory_parts.push(part_index),

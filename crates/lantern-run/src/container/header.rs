@@ -22,9 +22,10 @@ pub enum SectionId {
     /// Older runs end their header before this section, and older readers ignore it.
     Sizes,
     Words,
+    VectorNorms,
 }
 
-pub(super) const SECTION_COUNT: usize = SectionId::Words as usize + 1;
+pub(super) const SECTION_COUNT: usize = SectionId::VectorNorms as usize + 1;
 
 /// The decoded header of a section, which a run keeps until it is closed.
 pub trait Section: Any + Send + Sync {
@@ -55,8 +56,9 @@ impl Default for SectionLocation {
 pub(super) type SectionLocations = [SectionLocation; SECTION_COUNT];
 
 pub(super) fn encode_header(locations: &SectionLocations, output: &mut Vec<u8>) {
-    for location in locations {
+    for (index, location) in locations.iter().enumerate() {
         match location {
+            SectionLocation::Inline(header) if header.is_empty() && index + 1 == SECTION_COUNT => {}
             SectionLocation::Inline(header) => {
                 output.push(0);
                 write_bytes(output, header);

@@ -13,7 +13,7 @@ use lantern_index::vector::{ListEncoder, Quantizer, Trainer};
 use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 
-use super::{ChunkAddress, ValueDirectory, VectorIndex};
+use super::{ChunkAddress, MaxNorm, ValueDirectory, VectorIndex};
 use crate::field_section::append_field_index;
 use crate::rows::StoredRow;
 use crate::{BuildContext, PartData, RunError, RunWriter, TenantSchema, VectorField};
@@ -137,6 +137,16 @@ impl<'a> IndexBuilder<'a> {
         }
         Ok(())
     }
+}
+
+/// Returns the header of the section [`crate::SectionId::VectorNorms`].
+pub(crate) fn encode_max_norms(builders: &[IndexBuilder<'_>]) -> Vec<u8> {
+    let mut header = Vec::new();
+    for builder in builders.iter().filter(|builder| builder.trained.quantizer.needs_max_norm()) {
+        let max_norm = MaxNorm(builder.encoder.get_max_norm());
+        append_field_index(&mut header, builder.trained.field.id, &max_norm);
+    }
+    header
 }
 
 /// Writes the remaining blocks of the section and returns its header.

@@ -20,7 +20,7 @@ use lantern_index::codec::{DecodeError, Reader, write_varint};
 use lantern_index::vector::Quantizer;
 
 pub use build::estimate_code_buffer_bytes;
-pub(crate) use build::{IndexBuilder, finish_section, train_quantizers};
+pub(crate) use build::{IndexBuilder, encode_max_norms, finish_section, train_quantizers};
 pub use row_codes::RowCache;
 use values::ValueDirectory;
 
@@ -73,6 +73,20 @@ impl VectorIndex {
 
     pub fn get_quantizer(&self) -> &Quantizer {
         &self.quantizer
+    }
+
+    /// Whether a search must scan every list, because the centroids may not predict its result.
+    pub async fn needs_full_scan(
+        &self,
+        run: &Run,
+        field: &VectorField,
+        options: ReadOptions,
+    ) -> Result<bool, RunError> {
+        if !self.quantizer.needs_max_norm() {
+            return Ok(false);
+        }
+        let max_norm = load_field_index::<MaxNorm>(run, field.id, options).await?;
+        Ok(!max_norm.is_some_and(|norm| self.quantizer.is_typical_norm(norm.0)))
     }
 
     /// Counts the `rows` that have a vector.
@@ -149,6 +163,25 @@ impl FieldIndex for VectorIndex {
     fn get_memory_bytes(&self) -> usize {
         let list_bytes = size_of_val(&*self.chunks) + size_of_val(&*self.list_starts);
         self.quantizer.get_memory_bytes() + self.values.get_memory_bytes() + list_bytes
+    }
+}
+
+/// The largest norm of a field's vectors. Earlier releases do not store it.
+struct MaxNorm(f64);
+
+impl FieldIndex for MaxNorm {
+    const SECTION_ID: SectionId = SectionId::VectorNorms;
+
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.extend(self.0.to_le_bytes());
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self(f64::from_le_bytes(reader.read_array()?)))
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        0
     }
 }
 

@@ -208,9 +208,15 @@ async fn create_compacted_owner(metric: &str, vectors: &[Vec<f32>]) -> Owner {
 
 /// Returns the mean recall@10 of `queries`.
 async fn measure_recall(owner: &Owner, queries: &[Vec<f32>]) -> f64 {
+    measure_filtered_recall(owner, queries, Value::Null).await
+}
+
+async fn measure_filtered_recall(owner: &Owner, queries: &[Vec<f32>], filter: Value) -> f64 {
     let mut found_count = 0;
     for query in queries {
         let mut search = create_vector_search(query, 10);
+        search["filter"] = filter.clone();
+        search = remove_nulls(search);
         let ids = find_ids(owner, &search).await;
         search["vector"]["exact"] = true.into();
         found_count += find_ids(owner, &search).await.iter().filter(|id| ids.contains(id)).count();
@@ -241,5 +247,16 @@ async fn recall_holds_for_queries_between_loose_groups() {
     let owner = create_compacted_owner("euclidean", &vectors).await;
     assert!(measure_recall(&owner, &centers[..20]).await >= 0.95);
     let recall = measure_recall(&owner, &queries).await;
+    assert!(recall >= 0.95, "recall is {recall}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn recall_holds_for_outliers_of_large_norm_under_dot() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let centers = sample_centers(random, 50, 64);
+    let row_centers = centers.iter().cycle().take(20_000);
+    let mut vectors = Vec::from_iter(row_centers.map(|center| sample_vector(random, center, 0.5)));
+    vectors.extend((0..20).map(|_| sample_vector(random, &[0.0; 64], 50.0)));
+    let recall = measure_recall(&create_compacted_owner("dot", &vectors).await, &centers).await;
     assert!(recall >= 0.95, "recall is {recall}");
 }
