@@ -12,10 +12,4 @@ Nothing checked the restored state either, because the restore counted as revers
 
 **Cost.** One more round trip for each 64 objects while commits go on, and up to one while they wait. The replaced runs stay for the retention.
 
-**Open.** A run that exists but is damaged is still restored. If a commit then needs it, checkpoints fail, and so does the next restore until the run is repaired. The replaced state stays readable with `at_position`.
-Expected failure: `restore_to_a_damaged_state_can_be_undone_after_a_commit`. Two fixes were examined, and neither was built:
-
-| Option | Why not |
-|---|---|
-| Read the runs whole, as without a retention | After scattered changes or a compaction, every rollback would download the whole tenant |
-| Restore without a checkpoint, from the request ids and records of the tail | It needs a second way to build a manifest, from a state that lacks confirmed commits and must never be published or become a root |
+A run that exists but is damaged is still restored, and that [can be undone](restore-needed-a-checkpoint.md).

@@ -389,7 +389,7 @@ impl Checkpointer {
         Ok((checkpoint, state))
     }
 
-    async fn create_manifest_state(
+    pub async fn create_manifest_state(
         self: &Arc<Self>,
         checkpoint: &mut Checkpoint,
         pins: &BTreeMap<Position, Pin>,

@@ -24,6 +24,7 @@ mod store;
 mod thinning;
 mod timeline;
 mod tombstone;
+mod unapplied_tail;
 
 use std::{collections::BTreeSet, sync::Arc};
 

@@ -23,9 +23,10 @@ use super::{
     History, RootCandidate,
     store::ValueLocation,
     timeline::{Timeline, report_missing_history},
+    unapplied_tail::UnappliedTail,
 };
 use crate::{
-    TenantContext,
+    TenantContext, TenantError,
     build::merge_parts,
     checkpoint_state::CheckpointState,
     checkpointer::group_parts,
@@ -91,16 +92,28 @@ impl PreparedRestore {
         Ok(Self { request, source, base: RestoreBase::Root(root.value) })
     }
 
-    /// Returns the state that follows `state`, which is at `last_position`.
+    /// Returns the state that follows `state` and its `tail`, which end at `last_position`.
     async fn build_state(
         self,
         scope: &TenantScope,
         mut state: CheckpointState,
+        tail: Option<UnappliedTail>,
         last_position: Position,
         is_new_incarnation: bool,
     ) -> Result<RestorePlan<CheckpointState>> {
-        let view =
-            View::open(scope.get_context(), scope.get_objects(), last_position, &state.snapshot)?;
+        let view = match &tail {
+            Some(tail) => {
+                let snapshot =
+                    store_memory_parts(scope, tail.request_view.snapshot.clone()).await?;
+                View::from_snapshot(scope.get_objects(), snapshot)
+            }
+            None => View::open(
+                scope.get_context(),
+                scope.get_objects(),
+                last_position,
+                &state.snapshot,
+            )?,
+        };
         if let Some(position) = find_earlier_restore(&view.snapshot, &self.request, None).await? {
             return Ok(RestorePlan::Replayed(position));
         }
@@ -140,6 +153,7 @@ impl PreparedRestore {
         let (encoded_snapshot, time_ms) = (state.snapshot.clone(), scope.get_unix_time_ms());
         let root = RootCandidate { position, schema, encoded_snapshot, time_ms };
         if let Some(history) = &mut state.history {
+            history.add_unapplied_records(tail.map(|tail| tail.records).unwrap_or_default());
             history.add_restoration(scope, Some(source_position), root).await?;
         }
         Ok(RestorePlan::Pending(state))
@@ -148,9 +162,13 @@ impl PreparedRestore {
 
 /// Writes the memory parts of `snapshot` as runs, and returns its encoding.
 pub(super) async fn store_snapshot(scope: &TenantScope, snapshot: Snapshot) -> Result<Bytes> {
-    let is_in_memory = |part: &PartStatistics| part.kind != PartKind::Stored;
-    let snapshot = rewrite_parts(scope, snapshot, Priority::Checkpoint, is_in_memory).await?;
+    let snapshot = store_memory_parts(scope, snapshot).await?;
     Ok(snapshot.encode_state(&create_object_key(scope), Priority::Checkpoint).await?.bytes)
+}
+
+async fn store_memory_parts(scope: &TenantScope, snapshot: Snapshot) -> Result<Snapshot> {
+    let is_in_memory = |part: &PartStatistics| part.kind != PartKind::Stored;
+    rewrite_parts(scope, snapshot, Priority::Checkpoint, is_in_memory).await
 }
 
 /// Returns `snapshot` with new runs of the scope's tenant in place of the selected parts.
@@ -230,7 +248,13 @@ impl Engine {
         drop_generation: u64,
     ) -> Result<RestorePlan<PreparedRestore>> {
         let sealed_time_ms = self.checkpointer.seal_present_time().await?;
-        let view = self.reads.read_linearizable_view().await?;
+        let view = match self.reads.read_linearizable_view().await {
+            Err(error) if error.get_unreadable_data_error().is_some() => {
+                let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+                Box::pin(self.read_unapplied_tail(&mut checkpoint, error)).await?.request_view
+            }
+            result => result?,
+        };
         if let Some(position) = find_earlier_restore(&view.snapshot, &request, None).await? {
             return Ok(RestorePlan::Replayed(position));
         }
@@ -270,15 +294,22 @@ impl Engine {
     /// Releases the tenant, with the restored state if that can be built. The outer result says
     /// whether the release is known to have succeeded.
     pub async fn release_restored(&self, restore: PreparedRestore) -> Result<Result<Position>> {
-        let (_checkpoint, old_state) = self.checkpointer.close_log().await?;
-        let last_position = self.log.get_last_position();
-        let plan =
-            Box::pin(restore.build_state(&self.scope, old_state.clone(), last_position, false))
-                .await;
+        let (_checkpoint, old_state, tail) = Box::pin(self.close_log_for_restore()).await?;
+        let (last_position, has_tail) = (self.log.get_last_position(), tail.is_some());
+        let plan = Box::pin(restore.build_state(
+            &self.scope,
+            old_state.clone(),
+            tail,
+            last_position,
+            false,
+        ))
+        .await;
         let (mut state, position, result) = match verify_corruption(&self.log, plan).await {
             Ok(RestorePlan::Pending(state)) => {
                 (state, last_position.next(), Ok(last_position.next()))
             }
+            // `old_state` lacks confirmed records, so the next epoch must recover them from the log.
+            result if has_tail => return Err(result.err().unwrap_or(TenantError::NotOwner)),
             Ok(RestorePlan::Replayed(position)) => (old_state, last_position, Ok(position)),
             Err(error) => (old_state, last_position, Err(error)),
         };
@@ -340,12 +371,17 @@ impl TenantContext {
             restore.verify_source(&scope, &snapshot, true).await?;
             restore
         };
-        Ok(match restore.build_state(&scope, state, tombstone.checkpoint_position, true).await? {
-            RestorePlan::Replayed(position) => RestorePlan::Replayed(position),
-            RestorePlan::Pending(state) => {
-                RestorePlan::Pending(state.encode_for_version(self.get_write_version()))
-            }
-        })
+        Ok(
+            match restore
+                .build_state(&scope, state, None, tombstone.checkpoint_position, true)
+                .await?
+            {
+                RestorePlan::Replayed(position) => RestorePlan::Replayed(position),
+                RestorePlan::Pending(state) => {
+                    RestorePlan::Pending(state.encode_for_version(self.get_write_version()))
+                }
+            },
+        )
     }
 
     /// Returns the checkpoint state of an empty tenant.

@@ -5,8 +5,7 @@ use lantern_log::{format::decode_manifest, get_manifest_key};
 use serde_json::json;
 
 use super::{
-    TestTenant, damaged_predecessors::is_successor_of_old_key_erased,
-    restores::start_with_replaced_run, reused_names::OLD_ID,
+    TestTenant, damaged_predecessors::is_successor_of_old_key_erased, reused_names::OLD_ID,
 };
 use crate::harness::sleep_seconds;
 
@@ -28,21 +27,6 @@ async fn deleted_tenant_is_erased_although_its_predecessor_was_damaged_before_th
     assert!(is_successor_of_old_key_erased(false).await);
     let is_erased = is_successor_of_old_key_erased(true).await;
     assert!(is_erased, "known issue: a predecessor was damaged before it had a last epoch");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a restore needs a checkpoint of the damaged state")]
-async fn restore_to_a_damaged_state_can_be_undone_after_a_commit() {
-    let (tenant, position, key) = start_with_replaced_run().await;
-    tenant.replace_objects(&key, Some("damaged".into()));
-    tenant.crash_node().await;
-    let replaced_position = tenant.restore_position(position).await - 1;
-    tenant.commit_operations([json!({"op": "upsert", "id": "a"})]).await;
-    assert_eq!(tenant.list_ids(json!({"at_position": replaced_position})).await, json!(["b"]));
-    let restore = json!({"request_id": "undo", "position": replaced_position});
-    let code = tenant.get_error_code(Restore, restore).await;
-    assert!(code.is_null(), "known issue: a restore needs a checkpoint of the damaged state");
-    assert_eq!(tenant.list_ids(json!({})).await, json!(["b"]));
 }
 
 /// Build `f51facf` reports a state of version 2 whose history has an extended schema as damage.

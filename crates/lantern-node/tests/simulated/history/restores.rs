@@ -349,3 +349,34 @@ async fn restore_can_be_undone_without_the_archives_of_the_undone_commits() {
     tenant.restore_position(replaced_position).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["b", "c", "d"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_to_a_damaged_state_can_be_undone_after_a_commit() {
+    for has_crash in [false, true] {
+        let (tenant, position, key) = start_with_replaced_run().await;
+        let originals = tenant.replace_objects(&key, Some("damaged".into()));
+        tenant.crash_node().await;
+        let replaced_position = tenant.restore_position(position).await - 1;
+        tenant.commit_operations([json!({"op": "upsert", "id": "a"})]).await;
+        let last_position = tenant.upsert_row("c", "text").await;
+        if has_crash {
+            tenant.crash_node().await;
+            sleep_seconds(900).await;
+        }
+        assert_eq!(tenant.list_ids(json!({"at_position": replaced_position})).await, json!(["b"]));
+        let restore = json!({"request_id": "undo", "position": replaced_position});
+        for _ in 0..2 {
+            let reply = tenant.call_operation(Restore, restore.clone()).await;
+            assert_eq!(reply["position"], last_position + 1);
+            assert_eq!(tenant.upsert_row("c", "text").await, last_position);
+            assert_eq!(tenant.list_ids(json!({})).await, json!(["b"]));
+            sleep_seconds(900).await;
+        }
+        let query = json!({"at_position": last_position});
+        assert_eq!(tenant.list_ids(query.clone()).await, "corruption");
+        assert!(tenant.cluster.store.inspect_object(&key).is_some());
+        tenant.write_objects(originals);
+        tenant.crash_node().await;
+        assert_eq!(tenant.list_ids(query).await, json!(["a", "c"]));
+    }
+}

@@ -1,0 +1,13 @@
+# A restore to a damaged state could not be undone after a commit
+
+**Found by** a model tester, as the rest of [an irreversible rollback](rollback-depends-on-unread-history.md). Once a commit needed the damaged run, checkpoints failed, and so did every restore.
+
+**Cause.** A restore built on a checkpoint of the last position, although it takes only the schema and the request ids from it.
+
+**Fix.** If that checkpoint fails with `corruption`, the restore applies only those two to the previous checkpoint, from the records that the history holds. The history gets the records whole, without a root at their end.
+If this restore fails, the tenant is abandoned instead of released, so the next epoch recovers the records from the log.
+Verifying every restored run was rejected again: it downloads the tenant, and does not help against later damage.
+
+**Test.** `restore_to_a_damaged_state_can_be_undone_after_a_commit`, now also with a crash, retries of both requests, and a read of the replaced commits after a repair.
+
+**Cost.** None without damage. A tenant without a retention still needs the repair first, since nothing would keep those commits.
