@@ -13,6 +13,13 @@ The first fix wrote such keys only from write version 4, although earlier releas
 
 **Cost.** Reusing a name reads the index pages of the old history. An old predecessor takes three PUTs once.
 
-**Open.** If an earlier release's predecessor is damaged before this one has opened the tenant, the bound is the epoch that wrote it, and the later tenant's objects of that epoch stay until the predecessor is repaired,
-purged or expired. Its key does not tell whether it was separated and needs objects of that epoch, and deleting them would make a repair impossible.
-Expected failure: `deleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade`.
+## Damage before the upgrade
+
+If an earlier release's predecessor is damaged before this one has opened the tenant, the bound is the epoch that wrote it, and the later tenant's objects of that epoch stayed.
+
+**Fix.** The key does not tell which of them the predecessor needs, but their content does. In the later tenant's epochs, it needs no run, no dead marks, no root that names one, and no archive or page after its own positions.
+A history value does not name its type, so one is deleted only if every type as which it decodes agrees. An unreadable object stays.
+
+**Tests.** `deleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade` and `separated_predecessor_without_a_last_epoch_can_be_repaired_after_an_erasure`.
+
+**Cost.** While such a predecessor is damaged, a collection reads four bytes of each object of those epochs, and their history values whole.

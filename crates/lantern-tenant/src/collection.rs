@@ -56,23 +56,22 @@ pub(crate) fn parse_object_epoch(name: &str) -> Option<Epoch> {
 #[derive(Default)]
 pub(crate) struct RetainedNames {
     names: BTreeSet<String>,
-    /// An unreadable predecessor may need any object up to this epoch once it is repaired.
-    max_damaged_epoch: Option<Epoch>,
 }
 
 impl RetainedNames {
     pub fn contains_key(&self, key: &str) -> bool {
-        let name = get_object_name(key);
-        self.names.contains(name)
-            || self.max_damaged_epoch.is_some_and(|epoch| parse_object_epoch(name) <= Some(epoch))
+        self.names.contains(get_object_name(key))
     }
 }
 
-/// Returns the objects that `history` or one of `predecessors` may need.
+/// Returns the objects that `history` or one of `predecessors` may need. For an unreadable
+/// predecessor, it considers only the keys of `sizes`; see [`Predecessor::may_need_object`].
 pub(crate) async fn list_retained_names(
     reader: &ValueReader,
     history: Option<&History>,
     predecessors: &[Predecessor],
+    incarnation: Epoch,
+    sizes: &BTreeMap<String, u64>,
 ) -> Result<RetainedNames, RunError> {
     let reads = Vec::from_iter(predecessors.iter().map(|other| other.list_object_names(reader)));
     let results: Vec<_> =
@@ -80,9 +79,13 @@ pub(crate) async fn list_retained_names(
     let mut retained = RetainedNames::default();
     for (predecessor, result) in predecessors.iter().zip(results) {
         match (result, predecessor.find_epoch_bound()) {
-            (Err(RunError::NotFound { .. } | RunError::Corrupt { .. }), Some((name, epoch))) => {
-                retained.names.insert(name.to_owned());
-                retained.max_damaged_epoch = retained.max_damaged_epoch.max(Some(epoch));
+            (Err(RunError::NotFound { .. } | RunError::Corrupt { .. }), Some(_)) => {
+                for (key, &size) in sizes {
+                    if Box::pin(predecessor.may_need_object(reader, incarnation, key, size)).await?
+                    {
+                        retained.names.insert(get_object_name(key).to_owned());
+                    }
+                }
             }
             (result, _) => retained.names.extend(result?),
         }
@@ -113,22 +116,30 @@ impl TenantContext {
         &self,
         tenant: &TenantName,
         epoch: Epoch,
+        incarnation: Epoch,
         state: &[u8],
     ) -> Result<Vec<String>, RunError> {
         let state = CheckpointState::decode(state)?;
         let reader = ValueReader::new(self.store.cache.get_bucket(), tenant, Priority::Background);
+        let sizes = self.list_objects(tenant, epoch, Duration::ZERO).await?;
+        let (history, predecessors) = (state.history.as_ref(), state.get_predecessors());
         let mut retained =
-            list_retained_names(&reader, state.history.as_ref(), state.get_predecessors()).await?;
+            list_retained_names(&reader, history, predecessors, incarnation, &sizes).await?;
         for object in list_state_objects(&state.snapshot)? {
             retained.names.insert(get_object_name(object.handle.get_key()).to_owned());
         }
-        let keys = self.list_objects(tenant, epoch, Duration::ZERO).await?.into_keys();
-        Ok(keys.filter(|key| !retained.contains_key(key)).collect())
+        Ok(sizes.into_keys().filter(|key| !retained.contains_key(key)).collect())
     }
 
     /// Removes `tenant` from this node's cache, and deletes the objects up to `epoch` that `state`
     /// does not need, in the background. The caller must have read or written that tombstone.
-    pub fn collect_deleted_tenant(&self, tenant: &TenantName, epoch: Epoch, state: Bytes) {
+    pub fn collect_deleted_tenant(
+        &self,
+        tenant: &TenantName,
+        epoch: Epoch,
+        incarnation: Epoch,
+        state: Bytes,
+    ) {
         let (context, tenant) = (self.clone(), tenant.clone());
         self.store.runtime.spawn(async move {
             context.store.cache.remove_prefix(&format_object_prefix(&tenant)).await;
@@ -140,7 +151,7 @@ impl TenantContext {
             for delay in [Duration::ZERO, delay].into_iter().chain(FINAL_LISTING_DELAYS) {
                 tokio::time::sleep(delay).await;
                 let keys = loop {
-                    match context.list_erased_objects(&tenant, epoch, &state).await {
+                    match context.list_erased_objects(&tenant, epoch, incarnation, &state).await {
                         Ok(keys) => break keys,
                         Err(RunError::Bucket(error)) => {
                             tracing::warn!(%tenant, %error, "listing objects failed")

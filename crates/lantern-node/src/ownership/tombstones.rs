@@ -23,7 +23,12 @@ impl Ownership {
     /// Starts to delete the runs and blobs that `tombstone` does not need.
     pub fn start_tombstone_collection(&self, tombstone: &StoredManifest) {
         let (tenant, state) = (&tombstone.tenant, tombstone.checkpoint_state.clone());
-        self.context.tenant_context.collect_deleted_tenant(tenant, tombstone.epoch, state);
+        self.context.tenant_context.collect_deleted_tenant(
+            tenant,
+            tombstone.epoch,
+            tombstone.incarnation,
+            state,
+        );
         self.context.log.schedule_blob_sweep(tenant);
     }
 

@@ -254,11 +254,12 @@ impl Checkpointer {
     }
 
     pub(super) async fn collect_orphans(self: Arc<Self>) -> Result<()> {
-        let (mut sizes, ()) = futures::join!(
+        let (sizes, ()) = futures::join!(
             list_orphan_candidates(&self.scope),
             collect_orphaned_blobs(&self.scope, &self.log)
         );
         let mut candidates = Vec::from_iter(sizes.keys().cloned());
+        let (incarnation, mut needs_correction) = (self.log.get_incarnation(), !sizes.is_empty());
         loop {
             let checkpoint = self.checkpoint.lock().await;
             // The last manifest of an epoch, such as that of a restore, names objects that nothing holds.
@@ -272,13 +273,13 @@ impl Checkpointer {
             drop(checkpoint);
             let reader = ValueReader::from_scope(&self.scope, Priority::Background);
             let result = futures::try_join!(
-                list_retained_names(&reader, history.as_deref(), &[]),
-                list_retained_names(&reader, None, &predecessors)
+                list_retained_names(&reader, history.as_deref(), &[], incarnation, &sizes),
+                list_retained_names(&reader, None, &predecessors, incarnation, &sizes)
             );
             if !matches!(result, Err(RunError::Bucket(_))) {
                 let (history_names, predecessor_names) = result?;
-                if let Some(history) = history.filter(|_| !sizes.is_empty()) {
-                    let (keys, sizes) = (held_keys.iter().chain(&keys), std::mem::take(&mut sizes));
+                if let Some(history) = history.filter(|_| std::mem::take(&mut needs_correction)) {
+                    let keys = held_keys.iter().chain(&keys);
                     let keys = keys.filter(|key| history_names.contains_key(key));
                     self.correct_history_bytes(&history, keys.map(|key| sizes[key]).sum()).await;
                 }

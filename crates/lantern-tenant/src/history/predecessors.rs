@@ -6,19 +6,23 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use lantern_api::{Epoch, Position};
 use lantern_bucket::Priority;
 use lantern_run::RunError;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     History, ValueReader,
+    archive::Archive,
+    index::Entry,
+    list_root_names,
     predecessor_copy::extend_predecessor_copy,
-    store::{ValueLocation, write_value_object},
+    store::{ObjectKind, ValueLocation, write_value_object},
 };
 use crate::{
-    collection::{create_object_key, parse_object_epoch},
+    collection::{create_object_key, get_object_name, parse_object_epoch},
     scope::TenantScope,
 };
 
@@ -57,6 +61,11 @@ pub(crate) async fn update_predecessors(
         });
     }
     Ok(try_join_all(updates).await?.contains(&true))
+}
+
+/// Returns `None` unless all of `bytes` are the encoding of one `T`.
+fn decode_exactly<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::take_from_bytes(bytes).ok().and_then(|(value, rest)| rest.is_empty().then_some(value))
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -128,6 +137,50 @@ impl Predecessor {
         let ValueLocation::Object { name, .. } = &self.history else { return None };
         let suffix = name.split_once(LAST_EPOCH_PREFIX).map_or(name.as_str(), |(_, suffix)| suffix);
         Some((name, parse_object_epoch(suffix)?))
+    }
+
+    /// Returns whether this predecessor, which is unreadable, may need the object `key` of `size`
+    /// bytes once it is repaired. `incarnation` is that of the name's last tenant, or 0 if unknown.
+    ///
+    /// Without a last epoch, the bound includes epochs of a later tenant. Of those, a predecessor
+    /// needs no run and no dead marks, and no archive or page after its own positions.
+    pub async fn may_need_object(
+        &self,
+        reader: &ValueReader,
+        incarnation: Epoch,
+        key: &str,
+        size: u64,
+    ) -> Result<bool, RunError> {
+        let name = get_object_name(key);
+        let (Some((history_name, bound)), Some(epoch)) =
+            (self.find_epoch_bound(), parse_object_epoch(name))
+        else {
+            return Ok(true);
+        };
+        let is_later_epoch = |epoch| epoch >= bound || (Epoch(2)..=epoch).contains(&incarnation);
+        if name == history_name || epoch > bound || self.has_last_epoch() || !is_later_epoch(epoch)
+        {
+            return Ok(name == history_name || epoch <= bound);
+        }
+        let bytes = match reader.classify_object(key, size).await? {
+            ObjectKind::RunOrMarks => return Ok(false),
+            ObjectKind::HistoryValue(bytes) => bytes,
+            ObjectKind::Unknown => return Ok(true),
+        };
+        let end = self.positions.end;
+        let is_later_page = |page: Vec<Entry>| page.iter().any(|entry| entry.position > end);
+        let is_later_root = |root: Bytes| {
+            list_root_names(&root).is_ok_and(|names| {
+                names.iter().filter_map(|name| parse_object_epoch(name)).any(is_later_epoch)
+            })
+        };
+        // Every type as which the value decodes must agree.
+        let verdicts = [
+            decode_exactly(&bytes).map(|archive: Archive| archive.base_position >= end),
+            decode_exactly(&bytes).map(is_later_page),
+            decode_exactly(&bytes).map(is_later_root),
+        ];
+        Ok(verdicts.contains(&Some(false)) || !verdicts.contains(&Some(true)))
     }
 
     /// Returns the name of every object that this predecessor needs.

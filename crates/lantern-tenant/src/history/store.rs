@@ -87,6 +87,13 @@ async fn write_object(
     Ok(ValueLocation::Object { name: get_object_name(&key).to_owned(), size })
 }
 
+pub(super) enum ObjectKind {
+    RunOrMarks,
+    /// The postcard encoding of the value, which does not name its type.
+    HistoryValue(Bytes),
+    Unknown,
+}
+
 pub(crate) struct ValueReader {
     bucket: Bucket,
     cache: Option<Cache>,
@@ -119,6 +126,27 @@ impl ValueReader {
         let object = self.bucket.get_range(key, 0..size, self.priority).await?;
         let object = object.ok_or_else(|| RunError::NotFound { key: key.to_owned() })?;
         verify_block(object.bytes).ok_or_else(|| report_corruption(key, "wrong checksum"))
+    }
+
+    /// Reads as much of the object `key`, which has `size` bytes, as tells its kind.
+    pub(super) async fn classify_object(
+        &self,
+        key: &str,
+        size: u64,
+    ) -> Result<ObjectKind, RunError> {
+        if size < OBJECT_PREFIX.len() as u64 {
+            return Ok(ObjectKind::Unknown);
+        }
+        let magic = self.bucket.get_range(key, 0..4, self.priority).await?;
+        if magic.is_some_and(|magic| matches!(&magic.bytes[..], b"LRUN" | b"LMRK")) {
+            return Ok(ObjectKind::RunOrMarks);
+        }
+        let location = ValueLocation::Object { name: get_object_name(key).to_owned(), size };
+        match self.decode_value(&location, |bytes| Ok(bytes.clone())).await {
+            Ok(bytes) => Ok(ObjectKind::HistoryValue(bytes)),
+            Err(error @ RunError::Bucket(_)) => Err(error),
+            Err(_) => Ok(ObjectKind::Unknown),
+        }
     }
 
     pub async fn read_value<T: DeserializeOwned>(

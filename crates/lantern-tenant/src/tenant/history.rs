@@ -222,7 +222,9 @@ async fn write_tombstone(engine: &Engine, scope: ErasureScope) -> Result<Positio
         }
     };
     let result = engine.log.delete_with_state(state.clone()).await;
-    let result = result.inspect(|()| context.collect_deleted_tenant(tenant, epoch, state));
+    let incarnation = engine.log.get_incarnation();
+    let result =
+        result.inspect(|()| context.collect_deleted_tenant(tenant, epoch, incarnation, state));
     match result {
         // The manifest is damaged, so the next attempt deletes the tenant unopened.
         Err(LogError::Corruption { .. }) => Err(TenantError::NotOwner),

@@ -70,18 +70,22 @@ async fn deleted_tenant_is_erased_although_its_predecessor_of_version_3_is_damag
     assert!(is_erased(true).await, "a damaged predecessor of version 3 retains its successor");
 }
 
-/// Purges a tenant whose predecessor has a key without a last epoch, as `4e462dd` writes it. That
-/// is damaged before or after a node has opened the tenant. Returns whether the tenant's row is erased.
-pub(super) async fn is_successor_of_old_key_erased(is_damaged_early: bool) -> bool {
-    let tenant = TestTenant::start(DAY_SECONDS).await;
-    tenant.reuse_name().await;
-    tenant.upsert_row(NEW_ID, "new").await;
-    tenant.cluster.drain_and_stop_node(0).await;
+fn find_history_key(tenant: &TestTenant) -> String {
+    tenant
+        .cluster
+        .store
+        .inspect_keys("runs/")
+        .into_iter()
+        .find(|key| key.contains("-last"))
+        .unwrap()
+}
+
+/// Gives the predecessor of the released `tenant` a key without a last epoch, and returns that key.
+fn remove_last_epoch(tenant: &TestTenant) -> String {
     let (store, name) = (&tenant.cluster.store, tenant.name.parse().unwrap());
-    let find_history_key =
-        || store.inspect_keys("runs/").into_iter().find(|key| key.contains("-last")).unwrap();
-    let (key, content) = tenant.replace_objects(&find_history_key(), None).remove(0);
-    store.overwrite_object(&key.replace("-last", "-0000"), content.filter(|_| !is_damaged_early));
+    let (key, content) = tenant.replace_objects(&find_history_key(tenant), None).remove(0);
+    let key = key.replace("-last", "-0000");
+    store.overwrite_object(&key, content);
     let object = store.inspect_object(&get_manifest_key(&name)).unwrap();
     let mut manifest = decode_manifest(&name, &object).unwrap();
     let mut state = manifest.checkpoint_state.to_vec();
@@ -89,13 +93,26 @@ pub(super) async fn is_successor_of_old_key_erased(is_damaged_early: bool) -> bo
     state[offset..][..5].copy_from_slice(b"-0000");
     manifest.checkpoint_state = state.into();
     store.overwrite_object(&get_manifest_key(&name), Some(encode_manifest(&manifest)));
+    key
+}
 
+/// Purges a tenant whose predecessor has a key without a last epoch, as `4e462dd` writes it. That
+/// is damaged before or after a node has opened the tenant. Returns whether the tenant's row is erased.
+async fn is_successor_of_old_key_erased(is_damaged_early: bool) -> bool {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    tenant.reuse_name().await;
+    tenant.upsert_row(NEW_ID, "new").await;
+    tenant.cluster.drain_and_stop_node(0).await;
+    let key = remove_last_epoch(&tenant);
+    if is_damaged_early {
+        tenant.replace_objects(&key, None);
+    }
     tenant.cluster.start_nodes([0]).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!([NEW_ID]));
     sleep_seconds(300).await;
     if !is_damaged_early {
         assert_eq!(tenant.list_copied_ids(true, json!({"position": 1})).await, json!([OLD_ID]));
-        tenant.replace_objects(&find_history_key(), None);
+        tenant.replace_objects(&find_history_key(&tenant), None);
     }
     tenant.call_operation(Delete, json!({"purge": true})).await;
     sleep_seconds(ERASURE_SECONDS).await;
@@ -119,4 +136,47 @@ async fn last_state_of_a_predecessor_needs_no_older_root() {
         tenant.list_copied_ids(true, json!({"position": position})).await,
         json!(["b", "c"])
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade() {
+    assert!(is_successor_of_old_key_erased(true).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn separated_predecessor_without_a_last_epoch_can_be_repaired_after_an_erasure() {
+    let mut tenant = TestTenant::start_at_version(2).await;
+    let mut old_positions = Vec::new();
+    tenant.call_operation(PutSchema, json!({})).await;
+    // Both tenants get runs, archives, roots and pages.
+    for id in [OLD_ID, NEW_ID] {
+        for index in 0..40 {
+            let upsert =
+                json!({"op": "upsert", "id": id, "fields": {"text": "x".repeat(20 * index)}});
+            let commit = json!({"request_id": format!("commit-{index}"), "operations": [upsert]});
+            let position =
+                tenant.call_operation(Commit, commit).await["position"].as_u64().unwrap();
+            old_positions.extend((id == OLD_ID).then_some(position));
+            tenant.restore_position(position).await;
+        }
+        if id == OLD_ID {
+            tenant.recreate().await;
+        }
+    }
+    tenant.restart_without_trailer(3).await;
+    sleep_seconds(700).await;
+    tenant.call_operation(Checkpoint, json!({})).await;
+    sleep_seconds(30).await;
+    tenant.cluster.drain_and_stop_node(0).await;
+    let originals = tenant.replace_objects(&remove_last_epoch(&tenant), Some("damaged".into()));
+    tenant.cluster.start_nodes([0]).await;
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert!(!tenant.is_stored(NEW_ID));
+    tenant.write_objects(originals);
+    tenant.crash_node().await;
+    for position in old_positions {
+        let ids = tenant.list_copied_ids(true, json!({"position": position})).await;
+        assert_eq!(ids, json!([OLD_ID]), "position {position}");
+    }
 }

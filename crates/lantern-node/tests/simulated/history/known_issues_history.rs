@@ -4,9 +4,7 @@ use lantern_api::{RequestConditions, TenantOperation::*};
 use lantern_log::{format::decode_manifest, get_manifest_key};
 use serde_json::json;
 
-use super::{
-    TestTenant, damaged_predecessors::is_successor_of_old_key_erased, reused_names::OLD_ID,
-};
+use super::{TestTenant, reused_names::OLD_ID};
 use crate::harness::sleep_seconds;
 
 #[tokio::test(start_paused = true)]
@@ -19,14 +17,6 @@ async fn predecessor_survives_a_tenants_purge_and_an_owner_of_version_2() {
     tenant.restart_without_trailer(2).await;
     let ids = tenant.list_copied_ids(true, json!({"position": 1})).await;
     assert_eq!(ids, json!([OLD_ID]), "known issue: an old owner drops a separated predecessor");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a predecessor was damaged before it had a last epoch")]
-async fn deleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade() {
-    assert!(is_successor_of_old_key_erased(false).await);
-    let is_erased = is_successor_of_old_key_erased(true).await;
-    assert!(is_erased, "known issue: a predecessor was damaged before it had a last epoch");
 }
 
 /// Build `f51facf` reports a state of version 2 whose history has an extended schema as damage.
