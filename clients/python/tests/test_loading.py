@@ -6,7 +6,9 @@ import enum
 import socket
 import subprocess
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pandas as pd
 import pyarrow as pa
@@ -261,6 +263,31 @@ def test_late_commit_of_a_repeatedly_overtaken_load_overwrites_no_row(create_cli
     delaying_proxy.deliver_commits()
     if read_rows(tenant)["a"] != {"revision": 2}:
         pytest.fail("the late commit overwrote row 'a'")
+
+
+def test_late_commit_does_not_overwrite_the_load_that_refused_it(create_client, tenant, delaying_proxy):
+    first_commit_saved, first_load_failed = threading.Event(), threading.Event()
+    later_loads = []
+
+    def iterate_rows():
+        yield from ({"id": index} for index in range(20_000))
+        first_commit_saved.set()
+        assert first_load_failed.wait(TIMEOUT_SECONDS)
+        yield {"id": "a", "revision": 2}
+
+    def start_later_load(body):
+        if later_loads:
+            return True
+        later_loads.append(executor.submit(tenant.load, iterate_rows(), concurrency=1))
+        return not first_commit_saved.wait(TIMEOUT_SECONDS)
+
+    with ThreadPoolExecutor(1) as executor:
+        delaying_proxy.is_delayed = start_later_load
+        fail_load(create_client(delaying_proxy.url).get_tenant(tenant.name))
+        first_load_failed.set()
+        later_loads[0].result()
+    delaying_proxy.deliver_commits()
+    assert read_rows(tenant)["a"] == {"revision": 2}
 
 
 def test_overtaken_load_precedes_the_later_load_of_its_row(create_client, tenant, delaying_proxy):

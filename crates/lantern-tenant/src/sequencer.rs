@@ -11,6 +11,7 @@ mod load_fence;
 mod load_writes;
 mod long_evaluation;
 mod quota_copy;
+mod renewed_tickets;
 mod reserved_ids;
 mod revalidation;
 mod schema_change;
@@ -429,7 +430,7 @@ impl Sequencer {
                             if let Some((admission, request)) = admission.zip(request)
                                 && is_committed
                             {
-                                self.load_fence.lock().record_commit(admission.number, request);
+                                self.load_fence.lock().record_commit(admission.ticket, request);
                             }
                             return Ok(Decision { position, outcome, first_fingerprint: None });
                         }

@@ -19,7 +19,10 @@ use lantern_api::{
 use lantern_query::RowPrefilter;
 use parking_lot::Mutex;
 
-use super::load_writes::{LoadWrites, SupersededKeys, can_omit_keys, find_barrier_filter};
+use super::{
+    load_writes::{LoadWrites, SupersededKeys, can_omit_keys, find_barrier_filter},
+    renewed_tickets::{RenewedTickets, Ticket},
+};
 
 /// Nodes of earlier versions reject a commit that has a ticket.
 pub(super) const LOAD_TICKET_WRITE_VERSION: u8 = 4;
@@ -40,6 +43,7 @@ pub(super) struct LoadFence {
     /// By request id.
     refused_commits: BTreeMap<String, RefusedCommit>,
     writes: Option<LoadWrites>,
+    renewed_tickets: RenewedTickets,
     last_overtaken_time: Duration,
 }
 
@@ -47,11 +51,13 @@ struct RefusedCommit {
     refusal_count: u32,
     /// All writes of higher ticket numbers have followed the commit's first attempt.
     concurrent_number: u64,
+    /// The same for the sequence of [`RenewedTickets`].
+    concurrent_sequence: u64,
 }
 
 #[derive(Debug)]
 pub(super) struct Admission {
-    pub number: u64,
+    pub ticket: Ticket,
     /// The keys whose writes the commit must omit.
     pub superseded_keys: SupersededKeys,
 }
@@ -67,8 +73,8 @@ pub(super) struct BarrierCheck {
 impl BarrierCheck {
     /// Evaluates the barriers that are new since the last call, without holding a lock.
     pub async fn evaluate_barriers(&mut self, fence: &Mutex<LoadFence>, request: &CommitRequest) {
-        let ticket = request.load_ticket.as_deref().and_then(|ticket| ticket.split_once('.'));
-        let own_number = ticket.and_then(|(_, number)| number.parse().ok()).unwrap_or(0);
+        let ticket = request.load_ticket.as_deref().and_then(Ticket::parse_text);
+        let own_number = ticket.unwrap_or_default().number;
         // Barriers can commit during a pass. Those after the last pass refuse the commit.
         for _ in 0..MAX_BARRIER_PASS_COUNT {
             let barriers = {
@@ -119,28 +125,22 @@ impl LoadFence {
     ) -> Result<Admission, ApiError> {
         if now > self.last_overtaken_time + RECORDING_TIMEOUT {
             self.writes = None;
+            self.renewed_tickets.expire_tickets();
             self.refused_commits.clear();
         }
-        let number = (ticket.strip_prefix(&format!("{epoch}.")))
-            .and_then(|number| number.parse().ok())
-            .filter(|number| *number <= self.last_issued_number);
-        let valid_ticket = match number {
-            Some(number) if number >= self.last_used_number => {
-                return Ok(Admission { number, superseded_keys: SupersededKeys::new() });
-            }
-            Some(number) => {
-                self.last_overtaken_time = now;
-                match self.check_overtaken_commit(number, request, barrier_check) {
-                    Ok(superseded_keys) => return Ok(Admission { number, superseded_keys }),
-                    Err(valid_number) => {
-                        self.record_refusal(&request.request_id);
-                        format!("{epoch}.{valid_number}")
-                    }
+        let parsed_ticket = Ticket::parse_text(ticket).unwrap_or_default();
+        let valid_number = match self.admit_commit(parsed_ticket, request, barrier_check, epoch) {
+            Ok(superseded_keys) => {
+                if parsed_ticket.sequence.is_some() || parsed_ticket.number < self.last_used_number
+                {
+                    self.last_overtaken_time = now;
                 }
+                return Ok(Admission { ticket: parsed_ticket, superseded_keys });
             }
-            // A deposed owner may have issued `ticket` after those of this epoch.
-            None => self.issue_ticket(epoch),
+            Err(valid_number) => valid_number,
         };
+        self.last_overtaken_time = now;
+        let valid_ticket = self.renewed_tickets.renew_ticket(parsed_ticket, epoch.0, valid_number);
         let message = format!(
             "load_ticket {:?} precedes another load or a change of the owner; send the commit again \
              with this error's load_ticket",
@@ -151,8 +151,13 @@ impl LoadFence {
             .with_detail("load_ticket", valid_ticket))
     }
 
-    /// Follows the append of `request`, which has taken effect with the ticket `number`.
-    pub fn record_commit(&mut self, number: u64, request: &CommitRequest) {
+    /// Follows the append of `request`, which has taken effect with `ticket`.
+    pub fn record_commit(
+        &mut self,
+        ticket @ Ticket { number, .. }: Ticket,
+        request: &CommitRequest,
+    ) {
+        self.renewed_tickets.record_commit(ticket, &request.operations);
         self.last_used_number = self.last_used_number.max(number);
         self.refused_commits.remove(&request.request_id);
         if let Some(filter) = find_barrier_filter(request) {
@@ -180,37 +185,63 @@ impl LoadFence {
             .filter(|commit| commit.refusal_count >= MAX_REFUSAL_COUNT)
     }
 
-    /// Returns the superseded keys, or else the ticket number for the refusal. That is never a
-    /// new one, with which two running loads would keep refusing each other.
+    /// Returns the superseded keys, or else the ticket number for the refusal. Within an epoch that is
+    /// never a new one, with which two running loads would keep refusing each other.
+    fn admit_commit(
+        &mut self,
+        ticket: Ticket,
+        request: &CommitRequest,
+        barrier_check: &BarrierCheck,
+        epoch: Epoch,
+    ) -> Result<SupersededKeys, u64> {
+        if ticket.epoch != epoch.0 || ticket.number > self.last_issued_number {
+            // A deposed owner may have issued `ticket` after those of this epoch.
+            self.last_issued_number += 1;
+            return Err(self.last_issued_number);
+        }
+        (self.check_overtaken_commit(ticket, request, barrier_check))
+            .inspect_err(|_| self.record_refusal(&request.request_id))
+    }
+
     fn check_overtaken_commit(
         &self,
-        number: u64,
+        ticket @ Ticket { number, .. }: Ticket,
         request: &CommitRequest,
         barrier_check: &BarrierCheck,
     ) -> Result<SupersededKeys, u64> {
-        let writes = self.writes.as_ref().ok_or(self.last_used_number)?;
         // With an older ticket, the commit may have been built after the writes that overlap it.
-        let is_starved = self
-            .find_starved_commit(request)
-            .is_some_and(|commit| number >= commit.concurrent_number);
-        let may_match_barrier = number < barrier_check.matching_number
-            || (self.get_barriers_from(barrier_check.barrier_count).iter())
-                .any(|(barrier_number, _)| number < *barrier_number);
-        if number < self.barrier_number && (!is_starved || may_match_barrier) {
-            return Err(self.last_used_number);
+        let is_starved = self.find_starved_commit(request).is_some_and(|commit| {
+            number >= commit.concurrent_number
+                && ticket.sequence >= Some(commit.concurrent_sequence)
+        });
+        let mut keys = (self.renewed_tickets.find_superseded_keys(ticket, &request.operations))
+            .ok_or(self.last_used_number.max(number))?;
+        if number < self.last_used_number {
+            let writes = self.writes.as_ref().ok_or(self.last_used_number)?;
+            let may_match_barrier = number < barrier_check.matching_number
+                || (self.get_barriers_from(barrier_check.barrier_count).iter())
+                    .any(|(barrier_number, _)| number < *barrier_number);
+            if number < self.barrier_number && (!is_starved || may_match_barrier) {
+                return Err(self.last_used_number);
+            }
+            if number < writes.get_base_number() {
+                return Err(writes.get_base_number());
+            }
+            keys.extend(
+                writes
+                    .find_superseded_keys(number, &request.operations)
+                    .ok_or(self.last_used_number)?,
+            );
         }
-        if number < writes.get_base_number() {
-            return Err(writes.get_base_number());
-        }
-        (writes.find_superseded_keys(number, &request.operations))
-            .filter(|keys| keys.is_empty() || (is_starved && can_omit_keys(request)))
-            .ok_or(self.last_used_number)
+        let is_admitted = keys.is_empty() || (is_starved && can_omit_keys(request));
+        is_admitted.then_some(keys).ok_or(self.last_used_number.max(number))
     }
 
     fn record_refusal(&mut self, request_id: &str) {
         let commit = (self.refused_commits.entry(request_id.to_owned())).or_insert(RefusedCommit {
             refusal_count: 0,
             concurrent_number: self.last_used_number,
+            concurrent_sequence: self.renewed_tickets.get_sequence(),
         });
         commit.refusal_count = commit.refusal_count.saturating_add(1);
         if commit.refusal_count >= MAX_REFUSAL_COUNT {
@@ -249,7 +280,7 @@ mod tests {
             (fence.check_ticket(ticket, request, &BarrierCheck::default(), EPOCH, Duration::ZERO))
                 .map_err(|error| error.details["load_ticket"].as_str().unwrap().to_owned())?;
         let reduced_request = omit_keys(request, &admission.superseded_keys);
-        fence.record_commit(admission.number, reduced_request.as_ref().unwrap_or(request));
+        fence.record_commit(admission.ticket, reduced_request.as_ref().unwrap_or(request));
         let applied_operations = &reduced_request.as_ref().unwrap_or(request).operations;
         let is_changed = |index: &usize| {
             reduced_request.is_some() && !applied_operations.contains(&request.operations[*index])
@@ -284,8 +315,45 @@ mod tests {
         use_ticket(&mut fence, &second_ticket).unwrap();
         let renewed_ticket = use_ticket(&mut fence, &first_ticket).unwrap_err();
         for ticket in [&renewed_ticket, &second_ticket, &renewed_ticket] {
-            use_ticket(&mut fence, ticket).unwrap();
+            send_commit(&mut fence, ticket, &create_upserts(ticket, &[ticket])).unwrap();
         }
+    }
+
+    #[test]
+    fn renewed_ticket_does_not_overwrite_the_later_load_that_shares_its_number() {
+        let (mut fence, request) = (LoadFence::default(), create_upserts("first", &["a", "other"]));
+        let [mut first_ticket, second_ticket] = [(); 2].map(|()| fence.issue_ticket(EPOCH));
+        for _ in 0..MAX_REFUSAL_COUNT {
+            use_ticket(&mut fence, &second_ticket).unwrap();
+            first_ticket = send_commit(&mut fence, &first_ticket, &request).unwrap_err();
+        }
+        use_ticket(&mut fence, &second_ticket).unwrap();
+        assert_eq!(send_commit(&mut fence, &first_ticket, &request), Ok(vec![1]));
+    }
+
+    #[test]
+    fn renewed_ticket_keeps_the_order_of_loads_after_a_takeover() {
+        let (mut old_fence, mut fence) = (LoadFence::default(), LoadFence::default());
+        let [first_ticket, second_ticket] = [(); 2].map(|()| old_fence.issue_ticket(Epoch(1)));
+        let second_ticket = use_ticket(&mut fence, &second_ticket).unwrap_err();
+        let first_ticket = use_ticket(&mut fence, &first_ticket).unwrap_err();
+        use_ticket(&mut fence, &second_ticket).unwrap();
+        use_ticket(&mut fence, &first_ticket).unwrap_err();
+    }
+
+    #[test]
+    fn renewed_ticket_expires_when_later_writes_are_forgotten() {
+        let mut fence = LoadFence::default();
+        let [first_ticket, second_ticket] = [(); 2].map(|()| fence.issue_ticket(EPOCH));
+        use_ticket(&mut fence, &second_ticket).unwrap();
+        let renewed_ticket = use_ticket(&mut fence, &first_ticket).unwrap_err();
+        use_ticket(&mut fence, &second_ticket).unwrap();
+        let request = create_upserts("large", &["a"; 10_000]);
+        for _ in 0..110 {
+            send_commit(&mut fence, &second_ticket, &request).unwrap();
+        }
+        let renewed_ticket = use_ticket(&mut fence, &renewed_ticket).unwrap_err();
+        use_ticket(&mut fence, &renewed_ticket).unwrap();
     }
 
     #[test]

@@ -167,12 +167,12 @@ pub(super) fn find_barrier_filter(request: &CommitRequest) -> Option<&Filter> {
     list_filter_ids(filter)?.is_empty().then_some(filter)
 }
 
-fn is_replacement(operation: &Operation) -> bool {
+pub(super) fn is_replacement(operation: &Operation) -> bool {
     matches!(operation, Operation::Upsert(_) | Operation::UpsertEdge(_) | Operation::Delete(_))
 }
 
 /// Returns the hashes of the rows or of the edge that `operation` names, unless it may write any.
-fn list_keys(operation: &Operation) -> Option<Vec<u128>> {
+pub(super) fn list_keys(operation: &Operation) -> Option<Vec<u128>> {
     match operation {
         Operation::UpsertEdge(edge) => {
             Some(vec![hash_key(&[&edge.source, &edge.label, &edge.target])])
