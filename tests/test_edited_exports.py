@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
-from lantern_client import Transaction
+from lantern_client import LoadError, Transaction
 from local_cluster import EXECUTABLE, run_lantern
 
 ROWS = {
@@ -90,6 +90,25 @@ def test_integer_that_pandas_has_rounded_is_an_error(export, tenant):
     assert export.import_file() == export.read_tenant()
 
 
+def test_rounded_integer_that_pandas_has_cast_back_is_an_error(export, tenant):
+    tenant.commit(Transaction().patch("a", {"hash": 2**60 + 1}).patch("b", {"hash": 2**60}))
+    export.write_file()
+    exact_frame = pd.read_parquet(export.path, dtype_backend="pyarrow")
+    frame = pd.read_parquet(export.path).convert_dtypes()
+    for name in ("hash", "digest"):
+        frame = frame.rename(columns={"hash": name})
+        frame.to_parquet(export.path)
+        with pytest.raises(ValueError, match=f'rounded.*"{name}=number"'):
+            export.import_file()
+        for table in (frame[["_id", name]], pq.read_table(export.path, columns=["_id", name])):
+            with pytest.raises(LoadError, match="rounded"):
+                tenant.load(table[:2], id_field="_id")
+    assert export.import_rows("--column-type=digest=number")["b"]["digest"] == 2**60
+    exact_frame.to_parquet(export.path)
+    assert export.import_file() == export.read_tenant()
+    assert tenant.load(exact_frame[["_id", "hash"]][:2], id_field="_id").row_count == 2
+
+
 def test_export_without_its_metadata_is_an_error_that_names_the_flags(export):
     frame = pd.read_parquet(export.path)
     frame.attrs = {}
@@ -154,6 +173,17 @@ def test_partition_by_a_string_of_digits_needs_a_column_type(export, tenant):
     with pytest.raises(ValueError, match='"zip=string"'):
         export.import_file()
     assert export.import_file("--column-type=zip=string") == export.read_tenant()
+
+
+@pytest.mark.parametrize("tags", [["true", "false"], ["2024-01-05", "N/A"], ["4 Mar 2026", ""]])
+def test_partition_by_strings_that_resemble_another_type_needs_a_column_type(export, tenant, tags):
+    tenant.commit(Transaction().patch("a", {"tag": tags[0]}).patch("b", {"tag": tags[1]}))
+    export.write_file()
+    table, export.path = pq.read_table(export.path), export.path.with_name("partitions")
+    pq.write_to_dataset(table, export.path, partition_cols=["tag"])
+    with pytest.raises(ValueError, match='"tag=string"'):
+        export.import_file()
+    assert export.import_file("--column-type=tag=string") == export.read_tenant()
 
 
 def test_flags_override_the_schema_of_an_export(export):

@@ -1,6 +1,7 @@
 """`--generate-ids` for files that the release of format 3 has imported."""
 
 import json
+import subprocess
 from pathlib import Path
 
 import pyarrow as pa
@@ -147,3 +148,29 @@ def test_id_in_an_empty_tenant_does_not_depend_on_a_declaration(run_command, ten
         generated_ids.add(json.loads(run_command("export").splitlines()[1])["id"])
         tenant.delete()
     assert len(generated_ids) == 1
+
+
+def test_released_id_is_kept_for_a_row_with_a_source_and_a_target(run_command, tenant, tmp_path):
+    columns = {"source": ["a"], "target": ["b"], "v": [[0.5, 1.0]], "scores": [[0.25]]}
+    pq.write_table(pa.table(columns), tmp_path / "pairs.parquet")
+    tenant.put_schema()
+    tenant.load([{"id": "49523dde3014df57c19d4d92a1df2ac1"}])
+    run_command("import", "pairs.parquet", "--generate-ids", "--vector=v:2")
+    assert tenant.describe()["row_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("records", "appended_record", "quoting"),
+    [('1\t"Title"\n', '2\tA 5" disk\n', "double"), ("\\N\ta\\nb\n", "2\t\\alpha\n", "backslash")],
+)
+def test_appended_record_cannot_change_the_quoting_of_ids(
+    run_command, tenant, tmp_path, records, appended_record, quoting
+):
+    (tmp_path / "titles.tsv").write_text("count\ttitle\n" + records)
+    run_command("import", "titles.tsv", "--generate-ids")
+    (tmp_path / "titles.tsv").write_text("count\ttitle\n" + records + appended_record)
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        run_command("import", "titles.tsv", "--generate-ids")
+    assert f"--quoting {quoting}" in failure.value.stderr
+    run_command("import", "titles.tsv", "--generate-ids", "--quoting", quoting)
+    assert tenant.describe()["row_count"] == 2

@@ -1,7 +1,7 @@
 //! Conversion of an export from JSON Lines to Parquet. A first pass finds the column types.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fs::File,
     io::{BufRead, BufReader, Seek, Write},
     sync::Arc,
@@ -24,7 +24,7 @@ use serde_json::Value;
 use crate::{
     batch::EDGE_KEYS,
     export::ExportHeader,
-    parquet_layout::{ExportLayout, OVERFLOW_COLUMN},
+    parquet_layout::{ExportLayout, OVERFLOW_COLUMN, is_rounded_by_float},
 };
 
 /// Fields beyond this count are written to the overflow column.
@@ -94,12 +94,15 @@ fn plan_columns(
                 .map(|name| (name.clone(), Some(DataType::new_list(DataType::Float32, true)))),
         )
         .collect();
-    let mut has_edges = false;
+    let (mut has_edges, mut large_integer_columns) = (false, BTreeSet::new());
     for operation in operations {
         let (keys, fields) = split_operation(operation?.0)?;
         has_edges |= keys.len() == EDGE_KEYS.len();
         for (name, value) in fields.into_iter().filter(|(name, _)| !vectors.contains_key(name)) {
             if column_types.len() < MAX_COLUMN_COUNT || column_types.contains_key(&name) {
+                if value.as_i64().is_some_and(is_rounded_by_float) {
+                    large_integer_columns.insert(name.clone());
+                }
                 let column_type = column_types.entry(name).or_insert(Some(DataType::Null));
                 *column_type =
                     column_type.take().and_then(|data_type| widen_type(data_type, &value));
@@ -120,6 +123,8 @@ fn plan_columns(
         edge_columns: EDGE_KEYS.map(find_unused_name),
         overflow_column: find_unused_name(OVERFLOW_COLUMN),
         field_columns: BTreeMap::new(),
+        boolean_columns: BTreeSet::new(),
+        large_integer_columns,
         header,
     };
     let fields = (std::iter::once(&layout.id_column)

@@ -4,7 +4,7 @@
 //! an integer among floats, is also in a JSON object in the overflow column. Users edit the typed
 //! columns, so an entry of that object applies only while its cell is as it was written.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow_schema::{DataType, Field};
@@ -32,6 +32,12 @@ pub(crate) struct ExportLayout {
     /// The fields that were written to a column. Earlier releases did not record them.
     #[serde(default)]
     pub(crate) field_columns: BTreeMap<String, ColumnContent>,
+    /// Those of `field_columns` that have the type boolean.
+    #[serde(default)]
+    pub(crate) boolean_columns: BTreeSet<String>,
+    /// Those of `field_columns` that have an integer which no float equals.
+    #[serde(default)]
+    pub(crate) large_integer_columns: BTreeSet<String>,
 }
 
 /// The part of a column's type that a data frame loses: pandas writes JSON as plain strings, and
@@ -81,6 +87,21 @@ impl ExportLayout {
             .filter(|column| !self.is_reserved_column(column.name()))
             .map(|column| (column.name().clone(), column.as_ref().into()))
             .collect();
+        self.boolean_columns = (columns.iter())
+            .filter(|column| *column.data_type() == DataType::Boolean)
+            .map(|column| column.name().clone())
+            .collect();
+        self.large_integer_columns
+            .retain(|name| matches!(self.field_columns.get(name), Some(ColumnContent::Integers)));
+    }
+
+    /// Returns whether the column `name` of `table` is one of `large_integer_columns`, or may be a renamed one.
+    pub(crate) fn may_have_large_integers(&self, name: &str, table: &arrow_schema::Schema) -> bool {
+        self.large_integer_columns.iter().any(|old_name| {
+            old_name == name
+                || !(self.field_columns.contains_key(name)
+                    || table.column_with_name(old_name).is_some())
+        })
     }
 
     pub(crate) fn is_reserved_column(&self, name: &String) -> bool {
@@ -129,11 +150,20 @@ impl ExportLayout {
         }
     }
 
-    /// Fails if `cell`, whose type was inferred from a directory's name, may have had another.
-    pub(crate) fn check_partition(&self, name: &str, cell: &Value) -> Result<()> {
-        let other_type = match self.field_columns.get(name) {
-            Some(ColumnContent::Json) => "json",
-            Some(ColumnContent::Other) if cell.is_number() => "number",
+    /// Fails if `cell`, whose type was inferred from `text` in a directory's name, may have had another.
+    pub(crate) fn check_partition(
+        &self,
+        name: &String,
+        text: &str,
+        cell: Option<&Value>,
+    ) -> Result<()> {
+        let other_type = match (self.field_columns.get(name), cell) {
+            (Some(ColumnContent::Json), _) => "json",
+            (_, Some(cell)) if cell == text => return Ok(()),
+            _ if self.boolean_columns.contains(name) => return Ok(()),
+            (Some(ColumnContent::Other), Some(Value::Bool(_))) => "boolean",
+            (Some(ColumnContent::Other), _) => "number",
+            (None, Some(Value::String(_))) if self.is_reserved_column(name) => "date-dmy",
             _ => return Ok(()),
         };
         bail!(
@@ -217,6 +247,10 @@ impl ExportLayout {
             ),
         }
     }
+}
+
+pub(crate) fn is_rounded_by_float(integer: i64) -> bool {
+    integer as f64 as i128 != i128::from(integer)
 }
 
 fn is_equal_as_float(cell: &Value, value: &Value) -> bool {

@@ -2,6 +2,7 @@
 
 import json
 import math
+import numbers
 import re
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any
@@ -29,6 +30,10 @@ class RecordConverter:
         # A column that the export did not write may be one of its missing columns under a new name.
         self._new_columns = types.keys() - self._exported_contents.keys() - key_columns
         self._missing_contents = {value for name, value in self._exported_contents.items() if name not in types}
+        # The columns that may have had an integer which no float equals.
+        self.large_integer_columns = set(layout.get("large_integer_columns", ()))
+        if self.large_integer_columns - types.keys():
+            self.large_integer_columns = (self.large_integer_columns & types.keys()) | self._new_columns
         if not layout and (names := [name for name in types if re.fullmatch("_+overflow", name)]):
             raise ValueError(
                 f"column {names[0]!r} shows that this is an export, but the metadata with its column types is "
@@ -38,6 +43,19 @@ class RecordConverter:
             if column in types and column != (key := column.lstrip("_")) and key in default_keys:
                 remedy = f"pass id_field={column!r}" if key == "id" else "use `lantern import`"
                 raise ValueError(f"this export has a field {key!r}, so its key column is {column!r}; {remedy}")
+
+    def check_large_integers(self, name: str, cells: Iterable[Any]) -> None:
+        """Raises `ValueError` if pandas may have rounded `cells`, and cast them back to integers."""
+        if name not in self.large_integer_columns:
+            return
+        integers = [int(cell) for cell in cells if isinstance(cell, numbers.Integral) and abs(int(cell)) >= 2**53]
+        if any(float(integer) != integer for integer in integers):
+            self.large_integer_columns.remove(name)
+        elif integers:
+            raise ValueError(
+                f"column {name!r} may hold rounded integers: all those beyond 2**53 equal a float, unlike in the "
+                'export; read the export with dtype_backend="pyarrow", or use `lantern import`'
+            )
 
     def check_column(self, name: str, cells: Iterable[Any]) -> None:
         """Raises `ValueError` if the strings among the non-missing `cells` may be JSON text or decoded values."""

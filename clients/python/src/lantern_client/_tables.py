@@ -53,6 +53,7 @@ def _iterate_data_frame(
     converter = RecordConverter(types, frame.attrs.get(EXPORT_METADATA_KEY), default_keys)
     for name, (_, column) in zip(names, frame.items(), strict=True):
         converter.check_column(name, _iterate_present_cells(column))
+        converter.check_large_integers(name, _iterate_present_cells(column))
     for cells in frame.itertuples(index=False, name=None):
         record = {
             name: cell.tolist() if is_float_vector(cell) and name not in vector_fields else cell
@@ -96,6 +97,9 @@ def _iterate_arrow_stream(
     layout_text = metadata.get(EXPORT_METADATA_KEY.encode()) or attributes.get(EXPORT_METADATA_KEY)
     converter = RecordConverter(dict(zip(names, reader.schema.types, strict=True)), layout_text, default_keys)
     for batch in reader:
+        for name in sorted(converter.large_integer_columns):
+            if str(batch[name].type).endswith("int64"):
+                converter.check_large_integers(name, batch[name].to_pylist())
         for offset in range(0, len(batch), SLICE_ROW_COUNT):
             rows = batch.slice(offset, SLICE_ROW_COUNT)
             columns = [_read_arrow_column(name, rows[name], name in vector_fields) for name in names]

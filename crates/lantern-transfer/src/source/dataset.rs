@@ -181,8 +181,12 @@ impl Dataset {
         match (file.format, &self.tables[index]) {
             (Format::Jsonl, _) => jsonl::read_chunks(file, &self.schema, sink),
             (Format::Parquet, _) => {
-                let cells = (partition_fields.iter())
-                    .filter_map(|field| Some((field.name.clone(), field.value.clone()?)));
+                // A null has a partition of its own, so an empty name is the empty string.
+                let cells =
+                    partition_fields.iter().filter_map(|PartitionField { name, value, .. }| {
+                        let is_string = self.column_types.get(name) == Some(&ColumnType::String);
+                        Some((name.clone(), value.clone().or(is_string.then(|| "".into()))?))
+                    });
                 parquet::read_chunks(file, &self.arguments, &self.schema, cells.collect(), sink)
             }
             (Format::Csv, Some(table)) => table.read_chunks(

@@ -50,7 +50,7 @@ impl Dialect {
         let mut dialect = Self { header, delimiter, quoting, has_header_flag, total_line: None };
         let has_quoted_header = dialect.header.iterate_cells().any(|cell| cell.is_quoted);
         if arguments.quoting.is_none() && dialect.delimiter == b'\t' && !has_quoted_header {
-            dialect.quoting = dialect.detect_tsv_quoting(file)?;
+            dialect.quoting = dialect.detect_tsv_quoting(file, arguments.generate_ids)?;
         }
         if dialect.header.line > 1 {
             eprintln!("{}: the header is on line {}", file.name, dialect.header.line);
@@ -97,8 +97,9 @@ impl Dialect {
         Ok(())
     }
 
-    /// Tab-separated files come in all three quotings, so the whole file is the evidence.
-    fn detect_tsv_quoting(&self, file: &InputFile) -> Result<Quoting> {
+    /// Tab-separated files come in all three quotings, so the whole file is the evidence. If it
+    /// conflicts, a prefix of the file may have had another quoting, and so other generated ids.
+    fn detect_tsv_quoting(&self, file: &InputFile, generates_ids: bool) -> Result<Quoting> {
         let column_count = self.header.count_cells();
         let (mut invalid_row_count, mut first_escape_line) = (0, None);
         let (mut first_quote_line, mut has_null_marker) = (None, false);
@@ -126,9 +127,17 @@ impl Dialect {
         let may_have_escapes = (has_null_marker || first_escape_line.is_some())
             && !has_invalid_escape
             && invalid_row_count == 0;
+        if let Some(line) =
+            first_escape_line.filter(|_| generates_ids && has_null_marker && !may_have_escapes)
+        {
+            bail!(
+                "line {line}: a backslash is ambiguous, and generated ids depend on it; pass --quoting \
+                 backslash if it starts an escape sequence, or else --quoting none or --quoting double"
+            );
+        }
         if let Some(line) = first_quote_line {
             match self.classify_quotes(file, invalid_row_count)? {
-                QuoteUsage::Literal => {}
+                QuoteUsage::Literal if !generates_ids || (may_have_escapes && has_null_marker) => {}
                 QuoteUsage::Enclosing if !may_have_escapes => return Ok(Quoting::Double),
                 // A writer that doubles quotes does not escape with backslashes.
                 QuoteUsage::Enclosing if has_doubled_quote && !has_null_marker => {

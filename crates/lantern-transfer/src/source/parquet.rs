@@ -3,7 +3,11 @@
 use std::{collections::BTreeSet, fs::File, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use arrow_array::{Array, RecordBatch, cast::AsArray, types::Float32Type};
+use arrow_array::{
+    Array, RecordBatch,
+    cast::AsArray,
+    types::{Float32Type, Int64Type},
+};
 use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
 use lantern_api::{Fields, Schema, VectorEncoding, encode_vector};
 use parquet::{
@@ -24,7 +28,7 @@ use super::{
 };
 use crate::{
     ImportArguments,
-    parquet_layout::{ExportLayout, OVERFLOW_COLUMN},
+    parquet_layout::{ExportLayout, OVERFLOW_COLUMN, is_rounded_by_float},
 };
 
 const READ_ROW_COUNT: usize = 1024;
@@ -119,6 +123,13 @@ pub(super) fn check_columns(
         if let Some(layout) = layout.as_ref().filter(|_| !has_type) {
             layout.check_renamed_column(field, metadata.schema())?;
             ensure!(
+                !(layout.may_have_large_integers(name, metadata.schema())
+                    && may_be_rounded(file, &metadata, index)?),
+                "column {name:?} may hold rounded integers: all those beyond 2^53 equal a float, unlike \
+                 in the export; read the export with dtype_backend=\"pyarrow\" in pandas, or pass \
+                 --column-type \"{name}=number\""
+            );
+            ensure!(
                 !(layout.is_untyped_json(field) && may_be_decoded(file, &metadata, index)?),
                 "column {name:?} was exported as JSON text, but no cell is an object, an array or a \
                  quoted string, so its strings may be decoded values; pass --column-type \
@@ -169,6 +180,31 @@ fn may_be_decoded(
     Ok(has_string)
 }
 
+/// Returns whether the column has integers from 2^53 on, and each of them equals a float.
+fn may_be_rounded(
+    file: &InputFile,
+    metadata: &ArrowReaderMetadata,
+    column_index: usize,
+) -> Result<bool> {
+    if !metadata.schema().field(column_index).data_type().is_integer() {
+        return Ok(false);
+    }
+    let projection = ProjectionMask::roots(metadata.parquet_schema(), [column_index]);
+    let input = File::open(&file.path)?;
+    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(input, metadata.clone());
+    let mut has_large_integer = false;
+    for batch in builder.with_projection(projection).with_batch_size(READ_ROW_COUNT).build()? {
+        let integers = arrow_cast::cast(batch?.column(0), &DataType::Int64)?;
+        for integer in integers.as_primitive::<Int64Type>().iter().flatten() {
+            if is_rounded_by_float(integer) {
+                return Ok(false);
+            }
+            has_large_integer |= integer.unsigned_abs() >= 1 << f64::MANTISSA_DIGITS;
+        }
+    }
+    Ok(has_large_integer)
+}
+
 fn is_supported(field: &Field, column: &parquet::schema::types::Type) -> bool {
     !(has_interval(field) || has_variant(column))
 }
@@ -206,13 +242,16 @@ pub(super) fn read_chunks(
         layout: ExportLayout::read_from_schema(metadata.schema())?,
         generates_ids: arguments.generate_ids,
         id_key: arguments.id_key.clone(),
+        edge_needs_label_cell: arguments.generate_ids
+            && arguments.label.is_none()
+            && !file.partitions.iter().any(|(key, _)| key.eq_ignore_ascii_case("label")),
         partition_cells,
         range_index: RangeIndex::read_from_metadata(&metadata),
     });
-    for (name, cell) in &converter.partition_cells {
+    for (name, text) in &file.partitions {
         let has_type = converter.column_types.contains_key(name);
         if let Some(layout) = converter.layout.as_ref().filter(|_| !has_type) {
-            layout.check_partition(name, cell)?;
+            layout.check_partition(name, text, converter.partition_cells.get(name))?;
         }
     }
     let columns = metadata.parquet_schema().root_schema().get_fields();
@@ -261,6 +300,7 @@ struct RowConverter {
     layout: Option<ExportLayout>,
     generates_ids: bool,
     id_key: String,
+    edge_needs_label_cell: bool,
     /// The columns that a writer has moved to the names of directories.
     partition_cells: Fields,
     range_index: Option<RangeIndex>,
@@ -288,7 +328,8 @@ impl RowConverter {
         let may_be_edge = self.layout.is_none()
             && !has_cell(&self.id_key)
             && has_cell("source")
-            && has_cell("target");
+            && has_cell("target")
+            && (!self.edge_needs_label_cell || has_cell("label"));
         for (field, column) in columns.clone().filter(|(field, _)| !self.is_skipped(field)) {
             let value = (self.convert_cell(field, column, index, batch.schema_ref(), may_be_edge))
                 .with_context(|| format!("column {:?}", field.name()))?;
