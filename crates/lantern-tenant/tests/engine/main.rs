@@ -1,5 +1,7 @@
 //! Tests of one tenant on a real log and a simulated bucket, with a paused clock.
 
+#![recursion_limit = "256"]
+
 mod append_gate;
 mod bulk_patches;
 mod cases;
