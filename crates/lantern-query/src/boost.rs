@@ -26,6 +26,8 @@ use crate::side_ranking::get_next_depth;
 /// The half-lives of a row that is further from the origin or has no value. The factor stays above
 /// zero, so such rows keep their order.
 const MAX_HALF_LIFE_COUNT: f64 = 960.0;
+/// Boosted scores below 2 to this power are scaled by their logarithm, so that none underflows.
+const MIN_SCORE_EXPONENT: f64 = -1000.0;
 
 /// Returns the best `limit` rows of `query` under `boost`, in order.
 pub(crate) async fn rank_with_boost(
@@ -117,6 +119,10 @@ impl<'a> Decay<'a> {
         let half_life_count = (values.filter_map(convert_to_number))
             .map(|value| (value - self.origin).abs() / self.boost.half_life)
             .fold(MAX_HALF_LIFE_COUNT, f64::min);
+        let exponent = score.log2() - half_life_count;
+        if score > 0.0 && exponent < MIN_SCORE_EXPONENT {
+            return Ok((MIN_SCORE_EXPONENT.exp2() * MIN_SCORE_EXPONENT / exponent).min(score));
+        }
         Ok((score * (-half_life_count * score.signum()).exp2()).max(f64::MIN))
     }
 
@@ -138,6 +144,7 @@ impl<'a> Decay<'a> {
             [start.floor(), end.ceil()].map(|time| format_timestamp_seconds(time as i64));
         let is_bounded = half_life_count < MAX_HALF_LIFE_COUNT
             && (end - start).is_finite()
+            && !(0.0..=MIN_SCORE_EXPONENT.exp2()).contains(&min_boosted_score)
             && min_boosted_score > f64::MIN;
         is_bounded.then(|| {
             Filter::Or(vec![

@@ -398,3 +398,19 @@ async fn boost_finds_recent_rows_at_any_depth_of_the_ranking() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn boost_keeps_the_order_of_a_side_with_weight_zero() {
+    let random = &mut StdRng::seed_from_u64(10);
+    let owner = create_collection(random, 300).await;
+    let [_, mut search] = generate_searches(random);
+    (search["vector"]["weight"], search["text"]["query"]) = (0.into(), "absent".into());
+    let list_ids = |rows: Vec<(String, f64)>| Vec::from_iter(rows.into_iter().map(|row| row.0));
+    let mut expected_ids = list_ids(find_scores(&owner, &search, 300).await);
+    expected_ids.rotate_right(1);
+    owner.commit(json!([{"op": "patch", "id": expected_ids[0], "set": {"year": 900}}])).await;
+    search["boost"] = json!({"field": "year", "origin": 0, "half_life": 1});
+    for limit in [1, 3, 300] {
+        assert_eq!(list_ids(find_scores(&owner, &search, limit).await), expected_ids[..limit]);
+    }
+}

@@ -22,6 +22,10 @@ pub(super) fn create_boost_function(
         let distances = values.iter().filter_map(convert).map(|value| (value - origin).abs());
         let distance = distances.min_by(f64::total_cmp).unwrap_or(f64::INFINITY);
         let factor = 0.5f64.powf((distance / boost.half_life).min(MAX_HALF_LIFE_COUNT));
+        let exponent = score.log2() + factor.log2();
+        if score > 0.0 && exponent < -1000.0 {
+            return score.min(0.5f64.powi(1000) * 1000.0 / -exponent);
+        }
         if score < 0.0 { score / factor } else { score * factor }
     })
 }
