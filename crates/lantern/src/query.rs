@@ -8,8 +8,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args};
 use lantern_api::{
-    Boost, CountQuery, Filter, GetQuery, Position, Query, QueryRequest, QueryResult, ResultRow,
-    ScanQuery, Schema, SearchQuery, SnippetOptions, TextQuery, VectorQuery, parse_request,
+    Boost, CountQuery, ErrorCode, Filter, GetQuery, Position, Query, QueryRequest, QueryResult,
+    ResultRow, ScanQuery, Schema, SearchQuery, SnippetOptions, TextQuery, VectorQuery,
+    parse_request,
 };
 use lantern_client::TenantClient;
 use serde_json::Value;
@@ -60,7 +61,7 @@ struct QueryFlags {
     /// The field of --vector or --vector-id [default: the only vector field]
     #[arg(long, value_name = "NAME", requires = "vector_side")]
     vector_field: Option<String>,
-    /// Skip this many rows of the search
+    /// Skip this many rows of the search [default: 0]
     #[arg(long, requires = "search")]
     offset: Option<usize>,
     /// Prefer rows near a value, such as '{"field": "year", "origin": 2027, "half_life": 5}'
@@ -138,10 +139,15 @@ async fn read_schema(
             tenant.query(QueryRequest { at_time, queries, ..Default::default() }).await?.position,
         );
     }
-    Ok(match at_position {
-        Some(position) => tenant.describe_at(position).await?.schema,
-        None => tenant.describe().await?.schema,
-    })
+    if let Some(position) = at_position {
+        match tenant.describe_at(position).await {
+            // Only the snapshot of an earlier page can still have `position`. It answers only the
+            // same search, so the query fails if the present schema selects other fields.
+            Err(error) if error.get_code() == Some(ErrorCode::SnapshotExpired) => {}
+            result => return Ok(result?.schema),
+        }
+    }
+    Ok(tenant.describe().await?.schema)
 }
 
 /// Only a search awaits `schema`.
@@ -169,7 +175,8 @@ async fn build_request(
             vector,
             filter,
             limit,
-            offset,
+            // A first page without an offset has another ranking, and keeps no snapshot.
+            offset: offset.or(Some(0)),
             boost,
             snippets,
             select,
