@@ -30,13 +30,13 @@ def create_error(status, outcome, retryable=False):
 
 
 @contextlib.contextmanager
-def serve_replies(*replies, owner_url="", database_id="first"):
+def serve_replies(*replies, owner_url="", database_id="first", answer_probe=lambda: 200):
     """Answers each POST with the next reply, or the result of calling it. Yields the URL and the request bodies."""
     request_bodies = []
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
-            self.send_reply(200, {"incarnation": 1})
+            self.send_reply(answer_probe() if self.path == "/healthz" else 200, {"incarnation": 1})
 
         def do_POST(self):
             request_bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
@@ -90,7 +90,10 @@ def test_connection_failure_is_refused(create_client):
 @pytest.mark.parametrize("method", ["checkpoint", "restore"])
 def test_maintenance_call_ends_if_no_node_is_reachable_for_the_timeout(create_client, method):
     replies = [lambda path, body: time.sleep(1) or DISCONNECT] * 4
-    with serve_replies(*replies, COMMITTED) as (url, _), pytest.raises(LanternError, match="transport"):
+    with (
+        serve_replies(*replies, COMMITTED, answer_probe=lambda: 502) as (url, _),
+        pytest.raises(LanternError, match="transport"),
+    ):
         getattr(create_client(url, timeout=2).get_tenant("notes"), method)()
 
 
@@ -98,6 +101,22 @@ def test_maintenance_call_outlasts_the_timeout_while_a_node_replies(create_clien
     replies = [lambda path, body: time.sleep(0.2) or create_error(429, "refused", retryable=True)] * 2
     with serve_replies(*replies, COMMITTED) as (url, _):
         assert create_client(url, timeout=0.1).get_tenant("notes").checkpoint() == COMMITTED[1]
+
+
+@pytest.mark.parametrize("probe_status", [200, 502])
+def test_long_call_is_retried_after_the_timeout_only_if_a_node_answered_its_probes(create_client, probe_status):
+    probes = threading.Semaphore(0)
+
+    def disconnect_after_probes(path, body):
+        # The second probe proves that the client has read the reply to the first.
+        assert all(probes.acquire(timeout=TIMEOUT_SECONDS) for _ in range(2))
+        return DISCONNECT
+
+    replies = disconnect_after_probes, COMMITTED
+    with serve_replies(*replies, answer_probe=lambda: probes.release() or probe_status) as (url, _):
+        tenant = create_client(url, timeout=0.5).get_tenant("notes")
+        with contextlib.nullcontext() if probe_status == 200 else pytest.raises(LanternError, match="transport"):
+            assert tenant.checkpoint() == COMMITTED[1]
 
 
 def test_timeout_is_unknown(create_client):

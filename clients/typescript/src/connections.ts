@@ -25,6 +25,8 @@ export interface Request {
   replyTimeoutMs?: number;
   /** Returns the time that is added once `replyTimeoutMs` has passed. */
   getUploadMs?: () => number;
+  /** Receives the status of each probe that is answered while the reply is outstanding. */
+  recordProbeStatus?: (status: number) => void;
 }
 
 export interface Reply {
@@ -50,7 +52,7 @@ export class ConnectionPool {
   readonly #tlsOptions: https.AgentOptions;
   readonly #httpAgent: http.Agent;
   readonly #httpsAgent: https.Agent;
-  readonly #probes = new Map<string, Promise<boolean>>();
+  readonly #probes = new Map<string, Promise<Reply | undefined>>();
 
   constructor(caCertificates: string | undefined) {
     const ca = caCertificates && [...tls.rootCertificates, caCertificates];
@@ -72,15 +74,12 @@ export class ConnectionPool {
   }
 
   /** Concurrent callers share one probe. It has its own connection, because all pooled ones may be blocked. */
-  #probeNode(url: string): Promise<boolean> {
+  #probeNode(url: string): Promise<Reply | undefined> {
     let probe = this.#probes.get(url);
     if (!probe) {
       const request = { method: "GET", path: "/healthz", headers: {} };
       probe = exchangeMessages(url, request, { ...this.#tlsOptions, agent: false }, PROBE_TIMEOUT_MS)
-        .then(
-          () => true,
-          () => false,
-        )
+        .catch(() => undefined)
         .finally(() => this.#probes.delete(url));
       this.#probes.set(url, probe);
     }
@@ -90,10 +89,10 @@ export class ConnectionPool {
 
 function exchangeMessages(
   url: string,
-  { method, path, headers, body, replyTimeoutMs = Infinity, getUploadMs }: Request,
+  { method, path, headers, body, replyTimeoutMs = Infinity, getUploadMs, recordProbeStatus }: Request,
   options: https.RequestOptions,
   timeoutMs: number,
-  probeNode?: () => Promise<boolean>,
+  probeNode?: () => Promise<Reply | undefined>,
 ): Promise<Reply> {
   return new Promise((resolve, reject) => {
     const usesTls = url.startsWith("https:");
@@ -117,8 +116,10 @@ function exchangeMessages(
     timers.push(setTimeout(() => failAttempt(new TimeoutError("the timeout has passed")), timeoutMs));
     if (probeNode) {
       const checkNode = async (): Promise<void> => {
-        if (!(await probeNode())) failWithMessage("the node does not answer /healthz");
-        else if (!isSettled) probeTimer.refresh();
+        const probeReply = await probeNode();
+        if (!probeReply) return failWithMessage("the node does not answer /healthz");
+        recordProbeStatus?.(probeReply.status);
+        if (!isSettled) probeTimer.refresh();
       };
       const probeTimer = setTimeout(() => void checkNode(), PROBE_INTERVAL_MS);
       timers.push(probeTimer);

@@ -2,7 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { type ConnectionPool, type Reply, TimeoutError, TransportError } from "./connections.js";
+import { type ConnectionPool, type Reply, type Request, TimeoutError, TransportError } from "./connections.js";
 import { decodeJson, describeFailedOperation } from "./encoding.js";
 import { AbortedError, type ErrorContext, type ErrorDetails, RefusedError, UnknownOutcomeError } from "./errors.js";
 import { ClockSamples, type TenantSession } from "./sessions.js";
@@ -11,7 +11,7 @@ const INITIAL_BACKOFF_MS = 25;
 const MAX_BACKOFF_MS = 1000;
 /** Failover skips a URL for this long after it gave no reply, unless all the others gave none either. */
 const URL_EXCLUSION_MS = 10_000;
-/** An attempt that has lasted this long has had a probe answered. */
+/** An attempt that has lasted this long has had a probe answered, even by a proxy that does not route `/healthz`. */
 const REACHABLE_ATTEMPT_MS = 10_000;
 /**
  * A node answers a query within its `timeout_ms`, and any other call but maintenance within this time. An attempt that
@@ -161,7 +161,13 @@ export class Router {
       const sendTime = performance.now();
       const timeoutMs = Math.max(1, deadline - sendTime);
       const replyTimeoutMs = Math.max((call.nodeTimeoutMs ?? Infinity) + REPLY_MARGIN_MS, 2 * durationMs);
-      const attempt = await this.#sendAttempt(call, attemptBody, url, timeoutMs, replyTimeoutMs, owner?.databaseId);
+      let hasReachedNode = false;
+      const recordProbeStatus = (status: number): void => {
+        // A proxy without a reachable node answers a probe with a 5xx `status`.
+        hasReachedNode ||= status < 500;
+      };
+      const options = { replyTimeoutMs, recordProbeStatus };
+      const attempt = await this.#sendAttempt(call, attemptBody, url, timeoutMs, options, owner?.databaseId);
       if ("result" in attempt) return attempt.result as T;
 
       durationMs = performance.now() - sendTime;
@@ -181,7 +187,7 @@ export class Router {
       }
       const delayMs = (attempt.retryAfterMs ?? 0) + backoffMs * Math.random();
       const retryTime = performance.now() + delayMs;
-      if (attempt.details.code !== "transport" || durationMs >= REACHABLE_ATTEMPT_MS) {
+      if (attempt.details.code !== "transport" || hasReachedNode || durationMs >= REACHABLE_ATTEMPT_MS) {
         unreachableDeadline = retryTime + this.getClientTimeoutMs();
       }
       if (!details.retryable || wasInterrupted || retryTime >= Math.min(deadline, unreachableDeadline)) {
@@ -208,7 +214,7 @@ export class Router {
     body: Buffer,
     url: string,
     timeoutMs: number,
-    replyTimeoutMs: number,
+    options: Pick<Request, "replyTimeoutMs" | "recordProbeStatus">,
     expectedDatabaseId: string | undefined,
   ): Promise<{ result: unknown } | AttemptFailure> {
     try {
@@ -218,7 +224,7 @@ export class Router {
       inFlightBytes += body.length;
       let reply: Reply;
       try {
-        const request = { method, path, body, headers, replyTimeoutMs, getUploadMs };
+        const request = { method, path, body, headers, getUploadMs, ...options };
         reply = await this.pool.sendRequest(url, request, timeoutMs);
       } finally {
         inFlightBytes -= body.length;

@@ -90,6 +90,25 @@ test("the lookup of a maintenance call ends by the timeout", async (context) => 
   assert.ok(requestCount <= 1);
 });
 
+test("a long call is retried after the timeout only if a node answered its probes", async (context) => {
+  const runCheckpoint = async (probeStatus) => {
+    let [firstSocket, probeCount] = [undefined, 0];
+    const server = createServer((request, response) => {
+      if (request.url === "/healthz") {
+        response.writeHead(probeStatus).end();
+        // The second probe proves that the client has read the reply to the first.
+        if (++probeCount >= 2) firstSocket?.destroy();
+      } else if (firstSocket) response.end(JSON.stringify(COMMITTED[1]));
+      else firstSocket = request.socket;
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    context.after(() => server.close().closeAllConnections());
+    return new Client(`http://127.0.0.1:${server.address().port}`, { timeoutMs: 500 }).getTenant("notes").checkpoint();
+  };
+  const [reply] = await Promise.all([runCheckpoint(200), assert.rejects(runCheckpoint(502), { code: "transport" })]);
+  assert.deepEqual(reply, COMMITTED[1]);
+});
+
 test("a timeout is unknown", async (context) => {
   const { url } = await serveReplies(context, [new Promise(() => {})]);
   const tenant = new Client(url, { timeoutMs: 3000 }).getTenant("notes");

@@ -34,7 +34,8 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Failover skips a URL for this long after it gave no reply, unless all the others gave none either.
 const URL_EXCLUSION_TIME: Duration = Duration::from_secs(10);
-/// An attempt that has lasted this long has had a probe answered.
+/// An attempt that has lasted this long has had a probe answered, even by a proxy that does not
+/// route `/healthz`.
 const REACHABLE_ATTEMPT_TIME: Duration = Duration::from_secs(10);
 
 /// The settings of a [`Client`].
@@ -231,8 +232,12 @@ impl Client {
                     Some(self.0.clock_samples.lock().create_echoes(owner_id));
             }
             let send_time = Instant::now();
+            let mut has_reached_node = false;
             let result = match permit {
-                Ok(_) => self.send_attempt(call, base_url, database_id, deadline).await,
+                Ok(_) => {
+                    self.send_attempt(call, base_url, database_id, deadline, &mut has_reached_node)
+                        .await
+                }
                 Err(_) => {
                     let cause = "all connections were busy until the timeout".into();
                     Err(AttemptFailure::from_transport(base_url, Outcome::Refused, cause))
@@ -268,7 +273,8 @@ impl Client {
             self.leave_url(base_url, failure.error.get_code().is_some());
             let delay = failure.retry_after.unwrap_or_default() + backoff.mul_f64(rand::random());
             let retry_time = Instant::now() + delay;
-            if failure.error.get_code().is_some() || send_time.elapsed() >= REACHABLE_ATTEMPT_TIME {
+            has_reached_node |= failure.error.get_code().is_some();
+            if has_reached_node || send_time.elapsed() >= REACHABLE_ATTEMPT_TIME {
                 unreachable_deadline = retry_time + self.0.options.timeout;
             }
             if retry_time >= deadline.min(unreachable_deadline) {
@@ -305,14 +311,16 @@ impl Client {
         base_url: &Url,
         database_id: Option<&str>,
         deadline: Instant,
+        has_reached_node: &mut bool,
     ) -> Result<T, AttemptFailure> {
         let create_failure =
             |outcome, cause: &str| AttemptFailure::from_transport(base_url, outcome, cause.into());
         let health_url = join_url(base_url, &["healthz"]);
+        let probe_pool = self.0.pools.get_probe_pool();
         tokio::select! {
             biased;
             result = self.exchange_messages(call, base_url, database_id, deadline) => result,
-            () = self.0.probes.wait_for_failure(self.0.pools.get_probe_pool(), health_url) => {
+            () = self.0.probes.wait_for_failure(probe_pool, health_url, has_reached_node) => {
                 Err(create_failure(Outcome::Unknown, "the node does not answer /healthz"))
             }
         }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reqwest::Url;
+use reqwest::{StatusCode, Url};
 use tokio::time::{Instant, error::Elapsed, timeout};
 
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -64,7 +64,8 @@ impl InFlightUploads {
 #[derive(Clone, Copy)]
 struct ProbeResult {
     end_time: Instant,
-    has_replied: bool,
+    /// Absent if the probe got no reply.
+    status: Option<StatusCode>,
 }
 
 /// The last probe of each URL, which concurrent requests share.
@@ -73,7 +74,13 @@ pub(crate) struct Probes(Mutex<HashMap<Url, Arc<tokio::sync::Mutex<Option<ProbeR
 
 impl Probes {
     /// Probes `health_url` after each [`PROBE_INTERVAL`], and returns when a probe gets no reply.
-    pub(crate) async fn wait_for_failure(&self, http_client: &reqwest::Client, health_url: Url) {
+    /// Sets `has_reached_node` if a probe has reached a node.
+    pub(crate) async fn wait_for_failure(
+        &self,
+        http_client: &reqwest::Client,
+        health_url: Url,
+        has_reached_node: &mut bool,
+    ) {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
             let last_result = self.0.lock().entry(health_url.clone()).or_default().clone();
@@ -82,13 +89,13 @@ impl Probes {
                 Some(result) if result.end_time.elapsed() < PROBE_INTERVAL => result,
                 _ => {
                     let probe = http_client.get(health_url.clone()).timeout(PROBE_TIMEOUT);
-                    let has_replied = probe.send().await.is_ok();
-                    *last_result.insert(ProbeResult { end_time: Instant::now(), has_replied })
+                    let status = probe.send().await.ok().map(|reply| reply.status());
+                    *last_result.insert(ProbeResult { end_time: Instant::now(), status })
                 }
             };
-            if !result.has_replied {
-                return;
-            }
+            let Some(status) = result.status else { return };
+            // A proxy without a reachable node answers a probe with a 5xx `status`.
+            *has_reached_node |= !status.is_server_error();
         }
     }
 }

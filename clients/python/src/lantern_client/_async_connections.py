@@ -75,7 +75,7 @@ class EventLoopPool:
         self._tls_context = tls_context
         self._session: aiohttp.ClientSession | None = None
         self._semaphore = asyncio.Semaphore(MAX_CONNECTION_COUNT)
-        self._attempts: defaultdict[str, set[asyncio.Timeout]] = defaultdict(set)
+        self._attempts: defaultdict[str, dict[asyncio.Timeout, Call[Any]]] = defaultdict(dict)
         self._monitors: dict[str, asyncio.Task[None]] = {}
 
     async def send_request(
@@ -88,7 +88,7 @@ class EventLoopPool:
         _is_connecting.set(True)
         try:
             async with timeout:
-                self._attempts[url].add(timeout)
+                self._attempts[url][timeout] = call
                 async with (
                     self._semaphore,
                     self._limit_reply_time(call, reply_timeout) as cancel_reply_timeout,
@@ -101,7 +101,7 @@ class EventLoopPool:
         except (aiohttp.ClientError, OSError) as error:
             raise TransportError(error, was_sent=not _is_connecting.get()) from error
         finally:
-            self._attempts[url].discard(timeout)
+            self._attempts[url].pop(timeout, None)
 
     async def create_finalizer(self) -> AsyncGenerator[None, None]:
         """Closes the pool when the generator is closed. `asyncio.run` does that before it closes its loop."""
@@ -160,7 +160,7 @@ class EventLoopPool:
             if not attempts:
                 self._monitors.pop(url, None)
                 return
-            if not attempts.isdisjoint(earlier_attempts) and not await self._probe_node(url):
+            if not earlier_attempts.isdisjoint(attempts) and not await self._probe_node(url):
                 for timeout in attempts:
                     if not timeout.expired():
                         timeout.reschedule(0)
@@ -172,4 +172,6 @@ class EventLoopPool:
                     await response.read()
         except (aiohttp.ClientError, OSError):
             return False
+        for call in self._attempts[url].values():
+            call.record_probe_status(response.status)
         return True

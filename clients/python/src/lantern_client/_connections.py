@@ -83,7 +83,7 @@ class ConnectionPool:
         """Makes one attempt. Raises `TransportError` if it gets no reply."""
         with IN_FLIGHT_UPLOADS.track_body(call.body):
             return self._exchange_messages(
-                url, call, headers, deadline, reply_timeout, lambda: self._probe_node(url, deadline)
+                url, call, headers, deadline, reply_timeout, lambda: self._probe_node(url, call, deadline)
             )
 
     def close(self) -> None:
@@ -91,14 +91,15 @@ class ConnectionPool:
             for connection, _ in self._idle_connections.popitem()[1]:
                 connection.close()
 
-    def _probe_node(self, url: str, deadline: float) -> None:
+    def _probe_node(self, url: str, call: Call[Any], deadline: float) -> None:
         probe: Call[Any] = Call("GET", "/healthz", PROBE_TIMEOUT_SECONDS)
         try:
-            self._exchange_messages(
+            reply = self._exchange_messages(
                 url, probe, {}, min(deadline, time.monotonic() + probe.timeout), probe.timeout, lambda: None
             )
         except TransportError as error:
             raise TimeoutError("the node does not answer /healthz") from error
+        call.record_probe_status(reply.status)
 
     def _exchange_messages(
         self,

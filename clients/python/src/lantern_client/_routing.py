@@ -28,7 +28,7 @@ PROBE_INTERVAL_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 2.0
 # Failover skips a URL for this long after it gave no reply, unless all the others gave none either.
 URL_EXCLUSION_SECONDS = 10.0
-# An attempt that has lasted this long has had a probe answered.
+# An attempt that has lasted this long has had a probe answered, even by a proxy that does not route `/healthz`.
 REACHABLE_ATTEMPT_SECONDS = 10.0
 # A NAT or a firewall can forget an idle connection, and then drop its packets.
 MAX_IDLE_SECONDS = 10.0
@@ -79,6 +79,12 @@ class Call(Generic[T]):
     encode_for_schema: Callable[[Collection[str]], bytes] | None = None
     # A commit with this fails after a deletion, a restore or a field drop, instead of moving on to the new state.
     generation: VectorFields | None = None
+    # Whether a probe has reached a node during the latest attempt.
+    has_reached_node: bool = False
+
+    def record_probe_status(self, status: int) -> None:
+        """A proxy without a reachable node answers a probe with a 5xx `status`."""
+        self.has_reached_node |= status < 500
 
 
 @dataclass(slots=True)
@@ -271,7 +277,7 @@ class RetryState(Generic[T]):
         self._url, self._owner = self._router.urls[self._router.url_index], None
         if session and (owner := session.followed_owner) and not self._router.is_excluded(owner.url):
             self._url, headers["Lantern-Database"] = self._owner = owner
-        self._send_time = time.monotonic()
+        self._send_time, self._call.has_reached_node = time.monotonic(), False
         if self._incarnation is not None:
             headers["Lantern-Incarnation"] = str(self._incarnation)
         if self._source_incarnation is not None:
@@ -330,7 +336,8 @@ class RetryState(Generic[T]):
             delay = retry_after + self._backoff * random.random()
             self._backoff = min(MAX_BACKOFF_SECONDS, 2 * self._backoff)
             retry_time = time.monotonic() + delay
-            if isinstance(failure, AttemptError) or self._attempt_seconds >= REACHABLE_ATTEMPT_SECONDS:
+            has_reached_node = isinstance(failure, AttemptError) or self._call.has_reached_node
+            if has_reached_node or self._attempt_seconds >= REACHABLE_ATTEMPT_SECONDS:
                 self._unreachable_deadline = retry_time + self._client_timeout
             if retry_time < min(self.deadline, self._unreachable_deadline):
                 self._previous_error = error

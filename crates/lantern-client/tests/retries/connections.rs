@@ -87,3 +87,34 @@ async fn reply_timeout_includes_concurrent_uploads() {
     };
     assert_eq!(attempt_count.load(Relaxed), 1);
 }
+
+#[tokio::test]
+async fn long_call_is_retried_after_the_timeout_only_if_a_node_answered_its_probes() {
+    let run_checkpoint = async |probe_status: StatusCode| {
+        let (url, socket) = reserve_closed_port();
+        let (probe_sender, mut probe_count) = tokio::sync::watch::channel(0);
+        let answer_probe = axum::routing::get(move || async move {
+            probe_sender.send_modify(|count| *count += 1);
+            probe_status
+        });
+        let has_received = Arc::new(AtomicBool::new(false));
+        let answer_checkpoint = move |_body: String| async move {
+            if has_received.swap(true, Relaxed) {
+                return (StatusCode::OK, json!({"position": 7}).to_string());
+            }
+            // The second probe proves that the client has read the reply to the first.
+            probe_count.wait_for(|count| *count >= 2).await.unwrap();
+            (StatusCode::BAD_GATEWAY, String::new())
+        };
+        let router = create_router().route("/healthz", answer_probe).fallback(answer_checkpoint);
+        tokio::spawn(axum::serve(socket.listen(16).unwrap(), router).into_future());
+        let timeout = Duration::from_millis(500);
+        create_tenant(ClientOptions { timeout, ..ClientOptions::new([url]) }).checkpoint().await
+    };
+    let results =
+        tokio::join!(run_checkpoint(StatusCode::OK), run_checkpoint(StatusCode::BAD_GATEWAY));
+    assert!(
+        matches!(results, (Ok(_), Err(lantern_client::Error::Transport { .. }))),
+        "{results:?}"
+    );
+}
