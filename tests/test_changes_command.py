@@ -119,3 +119,13 @@ def test_deleted_row_counts_match_a_model_across_windows_and_restores(cluster, n
         expected[notes.commit(transaction)["position"]] = len(deleted_ids & old_ids)
     expected = {position: row_count for position, row_count in expected.items() if row_count >= 2}
     assert get_deleted_row_counts(cluster.urls[0], notes, "--deletions", 2, "--limit", len(expected)) == expected
+
+
+def test_time_range_includes_both_bounds(cluster, notes):
+    url = cluster.urls[0]
+    notes.commit(Transaction().delete("a"))
+    changes = json.loads(list_changes(url, notes, "--json"))["changes"]
+    time = changes[0]["time"]
+    expected_positions = [change["position"] for change in changes if change["time"] == time]
+    for flags in (("--since", time), ("--since", time, "--until", time)):
+        assert list(get_deleted_row_counts(url, notes, *flags)) == expected_positions

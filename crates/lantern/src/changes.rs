@@ -247,7 +247,8 @@ async fn find_search_range(
     };
     let start = match arguments.since {
         Some(time_ms) if time_ms > parse_time_ms("earliest_time", &earliest_time)? => {
-            match find_position(tenant, time_ms).await {
+            // The search excludes `start`, and must include the changes at `time_ms`.
+            match find_position(tenant, time_ms - 1).await {
                 // The time is ambiguous, and the search needs only a lower bound.
                 Err(Error::Api(error)) => (error.details.get("min_position"))
                     .and_then(|position| position.as_u64())
