@@ -29,6 +29,12 @@ def test_missing_cells_of_a_series_are_left_out(tenant):
     assert read_fields(tenant) == [{"meta": {"scores": [0.5, None]}, "box": [1.5, None]}]
 
 
+def test_object_arrays_and_sets_of_a_series_are_stored_as_lists(tenant):
+    tenant.put_schema()
+    tenant.load(pd.Series([{"id": "a", "authors": np.array(["x", np.nan, pd.NA], dtype=object), "tags": {"y"}}]))
+    assert read_fields(tenant) == [{"authors": ["x", None, None], "tags": ["y"]}]
+
+
 def test_arrow_column_of_periods_is_refused(tenant):
     tenant.put_schema()
     frame = pd.DataFrame({"id": ["a"], "month": pd.period_range("2024-01", periods=1, freq="M")})

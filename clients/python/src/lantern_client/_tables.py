@@ -6,6 +6,8 @@ import sys
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, Protocol
 
+import numpy as np
+
 from ._encoding import is_float_vector
 from ._table_values import EXPORT_METADATA_KEY, RecordConverter
 
@@ -69,7 +71,8 @@ def _iterate_series(pandas: Any, series: Any, vector_fields: Collection[str]) ->
     def replace_missing_values(value: Any) -> Any:
         if isinstance(value, dict):
             return {key: replace_missing_values(member) for key, member in value.items()}
-        if isinstance(value, list | tuple) or is_float_vector(value):
+        is_object_array = isinstance(value, np.ndarray) and value.ndim == 1 and value.dtype.kind == "O"
+        if isinstance(value, list | tuple | set) or is_object_array or is_float_vector(value):
             return [replace_missing_values(element) for element in value]
         return None if pandas.api.types.is_scalar(value) and pandas.isna(value) else value
 
