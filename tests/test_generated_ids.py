@@ -174,3 +174,36 @@ def test_appended_record_cannot_change_the_quoting_of_ids(
     assert f"--quoting {quoting}" in failure.value.stderr
     run_command("import", "titles.tsv", "--generate-ids", "--quoting", quoting)
     assert tenant.describe()["row_count"] == 2
+
+
+def write_shards(directory, appended_records):
+    """The second record of the last shard changes the type of `code`."""
+    directory.mkdir()
+    for name, records in {"a": "", "b": "", "c": "x,1,1,A\n"}.items():
+        (directory / f"{name}.csv").write_text(
+            "Body,zip,year,code\nx,1,1,1\n" + records + appended_records.get(name, "")
+        )
+
+
+def count_duplicates_of_shards(run_command, tenant, tmp_path, appended_records):
+    tenant.put_schema()
+    released_ids = [
+        "1275c4dff0316944dd9ce0b8345b4212",
+        "1f832b88872aa721ad5519b5cebe9e43",
+        "4f794df7fbbdfb0a9fb87c8bfec29f97",
+        "f8f242deeeb4f484734a424b28f30053",
+    ]
+    tenant.load({"id": row_id} for row_id in released_ids)
+    write_shards(tmp_path / "shards", appended_records)
+    run_command("import", "shards", "--generate-ids", "--text=body")
+    return tenant.describe()["row_count"] - len(released_ids) - len(appended_records)
+
+
+@pytest.mark.parametrize("name", ["a", "b", "c"])
+def test_released_ids_survive_a_type_change_in_one_shard(run_command, tenant, tmp_path, name):
+    assert count_duplicates_of_shards(run_command, tenant, tmp_path, {name: "x,01,1,1\n"}) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the combinations of prefixes are not enumerated")
+def test_released_ids_survive_type_changes_in_two_shards(run_command, tenant, tmp_path):
+    assert count_duplicates_of_shards(run_command, tenant, tmp_path, {"a": "x,01,1,1\n", "b": "x,1,01,1\n"}) == 0

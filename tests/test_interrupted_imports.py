@@ -322,3 +322,12 @@ def test_resumption_detects_a_deletion_with_a_query_quota_of_zero(importer, tena
     tenant.commit(transaction)
     with pytest.raises(RuntimeError, match=rf"{cause}.*--restart"):
         importer.run_import(*arguments)
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="only a query can read an edge")
+def test_import_of_edges_is_resumed_beside_another_writer_without_queries(importer, tenant):
+    tenant.put_settings({"quotas": {"queries_per_second": 0}})
+    (importer.directory / "edges.jsonl").write_text('{"source": "a", "label": "cites", "target": "b"}')
+    importer.interrupt_import("edges.jsonl", "rows.jsonl")
+    tenant.commit(Transaction().upsert("other", {}))
+    importer.run_import("edges.jsonl", "rows.jsonl")

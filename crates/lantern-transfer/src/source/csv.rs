@@ -10,8 +10,8 @@ use lantern_api::{Fields, Schema};
 use serde_json::Value;
 
 use super::{
-    ChunkBuilder, ChunkSink, ColumnType, ColumnTypes, InputFile, LegacyReadings, Location, Record,
-    decode_utf8,
+    ChunkBuilder, ChunkSink, ColumnType, ColumnTypes, InputFile, LegacyReadings, Location,
+    PreviousValues, Record, decode_utf8,
     dialect::Dialect,
     inference::{TableInference, TypeChange},
     tokenizer::{Cell, Row},
@@ -257,15 +257,22 @@ fn parse_previous_values(
     cell_indexes: &HashMap<String, usize>,
     file_index: usize,
     row: &Row,
-) -> Vec<Vec<(String, Option<Value>)>> {
+) -> Vec<Vec<PreviousValues>> {
     let cells = Vec::from_iter(row.iterate_cells());
     let parse_value = |(name, column_type): &(String, ColumnType)| {
         let cell = cells.get(*cell_indexes.get(name)?).filter(|cell| !cell.bytes.is_empty())?;
         Some((name.clone(), column_type.parse_cell(name, str::from_utf8(cell.bytes).ok()?).ok()?))
     };
-    (type_changes.iter().rev())
-        .take_while(|change| change.location > (file_index, row.line))
-        .map(|change| Vec::from_iter(change.previous_types.iter().filter_map(parse_value)))
+    let parse_values = |TypeChange { location, previous_types }: &TypeChange| {
+        // Most columns with `NA` leave the type string in the first file, so that would multiply the lookups.
+        let types = previous_types.iter().filter(|(_, column_type)| {
+            *location > (file_index, row.line)
+                || (location.0 < file_index && *column_type != ColumnType::String)
+        });
+        Some(Vec::from_iter(types.filter_map(parse_value))).filter(|values| !values.is_empty())
+    };
+    (type_changes.chunk_by(|left, right| left.location.0 == right.location.0).rev())
+        .map(|changes| Vec::from_iter(changes.iter().rev().filter_map(parse_values)))
         .filter(|values| !values.is_empty())
         .collect()
 }

@@ -77,9 +77,12 @@ pub(crate) struct LegacyReadings {
     pub(crate) fields: Option<Fields>,
     /// Without `--column-type` and other files, if that may differ from the id fields.
     pub(crate) default_fields: Option<Fields>,
-    /// For each later row that has changed column types, from the last: the values before it.
-    previous_values: Vec<Vec<(String, Option<Value>)>>,
+    /// For each file, and each of its rows that has changed column types, from the last.
+    previous_values: Vec<Vec<PreviousValues>>,
 }
+
+/// The values of a record's cells before a change of their columns' types.
+type PreviousValues = Vec<(String, Option<Value>)>;
 
 impl LegacyReadings {
     /// Returns the id of each reading, in ascending order of preference.
@@ -88,17 +91,22 @@ impl LegacyReadings {
         converted_fields: &Fields,
         generate_id: impl Fn(&Fields) -> String,
     ) -> Vec<String> {
-        let mut fields = self.fields.map_or(Cow::Borrowed(converted_fields), Cow::Owned);
-        let mut ids = vec![generate_id(&fields)];
+        let fields = self.fields.as_ref().unwrap_or(converted_fields);
+        let mut ids = vec![generate_id(fields)];
         ids.extend(self.default_fields.as_ref().map(&generate_id));
-        for values in self.previous_values {
-            for (name, value) in values {
-                match value {
-                    Some(value) => fields.to_mut().insert(name, value),
-                    None => fields.to_mut().remove(&name),
-                };
+        // Either the input has grown at its end, or one file has.
+        let files = &self.previous_values[..];
+        for grown_files in [files].into_iter().chain(files.chunks(1).filter(|_| files.len() > 1)) {
+            let mut fields = Cow::Borrowed(fields);
+            for values in grown_files.iter().flatten() {
+                for (name, value) in values {
+                    match value {
+                        Some(value) => fields.to_mut().insert(name.clone(), value.clone()),
+                        None => fields.to_mut().remove(name),
+                    };
+                }
+                ids.push(generate_id(&fields));
             }
-            ids.push(generate_id(&fields));
         }
         ids.reverse();
         ids.dedup();
