@@ -617,3 +617,15 @@ the bodies of renamed tests were not read.
 | Five log tests, two clock tests | No end record; no `Date` header | The same assertions, for that case only |
 | `create_during_copy`, `damage_to_any_object…` and four tests of imports and replies | Other inputs or stored forms | As strict |
 | The surge, the overlapping backups | 40 and 8 seeds | Stricter |
+
+## Clocks, generated ids, held copies and quotas
+
+A model tester that wrote none of them read every change of an existing test from `453681e` to `fcd640f`. No test vanished or gained a skip. Six require less than before:
+
+| Test | No longer requires | Was it wrong? |
+|---|---|---|
+| `jump_of_either_local_clock_leaves_the_time_exact_with_a_peer` | An exact time on a single node whose clock jumps ahead | Yes: a corrected slow clock gives the same readings |
+| `wall_clock_that_is_wrong_from_the_start_is_corrected` | A correction without a peer. Its offset also doubled, and two other tests have the old one | Yes: a slow store gives the same readings |
+| `generated_ids_do_not_depend_on_the_schema_or_the_column_types` | The released ids of delimited files in an empty tenant | Yes: those ids depend on other records |
+| `held_copy_keeps_the_rows_that_the_live_tenant_has_lost`, `hold_stops_no_backup_of_an_undeleted_or_restored_tenant` | That a restore chooses between two copies. It must fail, and succeed with `--position` | The requirement changed: either choice can lose rows |
+| `test_settings_quotas_and_usage` | `RefusedError` for the storage quota | Yes, behind a proxy that resends |
