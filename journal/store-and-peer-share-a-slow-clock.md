@@ -8,4 +8,4 @@
 
 **Test.** `peer_confirms_the_store_only_if_no_other_contradicts_it`.
 
-**Cost.** With two wrong nodes, their records keep a range. If the store shares its wrong clock with the owner or with all peers, the readings equal those of one wrong node, so that stays undetected.
+**Cost.** With two wrong nodes, their records keep a range. A wrong clock that the store shares with the owner or with all peers has [its own entry](store-shares-a-wrong-clock.md).

@@ -238,10 +238,10 @@ impl Bucket {
         self.get_clock().map_or_else(|| self.0.runtime.get_unix_time(), StoreClock::get_store_time)
     }
 
-    /// Returns the Unix time that both the store's clock and the wall clock have reached. Only a
+    /// Returns the Unix time that the clocks of the store and of all nodes have reached. Only a
     /// deadline up to it has expired, so that one wrong clock erases nothing.
     pub fn get_expiry_cutoff(&self) -> Duration {
-        self.get_store_time().min(self.0.runtime.get_unix_time())
+        self.get_clock().map_or_else(|| self.0.runtime.get_unix_time(), StoreClock::get_min_time)
     }
 
     /// Returns the request counters.

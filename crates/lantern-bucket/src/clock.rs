@@ -1,9 +1,10 @@
 //! The present time, from the wall clock, the `Date` of the store's responses and the peers' clocks.
 //!
 //! Two clocks that differ cannot tell which is wrong, so the time is then a range. Timestamps and
-//! deadlines take its end, and nothing expires before both clocks have passed them.
+//! deadlines take its end, and nothing expires before all clocks have passed them. Nodes can share
+//! the store's wrong clock, so the store's time alone counts only if most nodes agree with it.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
@@ -33,10 +34,8 @@ struct ClockState {
     store_lag: Duration,
     /// Whether the store's time comes from a `Date`, instead of a wall time that agreed with one.
     is_estimated: bool,
-    /// The last time of a peer that agreed with the store's clock.
-    store_confirmation: Option<PeerSample>,
-    /// The monotonic time at which a peer last disagreed with the store's clock.
-    contradiction_time: Option<Duration>,
+    /// The last sample of each peer, by its node id.
+    peer_samples: BTreeMap<u64, PeerSample>,
     /// The first sample since which the clocks have differed by the same offset.
     skew_start: Option<ClockSample>,
     /// The first and the last sample of the last skew that a correction of the earlier clock ended.
@@ -56,6 +55,14 @@ struct ClockSample {
 struct PeerSample {
     wall_time: Duration,
     monotonic_time: Duration,
+    /// Whether the peer's clock agreed with the store's until it jumped.
+    has_jumped: bool,
+}
+
+impl PeerSample {
+    fn extrapolate_time(&self, monotonic_time: Duration) -> Duration {
+        self.wall_time + monotonic_time.saturating_sub(self.monotonic_time)
+    }
 }
 
 fn is_within_skew(left: Duration, right: Duration) -> bool {
@@ -77,37 +84,46 @@ impl StoreClock {
         Self { runtime, state: Mutex::default() }
     }
 
-    /// Returns a range that contains the Unix time if at most one clock is wrong. That is the wall
-    /// clock's time until a response has had a `Date`.
+    /// Returns a range that contains the Unix time if the store's clock or those of most nodes
+    /// are right. That is the wall clock's time until a response has had a `Date`.
     pub fn get_time_range(&self) -> RangeInclusive<Duration> {
         let state = self.state.lock();
         let sample = self.extrapolate_sample(state.last_sample);
-        let ClockSample { store_time, wall_time, monotonic_time } = sample;
-        // Nodes can share a wrong host or time source, so no peer confirms the wall clock.
-        let is_contradicted = state
-            .contradiction_time
-            .is_some_and(|time| monotonic_time <= time + MAX_PEER_SAMPLE_AGE);
-        let peer_time = state.store_confirmation.and_then(|peer| {
-            let age = monotonic_time.saturating_sub(peer.monotonic_time);
-            (age <= MAX_PEER_SAMPLE_AGE).then_some(peer.wall_time + age)
-        });
+        let ClockSample { store_time, wall_time, .. } = sample;
+        let peer_times = state.iterate_peer_times(sample);
+        let agreeing_times = peer_times.clone().filter(|time| is_within_skew(store_time, *time));
+        let agreeing_count = agreeing_times.clone().count();
+        let differing_count = peer_times.clone().count() - agreeing_count;
         let error = if state.is_estimated { DATE_RESOLUTION } else { Duration::ZERO };
         let (min_store_time, max_store_time) =
             (store_time.saturating_sub(error), store_time + error);
         // A jump ahead can be a correction after a pause, but a jump back from the store's time cannot.
         let has_wall_clock_jumped = wall_time < store_time && !state.is_estimated
             || wall_time > store_time + state.store_lag + MAX_SIGNATURE_SKEW;
-        if is_within_skew(store_time, wall_time) || has_wall_clock_jumped {
+        let is_skewed = !is_within_skew(store_time, wall_time) && !has_wall_clock_jumped;
+        // Of two nodes, one whose clock agreed with the store until it jumped is the wrong one.
+        let is_outvoted = differing_count == 0 && agreeing_count > usize::from(state.is_estimated);
+        let has_peer_jumped =
+            differing_count == 1 && state.peer_samples.values().any(|peer| peer.has_jumped);
+        if !is_skewed && (differing_count <= agreeing_count || has_peer_jumped) {
             store_time..=store_time
-        } else if let Some(time) = peer_time
-            && is_within_skew(store_time, time)
-            && !is_contradicted
-        {
+        } else if let Some(time) = agreeing_times.max().filter(|_| is_outvoted) {
             let time = time.clamp(min_store_time, max_store_time);
             time..=time
         } else {
-            min_store_time.min(wall_time)..=max_store_time.max(wall_time)
+            // Nodes can share a wrong host or time source, so they never outvote the store.
+            let times = peer_times.chain(is_skewed.then_some(wall_time));
+            times.clone().fold(min_store_time, Ord::min)..=times.fold(max_store_time, Ord::max)
         }
+    }
+
+    /// Returns the earliest time of the store's clock, the wall clock and the peers' clocks.
+    pub fn get_min_time(&self) -> Duration {
+        let state = self.state.lock();
+        let sample = self.extrapolate_sample(state.last_sample);
+        let min_time = sample.get_min_time();
+        let peer_times = state.iterate_peer_times(sample);
+        peer_times.filter(|time| !is_within_skew(*time, min_time)).fold(min_time, Ord::min)
     }
 
     /// Returns the estimate of the store's Unix time.
@@ -152,19 +168,23 @@ impl StoreClock {
         state.record_sample(sample);
     }
 
-    /// Records the `wall_time` in a peer's reply that has just arrived.
-    pub fn record_peer_time(&self, wall_time: Duration, round_trip_time: Duration) {
+    /// Records the `wall_time` in a reply of the node `peer_id` that has just arrived.
+    pub fn record_peer_time(&self, peer_id: u64, wall_time: Duration, round_trip_time: Duration) {
         if round_trip_time > MAX_ROUND_TRIP_TIME {
             return;
         }
         let mut state = self.state.lock();
-        let sample = self.extrapolate_sample(state.last_sample);
-        let peer = PeerSample { wall_time, monotonic_time: sample.monotonic_time };
-        if is_within_skew(wall_time, sample.store_time) {
-            state.store_confirmation = Some(peer);
-        } else {
-            state.contradiction_time = Some(sample.monotonic_time);
-        }
+        let ClockSample { store_time, monotonic_time, .. } =
+            self.extrapolate_sample(state.last_sample);
+        let samples = &mut state.peer_samples;
+        samples.retain(|_, peer| monotonic_time <= peer.monotonic_time + MAX_PEER_SAMPLE_AGE);
+        let has_jumped = !is_within_skew(wall_time, store_time)
+            && samples.get(&peer_id).is_some_and(|last| {
+                let time = last.extrapolate_time(monotonic_time);
+                last.has_jumped
+                    || is_within_skew(time, store_time) && !is_within_skew(time, wall_time)
+            });
+        samples.insert(peer_id, PeerSample { wall_time, monotonic_time, has_jumped });
     }
 
     fn extrapolate_sample(&self, last_sample: Option<ClockSample>) -> ClockSample {
@@ -182,6 +202,18 @@ impl StoreClock {
 }
 
 impl ClockState {
+    /// Yields the time at `sample` of each peer whose requests the store would accept, once a
+    /// response has had a `Date`.
+    fn iterate_peer_times(&self, sample: ClockSample) -> impl Iterator<Item = Duration> + Clone {
+        let accepted_times = sample.store_time.saturating_sub(MAX_SIGNATURE_SKEW)
+            ..=sample.store_time + self.store_lag + MAX_SIGNATURE_SKEW;
+        self.peer_samples.values().filter_map(move |peer| {
+            let age = sample.monotonic_time.saturating_sub(peer.monotonic_time);
+            let is_valid = self.last_sample.is_some() && age <= MAX_PEER_SAMPLE_AGE;
+            Some(peer.wall_time + age).filter(|time| is_valid && accepted_times.contains(time))
+        })
+    }
+
     fn record_sample(&mut self, sample: ClockSample) {
         self.last_sample = Some(sample);
         let is_skewed = !is_within_skew(sample.store_time, sample.wall_time);

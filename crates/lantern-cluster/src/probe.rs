@@ -174,7 +174,11 @@ impl Cluster {
                     && let Some(time_ms) = body.first_chunk().copied().map(u64::from_le_bytes)
                 {
                     let round_trip_time = self.0.runtime.now().saturating_sub(start_time);
-                    clock.record_peer_time(Duration::from_millis(time_ms), round_trip_time);
+                    clock.record_peer_time(
+                        peer.id.0,
+                        Duration::from_millis(time_ms),
+                        round_trip_time,
+                    );
                 }
                 return Some(reply.map(|(reply, _)| reply));
             }

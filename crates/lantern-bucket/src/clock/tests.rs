@@ -17,6 +17,13 @@ async fn receive_response(clock: &StoreClock, store: &Runtime, offset: Duration)
     clock.record_date(date, Duration::from_millis(50));
 }
 
+/// Records replies of two peers that have the time of `store`.
+fn record_agreeing_majority(clock: &StoreClock, store: &Runtime) {
+    for peer_id in [1, 2] {
+        clock.record_peer_time(peer_id, store.get_unix_time(), Duration::ZERO);
+    }
+}
+
 /// Returns the offsets of the range of `clock` from the time of `store`, rounded to 10 s.
 fn measure_range(clock: &StoreClock, store: &Runtime) -> [i64; 2] {
     let (range, now) = (clock.get_time_range(), store.get_unix_time().as_secs_f64());
@@ -33,12 +40,12 @@ async fn jump_of_either_local_clock_leaves_the_time_exact_with_a_peer() {
     for jump_clock in jumps {
         let (process, clock, store) = create_clock();
         receive_response(&clock, &store, Duration::ZERO).await;
-        clock.record_peer_time(store.get_unix_time(), Duration::ZERO);
+        clock.record_peer_time(1, store.get_unix_time(), Duration::ZERO);
         jump_clock(&process, store.get_unix_time());
         for _ in 0..20 {
             assert_eq!(clock.get_time_range(), store.get_unix_time()..=store.get_unix_time());
             receive_response(&clock, &store, Duration::ZERO).await;
-            clock.record_peer_time(store.get_unix_time(), Duration::ZERO);
+            clock.record_peer_time(1, store.get_unix_time(), Duration::ZERO);
         }
     }
 }
@@ -69,7 +76,7 @@ async fn range_contains_the_true_time_at_every_phase_of_the_date() {
         tokio::time::sleep(Duration::from_millis(phase_ms)).await;
         receive_response(&clock, &store, Duration::ZERO).await;
         assert!(clock.get_time_range().contains(&store.get_unix_time()), "{phase_ms} ms");
-        clock.record_peer_time(store.get_unix_time(), Duration::ZERO);
+        record_agreeing_majority(&clock, &store);
         assert_eq!(clock.get_time_range(), store.get_unix_time()..=store.get_unix_time());
     }
 }
@@ -96,7 +103,7 @@ async fn wall_clock_that_is_wrong_from_the_start_is_corrected() {
     assert_eq!(measure_range(&clock, &store), [0, 1200]);
     for _ in 0..20 {
         receive_response(&clock, &store, Duration::ZERO).await;
-        clock.record_peer_time(store.get_unix_time(), Duration::ZERO);
+        record_agreeing_majority(&clock, &store);
         // This response is too slow to confirm the wall clock.
         clock.record_date(store.get_unix_time(), 2 * OFFSET);
         for time in <[Duration; 2]>::from(clock.get_time_range().into_inner()) {
@@ -142,11 +149,11 @@ async fn peer_confirms_the_store_only_if_no_other_contradicts_it() {
     let (process, clock, store) = create_clock();
     process.set_unix_time(store.get_unix_time() + OFFSET);
     receive_response(&clock, &store, Duration::ZERO).await;
-    clock.record_peer_time(store.get_unix_time() + OFFSET, Duration::ZERO);
-    clock.record_peer_time(store.get_unix_time(), Duration::ZERO);
+    clock.record_peer_time(3, store.get_unix_time() + OFFSET, Duration::ZERO);
+    record_agreeing_majority(&clock, &store);
     assert_eq!(measure_range(&clock, &store), [0, 600]);
     tokio::time::sleep(MAX_PEER_SAMPLE_AGE + DATE_RESOLUTION).await;
-    clock.record_peer_time(store.get_unix_time(), Duration::ZERO);
+    record_agreeing_majority(&clock, &store);
     assert_eq!(measure_range(&clock, &store), [0, 0]);
 }
 
@@ -158,4 +165,25 @@ async fn responses_narrow_the_estimate_of_a_skewed_node() {
         receive_response(&clock, &store, Duration::ZERO).await;
     }
     assert!(clock.get_store_time().abs_diff(store.get_unix_time()) <= Duration::from_millis(150));
+}
+
+#[tokio::test(start_paused = true)]
+async fn differing_peers_widen_the_range_unless_most_nodes_agree_with_the_store() {
+    for (offsets_seconds, expected_range, expected_lag_seconds) in [
+        (&[600][..], [0, 600], 0),
+        (&[-600], [-600, 0], 600),
+        (&[-600, 0], [0, 0], 600),
+        (&[-600, 0, 600], [-600, 600], 600),
+        (&[-1200, 1200], [0, 0], 0),
+    ] {
+        let (_, clock, store) = create_clock();
+        receive_response(&clock, &store, Duration::ZERO).await;
+        let now = store.get_unix_time();
+        for (peer_id, &offset_seconds) in (0..).zip(offsets_seconds) {
+            let seconds = now.as_secs().saturating_add_signed(offset_seconds);
+            clock.record_peer_time(peer_id, Duration::from_secs(seconds), Duration::ZERO);
+        }
+        assert_eq!(measure_range(&clock, &store), expected_range);
+        assert_eq!((now - clock.get_min_time()).as_secs(), expected_lag_seconds);
+    }
 }

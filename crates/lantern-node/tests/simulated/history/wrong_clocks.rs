@@ -17,7 +17,12 @@ enum WrongClock {
     Store,
     Owner,
     AllNodes,
+    StoreAndOwner,
+    StoreAndPeers,
 }
+
+/// The node count, the wrong clock, and whether that is ahead.
+type ClockFault = (usize, WrongClock, bool);
 
 struct Scenario {
     tenant: TestTenant,
@@ -41,6 +46,11 @@ impl Scenario {
             WrongClock::Store => vec![store],
             WrongClock::Owner => vec![get_process(owner.unwrap())],
             WrongClock::AllNodes => (0..node_count).map(get_process).collect(),
+            WrongClock::StoreAndOwner => vec![store, get_process(owner.unwrap())],
+            WrongClock::StoreAndPeers => {
+                let peers = (0..node_count).filter(|index| Some(*index) != owner);
+                peers.map(get_process).chain([store]).collect()
+            }
         };
         let now = true_runtime.get_unix_time();
         for process in &processes {
@@ -67,15 +77,31 @@ impl Scenario {
     }
 }
 
-fn list_faults() -> impl Iterator<Item = (usize, WrongClock, bool)> {
+fn list_faults() -> impl Iterator<Item = ClockFault> {
     use WrongClock::*;
     let clocks = [(1, Store), (1, Owner), (2, Store), (2, Owner), (3, Owner), (2, AllNodes)];
     clocks.into_iter().flat_map(|(count, clock)| [(count, clock, false), (count, clock, true)])
 }
 
+/// The store shares its wrong clock with at most half of the nodes.
+fn list_shared_faults() -> impl Iterator<Item = ClockFault> {
+    use WrongClock::*;
+    let clocks = [(2, StoreAndOwner), (3, StoreAndOwner), (2, StoreAndPeers)];
+    clocks.into_iter().flat_map(|(count, clock)| [(count, clock, false), (count, clock, true)])
+}
+
 #[tokio::test(start_paused = true)]
 async fn time_is_exact_or_refused_with_one_wrong_clock() {
-    for fault @ (node_count, clock, is_ahead) in list_faults() {
+    assert_times_are_exact_or_refused(list_faults()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_is_exact_or_refused_if_the_store_shares_its_wrong_clock() {
+    assert_times_are_exact_or_refused(list_shared_faults()).await;
+}
+
+async fn assert_times_are_exact_or_refused(faults: impl Iterator<Item = ClockFault>) {
+    for fault @ (node_count, clock, is_ahead) in faults {
         let scenario = Scenario::start(node_count, clock, is_ahead).await;
         let (tenant, mut states) = (&scenario.tenant, Vec::new());
         tenant.call_operation(PutSettings, json!({"retention_seconds": 86_400})).await;
@@ -109,7 +135,41 @@ async fn time_is_exact_or_refused_with_one_wrong_clock() {
 
 #[tokio::test(start_paused = true)]
 async fn wrong_clock_expires_nothing_early_and_delays_expiry_at_most_by_its_offset() {
-    for fault @ (node_count, clock, is_ahead) in list_faults() {
+    assert_expiry_is_on_time(list_faults()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_clock_that_the_store_shares_expires_nothing_early() {
+    assert_expiry_is_on_time(list_shared_faults()).await;
+}
+
+/// Returns whether a past state is readable after the clocks of the store and the owner have been ahead.
+pub(super) async fn is_history_kept_after_shared_jump(node_count: usize) -> bool {
+    let scenario = Scenario::start(node_count, WrongClock::Store, false).await;
+    let (cluster, name) = (&scenario.tenant.cluster, scenario.tenant.name);
+    let set_offset = async |offset| {
+        let owner = cluster.send_request(0, name, Checkpoint, &json!({})).await.unwrap().owner;
+        let time = scenario.true_runtime.get_unix_time() + offset;
+        scenario.processes[0].set_unix_time(time);
+        cluster.get_node(owner.unwrap()).process.set_unix_time(time);
+        sleep_seconds(20).await;
+    };
+    set_offset(Duration::ZERO).await;
+    let position = scenario.tenant.upsert_two_rows().await;
+    // The restore adds a root.
+    scenario.tenant.restore_position(position + 1).await;
+    set_offset(OFFSET).await;
+    set_offset(Duration::ZERO).await;
+    scenario.tenant.list_ids(json!({"at_position": position})).await == json!(["a"])
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_survives_a_fast_clock_that_the_store_shares_with_the_owner() {
+    assert!(is_history_kept_after_shared_jump(2).await);
+}
+
+async fn assert_expiry_is_on_time(faults: impl Iterator<Item = ClockFault>) {
+    for fault @ (node_count, clock, is_ahead) in faults {
         let scenario = Scenario::start(node_count, clock, is_ahead).await;
         let tenant = &scenario.tenant;
         let [pinned, deleted] = ["pinned", "deleted"].map(|name| tenant.with_name(name));
@@ -163,4 +223,14 @@ async fn time_near_the_reuse_of_a_name_is_ambiguous_and_names_a_position() {
             json!(["old"])
         );
     }
+}
+
+/// Returns whether a time selects a later commit while the store and all peers of the owner are behind.
+pub(super) async fn is_later_commit_selected_with_slow_peers(node_count: usize) -> bool {
+    let scenario = Scenario::start(node_count, WrongClock::StoreAndPeers, false).await;
+    scenario.tenant.upsert_row("a", "text").await;
+    let time = scenario.record_time().await;
+    scenario.tenant.upsert_row("b", "text").await;
+    scenario.correct_clocks_and_restart().await;
+    scenario.tenant.list_ids(json!({"at_time": time})).await == json!(["a", "b"])
 }
