@@ -1,4 +1,4 @@
-# An owner of an earlier release forgets pin calls (open)
+# An owner of an earlier release forgets pin calls (partly open)
 
 **Found by** a model tester of the [fix for forgotten pin calls](forgotten-pin-keys.md). After 1,100 keyed calls and one call on an owner of `4e462dd`, a late copy of the first removed a later pin.
 
@@ -6,7 +6,11 @@
 
 **Partial fix.** The lookup no longer does. The tester's script passes with 1,400 calls, of which the first is then a request id.
 
-**Open.** The calls that are only in the list are lost. Making each a request id at once during an upgrade would [move the position](pin-records-move-the-position.md) in ordinary use, and an old owner
-that receives the copy would still run it.
+**Second fix.** Before write version 4, each keyed removal of a reusable id also becomes a request id, which every release keeps. Its copy then gets `request_expired`.
+Test: `pin_call_does_not_run_again_after_an_owner_of_an_earlier_release`.
 
-**Test.** `pin_call_does_not_run_again_after_an_owner_of_an_earlier_release` is an expected failure.
+**Cost.** Such a removal takes a log record and [a position](pin-records-move-the-position.md) during an upgrade. Creations were left out, since each would give the next pin its own position and run;
+their copy only keeps a position until its TTL ends.
+
+**Open.** No fix is possible for a call or a copy that `f51facf` executes. That build neither stores nor checks the key, so the bucket is the same whether or not the call has run.
+Expected failure: `pin_call_that_an_earlier_release_has_executed_does_not_run_again`.

@@ -1,11 +1,12 @@
 //! Promises of the history that do not hold. Each test is expected to fail at its last assertion.
 
-use lantern_api::{RequestConditions, TenantOperation::*};
+use lantern_api::TenantOperation::*;
 use lantern_log::{format::decode_manifest, get_manifest_key};
 use serde_json::json;
 
 use super::{
     TestTenant,
+    old_pin_owners::count_pins_after_late_removal,
     reused_names::OLD_ID,
     wrong_clocks::{is_history_kept_after_shared_jump, is_later_commit_selected_with_slow_peers},
 };
@@ -52,33 +53,6 @@ async fn history_of_write_version_3_survives_a_slow_store_clock() {
     assert_eq!(ids, json!(["a"]), "known issue: a record of write version 3 has the store's time");
 }
 
-/// Build `f51facf` drops the list of pin calls, and `4e462dd` shortens it.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an old owner forgets pin calls")]
-async fn pin_call_does_not_run_again_after_an_owner_of_an_earlier_release() {
-    let count_pins = async |has_old_owner| {
-        let mut tenant = TestTenant::start_at_version(2).await;
-        tenant.call_operation(PutSchema, json!({})).await;
-        let send_removal = async |tenant: &TestTenant| {
-            let conditions =
-                RequestConditions { idempotency_key: Some("key".into()), ..Default::default() };
-            let (removal, body) = (DeletePin { id: "nightly".into() }, json!({}));
-            let reply =
-                tenant.cluster.send_conditional_request(0, tenant.name, removal, &body, conditions);
-            assert!(reply.await.unwrap().status < 300);
-        };
-        send_removal(&tenant).await;
-        tenant.call_operation(CreatePin { id: "nightly".into() }, json!({})).await;
-        if has_old_owner {
-            tenant.restart_without_trailer(2).await;
-        }
-        send_removal(&tenant).await;
-        tenant.call_operation(ListSnapshots, json!({})).await["snapshots"].as_array().unwrap().len()
-    };
-    assert_eq!(count_pins(false).await, 1);
-    assert_eq!(count_pins(true).await, 1, "known issue: an old owner forgets pin calls");
-}
-
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: all clocks are ahead")]
 async fn history_survives_a_fast_clock_that_the_store_shares_with_all_nodes() {
@@ -111,4 +85,12 @@ async fn time_after_a_purge_on_a_fast_clock_has_not_expired() {
     assert_eq!(list_ids(0).await, json!(["a"]));
     let ids = list_ids(300).await;
     assert_ne!(ids, "snapshot_expired", "known issue: the first root has the time of a fast clock");
+}
+
+/// Build `f51facf` ignores the key of a call that it executes.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an old owner records no pin call")]
+async fn pin_call_that_an_earlier_release_has_executed_does_not_run_again() {
+    let pin_count = count_pins_after_late_removal(None).await;
+    assert_eq!(pin_count, 1, "known issue: an old owner records no pin call");
 }

@@ -18,6 +18,7 @@ mod known_issues_leftovers;
 mod late_blobs;
 mod leaks;
 mod long_requests;
+mod old_pin_owners;
 mod present_times;
 mod purged_pins;
 mod refused_deletions;
