@@ -11,7 +11,8 @@ reviewer found two losses in it, by reading; neither was run:
 - A backup, also an earlier release's, that has read a manifest before the covering checkpoint finds that tenant's last batches gone. No missing slot or trim reveals that, so it can exit 0 without them.
 - One bad GET of a needed batch is written back for good.
 
-Deleting the covered segments instead was examined, and not built. A missing slot after the damaged tenant's last batch is corruption for that tenant, so it could no longer be repaired without a new record
+**Second failed attempt.** The collector deleted the slots after the damaged tenant's last batch. That erased the value of the test, but after the damaged byte was put back, the tenant still got `corruption` instead of its three rows.
+A missing slot may have held one of its batches, so a repair would need a new record
 of the deleted slots, which earlier releases' backups would not know. Under load, most segments also have a batch of that tenant, and would stay.
 
 So segments stay immutable. Repairing or deleting the damaged tenant frees the stream.

@@ -9,4 +9,6 @@
 **Undone attempt.** Every excess record [became a request id](forgotten-pin-keys.md), and the horizon stayed a day behind. That passed the test, but ordinary pins then
 [moved the tenant's position](pin-records-move-the-position.md), which was worse. Taking the time from a node would need a change of all three SDKs, and help no released client.
 
+No bounded list can be exact. To accept every new id and refuse every ended one, a node must store all ids that have ended within the largest lag, and the only unbounded store that backups and earlier releases keep is that of the request ids.
+
 **Tests.** `single_use_pin_is_not_recreated_after_its_record_has_expired`. `client_with_a_slow_clock_can_create_a_single_use_pin` is an expected failure.

@@ -9,4 +9,7 @@
 **Test.** `time_is_exact_after_a_clock_jump_at_write_version_3`.
 
 **Open.** In that period a slow store clock still expires a history early, and makes a time select a later state. A single timestamp is wrong for one of two faults with the same readings.
+A second attempt took the later clock at write version 3. The test below then passed, and `time_is_exact_after_a_clock_jump_at_write_version_3` got one of three rows. In both tests the node has the same
+readings when it commits, and after a crash its record is all that remains. Keeping every such history 15 minutes longer would stop only the early expiry, and would delay each erasure with right clocks too.
+
 Expected failure: `history_of_write_version_3_survives_a_slow_store_clock`.
