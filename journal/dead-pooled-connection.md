@@ -16,3 +16,13 @@ commit of an overloaded cluster. A second attempt beside the first would avoid t
 No timer can fix both this and [the cancelled upload](separate-clients-on-a-slow-uplink.md). In both, a client sees the same: its request has left, no reply comes, and probes are answered.
 One needs a second attempt within seconds, and the other needs none for as long as the link takes. Telling them apart needs a sign of progress from the node that holds the request, which
 the API does not have. That was not attempted.
+
+## Two failed trials of a second attempt
+
+In blocking Python, a second attempt started beside the first after 3 s. Both variants passed the expected failure, but made commits fail on a slow link
+without any fault, so neither was kept. Each figure is from one run.
+
+| Second attempt | Concurrent commits | Failed without it | Failed with it |
+|---|---|---|---|
+| Always | 40 of 100 kB from one process, at 2 Mbit/s | 0, 0, 0 | 40, 39, 40 |
+| Only with at most 16 KiB in flight in the process | 20 of 15 kB from 20 processes, at 160 kbit/s | 0, 0, 0 | 20, 20, 20 |
