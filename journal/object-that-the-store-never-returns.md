@@ -16,3 +16,6 @@ reader of fragments, but the search for the stream's end reads pack headers too.
 **Still open** for all other objects. Their content has no substitute, and S3 can throttle one key for as long, so calling it `corruption` would be a false report that invites a purge.
 An end record is evidence, which an error must not replace. `verify` and the nodes' errors name the key, and the runbook says how to turn it into ordinary damage.
 `tenants_are_listed_while_the_store_never_returns_a_manifest` is an expected failure.
+
+No exact list exists in that case. A live tenant and one that has just been deleted can differ only in that manifest, so listing the name is wrong for one, and omitting it for the other.
+A damaged manifest is listed because the damage is a fact, which its requests report; a 503 may be throttling. A reply field for undecided names would be ignored by existing clients, which would take the list for complete.

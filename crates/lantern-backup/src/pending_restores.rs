@@ -59,12 +59,22 @@ impl CheckedJson for StoredRestores {
 }
 
 impl StoredRestores {
-    /// Adds `restores` in place of the earlier entries and the holds of their names.
+    /// Adds `restores` in place of the earlier entries and the holds of their names. Whatever keeps
+    /// the copy of such a name stays, unless the new entry guards that copy.
     pub fn insert_restores(&mut self, restores: &[PendingRestore]) {
-        let is_replaced = |name: &TenantName| restores.iter().any(|new| new.name == *name);
-        self.restores.retain(|old| !is_replaced(&old.name));
+        for new in restores {
+            let (name, is_guarded) = (&new.name, new.guards_copy(&new.name));
+            self.restores.retain(|old| {
+                old.name != *name
+                    || (old.guards_copy(name)
+                        && !is_guarded
+                        && old.command_hash != new.command_hash)
+            });
+            if is_guarded {
+                self.holds.iter_mut().for_each(|hold| _ = hold.tenants.remove(name));
+            }
+        }
         self.restores.extend_from_slice(restores);
-        self.holds.iter_mut().for_each(|hold| hold.tenants.retain(|name| !is_replaced(name)));
     }
 }
 

@@ -112,7 +112,10 @@ pub async fn restore_database(
         );
         return Err(error.context(name.clone()));
     }
-    let command_hash = format_hash(&(&database_id, &generation, &selected_names, new_name))?;
+    let mut command_hash = format_hash(&(&database_id, &generation, &selected_names, new_name))?;
+    if let Some(position) = selected_position {
+        command_hash = format_hash(&(command_hash, position))?;
+    }
     let content_hash = format_hash(&(&command_hash, &manifests.0))?;
     let names = if tenants.is_empty() { manifests.list_names() } else { selected_names };
     ensure!(!names.is_empty(), "the backup has no tenants");
@@ -193,7 +196,9 @@ pub async fn restore_database(
         });
         new_positions = held_positions.clone();
         new_positions.retain(|name, position| !list_held_positions(name).contains(position));
-        let mut old_restores = stored.restores.clone();
+        // Only the last entry of a name can have restored it.
+        let last_restores = BTreeMap::from_iter(stored.restores.iter().map(|old| (&old.name, old)));
+        let mut old_restores = Vec::from_iter(last_restores.into_values().cloned());
         // Once the backup has later commits of a restored tenant, the same command asks for another state.
         old_restores.retain(|old| {
             (newest_positions.get(&old.source_name))
@@ -375,6 +380,7 @@ pub async fn restore_database(
         }));
         let update = target.update_pending_restores(|stored| {
             stored.finish_hold(&hold, &restored_names, &failed_names, new_name.is_none());
+            stored.restores.retain(|old| finished.iter().all(|new| new.name != old.name));
             if failed_names.is_empty() {
                 stored.restores.retain(|old| old.command_hash != command_hash);
             } else {

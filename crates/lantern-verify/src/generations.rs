@@ -6,7 +6,10 @@ use lantern_backup::{
     CATALOG_KEY, Generation, RECORD_KEY, decode_catalog, decode_generations, is_record_lost,
 };
 use lantern_bucket::BucketError;
-use lantern_cluster::{DATABASE_ID_KEY, read_database_id, refuse_incomplete_restore};
+use lantern_cluster::{
+    ClusterError, DATABASE_ID_KEY, MEMBER_LIST_KEY, read_database_id, refuse_incomplete_restore,
+    refuse_leftover_objects,
+};
 use lantern_log::{format::decode_manifest, get_manifest_key};
 
 use crate::{CONCURRENCY, PRIORITY, Verifier, report::Finding, tenant::check_checkpoint};
@@ -41,6 +44,12 @@ impl Verifier<'_> {
             if read_object(RECORD_KEY).await?.is_some() && read_object(CATALOG_KEY).await?.is_none()
             {
                 return Ok(Some(Finding::new_missing(CATALOG_KEY.into())));
+            }
+            if let Err(error) = refuse_leftover_objects(self.bucket).await {
+                return match error {
+                    ClusterError::Bucket(error) => Err(error),
+                    error => Ok(Some(Finding::new_invalid(MEMBER_LIST_KEY, error))),
+                };
             }
             let id = read_database_id(self.bucket).await?.unwrap_or_default();
             let error = refuse_incomplete_restore(&id).err();

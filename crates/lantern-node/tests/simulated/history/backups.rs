@@ -7,6 +7,7 @@ mod held_copies;
 mod holds;
 mod identity;
 mod indexing;
+mod known_issues_catalog;
 mod known_issues_generations;
 mod known_issues_holds;
 mod newer_formats;

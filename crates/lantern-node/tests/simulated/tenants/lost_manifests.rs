@@ -161,3 +161,11 @@ async fn unused_name_is_not_found_while_listings_never_end() {
     let status = cluster.call_operation(0, "second", Describe).await.status;
     assert_eq!(status, 404, "known issue: a lookup needs a listing");
 }
+
+#[tokio::test(start_paused = true)]
+async fn verify_reports_tenants_without_a_database() {
+    let cluster = write_database(&["lab"]).await;
+    cluster.store.delete_many(&cluster.store.inspect_keys("cluster/")).await.unwrap();
+    let report = verify_tenants(&cluster, &[]).await;
+    assert_eq!(Vec::from_iter(report.damaged_objects.keys()), ["cluster/members"]);
+}

@@ -222,3 +222,44 @@ async fn refused_new_name_advises_no_purge_for_a_damaged_copy() {
     let message = tenant.restore_backup_with(&backup, &options).await.unwrap_err();
     assert!(message.contains("do not delete") && !message.contains("purge"), "{message}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn failed_restore_of_another_tenant_into_the_name_keeps_its_copy() {
+    for is_step_3_killed in [false, true] {
+        let (tenant, backup) = create_backup(0).await;
+        tenant.create_with_row("other", "b").await;
+        tenant.write_backup(&backup).await.unwrap();
+        let (options, progress) = (create_options(None, None), ProgressBar::hidden());
+        tenant.hold_copy(&backup, &options).await;
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        if is_step_3_killed {
+            let [target, _] = tenant.open_databases(&backup);
+            let source = tenant.open_with_fault(&backup, ReadFault::delay_prefix("runs/", 15));
+            let restore = restore_database(&source, &target, &options, &progress);
+            timeout(Duration::from_secs(5), restore).await.unwrap_err();
+        }
+        backup.overwrite_object(&backup.inspect_keys("runs/other/")[0], None);
+        let tenants = vec!["other".parse().unwrap()];
+        let other_options = RestoreOptions { tenants, ..create_options(Some("tenant"), None) };
+        tenant.restore_backup_with(&backup, &other_options).await.unwrap_err();
+        assert!(tenant.write_backup(&backup).await.unwrap_err().contains("the backup keeps it"));
+        tenant.restore_backup_with(&backup, &other_options).await.unwrap();
+        tenant.write_backup(&backup).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn killed_restore_of_one_copy_does_not_count_for_another() {
+    let (tenant, backup) = create_replaced_held_copy().await;
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    let (mut options, progress) =
+        (select_held_copy(&tenant, &backup, None).await, ProgressBar::hidden());
+    let fault = ReadFault::DelayWrites("cluster/restores", Duration::from_secs(8));
+    let ([_, source], target) =
+        (tenant.open_databases(&backup), tenant.open_with_fault(&tenant.cluster.store, fault));
+    let restore = restore_database(&source, &target, &options, &progress);
+    timeout(Duration::from_secs(23), restore).await.unwrap_err();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+    options.position = Some(Position(4));
+    tenant.hold_copy(&backup, &options).await;
+}

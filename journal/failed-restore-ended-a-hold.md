@@ -1,0 +1,9 @@
+# A failed restore of another state ended the hold
+
+**Found by** the model that fixed the other bugs of holds, by reading. After step 1 and the purge of `lab`, `--tenant other --as lab` failed, and the next backup erased the held copy.
+
+**Cause.** Each new entry replaced the holds and entries of its name, although one with `--as` or `--at` does not guard that name's copy.
+
+**Fix.** Only an entry that guards the copy replaces them. Otherwise the earlier entry stays until a restore of the name has succeeded, and the hold until a replacement has, or until it expires.
+
+**Test.** `failed_restore_of_another_tenant_into_the_name_keeps_its_copy` failed before the fix.
