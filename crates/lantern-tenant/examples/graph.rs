@@ -4,6 +4,8 @@
 //!
 //! It runs on one thread with a simulated clock and bucket, reports CPU time, and checks each answer.
 
+#![recursion_limit = "256"]
+
 #[allow(dead_code)]
 #[path = "../tests/engine/support.rs"]
 mod support;

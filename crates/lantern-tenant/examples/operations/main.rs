@@ -5,6 +5,8 @@
 //! It runs on one thread with a simulated clock and bucket. Warm figures are CPU time, so a busy
 //! machine hardly affects them; cold figures are simulated time at the `standard` latencies.
 
+#![recursion_limit = "256"]
+
 mod heap;
 mod workload;
 
