@@ -36,7 +36,6 @@ struct CursorSnapshot {
 
 struct CursorSnapshots {
     snapshots: BTreeMap<ViewKey, CursorSnapshot>,
-    ledger: MemoryLedger,
     reservation: Reservation,
 }
 
@@ -54,11 +53,11 @@ impl CursorSnapshots {
         loop {
             self.update_charge();
             let Some((key, last_use_time)) = self.find_oldest() else { return removed_views };
-            // Only the ledger evicts a tenant's last cursor, or those of a tenant with a small share.
-            let exceeds_memory = self.ledger.get_bytes(MemoryUse::Cursor)
-                > options.max_cursor_memory_bytes
-                && self.reservation.get_bytes() > options.max_cursor_memory_bytes / 64
-                && self.snapshots.len() > 1;
+            // Only the ledger evicts a tenant's last cursor, or any for the memory of other tenants.
+            // Two memtables of any size fit, so that a checkpoint between two pages ends no cursor.
+            let max_bytes = options.max_cursor_memory_bytes;
+            let exceeds_memory =
+                self.snapshots.len() > 1 && self.sum_bytes(max_bytes / 5 * 2) > max_bytes;
             if now.saturating_sub(last_use_time) <= options.cursor_retention
                 && self.snapshots.len() <= options.max_cursor_snapshot_count
                 && !exceeds_memory
@@ -70,13 +69,18 @@ impl CursorSnapshots {
     }
 
     fn update_charge(&mut self) {
+        self.reservation.set_bytes(self.sum_bytes(u64::MAX));
+    }
+
+    /// Returns the memory of the snapshots, with at most `max_memtable_bytes` for each memtable.
+    fn sum_bytes(&self, max_memtable_bytes: u64) -> u64 {
         let snapshots: Vec<&CursorSnapshot> = self.snapshots.values().collect();
         let groups =
             snapshots.chunk_by(|left, right| left.checkpoint_position == right.checkpoint_position);
         let memtable_bytes = groups
             .filter_map(|group| group.iter().map(|snapshot| snapshot.usage.memtable_bytes).max());
         let mark_bytes = snapshots.iter().map(|snapshot| snapshot.usage.mark_bytes);
-        self.reservation.set_bytes(memtable_bytes.chain(mark_bytes).sum());
+        memtable_bytes.map(|bytes| bytes.min(max_memtable_bytes)).chain(mark_bytes).sum()
     }
 }
 
@@ -123,9 +127,8 @@ pub(crate) struct Cursors {
 
 impl Cursors {
     pub fn new(scope: Arc<TenantScope>) -> Arc<Self> {
-        let ledger = scope.get_context().ledger.clone();
-        let reservation = open_reservation(&ledger, MemoryUse::Cursor);
-        let state = Mutex::new(CursorSnapshots { snapshots: BTreeMap::new(), ledger, reservation });
+        let reservation = open_reservation(&scope.get_context().ledger, MemoryUse::Cursor);
+        let state = Mutex::new(CursorSnapshots { snapshots: BTreeMap::new(), reservation });
         let expiry_job = Job::new("CursorExpiry", &scope);
         let cursors = Arc::new(Self { expiry_job, scope: scope.clone(), state });
         let mut tenants = scope.get_context().cursors.0.lock();

@@ -53,8 +53,8 @@ pub struct TenantOptions {
     pub slow_query_threshold: Duration,
     /// How long the snapshot of a cursor is kept after its last use.
     pub cursor_retention: Duration,
-    /// The memory that cursors of all tenants may keep alive. Beyond it, a tenant's least recently
-    /// used cursors expire early.
+    /// The memory of one tenant's cursors beyond which the least recently used expire early. A
+    /// full ledger evicts cursors until those of all tenants together have this much.
     pub max_cursor_memory_bytes: u64,
     /// The number of positions that one tenant keeps for cursors.
     pub max_cursor_snapshot_count: usize,

@@ -1,6 +1,7 @@
 //! Consistency modes, cursors and pinned snapshots.
 
 use lantern_api::*;
+use lantern_scheduler::{MemoryUse, TenantKey};
 use lantern_tenant::{TenantError, TenantOptions};
 use serde_json::{Value, json};
 
@@ -123,6 +124,41 @@ async fn cursors_beyond_the_memory_limit_expire_oldest_first() {
     let error = get_api_error(read_page(&owner, cursors[0].as_deref()).await);
     assert_eq!(error.code, ErrorCode::SnapshotExpired);
     assert!(read_page(&owner, cursors[8].as_deref()).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn cursor_memory_of_other_tenants_expires_no_cursor() {
+    let options = TenantOptions { max_cursor_memory_bytes: 1_000_000, ..Default::default() };
+    let owner = Owner::create_with(options).await;
+    let account = owner.context.get_ledger().open_account(TenantKey::NODE, MemoryUse::Cursor);
+    let _other_cursors = account.record_bytes(2_000_000);
+    let mut cursors = Vec::new();
+    for revision in 0..4 {
+        owner.write_rows(30, revision).await;
+        cursors.push(read_page(&owner, None).await.unwrap().next_cursor.unwrap());
+        owner.tenant.checkpoint().await.unwrap();
+    }
+    for cursor in cursors {
+        read_page(&owner, Some(&cursor)).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cursors_on_two_memtables_above_the_memory_limit_stay_valid() {
+    let options = TenantOptions { max_cursor_memory_bytes: 150_000, ..Default::default() };
+    let owner = Owner::create_with(options).await;
+    let mut cursors = Vec::new();
+    for revision in 0..4 {
+        if revision == 2 {
+            owner.tenant.checkpoint().await.unwrap();
+        }
+        owner.write_rows(200, revision).await;
+        cursors.push(read_page(&owner, None).await.unwrap().next_cursor.unwrap());
+        assert!(owner.context.get_metrics().cursor_bytes > 150_000);
+    }
+    for cursor in cursors {
+        read_page(&owner, Some(&cursor)).await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]
