@@ -27,6 +27,8 @@ pub const MIN_OBSERVED_ROW_COUNT: usize = 40;
 /// The expected count of unscanned lists with a row of the result, for each scanned list with one.
 /// Offsets have heavier tails than a normal distribution, so this is far below the allowed 0.05.
 const MAX_MISSED_LIST_SHARE: f64 = 0.002;
+/// A list without an allowed row has no offset. After such a list, the scan goes on until this many have one.
+const MIN_FILTERED_SAMPLE_COUNT: usize = 2 * MIN_LIST_COUNT;
 /// The share of the nearest rows that may come from the later half when the scan stops. The lists
 /// that were not scanned then hold a smaller share still.
 const MAX_LATE_SHARE: f64 = 0.06;
@@ -147,6 +149,9 @@ impl ProbePlan {
     ) -> bool {
         let keys = self.min_keys.iter().enumerate().filter(|(_, key)| key.is_finite());
         let offsets = Vec::from_iter(keys.map(|(rank, key)| key - ranking.get_centroid_key(rank)));
+        if offsets.len() < MIN_FILTERED_SAMPLE_COUNT && self.seen_counts.contains(&0) {
+            return true;
+        }
         let (Some(last_row), [_, _, ..]) = (result.last(), &offsets[..]) else { return false };
         let sample_count = offsets.len() as f64;
         let mean = offsets.iter().sum::<f64>() / sample_count;

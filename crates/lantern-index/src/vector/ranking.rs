@@ -55,6 +55,7 @@ pub struct ListRanking<'a> {
     costs: Vec<f32>,
     query_squared_norm: f32,
     queue: BinaryHeap<Reverse<u64>>,
+    max_boundary_fraction: f32,
 }
 
 impl<'a> ListRanking<'a> {
@@ -121,7 +122,14 @@ impl<'a> ListRanking<'a> {
             costs: Vec::new(),
             query_squared_norm: compute_dot(vector, vector),
             queue: keys.into(),
+            max_boundary_fraction: MAX_BOUNDARY_FRACTION,
         }
+    }
+
+    /// Makes [`Self::is_list_too_far`] lose no row. [`MAX_BOUNDARY_FRACTION`] assumes rows on the
+    /// query's side of each boundary, which a filter or a deletion can exclude.
+    pub fn use_exact_boundaries(&mut self) {
+        self.max_boundary_fraction = 1.0;
     }
 
     /// Returns the indexes of the lists that have been ranked, the most promising first.
@@ -208,6 +216,6 @@ impl<'a> ListRanking<'a> {
         let step = self.query.steps[0];
         let boundary_distance =
             (self.costs[rank] - self.costs[0]) / (2.0 * (centroid_distance + step)) - step;
-        is_too_far((boundary_distance.max(0.0) / MAX_BOUNDARY_FRACTION).powi(2))
+        is_too_far((boundary_distance.max(0.0) / self.max_boundary_fraction).powi(2))
     }
 }

@@ -161,7 +161,10 @@ impl<'a> RunScan<'a> {
         needs_full_scan: bool,
     ) -> Self {
         let query = RunQuery::new(index.get_quantizer(), query);
-        let ranking = ListRanking::new(&query);
+        let mut ranking = ListRanking::new(&query);
+        if allowed_count < index.get_vector_count() {
+            ranking.use_exact_boundaries();
+        }
         let plan = ProbePlan::new(index.get_quantizer().get_list_count(), allowed_count);
         let part_index = part_index as u32;
         Self {

@@ -89,6 +89,11 @@ impl VectorIndex {
         Ok(!max_norm.is_some_and(|norm| self.quantizer.is_typical_norm(norm.0)))
     }
 
+    /// Returns the number of rows with a vector, dead ones included.
+    pub fn get_vector_count(&self) -> usize {
+        self.values.get_vector_count()
+    }
+
     /// Counts the `rows` that have a vector.
     pub fn count_rows(&self, rows: &FixedBitSet) -> usize {
         lantern_index::vector::count_common_rows(self.values.get_rows(), rows)

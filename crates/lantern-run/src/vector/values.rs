@@ -46,6 +46,10 @@ impl ValueDirectory {
         &self.rows
     }
 
+    pub fn get_vector_count(&self) -> usize {
+        self.ranks.last().map_or(0, |&count| count as usize)
+    }
+
     pub fn get_row_count(&self) -> usize {
         self.rows.len()
     }

@@ -260,3 +260,22 @@ async fn recall_holds_for_outliers_of_large_norm_under_dot() {
     let recall = measure_recall(&create_compacted_owner("dot", &vectors).await, &centers).await;
     assert!(recall >= 0.95, "recall is {recall}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn recall_holds_among_near_duplicates_under_a_filter_that_empties_lists() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let centers = sample_centers(random, 1200, 8);
+    let row_centers = centers.iter().flat_map(|center| [center; 50]);
+    let vectors = row_centers.map(|center| sample_vector(random, center, 0.001));
+    let (allowed, excluded): (Vec<_>, Vec<_>) = vectors.partition(|vector| vector[0] > 0.5);
+    let owner = create_vector_owner(8, "cosine").await;
+    write_vectors(&owner, "a", &allowed).await;
+    write_vectors(&owner, "b", &excluded).await;
+    owner.tenant.compact().await.unwrap();
+    let queries = Vec::from_iter(centers.into_iter().filter(|center| center[0] < 0.0).take(200));
+    // A missed list loses a whole result, which the mean of all queries would hide.
+    for queries in queries.chunks(10) {
+        let recall = measure_filtered_recall(&owner, queries, json!({"$id": {"$lt": "b"}})).await;
+        assert!(recall >= 0.95, "recall is {recall}");
+    }
+}
