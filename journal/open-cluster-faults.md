@@ -14,7 +14,22 @@ The test allows 660 reads in 10 s for 120 tenants. A trace of the 21 s outage ha
 | The member list, trims and end records | 130 |
 
 **Tried.** [Without header prefetches](takeover-downloads-whole-indexes.md), and with whole small runs for commits while reads are throttled, the outage is 17 to 20 s. Even the reads that cannot be avoided are about 470, so a fix must remove nearly all
-others: the second read of each manifest, the probes, and the reads of queries and collections. That was not attempted.
+others: the second read of each manifest, the probes, and the reads of queries and collections.
+
+**Tried next: commits before all other reads.** The store throttles every priority alike, so one read of a seal was retried for about 8 s while others succeeded. Each variant ran on seeds 1 to 4:
+
+| While reads are throttled | Slowest commit |
+|---|---|
+| No change | 18.9 to 21.0 s |
+| The log's reads back off for at most 80 ms | 18.0 to 20.3 s |
+| That, and all other reads for at least 160 ms | 16.4 to 20.1 s |
+| Warming and collection wait up to 10 s | 15.1 to 16.2 s |
+| That, and the log's short backoff | 13.8 to 16.7 s |
+| Both, and every query is refused | 12.0 to 15.4 s |
+| All three, without optional probes, and with lower thresholds | 14.9 to 18.4 s |
+
+None meets the bound, so none was kept: they would refuse warm queries, and delay the warming that ends an overload. In one trace, the seals alone read about 260 slot headers,
+most of which guard against [a lost segment](lost-objects-end-a-stream.md).
 
 Commits that are refused for lagging checkpoints after such a restart have no test. Nine simulated workloads with 30 to 120 tenants were tried. Those above 10 s
 were so without queries too.

@@ -13,3 +13,20 @@ A model tester of the core tried the caveats of the manual and this journal on b
 | Dropped fields are unbounded | 7,765 drops of 500-byte names made a manifest of 3.9 MB; the node stayed within its memory limit |
 | A field's first prefix query is slow | With 200,000 rows it timed out once, as the manual says |
 | A subtraction overflows; commits fail on a saturated link in the benchmark | Not tried |
+
+## The remaining leads
+
+A model developer went through the leads for which the first testers had no time. The runs used real processes of build `fcd640f`.
+
+| Lead | Result |
+|---|---|
+| A hybrid side of weight 0 underflows under a boost | Confirmed: its rows without the boost's field came in the order of their ids. With a weight of 0.001 they kept their ranks |
+| One 403 on a manifest write stops the node's other tenants | A neighbour's 60 commits all succeeded, the slowest in 1.4 s (one run) |
+| A node keeps its tenants while 90% of its requests are throttled | It stayed ready. No commit failed, and the longest gaps were 4.2, 6.4 and 6.8 s in three runs of a minute |
+| A 404 that echoes a name with `NoSuchKey` reads as absent | By reading, no longer: only the error code is compared |
+| A superseded pin write runs again | By reading, no longer: a change that has sent a manifest write fails with an unknown outcome |
+| The estimate of the link counts failed uploads, and never falls | True by reading, and not run. The tail may then reach 256 MiB, which takes 21 s at 100 Mbit/s |
+| Distributed MinIO, its limit on versions, and server-side encryption | Not tried |
+
+The manual's other caveats were read, not run. Those on the takeover bound are the README's stalls, apart from a node whose transfers hang only above 128 KiB, which was not tried.
+The loss of the last unsealed segments cannot be repaired without a second copy, and a late request without the conditional headers cannot be told from a new one.

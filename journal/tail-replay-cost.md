@@ -23,7 +23,8 @@ replay, but the first filter needs them all the same.
 **Still open.** One commit may overwrite 10,000 scattered rows, which is 164 MB in pages of 16 KiB, or 13 s at 100 Mbit/s. A failure before its checkpoint ends
 still breaks the bound, and so does one under a steady load of that kind. Refusing later commits would not help, and refusing that one would lower a documented limit.
 `takeover_right_after_a_burst_of_scattered_overwrites_meets_the_bound` is expected to fail. Reading only the needed pages, instead of whole small objects, left it at 26 s.
-A filter that is evaluated before the dead marks are known would avoid the lookups; that was not attempted.
+A filter that is evaluated before the dead marks are known would avoid the lookups; that was not attempted, because a mistake in it would patch the wrong rows.
+Neither an earlier checkpoint nor backpressure can pass the test, whose owner fails at the acknowledgement of that single commit.
 
 **Cost.** A tenant with over 25 MB of keys checkpoints after about 400 scattered overwrites, and one with over 16 million rows after about 400 writes of
 any ids, because its filters alone exceed the bound. Small effects start a checkpoint after 262,144 of them.

@@ -25,4 +25,16 @@ In the first, tests and resent segments fill the link for 15 s, and at 80% load 
 **A failed attempt.** The age of a pending upload was reduced by a multiple of the last large upload's latency, at most 2 s, so that a link which is merely slow starts no test and
 counts no stall. With factors of 1, 2 and 4, there were 17, 13 and 11 failing seeds instead of 2. So the tests are not the only cause.
 
+**More attempts.** In one trace the tests still added 0.9 MB to 4.1 MB of segments. In both traced failures, segments had grown from about 40 kB to over 100 kB, became overdue, and were resent beside tests of their size.
+
+| Variant | Seeds with a failed commit | With a takeover above 10 s |
+|---|---|---|
+| No change | 1 of 400 | 1 |
+| After a test, none for twice its duration | 1 of 120 | 1 |
+| The same, for four times its duration | 3 of 120 | 1 |
+| On a congested link, a resend waits for the transfer time at 8 kB/s, up to 9 s | 0 of 200 | 0 |
+| That, and no test for twice its duration | 5 of 200 | 1 |
+
+The later resend was not kept. Its result cannot be told from chance, and an unanswered PUT also counts as congestion, so it could delay the resend of a lost segment by 9 s on a fast link.
+
 **Cost.** A lost test of 128 KiB is repeated after 4 s. A slow segment can wait for two reads of the end record instead of one.
