@@ -25,7 +25,7 @@ A model developer went through the leads for which the first testers had no time
 | A node keeps its tenants while 90% of its requests are throttled | It stayed ready. No commit failed, and the longest gaps were 4.2, 6.4 and 6.8 s in three runs of a minute |
 | A 404 that echoes a name with `NoSuchKey` reads as absent | By reading, no longer: only the error code is compared |
 | A superseded pin write runs again | By reading, no longer: a change that has sent a manifest write fails with an unknown outcome |
-| The estimate of the link counts failed uploads, and never falls | True by reading, and not run. The tail may then reach 256 MiB, which takes 21 s at 100 Mbit/s |
+| The estimate of the link counts failed uploads, and never falls | [Confirmed](failed-uploads-raised-the-tail-bound.md) in a simulated cluster |
 | Distributed MinIO, its limit on versions, and server-side encryption | Not tried |
 
 The manual's other caveats were read, not run. Those on the takeover bound are the README's stalls, apart from a node whose transfers hang only above 128 KiB, which was not tried.

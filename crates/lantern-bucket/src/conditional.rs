@@ -232,7 +232,9 @@ impl Bucket {
         let result = self.send(RequestKind::Put, request).await;
         let error = result.as_ref().err().map(|error| error.kind);
         if matches!(error, None | Some(ErrorKind::PreconditionFailed | ErrorKind::Conflict)) {
-            self.0.monitor.lock().uploads.record_success(size);
+            let mut monitor = self.0.monitor.lock();
+            monitor.metrics.completed_upload_bytes += size;
+            monitor.uploads.record_success(size);
         }
         result
     }

@@ -59,6 +59,8 @@ pub struct BucketMetrics {
     pub uploaded_bytes: u64,
     /// The share of `uploaded_bytes` that the attempts in `hedge_count` sent.
     pub hedged_upload_bytes: u64,
+    /// The share of `uploaded_bytes` that the store answered with a success, a 409 or a 412.
+    pub completed_upload_bytes: u64,
     pub downloaded_bytes: u64,
 }
 

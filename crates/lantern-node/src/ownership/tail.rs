@@ -46,7 +46,7 @@ pub(super) struct BandwidthEstimate {
 }
 
 impl BandwidthEstimate {
-    /// `uploaded_bytes` counts an upload at its start, so a short sample would overstate the rate.
+    /// `uploaded_bytes` counts an upload at its end, so a short sample would overstate the rate.
     fn record_total(&mut self, uploaded_bytes: u64, now: Duration) {
         let duration = now.saturating_sub(self.sample_time);
         if duration >= 2 * MAX_DOWNLOAD_TIME {
@@ -114,7 +114,8 @@ impl Ownership {
     /// One gets the whole tail if that has few tenants, or if it is this node after a restart.
     fn compute_max_uncovered_bytes(&self, bandwidth: &mut BandwidthEstimate) -> u64 {
         let NodeContext { options, runtime, cache, .. } = &*self.context;
-        bandwidth.record_total(cache.get_bucket().get_metrics().uploaded_bytes, runtime.now());
+        let uploaded_bytes = cache.get_bucket().get_metrics().completed_upload_bytes;
+        bandwidth.record_total(uploaded_bytes, runtime.now());
         let bytes_per_second = bandwidth.bytes_per_second.max(options.min_link_bytes_per_second);
         options.max_tail_bytes.min((bytes_per_second * MAX_DOWNLOAD_TIME.as_secs_f64()) as u64)
     }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::harness::{TestCluster, create_options, sleep_seconds};
 
 pub const MAX_OUTAGE: Duration = Duration::from_secs(10);
-const LINK_BYTES_PER_SECOND: f64 = 500e3;
+pub const LINK_BYTES_PER_SECOND: f64 = 500e3;
 
 pub struct SlowLinkCluster {
     pub cluster: TestCluster,

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use lantern_api::TenantOperation::Compact;
+use futures::future::join_all;
+use lantern_api::TenantOperation::{Checkpoint, Commit, Compact};
+use lantern_bucket::FaultProfile;
 use lantern_threshold::{Shrinking, ShrunkThresholds};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::harness::sleep_seconds;
-use crate::slow_link::{MAX_OUTAGE, SlowLinkCluster, create_blind_write, create_reading_write};
+use crate::slow_link::{
+    LINK_BYTES_PER_SECOND, MAX_OUTAGE, SlowLinkCluster, create_blind_write, create_reading_write,
+};
 
 /// Returns a tenant whose key table takes 24 s to download, and upserts of scattered rows of it.
 pub async fn create_large_key_table() -> (SlowLinkCluster, Vec<Value>) {
@@ -63,6 +67,33 @@ async fn tail_is_short_enough_for_a_restart_of_all_nodes() {
     let start_time = tokio::time::Instant::now();
     fixture.cluster.start_nodes(0..6).await;
     let outage = start_time.elapsed() + fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_uploads_do_not_raise_the_tail_bound() {
+    let fixture = SlowLinkCluster::start(1, 0).await;
+    fixture.limit_links(1).await;
+    let (cluster, profile) = (&fixture.cluster, FaultProfile::STANDARD);
+    // Like a refused connection, each attempt fails without a transfer time.
+    cluster.store.set_profile(FaultProfile { cut_upload_probability: 1.0, ..profile });
+    let send_commit = async |index: u32| {
+        let upsert = json!({"op": "upsert", "id": "row", "fields": {"note": "x".repeat(300_000)}});
+        let commit = json!({"request_id": index.to_string(), "operations": [upsert]});
+        cluster.send_request(0, &fixture.tenants[0], Commit, &commit).await
+    };
+    let end_outage = async {
+        sleep_seconds(10).await;
+        let link_bytes_per_second = LINK_BYTES_PER_SECOND;
+        cluster.store.set_profile(FaultProfile { link_bytes_per_second, ..profile });
+    };
+    tokio::join!(biased; join_all((0..6).map(send_commit)), end_outage);
+    fixture.call_each_tenant(Checkpoint, json!({})).await;
+    cluster.start_nodes(1..3).await;
+    sleep_seconds(30).await;
+    overwrite_row(&fixture, 6_800_000).await;
+    cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_reading_write()).await;
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
 
