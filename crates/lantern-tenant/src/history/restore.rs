@@ -14,6 +14,7 @@ use lantern_api::{
 use lantern_bucket::Priority;
 use lantern_log::Manifest;
 use lantern_run::{Destination, RequestKey, RequestRecord};
+use lantern_scheduler::{Class, WorkContext};
 use lantern_snapshot::{Change, PartKind, PartStatistics, Snapshot, encode_empty_state};
 use lantern_threshold::Threshold;
 use tokio_util::sync::DropGuard;
@@ -296,14 +297,16 @@ impl Engine {
     pub async fn release_restored(&self, restore: PreparedRestore) -> Result<Result<Position>> {
         let (_checkpoint, old_state, tail) = Box::pin(self.close_log_for_restore()).await?;
         let (last_position, has_tail) = (self.log.get_last_position(), tail.is_some());
-        let plan = Box::pin(restore.build_state(
+        let build = Box::pin(restore.build_state(
             &self.scope,
             old_state.clone(),
             tail,
             last_position,
             false,
-        ))
-        .await;
+        ));
+        // Commits wait for these reads, so they must not be widened to whole runs like a query's.
+        let plan =
+            WorkContext::new(Class::Commit, self.scope.get_tenant_key()).attach_to(build).await;
         let (mut state, position, result) = match verify_corruption(&self.log, plan).await {
             Ok(RestorePlan::Pending(state)) => {
                 (state, last_position.next(), Ok(last_position.next()))
