@@ -15,7 +15,7 @@ use lantern_run::RunStore;
 use lantern_runtime::{Pool, Runtime};
 use lantern_scheduler::{CpuScheduler, MemoryLedger, MemoryUse};
 use lantern_snapshot::{Snapshot, list_state_objects};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::{
     TenantOptions,
@@ -66,6 +66,8 @@ pub struct TenantContext {
     pub(crate) long_merge_permits: Arc<Semaphore>,
     /// One for each of those merges that may run only to add an index.
     pub(crate) indexing_permits: Arc<Semaphore>,
+    /// It has a receiver for each tenant whose deferred records are being downloaded.
+    pub(crate) tail_downloads: watch::Sender<()>,
     /// The replays that [`Self::wait_for_replay_memory`] has admitted within the budget.
     pub(crate) admitted_replay_count: Arc<AtomicU64>,
     flush_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
@@ -105,6 +107,7 @@ impl TenantContext {
             short_merge_permits: Arc::new(Semaphore::new(core_count)),
             long_merge_permits: Arc::new(Semaphore::new(core_count.div_ceil(2))),
             indexing_permits: Arc::new(Semaphore::new(core_count.div_ceil(4))),
+            tail_downloads: watch::Sender::default(),
             admitted_replay_count: Arc::default(),
             flush_requests,
             write_version_source: Arc::new(|| 0),

@@ -13,6 +13,9 @@ use crate::{policy::RunSize, scope::TenantScope, view::View};
 /// The speed of one merge on a busy node.
 const MERGE_BYTES_PER_SECOND: f64 = 50e6;
 
+/// A merge starts at most this much later because of tails, whose downloads commits wait for.
+const TAIL_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(20);
+
 #[derive(Clone, Copy)]
 pub(crate) struct MergeSize {
     output_bytes: u64,
@@ -88,6 +91,8 @@ impl PendingMerges {
 
 impl PendingMerge {
     pub async fn acquire_permit(&self) -> SemaphorePermit<'_> {
+        let downloads = &self.scope.get_context().tail_downloads;
+        let _ = tokio::time::timeout(TAIL_DOWNLOAD_TIMEOUT, downloads.closed()).await;
         self.size.get_permits(&self.scope).acquire().await.expect("the semaphore is never closed")
     }
 }

@@ -123,9 +123,11 @@ impl Recovery {
             let (head, log, view) =
                 (engine.head.clone(), engine.log.clone(), engine.replica.get_view());
             let context = engine.scope.get_context().clone();
+            let tail_download = context.tail_downloads.subscribe();
             let replay = engine.scope.spawn_task(Class::Log, async move {
                 let insert_records = async {
                     let records = deferred.wait_for_download(&log).await?;
+                    drop(tail_download);
                     context.wait_for_replay_memory().await;
                     head.lock_state().insert_deferred_records(&records)?;
                     Result::<_>::Ok(records)

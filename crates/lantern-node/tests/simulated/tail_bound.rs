@@ -143,3 +143,26 @@ async fn blind_write_passes_retained_blobs_with_large_patches() {
     let outage = fixture.measure_outage(create_blind_write()).await;
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn merges_of_a_successor_follow_the_download_of_the_tail() {
+    let mut fixture = SlowLinkCluster::start(1, 0).await;
+    let options = &mut fixture.cluster.options;
+    // The owner leaves its merges undone, and a tail of 1.5 times the bound.
+    let max_merge_count = std::mem::take(&mut options.tenant.max_merge_count);
+    options.tenant.max_inline_merge_bytes = 0;
+    options.min_link_bytes_per_second *= 25.0;
+    fixture.limit_links(1).await;
+    for _ in 0..8 {
+        fixture.write_tail(1_000_000).await;
+        fixture.call_each_tenant(Checkpoint, json!({})).await;
+    }
+    fixture.cluster.options.tenant.max_merge_count = max_merge_count;
+    fixture.cluster.start_nodes([1]).await;
+    overwrite_row(&fixture, 2_200_000).await;
+    fixture.cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
+    sleep_seconds(90).await;
+    assert!(fixture.cluster.get_metrics(1).tenant.merge_count > 0);
+}
