@@ -24,3 +24,4 @@ It was dropped: commits still failed, and an eighth of the rate is nearly the sa
 archive and request ids would about halve the final upload. That was not tried, and the replaced state [now needs its runs](rollback-depends-on-unread-history.md).
 
 At a third of the link's rate, the log, the runs and the archives together fill the link, so no number of checkpoints can shrink the backlog. Only delaying or refusing commits can.
+A [later fix](drain-under-steady-writes.md) does that for clients that wait for their replies.

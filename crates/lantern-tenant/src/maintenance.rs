@@ -8,7 +8,10 @@ mod indexing;
 mod release;
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -54,6 +57,8 @@ pub(crate) struct Maintenance {
     pending_merges: PendingMerges,
     /// Held during a compaction. It has the position and the end time of the last one.
     last_compaction: tokio::sync::Mutex<(Position, Duration)>,
+    /// The number of preparations of a release that are delaying commits.
+    throttle_count: AtomicUsize,
 }
 
 impl Maintenance {
@@ -77,6 +82,7 @@ impl Maintenance {
             merge_gate: Arc::default(),
             pending_merges: PendingMerges::default(),
             last_compaction: Default::default(),
+            throttle_count: AtomicUsize::new(0),
         })
     }
 

@@ -437,6 +437,16 @@ impl Tenant {
         self.engine.maintenance.prepare_release().await
     }
 
+    /// Like [`Self::prepare_release`], for a release that cannot be cancelled. It may delay commits.
+    pub async fn prepare_release_with_throttling(&self) -> Result<()> {
+        self.engine.maintenance.prepare_release_with_throttling().await
+    }
+
+    /// Returns how long the caller must wait before it starts a commit.
+    pub fn get_commit_delay(&self) -> Option<Duration> {
+        self.engine.maintenance.get_commit_delay()
+    }
+
     /// Closes admission, checkpoints and gives the tenant up. This epoch is never served again,
     /// whatever the result.
     pub async fn release(&self) -> Result<()> {

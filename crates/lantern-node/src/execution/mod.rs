@@ -150,6 +150,9 @@ impl Executor {
         request: &NodeRequest,
     ) -> Result<Bytes, TenantError> {
         let (admission, tenant) = (&self.admission, &open.tenant);
+        if let Some(delay) = tenant.get_commit_delay() {
+            tokio::time::sleep(delay).boxed().await;
+        }
         admission.check_log_space(tenant)?;
         let (commit, _reservation) =
             match admission.admit_body(tenant, Class::Commit, &request.body)? {

@@ -85,7 +85,7 @@ impl Placement {
                 target = None;
             }
             // The release reports an error. After `DRAIN_TIMEOUT`, the tenant is left to a takeover.
-            let _ = open.tenant.prepare_release().await;
+            let _ = open.tenant.prepare_release_with_throttling().await;
             self.move_tenant(open, target).await;
         };
         let drains: Vec<_> = self.ownership.list_open().into_iter().map(&drain_tenant).collect();

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lantern_api::TenantOperation::*;
+use lantern_bucket::FaultProfile;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::slow_link::{SlowLinkCluster, create_blind_write};
 
@@ -79,4 +80,61 @@ pub async fn restore_under_steady_writes() -> (Duration, usize) {
 async fn restore_under_steady_writes_ends_within_a_minute() {
     let (duration, failure_count) = restore_under_steady_writes().await;
     assert!(duration < Duration::from_secs(60), "{duration:?}, {failure_count} failed commits");
+}
+
+/// On the fixture's own link, the uploads of a checkpoint exceed their timeout and are repeated.
+const STEADY_LINK_BYTES_PER_SECOND: f64 = 2.5e6;
+
+async fn start_steady_write_cluster() -> SlowLinkCluster {
+    let link_bytes_per_second = STEADY_LINK_BYTES_PER_SECOND;
+    let mut fixture = SlowLinkCluster::start(1, 3600).await;
+    fixture.cluster.options.min_link_bytes_per_second = link_bytes_per_second;
+    fixture.limit_links(3).await;
+    let profile = FaultProfile { link_bytes_per_second, ..FaultProfile::STANDARD };
+    fixture.cluster.store.set_profile(profile);
+    fixture
+}
+
+/// Writes through node 1 on 8 connections at 36% of the link's rate for 40 s, and runs `action` after
+/// 15 s. Fails if a commit fails or takes 5 s.
+async fn run_under_steady_writes(fixture: &SlowLinkCluster, action: impl Future<Output = ()>) {
+    let (start_time, interval) = (Instant::now(), Duration::from_millis(50));
+    let row_bytes = (0.36 * STEADY_LINK_BYTES_PER_SECOND * interval.as_secs_f64()) as usize;
+    let connections = join_all((0..8).map(async |connection_index| {
+        for index in (connection_index..800).step_by(8) {
+            sleep_until(start_time + interval * index).await;
+            let fields = json!({"note": fixture.create_random_text(row_bytes)});
+            let upsert = json!({"op": "upsert", "id": index.to_string(), "fields": fields});
+            let commit = json!({"request_id": index.to_string(), "operations": [upsert]});
+            let send_time = Instant::now();
+            let reply = fixture.cluster.send_request(1, "tenant0", Commit, &commit).await.unwrap();
+            let latency = send_time.elapsed();
+            assert!(reply.status == 200 && latency.as_secs() < 5, "{latency:?}: {reply:?}");
+        }
+    }));
+    let delayed_action = async {
+        sleep(Duration::from_secs(15)).await;
+        action.await;
+    };
+    tokio::join!(connections, delayed_action);
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_under_steady_writes_moves_the_tenant() {
+    let fixture = start_steady_write_cluster().await;
+    let node = fixture.cluster.get_node(0).node;
+    run_under_steady_writes(&fixture, fixture.cluster.drain_and_stop_node(0)).await;
+    assert_eq!(node.get_metrics().moves_total, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_under_steady_writes_of_eight_connections_fails_no_commit() {
+    let fixture = start_steady_write_cluster().await;
+    let position = fixture.call_each_tenant(Describe, json!({})).await["position"].take();
+    let restore = async {
+        let request = json!({"request_id": "restore", "position": position});
+        let reply = fixture.cluster.send_request(0, "tenant0", Restore, &request).await.unwrap();
+        assert_eq!(reply.status, 200, "{reply:?}");
+    };
+    run_under_steady_writes(&fixture, restore).await;
 }

@@ -69,7 +69,7 @@ impl Engine {
         let merges = try_join_all(builds).await?;
         restore.source = source.clone().replace_parts(objects, &merges)?;
         // The release reports an error.
-        let preparation = self.maintenance.prepare_release();
+        let preparation = self.maintenance.prepare_release_with_throttling();
         let _ = tokio::time::timeout(RELEASE_PREPARATION_TIMEOUT, preparation).await;
         Ok(())
     }
