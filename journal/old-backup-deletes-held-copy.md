@@ -2,11 +2,15 @@
 
 **Found by** a model tester of backups, by reading. That build's `backup` ignores holds, and accepted any backup that this build had not continued at write version 4.
 
-**Fix.** `backup.json` has its [checksum](old-verify-calls-record-damaged.md), which that build refuses, also while the source has a hold. Step 1 adds it before it advises the purge. If it cannot write to the backup,
-it asks for a run of this build instead. A successful restore or the first run after the hold removes it.
+**Fix.** While the source has a hold, `backup.json` has the field `has_holds`, which that build refuses. Step 1 adds it before it advises the purge. If it cannot write to a backup that the build still accepts,
+it asks for a run of this build instead. A successful restore or the first run after the hold removes the field.
 
-**Cost.** Until then, that build's runs fail for all tenants. The write also fails a concurrent run with `--keep`.
+The first fix used the [suffix of the id](old-verify-calls-record-damaged.md). A model tester of that fix then passed the `--adopt` that the old error offers, which erased the copy.
+`adoption_by_version_3_is_refused_during_a_hold` covers that, unless step 1 has only read access.
+
+**Cost.** During the hold, that build's runs fail for all tenants, and its `verify` calls the record damaged: `record_is_not_damaged_for_version_3_during_a_hold` is an expected failure.
+No record avoids both, since that `verify` and `--adopt` accept the same ones.
 
 **Limit.** A run of that build that has already read the record goes on, and `f51facf` never reads it. Step 3 then reports that the copy is missing.
 
-**Test.** `backup_of_version_3_is_refused_during_a_hold` failed before the fix.
+**Test.** `backup_of_version_3_is_refused_during_a_hold` failed before the fix. On real processes, that build erased the copy before the fix, and was refused after it.

@@ -270,7 +270,7 @@ impl Backup<'_> {
     }
 
     async fn is_newest_run(&self) -> Result<bool> {
-        Ok(self.target.read_record().await?.1.as_ref() == Some(&self.record_etag))
+        Ok(self.target.read_record().await?.0.has_same_run(&self.record))
     }
 
     async fn verify_source_id(&self) -> Result<()> {

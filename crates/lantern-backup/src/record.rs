@@ -50,6 +50,10 @@ pub(crate) struct BackupRecord {
     /// it. Build `4e462dd` would delete such a generation, and refuses a record with this field.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub retained_ranges: BTreeMap<u64, u64>,
+    /// Whether the source has a hold or an unfinished restore. Build `4e462dd` would ignore those,
+    /// and refuses a record with this field even with `--adopt`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_holds: bool,
     /// Stored at the end of `database_id`, if there is one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     checksum: Option<u64>,
@@ -131,7 +135,9 @@ impl BackupRecord {
         if !replaces_backup && !record.is_adopting() {
             record.database_id = database_id.clone();
         }
-        record.checksum = source.requires_record_checksum().await?.then_some(0);
+        let has_checksum = source.read_write_version().await? >= Some(CHECKSUM_WRITE_VERSION);
+        record.checksum = has_checksum.then_some(0);
+        record.has_holds = source.has_holds().await?;
         record.nonce = target.runtime.random_u64();
         record.start_time_ms = target.get_unix_time_ms();
         let retention_ms = match options.retention {
@@ -187,6 +193,10 @@ impl BackupRecord {
         Ok((record, etag))
     }
 
+    pub fn has_same_run(&self, other: &Self) -> bool {
+        (self.nonce, self.start_time_ms) == (other.nonce, other.start_time_ms)
+    }
+
     pub fn is_adopting(&self) -> bool {
         self.database_id.as_ref().is_some_and(|id| id.starts_with(ADOPTION_PREFIX))
     }
@@ -210,7 +220,11 @@ impl BackupRecord {
             return Ok(());
         }
         self.database_id = self.get_source_id().map(str::to_owned);
-        target.write_record(&self, Some(etag)).await.map(drop)
+        // A restore may have changed `has_holds`.
+        let (current, current_etag) = target.read_record().await?;
+        let current_etag = current_etag.filter(|_| current.has_same_run(&self));
+        self.has_holds = current.has_holds;
+        target.write_record(&self, current_etag.as_ref().or(Some(etag))).await.map(drop)
     }
 
     /// Returns this record without the expired generations, except last copies and those with a hold.
@@ -298,35 +312,31 @@ impl Database {
         Ok((record, Some(object.etag)))
     }
 
-    /// Returns whether build `4e462dd`, which ignores holds, must not write this database's backups.
-    async fn requires_record_checksum(&self) -> Result<bool> {
-        Ok(self.read_write_version().await? >= Some(CHECKSUM_WRITE_VERSION)
-            || (self.read_undamaged_restores().await?)
-                .is_none_or(|stored| !stored.holds.is_empty() || !stored.restores.is_empty()))
+    async fn has_holds(&self) -> Result<bool> {
+        let stored = self.read_undamaged_restores().await?;
+        Ok(stored.is_none_or(|stored| !stored.holds.is_empty() || !stored.restores.is_empty()))
     }
 
-    /// Adds or removes the checksum of the record, if this is a backup of `source` and that
-    /// requires the given `has_checksum`. A change fails a concurrent run.
-    pub(crate) async fn update_record_checksum(
-        &self,
-        source: &Database,
-        has_checksum: bool,
-    ) -> Result<()> {
+    /// Stores `has_holds` in the record, if this is a backup of `source` and that has the same value.
+    /// The record stays that of the same run.
+    pub(crate) async fn update_hold_flag(&self, source: &Database, has_holds: bool) -> Result<()> {
         loop {
             let (mut record, etag) = self.read_record().await?;
-            if record.checksum.is_some() == has_checksum
+            if record.has_holds == has_holds
                 || record.database_id.is_none()
                 || record.database_id != read_database_id(&source.bucket).await?
-                || source.requires_record_checksum().await? != has_checksum
+                || source.has_holds().await? != has_holds
             {
                 return Ok(());
             }
-            (record.nonce, record.checksum) =
-                (self.runtime.random_u64(), has_checksum.then_some(0));
+            record.has_holds = has_holds;
             let bytes = record.encode_object()?.into();
-            let write = self.bucket.compare_and_swap(RECORD_KEY, etag.as_ref(), bytes, PRIORITY);
-            if let CasOutcome::Won(_) = write.await? {
-                return Ok(());
+            match self.bucket.compare_and_swap(RECORD_KEY, etag.as_ref(), bytes, PRIORITY).await {
+                Ok(CasOutcome::Won(_)) => return Ok(()),
+                Ok(_) => {}
+                // With only read access, the checksum still stops that build's scheduled runs.
+                Err(_) if record.checksum.is_some() => return Ok(()),
+                Err(error) => return Err(error.into()),
             }
         }
     }

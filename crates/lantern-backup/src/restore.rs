@@ -82,7 +82,7 @@ pub async fn restore_database(
     );
     ensure!(target.read_catalog().await?.is_none(), "the target is a backup");
     let selected_names = BTreeSet::from_iter(tenants.iter().cloned());
-    let mut newest_positions = manifests.list_positions();
+    let (mut newest_positions, mut selects_held_copy) = (manifests.list_positions(), false);
     if let Some(position) = *selected_position {
         let ([name], None) = (tenants.as_slice(), time_ms) else {
             bail!("--position needs exactly one --tenant, and no --at")
@@ -98,6 +98,7 @@ pub async fn restore_database(
             })?;
             manifests.0.insert(name.clone(), Some(bytes));
             newest_positions.entry(name.clone()).or_insert(position);
+            selects_held_copy = true;
         }
     }
     for name in &selected_names {
@@ -278,9 +279,13 @@ pub async fn restore_database(
             let mut origin = compute_origin(&source);
             match plans.get(&name) {
                 Some(TenantPlan::Finished) => return Ok(false),
+                // This holds neither its copy nor that of `new_name`, so it must advise no purge.
+                Some(TenantPlan::Refused) if *new_name != name => {
+                    bail!("the name {new_name} is in use in the target; pass another --as")
+                }
                 Some(TenantPlan::Refused) => {
                     let verification = async {
-                        if let Some(position) = new_positions.get(&name) {
+                        if !selects_held_copy && let Some(position) = new_positions.get(&name) {
                             // A run that has replaced the copy may have read the holds before this one.
                             let current = backup.read_manifests(std::slice::from_ref(&name)).await?;
                             ensure!(
@@ -305,12 +310,8 @@ pub async fn restore_database(
                     verification.context(
                         "the name is in use in the target; do not delete that tenant, because the backup's copy cannot be read",
                     )?;
-                    ensure!(
-                        *new_name == name,
-                        "the name {new_name} is in use in the target; pass another --as, or delete tenant {new_name} with purge=true and repeat this command"
-                    );
                     if database_id.is_some() {
-                        backup.update_record_checksum(target, true).await.context(
+                        backup.update_hold_flag(target, true).await.context(
                             "the name is in use in the target; do not delete that tenant yet, because the `backup` of an earlier release would erase its copy. Run this release's `backup`, and repeat this command",
                         )?;
                     }
@@ -390,7 +391,7 @@ pub async fn restore_database(
         update.await?;
         if failed_names.is_empty() {
             // Without write access to the backup, its next run does this.
-            let _ = backup.update_record_checksum(target, false).await;
+            let _ = backup.update_hold_flag(target, false).await;
         }
     }
     if has_hold_in_backup {

@@ -152,12 +152,17 @@ async fn command_that_another_has_completed_is_step_1_for_all_its_tenants() {
     assert_eq!(message.matches(PURGE_ADVICE).count(), 2, "{message}");
 }
 
-/// Asserts that build `4e462dd` can decode the record. Returns whether its `backup` accepts that.
-async fn is_accepted_by_version_3(tenant: &TestTenant, backup: &MemoryBucket) -> bool {
+/// Returns `None` if the record has a field that build `4e462dd` refuses.
+pub(super) fn decode_version_3_record(backup: &MemoryBucket) -> Option<Value> {
     let record: Value =
         serde_json::from_slice(&backup.inspect_object("backup.json").unwrap()).unwrap();
     let fields = ["database_id", "nonce", "start_time_ms", "retention_ms", "generations"];
-    assert!(record.as_object().unwrap().keys().all(|key| fields.contains(&&**key)), "{record}");
+    record.as_object().unwrap().keys().all(|key| fields.contains(&&**key)).then_some(record)
+}
+
+/// Returns whether the `backup` of that build runs without `--adopt`.
+async fn is_accepted_by_version_3(tenant: &TestTenant, backup: &MemoryBucket) -> bool {
+    let Some(record) = decode_version_3_record(backup) else { return false };
     let bucket = tenant.cluster.store.open_bucket(&tenant.cluster.runtime);
     record["database_id"] == json!(lantern_cluster::read_database_id(&bucket).await.unwrap())
 }
@@ -166,6 +171,7 @@ async fn is_accepted_by_version_3(tenant: &TestTenant, backup: &MemoryBucket) ->
 async fn record_with_a_checksum_is_refused_but_not_damaged_for_version_3() {
     let (tenant, backup) = create_backup(0).await;
     assert!(!is_accepted_by_version_3(&tenant, &backup).await);
+    assert!(decode_version_3_record(&backup).is_some());
     let original = backup.inspect_object("backup.json").unwrap();
     for bit_index in 0..8 * original.len() {
         let mut bytes = original.to_vec();
@@ -214,13 +220,15 @@ async fn restore_refuses_a_copy_above_the_write_version_of_its_target() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn refused_new_name_advises_no_purge_for_a_damaged_copy() {
+async fn refused_new_name_advises_no_purge() {
     let (tenant, backup) = create_backup(0).await;
     tenant.create_with_row("used", "a").await;
-    backup.overwrite_object(&backup.inspect_keys("runs/")[0], None);
-    let options = create_options(Some("used"), None);
-    let message = tenant.restore_backup_with(&backup, &options).await.unwrap_err();
-    assert!(message.contains("do not delete") && !message.contains("purge"), "{message}");
+    for _ in 0..2 {
+        let options = create_options(Some("used"), None);
+        let message = tenant.restore_backup_with(&backup, &options).await.unwrap_err();
+        assert!(message.contains("used is in use") && !message.contains("purge"), "{message}");
+        backup.inspect_keys("runs/").iter().for_each(|key| backup.overwrite_object(key, None));
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -262,4 +270,53 @@ async fn killed_restore_of_one_copy_does_not_count_for_another() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
     options.position = Some(Position(4));
     tenant.hold_copy(&backup, &options).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_an_ended_hold_can_be_held_again() {
+    let (tenant, backup) = create_replaced_held_copy().await;
+    let options = select_held_copy(&tenant, &backup, None).await;
+    tenant.cluster.store.overwrite_object("cluster/restores", None);
+    tenant.hold_copy(&backup, &options).await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.assert_held_copy_is_restored(&backup).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_1_at_version_3_stops_no_erasure_and_no_generation_of_a_running_backup() {
+    for retention in [None, Some(Duration::from_hours(1))] {
+        let (tenant, backup) = (TestTenant::start_at_version(3).await, MemoryBucket::default());
+        for name in ["tenant", "erased"] {
+            tenant.create_with_row(name, "a").await;
+        }
+        let options =
+            BackupOptions { retention, listing_lag: Duration::from_secs(30), ..Default::default() };
+        tenant.write_backup_with(&backup, &options).await.unwrap();
+        tenant.with_name("erased").call_operation(Delete, json!({"purge": true})).await;
+        let ([source, _], progress) = (tenant.open_databases(&backup), ProgressBar::hidden());
+        let target = tenant.open_with_fault(&backup, ReadFault::delay_prefix("tenants/", 10));
+        let (result, ()) =
+            tokio::join!(back_up_database(&source, &target, &options, &progress), async {
+                sleep_seconds(3).await;
+                tenant.hold_copy(&backup, &create_options(None, None)).await;
+            });
+        result.unwrap();
+        assert_eq!(backup.inspect_keys("runs/erased/").is_empty(), retention.is_none());
+        assert!(!is_accepted_by_version_3(&tenant, &backup).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn adoption_by_version_3_is_refused_during_a_hold() {
+    let (tenant, backup) = create_backup(0).await;
+    let (options, progress) = (create_options(None, None), ProgressBar::hidden());
+    let ([target, _], source) =
+        (tenant.open_databases(&backup), tenant.open_with_fault(&backup, ReadFault::DenyWrites));
+    let error = restore_database(&source, &target, &options, &progress).await.unwrap_err();
+    assert!(error.to_string().contains(PURGE_ADVICE), "{error}");
+    tenant.hold_copy(&backup, &options).await;
+    assert_eq!(decode_version_3_record(&backup), None);
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    assert!(decode_version_3_record(&backup).is_some());
 }

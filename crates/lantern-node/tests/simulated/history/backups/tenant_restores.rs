@@ -238,7 +238,7 @@ async fn refusal_of_a_new_name_names_that_tenant() {
     let options = create_options(&["tenant"], Some("copy"));
     tenant.restore_backup_with(&backup, &options).await.unwrap();
     let message = tenant.restore_backup_with(&backup, &options).await.unwrap_err();
-    assert!(message.contains("delete tenant copy with purge"), "{message}");
+    assert!(message.contains("the name copy is in use") && !message.contains("purge"), "{message}");
 }
 
 #[tokio::test(start_paused = true)]
