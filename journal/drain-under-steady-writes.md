@@ -20,3 +20,4 @@ At 20 and 40 Mbit/s and three start times, both pass with the delay and fail wit
 
 **Open.** The delay does not slow clients that send without waiting for replies. `restore_under_steady_writes_fails_no_commit` has those, on the link of 4 Mbit/s, and
 now fails 190 commits instead of 162. A drain with such clients, such a link or a long warming can still end in a takeover.
+The test on that link is kept as the expected failure `drain_under_steady_writes_on_a_slow_link_moves_the_tenant`.

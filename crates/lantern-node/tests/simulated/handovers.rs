@@ -8,7 +8,7 @@ use lantern_bucket::FaultProfile;
 use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::slow_link::{SlowLinkCluster, create_blind_write};
+use crate::slow_link::{LINK_BYTES_PER_SECOND, SlowLinkCluster, create_blind_write};
 
 #[tokio::test(start_paused = true)]
 async fn drain_with_many_memtables_fails_no_commit() {
@@ -85,8 +85,7 @@ async fn restore_under_steady_writes_ends_within_a_minute() {
 /// On the fixture's own link, the uploads of a checkpoint exceed their timeout and are repeated.
 const STEADY_LINK_BYTES_PER_SECOND: f64 = 2.5e6;
 
-async fn start_steady_write_cluster() -> SlowLinkCluster {
-    let link_bytes_per_second = STEADY_LINK_BYTES_PER_SECOND;
+async fn start_steady_write_cluster(link_bytes_per_second: f64) -> SlowLinkCluster {
     let mut fixture = SlowLinkCluster::start(1, 3600).await;
     fixture.cluster.options.min_link_bytes_per_second = link_bytes_per_second;
     fixture.limit_links(3).await;
@@ -96,11 +95,17 @@ async fn start_steady_write_cluster() -> SlowLinkCluster {
 }
 
 /// Writes through node 1 on 8 connections at 36% of the link's rate for 40 s, and runs `action` after
-/// 15 s. Fails if a commit fails or takes 5 s.
-async fn run_under_steady_writes(fixture: &SlowLinkCluster, action: impl Future<Output = ()>) {
+/// `delay_seconds`. Returns the commits that failed or took 5 s.
+async fn run_under_steady_writes(
+    fixture: &SlowLinkCluster,
+    delay_seconds: u64,
+    action: impl Future<Output = ()>,
+) -> Vec<String> {
+    let link_bytes_per_second = fixture.cluster.options.min_link_bytes_per_second;
     let (start_time, interval) = (Instant::now(), Duration::from_millis(50));
-    let row_bytes = (0.36 * STEADY_LINK_BYTES_PER_SECOND * interval.as_secs_f64()) as usize;
+    let row_bytes = (0.36 * link_bytes_per_second * interval.as_secs_f64()) as usize;
     let connections = join_all((0..8).map(async |connection_index| {
+        let mut failures = Vec::new();
         for index in (connection_index..800).step_by(8) {
             sleep_until(start_time + interval * index).await;
             let fields = json!({"note": fixture.create_random_text(row_bytes)});
@@ -109,32 +114,51 @@ async fn run_under_steady_writes(fixture: &SlowLinkCluster, action: impl Future<
             let send_time = Instant::now();
             let reply = fixture.cluster.send_request(1, "tenant0", Commit, &commit).await.unwrap();
             let latency = send_time.elapsed();
-            assert!(reply.status == 200 && latency.as_secs() < 5, "{latency:?}: {reply:?}");
+            if reply.status != 200 || latency.as_secs() >= 5 {
+                failures.push(format!("{latency:?}: {reply:?}"));
+            }
         }
+        failures
     }));
     let delayed_action = async {
-        sleep(Duration::from_secs(15)).await;
+        sleep(Duration::from_secs(delay_seconds)).await;
         action.await;
     };
-    tokio::join!(connections, delayed_action);
+    tokio::join!(connections, delayed_action).0.concat()
 }
 
 #[tokio::test(start_paused = true)]
 async fn drain_under_steady_writes_moves_the_tenant() {
-    let fixture = start_steady_write_cluster().await;
+    let fixture = start_steady_write_cluster(STEADY_LINK_BYTES_PER_SECOND).await;
     let node = fixture.cluster.get_node(0).node;
-    run_under_steady_writes(&fixture, fixture.cluster.drain_and_stop_node(0)).await;
+    let failures =
+        run_under_steady_writes(&fixture, 15, fixture.cluster.drain_and_stop_node(0)).await;
+    assert!(failures.is_empty(), "{failures:?}");
     assert_eq!(node.get_metrics().moves_total, 1);
 }
 
 #[tokio::test(start_paused = true)]
 async fn restore_under_steady_writes_of_eight_connections_fails_no_commit() {
-    let fixture = start_steady_write_cluster().await;
+    let fixture = start_steady_write_cluster(STEADY_LINK_BYTES_PER_SECOND).await;
     let position = fixture.call_each_tenant(Describe, json!({})).await["position"].take();
     let restore = async {
         let request = json!({"request_id": "restore", "position": position});
         let reply = fixture.cluster.send_request(0, "tenant0", Restore, &request).await.unwrap();
         assert_eq!(reply.status, 200, "{reply:?}");
     };
-    run_under_steady_writes(&fixture, restore).await;
+    let failures = run_under_steady_writes(&fixture, 15, restore).await;
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn drain_under_steady_writes_on_a_slow_link_moves_the_tenant() {
+    for delay_seconds in 10..20 {
+        let fixture = start_steady_write_cluster(LINK_BYTES_PER_SECOND).await;
+        let (node, drain) =
+            (fixture.cluster.get_node(0).node, fixture.cluster.drain_and_stop_node(0));
+        let failure_count = run_under_steady_writes(&fixture, delay_seconds, drain).await.len();
+        let result = (failure_count, node.get_metrics().moves_total);
+        assert_eq!(result, (0, 1), "known issue: a drain after {delay_seconds} s");
+    }
 }
