@@ -11,6 +11,11 @@ The check for conflicts, the check of the request id and the append are unchange
 
 **Tests.** `retries_finish_a_patch_that_outlasts_the_commit_timeout` got nine 504s before the fix. The others of `long_commits.rs` put a write, a `resolve` or other content between the attempts.
 
+On real processes, with 300 MB of rows at 48 Mbit/s, six attempts failed before the fix. Now the third succeeded, after 49 s (one run each).
+
+**A regression.** A model tester of the fix called `resolve` between the attempts. The retries joined the evaluation, and got 504 for 45 s before `request_aborted`.
+A retry now ends an evaluation whose request id has an outcome. `resumed_patch_stays_aborted_after_a_resolve` had allowed three retries, and now requires that answer from the first.
+
 **Cost.** Up to four abandoned evaluations of a tenant read on, and keep their memory, for 20 s. An evaluation also keeps the tenant's later records in memory, and is not continued once they exceed the memtable's limit.
 
 **Still open.** If one of its rows is written meanwhile, the result is discarded, and the attempt gets `overloaded`. Under steady writes to those rows it never finishes:

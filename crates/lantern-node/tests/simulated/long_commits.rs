@@ -93,13 +93,11 @@ async fn resumed_patch_keeps_a_write_between_its_attempts() {
 #[tokio::test(start_paused = true)]
 async fn resumed_patch_stays_aborted_after_a_resolve() {
     let fixture = create_uncached_rows().await;
-    let mut reply = send_increment(&fixture, 1).await;
-    assert_eq!(reply.status, 504);
+    assert_eq!(send_increment(&fixture, 1).await.status, 504);
     fixture.call_each_tenant(Resolve, json!({"request_id": "increment"})).await;
-    for _ in 0..3 {
-        reply = send_increment(&fixture, 1).await;
-        assert_ne!(reply.status, 200);
-    }
+    let start_time = Instant::now();
+    let reply = send_increment(&fixture, 1).await;
+    assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
     assert_eq!(reply.body["error"]["code"], "request_aborted", "{reply:?}");
     assert_eq!(count_rows(&fixture, 0).await, ROW_COUNT);
 }

@@ -10,6 +10,7 @@ use std::{
 };
 
 use lantern_api::{ApiError, CommitRequest, Gate};
+use lantern_run::RequestKey;
 use lantern_runtime::AbortOnDrop;
 use lantern_scheduler::{Class, TaskSize};
 use tokio::{sync::watch, time::timeout};
@@ -126,7 +127,12 @@ impl Sequencer {
         request: CommitRequest,
         drop_generation: u64,
     ) -> Result<SequencedCommit> {
-        let task = match self.resume_task(&request, drop_generation) {
+        // The task keeps all records since its start, so they include any outcome of its request id.
+        let is_undecided = |_: &CommitTask| {
+            let key = RequestKey::new(&request.request_id);
+            self.head.lock_state().get_recent_records().find_request(&key).is_none()
+        };
+        let task = match self.resume_task(&request, drop_generation).filter(is_undecided) {
             Some(task) => task,
             None => self.spawn_commit_task(request, drop_generation)?,
         };
