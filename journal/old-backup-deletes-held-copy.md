@@ -11,6 +11,9 @@ The first fix used the [suffix of the id](old-verify-calls-record-damaged.md). A
 **Cost.** During the hold, that build's runs fail for all tenants, and its `verify` calls the record damaged: `record_is_not_damaged_for_version_3_during_a_hold` is an expected failure.
 No record avoids both, since that `verify` and `--adopt` accept the same ones.
 
-**Limit.** A run of that build that has already read the record goes on, and `f51facf` never reads it. Step 3 then reports that the copy is missing.
+A run of that build that has already started deletes nothing once the record has changed, but still replaces the manifest, as the same tester showed. So step 1 saves that manifest itself if the
+record has no checksum: `held_copy_survives_the_manifest_write_of_a_running_backup_of_version_3`.
+
+**Limit.** `f51facf` never reads the record. After its run, step 3 reports that the copy is missing.
 
 **Test.** `backup_of_version_3_is_refused_during_a_hold` failed before the fix. On real processes, that build erased the copy before the fix, and was refused after it.

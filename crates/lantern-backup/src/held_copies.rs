@@ -129,11 +129,17 @@ impl Database {
         old: &Manifest,
         new: &Manifest,
     ) -> Result<Option<String>> {
-        let position = get_copy_position(old).filter(|old| Some(*old) != get_copy_position(new));
-        let Some(position) = position else { return Ok(None) };
-        let key = format_replaced_key(&old.tenant, position);
-        self.bucket.create(&key, encode_manifest(old), PRIORITY).await?;
-        Ok(Some(key))
+        match get_copy_position(old).is_some_and(|old| Some(old) != get_copy_position(new)) {
+            true => self.save_manifest(old).await.map(Some),
+            false => Ok(None),
+        }
+    }
+
+    /// Keeps `manifest` readable after it is replaced, and returns the key.
+    pub(crate) async fn save_manifest(&self, manifest: &Manifest) -> Result<String> {
+        let key = format_replaced_key(&manifest.tenant, manifest.checkpoint_position);
+        self.bucket.create(&key, encode_manifest(manifest), PRIORITY).await?;
+        Ok(key)
     }
 
     /// Removes from `unused_keys` what the tenant's held copies need. `newest` must be stored in this

@@ -53,10 +53,10 @@ pub(crate) struct BackupRecord {
     /// Whether the source has a hold or an unfinished restore. Build `4e462dd` would ignore those,
     /// and refuses a record with this field even with `--adopt`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    has_holds: bool,
+    pub has_holds: bool,
     /// Stored at the end of `database_id`, if there is one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    checksum: Option<u64>,
+    pub checksum: Option<u64>,
 }
 
 impl CheckedJson for BackupRecord {

@@ -65,6 +65,9 @@ pub async fn restore_database(
         format_time_ms(backup_time_ms)
     );
     let database_id = record.as_ref().ok().and_then(|record| record.database_id.clone());
+    // Build `4e462dd` may be running on a backup with such a record.
+    let version_3_record = (record.as_ref().ok().cloned())
+        .filter(|record| record.database_id.is_some() && record.checksum.is_none());
     let generation = match time_ms {
         Some(time_ms) => Some(record?.find_generation(*time_ms)?.clone()),
         None => record
@@ -284,6 +287,21 @@ pub async fn restore_database(
                     bail!("the name {new_name} is in use in the target; pass another --as")
                 }
                 Some(TenantPlan::Refused) => {
+                    let guard_copy = async {
+                        // The flag stops the deletions of such a run, but not its manifest writes.
+                        if let Some(record) = version_3_record.as_ref().filter(|_| holds_copies)
+                            && let Err(error) = backup.save_manifest(&source).await
+                            && !record.has_holds
+                        {
+                            return Err(error);
+                        }
+                        backup.update_hold_flag(target, true).await
+                    };
+                    if database_id.is_some() {
+                        guard_copy.await.context(
+                            "the name is in use in the target; do not delete that tenant yet, because the `backup` of an earlier release would erase its copy. Run this release's `backup`, and repeat this command",
+                        )?;
+                    }
                     let verification = async {
                         if !selects_held_copy && let Some(position) = new_positions.get(&name) {
                             // A run that has replaced the copy may have read the holds before this one.
@@ -310,11 +328,6 @@ pub async fn restore_database(
                     verification.context(
                         "the name is in use in the target; do not delete that tenant, because the backup's copy cannot be read",
                     )?;
-                    if database_id.is_some() {
-                        backup.update_hold_flag(target, true).await.context(
-                            "the name is in use in the target; do not delete that tenant yet, because the `backup` of an earlier release would erase its copy. Run this release's `backup`, and repeat this command",
-                        )?;
-                    }
                     bail!(
                         "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup. If an earlier run has already restored it, end that hold by deleting the target's object {PENDING_RESTORES_KEY}",
                         format_time_ms(hold.expiry_time_ms)

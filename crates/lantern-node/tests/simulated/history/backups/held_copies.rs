@@ -320,3 +320,17 @@ async fn adoption_by_version_3_is_refused_during_a_hold() {
     tenant.restore_backup_with(&backup, &options).await.unwrap();
     assert!(decode_version_3_record(&backup).is_some());
 }
+
+#[tokio::test(start_paused = true)]
+async fn held_copy_survives_the_manifest_write_of_a_running_backup_of_version_3() {
+    let (tenant, backup) = (TestTenant::start_at_version(3).await, MemoryBucket::default());
+    let (tenant, key) = (tenant.with_name("tenant"), "tenants/tenant/manifest");
+    tenant.create_with_row("tenant", "a").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.delete_first_row().await;
+    let later_backup = MemoryBucket::default();
+    tenant.write_backup(&later_backup).await.unwrap();
+    tenant.hold_copy(&backup, &create_options(None, None)).await;
+    backup.overwrite_object(key, later_backup.inspect_object(key));
+    tenant.assert_held_copy_is_restored(&backup).await;
+}
