@@ -16,6 +16,8 @@ pub(super) enum ReadFault {
     Delay(&'static str, Instant),
     /// PUTs of keys with this prefix take this long to arrive, and as long again to return.
     DelayWrites(&'static str, Duration),
+    /// Deletions take this long to arrive.
+    DelayDeletions(Duration),
     /// Allows only reads.
     DenyWrites,
     /// Changes each response.
@@ -85,6 +87,9 @@ impl Backend for FaultyBackend {
     }
 
     async fn delete_many(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {
+        if let ReadFault::DelayDeletions(delay) = self.1 {
+            sleep(delay).await;
+        }
         self.0.delete_many(keys).await
     }
 }
