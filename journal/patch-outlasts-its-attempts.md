@@ -16,6 +16,9 @@ On real processes, with 300 MB of rows at 48 Mbit/s, six attempts failed before 
 **A regression.** A model tester of the fix called `resolve` between the attempts. The retries joined the evaluation, and got 504 for 45 s before `request_aborted`.
 A retry now ends an evaluation whose request id has an outcome. `resumed_patch_stays_aborted_after_a_resolve` had allowed three retries, and now requires that answer from the first.
 
+**A second one.** That tester abandoned several long patches, and a patch of one cold row then waited 12 s or got 504. A tenant's reads are ordered by deadline, and the evaluations had the oldest.
+After its first second, an evaluation's deadline now moves back. `commit_that_reads_one_row_passes_abandoned_evaluations` got 504, and now takes 1.6 s.
+
 **Cost.** Up to four abandoned evaluations of a tenant read on, and keep their memory, for 20 s. An evaluation also keeps the tenant's later records in memory, and is not continued once they exceed the memtable's limit.
 
 **Still open.** If one of its rows is written meanwhile, the result is discarded, and the attempt gets `overloaded`. Under steady writes to those rows it never finishes:

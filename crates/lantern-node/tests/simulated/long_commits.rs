@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use lantern_api::TenantOperation::{Commit, Compact, Query, Resolve};
 use serde_json::{Value, json};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::harness::{Reply, sleep_seconds};
 use crate::slow_link::{SlowLinkCluster, create_blind_write};
@@ -108,6 +109,23 @@ async fn request_id_with_other_content_resumes_no_evaluation() {
     assert_eq!(send_increment(&fixture, 1).await.status, 504);
     assert_eq!(retry_increment(&fixture, 2).await.status, 200);
     assert_eq!(count_rows(&fixture, 2).await, ROW_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_that_reads_one_row_passes_abandoned_evaluations() {
+    let fixture = create_uncached_rows().await;
+    let abandon_patch = async |index: usize| {
+        let filter = json!({"$id": {"$gte": index.to_string()}});
+        let patch = json!({"op": "patch_where", "filter": filter, "increment": {"count": 1}, "max_rows": ROW_COUNT});
+        let commit = json!({"request_id": index.to_string(), "operations": [patch]});
+        let attempt = fixture.cluster.send_request(0, &fixture.tenants[0], Commit, &commit);
+        assert!(timeout(Duration::from_secs(12), attempt).await.is_err());
+    };
+    join_all((1..5).map(abandon_patch)).await;
+    let start_time = Instant::now();
+    let patch = json!({"op": "patch_where", "filter": {"$id": "9999"}, "increment": {"count": 1}});
+    fixture.commit_operations([patch]).await;
+    assert!(start_time.elapsed() < Duration::from_secs(10), "{:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

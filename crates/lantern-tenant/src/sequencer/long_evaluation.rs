@@ -5,14 +5,17 @@
 //! The conflict check and the append need one, so a commit that nobody retries has no effect.
 
 use std::{
+    future::poll_fn,
+    pin::pin,
     sync::{Arc, Weak},
     time::Duration,
 };
 
+use futures::future::BoxFuture;
 use lantern_api::{ApiError, CommitRequest, Gate};
 use lantern_run::RequestKey;
-use lantern_runtime::AbortOnDrop;
-use lantern_scheduler::{Class, TaskSize};
+use lantern_runtime::{AbortOnDrop, Runtime};
+use lantern_scheduler::{Class, TaskSize, WorkContext};
 use tokio::{sync::watch, time::timeout};
 
 use super::{SequencedCommit, Sequencer};
@@ -26,6 +29,11 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The evaluations of one tenant that may wait for a retry at once.
 const MAX_DETACHED_COUNT: usize = 4;
+
+/// A tenant's reads are sent in the order of their deadlines. After this time, each second of a first
+/// evaluation postpones its deadline by [`DEADLINE_DELAY_FACTOR`] seconds, so later commits pass it.
+const FIXED_DEADLINE_DURATION: Duration = Duration::from_secs(1);
+const DEADLINE_DELAY_FACTOR: u32 = 16;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Phase {
@@ -59,6 +67,24 @@ impl EvaluationState {
                 return phase == Phase::Resumed;
             }
         }
+    }
+
+    async fn run_with_postponed_deadline<T>(
+        &self,
+        runtime: &Runtime,
+        mut future: BoxFuture<'_, T>,
+    ) -> T {
+        let start_time = runtime.now();
+        poll_fn(|task_context| {
+            let mut context = WorkContext::get_current();
+            if *self.0.borrow() != Phase::Cancellable {
+                let excess = runtime.now().saturating_sub(start_time + FIXED_DEADLINE_DURATION);
+                context.deadline =
+                    context.deadline.map(|time| time + excess * DEADLINE_DELAY_FACTOR);
+            }
+            pin!(context.attach_to(&mut future)).poll(task_context)
+        })
+        .await
     }
 
     /// Returns the replaced phase.
@@ -154,6 +180,8 @@ impl Sequencer {
             (Arc::downgrade(&request), self.clone(), state.clone());
         let decide = async move {
             let decision = sequencer.decide_commit(&request, drop_generation, Some(&task_state));
+            let runtime = sequencer.scope.get_runtime();
+            let decision = task_state.run_with_postponed_deadline(runtime, Box::pin(decision));
             tokio::select! {
                 biased;
                 result = decision => result,
