@@ -16,7 +16,7 @@
 Refusing it always would starve a slow load beside a steady stream of deletions, which is the more ordinary case.
 
 **Fix.** The first commit of a deletion is now a `delete_where` of no ids, which carries the filter. The owner refuses the starved commit if that filter may match one of its upserts.
-It evaluates the filter's plain field conditions outside its locks, and takes any other operator as true. Omitting the matching upserts was rejected, since an older row that does not match would survive both calls.
+It evaluates the filter outside its locks, at first [only in part](unrelated-deletions-starved-a-load.md). Omitting the matching upserts was rejected, since an older row that does not match would survive both calls.
 
 **Tests.** `test_late_commit_of_a_repeatedly_overtaken_call_does_not_undo_a_deletion_by_filter` failed before the fix.
 `test_call_completes_although_deletions_of_other_documents_overtake_it` and `barrier_refuses_a_starved_commit_unless_it_is_known_not_to_match` cover running loads.

@@ -17,4 +17,4 @@ After four refusals it omits the overlapping upserts, [as for an overtaken commi
 
 **Cost.** Up to 8 MiB for a tenant with a renewed ticket, until the first load after ten minutes without one. They are scanned under the head's lock. In one run each of a debug build on three cores,
 three concurrent imports of 700,000 rows took 6.2 s instead of 6.8 s with different ids, and 8.5 s instead of 5.4 s with the same ids.
-A load fails if later loads write a million rows during each of 32 uploads of one commit.
+This fix [starved slow loads](fast-import-starved-slow-load.md), and [missed edges and barriers](renewed-ticket-missed-edges-and-barriers.md).

@@ -1,6 +1,8 @@
 //! Evaluates a filter on one JSON value: an array element, or the fields of an edge.
 
-use lantern_api::{ELEMENT_PATH, Fields, Filter};
+use std::collections::BTreeSet;
+
+use lantern_api::{Comparison, ELEMENT_PATH, Fields, Filter, ID_FIELD};
 use lantern_index::attribute::{Condition, collect_path_values};
 use lantern_run::DecodeError;
 use lantern_scheduler::yield_if_due;
@@ -49,43 +51,110 @@ impl<'a> ValueFilter<'a> {
             Self::And(members) => members.iter().all(|member| member.matches_value(value)),
             Self::Or(members) => members.iter().any(|member| member.matches_value(value)),
             Self::Not(negated) => !negated.matches_value(value),
-            Self::Field(path, condition) => {
-                collect_values(value, path).into_iter().any(|value| condition.matches_value(value))
+            Self::Field(path, _) | Self::Element { path, .. } => {
+                self.matches_path_values(collect_values(value, path))
             }
-            Self::Element { path, filter, needs_object } => (collect_values(value, path)
-                .into_iter()
-                .filter_map(Value::as_array)
-                .flatten())
-            .any(|element| (element.is_object() || !needs_object) && filter.matches_value(element)),
         }
+    }
+
+    /// Evaluates a `Field` or an `Element` on the `values` at its path.
+    fn matches_path_values(&self, values: Vec<&Value>) -> bool {
+        values.into_iter().any(|value| match self {
+            Self::Field(_, condition) => condition.matches_value(value),
+            Self::Element { filter, needs_object, .. } => (value.as_array().into_iter().flatten())
+                .any(|element| {
+                    (element.is_object() || !needs_object) && filter.matches_value(element)
+                }),
+            _ => self.matches_value(value),
+        })
     }
 }
 
-/// The field conditions that every row in a filter's result satisfies. They need no index.
-pub struct RowPrefilter<'a>(Vec<(&'a str, Condition)>);
+/// Evaluates a filter on an upsert, as far as that needs no index.
+pub struct RowPrefilter<'a>(RowCondition<'a>);
+
+enum RowCondition<'a> {
+    And(Vec<Self>),
+    Not(Box<Self>),
+    Field(&'a str, ValueFilter<'a>),
+    Ids(BTreeSet<&'a str>),
+    IdPrefix(&'a str),
+    IdComparison(Comparison, &'a str),
+    Unknown,
+}
 
 impl<'a> RowPrefilter<'a> {
-    /// Keeps the conjuncts of `filter` that compare a field.
+    /// An empty `$in` on `$id`, which marks the barrier of a deletion, counts as unknown.
     pub fn new(filter: &'a Filter) -> Self {
-        Self(match filter {
-            Filter::And(members) => members.iter().flat_map(|member| Self::new(member).0).collect(),
-            Filter::Field { path, condition } if !path.starts_with('$') => {
-                vec![(path, compile_condition(condition))]
-            }
-            _ => Vec::new(),
-        })
+        Self(RowCondition::new(filter))
     }
 
-    /// Returns false only if the filter cannot match a row with `fields`.
-    pub async fn may_match_fields(&self, fields: &Fields) -> bool {
-        for (path, condition) in &self.0 {
-            yield_if_due().await;
-            if !collect_path_values(fields, path).iter().any(|value| condition.matches_value(value))
-            {
-                return false;
+    /// Returns false only if the filter cannot match the row `id` with `fields`.
+    pub async fn may_match_row(&self, id: &str, fields: &Fields) -> bool {
+        self.0.evaluate_row(id, fields).await != Some(false)
+    }
+}
+
+impl<'a> RowCondition<'a> {
+    fn new(filter: &'a Filter) -> Self {
+        use lantern_api::Condition::{Compare, Equal, In, Prefix};
+        let negate_filter = |filter| Self::Not(Self::new(filter).into());
+        match filter {
+            Filter::And(members) => Self::And(members.iter().map(Self::new).collect()),
+            Filter::Or(members) => {
+                Self::Not(Self::And(members.iter().map(negate_filter).collect()).into())
             }
+            Filter::Not(negated) => negate_filter(negated),
+            Filter::Field { path, condition } if path == ID_FIELD => match condition {
+                Equal(Value::String(id)) => Self::Ids([id.as_str()].into()),
+                In(ids) if !ids.is_empty() => {
+                    Self::Ids(ids.iter().filter_map(Value::as_str).collect())
+                }
+                Prefix(prefix) => Self::IdPrefix(prefix),
+                Compare(comparison, Value::String(bound)) => Self::IdComparison(*comparison, bound),
+                _ => Self::Unknown,
+            },
+            Filter::Field { path, .. } | Filter::ElementMatch { path, .. }
+                if !path.starts_with('$') =>
+            {
+                Self::Field(path, ValueFilter::new(filter))
+            }
+            _ => Self::Unknown,
         }
-        true
+    }
+
+    /// Uses three-valued logic, in which `None` is unknown.
+    async fn evaluate_row(&self, id: &str, fields: &Fields) -> Option<bool> {
+        yield_if_due().await;
+        match self {
+            Self::And(members) => {
+                let mut result = Some(true);
+                for member in members {
+                    match Box::pin(member.evaluate_row(id, fields)).await {
+                        Some(false) => return Some(false),
+                        member_result => result = result.and(member_result),
+                    }
+                }
+                result
+            }
+            Self::Not(negated) => Some(!Box::pin(negated.evaluate_row(id, fields)).await?),
+            Self::Field(path, filter) => {
+                let is_match = filter.matches_path_values(collect_path_values(fields, path));
+                // A filter sees neither the components of a vector field nor a null in it.
+                let may_be_vector =
+                    fields.get(*path).is_some_and(|value| value.is_null() || value[0].is_number());
+                (!(is_match && may_be_vector)).then_some(is_match)
+            }
+            Self::Ids(ids) => Some(ids.contains(id)),
+            Self::IdPrefix(prefix) => Some(id.starts_with(prefix)),
+            Self::IdComparison(comparison, bound) => Some(match comparison {
+                Comparison::Greater => id > *bound,
+                Comparison::GreaterOrEqual => id >= *bound,
+                Comparison::Less => id < *bound,
+                Comparison::LessOrEqual => id <= *bound,
+            }),
+            Self::Unknown => None,
+        }
     }
 }
 

@@ -11,7 +11,7 @@
 //! A deletion by filter cannot name the rows that are absent, so it first commits a barrier with its
 //! filter. That refuses even a starved commit, unless the filter matches none of its rows.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use lantern_api::{
     ApiError, CommitRequest, Epoch, ErrorCode, Filter, Operation, Outcome, abbreviate_text,
@@ -20,7 +20,7 @@ use lantern_query::RowPrefilter;
 use parking_lot::Mutex;
 
 use super::{
-    load_writes::{LoadWrites, SupersededKeys, can_omit_keys, find_barrier_filter},
+    load_writes::{Barrier, LoadWrites, SupersededKeys, can_omit_keys, find_barrier_filter},
     renewed_tickets::{RenewedTickets, Ticket},
 };
 
@@ -66,15 +66,15 @@ pub(super) struct Admission {
 #[derive(Default)]
 pub(super) struct BarrierCheck {
     barrier_count: usize,
-    /// The highest ticket of a barrier whose filter may match a row of the commit.
-    matching_number: u64,
+    /// Whether the filter of a barrier that follows the ticket may match a row of the commit.
+    has_match: bool,
 }
 
 impl BarrierCheck {
     /// Evaluates the barriers that are new since the last call, without holding a lock.
     pub async fn evaluate_barriers(&mut self, fence: &Mutex<LoadFence>, request: &CommitRequest) {
         let ticket = request.load_ticket.as_deref().and_then(Ticket::parse_text);
-        let own_number = ticket.unwrap_or_default().number;
+        let ticket = ticket.unwrap_or_default();
         // Barriers can commit during a pass. Those after the last pass refuse the commit.
         for _ in 0..MAX_BARRIER_PASS_COUNT {
             let barriers = {
@@ -85,12 +85,10 @@ impl BarrierCheck {
                 let start = std::mem::replace(&mut self.barrier_count, fence.barrier_count);
                 fence.get_barriers_from(start).to_vec()
             };
-            for (number, filter) in barriers {
-                if number > self.matching_number.max(own_number)
-                    && may_write_matching_row(request, &filter).await
-                {
-                    self.matching_number = number;
-                }
+            for barrier in barriers {
+                self.has_match = self.has_match
+                    || (barrier.follows_ticket(ticket)
+                        && may_write_matching_row(request, &barrier.filter).await);
             }
         }
     }
@@ -100,7 +98,9 @@ async fn may_write_matching_row(request: &CommitRequest, filter: &Filter) -> boo
     let prefilter = RowPrefilter::new(filter);
     for operation in &request.operations {
         match operation {
-            Operation::Upsert(row) if prefilter.may_match_fields(&row.fields).await => return true,
+            Operation::Upsert(row) if prefilter.may_match_row(&row.id, &row.fields).await => {
+                return true;
+            }
             Operation::Patch(_) | Operation::PatchWhere(_) => return true,
             _ => {}
         }
@@ -140,6 +140,7 @@ impl LoadFence {
             Err(valid_number) => valid_number,
         };
         self.last_overtaken_time = now;
+        self.renewed_tickets.record_refusal(&request.operations);
         let valid_ticket = self.renewed_tickets.renew_ticket(parsed_ticket, epoch.0, valid_number);
         let message = format!(
             "load_ticket {:?} precedes another load or a change of the owner; send the commit again \
@@ -163,10 +164,12 @@ impl LoadFence {
         if let Some(filter) = find_barrier_filter(request) {
             self.barrier_number = self.barrier_number.max(number);
             self.barrier_count += 1;
+            self.renewed_tickets.record_barrier(ticket);
+            let sequence = self.renewed_tickets.get_sequence();
             if let Some(writes) = &mut self.writes
-                && !writes.record_barrier(number, filter)
+                && !writes.record_barrier(ticket, sequence, filter)
             {
-                *writes = LoadWrites::new(self.last_used_number);
+                *writes = LoadWrites::new(self.last_used_number, sequence);
             }
         }
         if let Some(writes) = &mut self.writes {
@@ -175,7 +178,7 @@ impl LoadFence {
     }
 
     /// Returns the recorded barriers after the first `skipped_count` of this epoch.
-    fn get_barriers_from(&self, skipped_count: usize) -> &[(u64, Arc<Filter>)] {
+    fn get_barriers_from(&self, skipped_count: usize) -> &[Barrier] {
         let barriers = self.writes.as_ref().map_or(&[][..], LoadWrites::get_barriers);
         &barriers[barriers.len().saturating_sub(self.barrier_count - skipped_count)..]
     }
@@ -216,14 +219,18 @@ impl LoadFence {
         });
         let mut keys = (self.renewed_tickets.find_superseded_keys(ticket, &request.operations))
             .ok_or(self.last_used_number.max(number))?;
+        if number < self.barrier_number || self.renewed_tickets.may_precede_barrier(ticket) {
+            let may_match_barrier = barrier_check.has_match
+                || (self.writes.as_ref())
+                    .is_none_or(|writes| ticket.sequence < Some(writes.get_base_sequence()))
+                || (self.get_barriers_from(barrier_check.barrier_count).iter())
+                    .any(|barrier| barrier.follows_ticket(ticket));
+            if !is_starved || may_match_barrier {
+                return Err(self.last_used_number.max(number));
+            }
+        }
         if number < self.last_used_number {
             let writes = self.writes.as_ref().ok_or(self.last_used_number)?;
-            let may_match_barrier = number < barrier_check.matching_number
-                || (self.get_barriers_from(barrier_check.barrier_count).iter())
-                    .any(|(barrier_number, _)| number < *barrier_number);
-            if number < self.barrier_number && (!is_starved || may_match_barrier) {
-                return Err(self.last_used_number);
-            }
             if number < writes.get_base_number() {
                 return Err(writes.get_base_number());
             }
@@ -245,7 +252,8 @@ impl LoadFence {
         });
         commit.refusal_count = commit.refusal_count.saturating_add(1);
         if commit.refusal_count >= MAX_REFUSAL_COUNT {
-            self.writes.get_or_insert_with(|| LoadWrites::new(self.last_used_number));
+            let sequence = self.renewed_tickets.get_sequence();
+            self.writes.get_or_insert_with(|| LoadWrites::new(self.last_used_number, sequence));
         }
         if self.refused_commits.len() > MAX_REFUSED_COMMIT_COUNT {
             self.refused_commits.pop_first();
@@ -356,6 +364,63 @@ mod tests {
         use_ticket(&mut fence, &renewed_ticket).unwrap();
     }
 
+    /// Returns the renewed ticket of `request`, and the ticket of the later load that has the same number.
+    fn refuse_commit(fence: &mut LoadFence, request: &CommitRequest) -> (String, String) {
+        let [first_ticket, second_ticket] = [(); 2].map(|()| fence.issue_ticket(EPOCH));
+        use_ticket(fence, &second_ticket).unwrap();
+        (send_commit(fence, &first_ticket, request).unwrap_err(), second_ticket)
+    }
+
+    #[test]
+    fn refused_commit_is_admitted_after_a_million_writes_of_other_rows() {
+        let (mut fence, request) = (LoadFence::default(), create_upserts("slow", &["b"]));
+        let (renewed_ticket, later_ticket) = refuse_commit(&mut fence, &request);
+        let later_request = create_upserts("large", &["a"; 10_000]);
+        for _ in 0..110 {
+            send_commit(&mut fence, &later_ticket, &later_request).unwrap();
+        }
+        for _ in 0..2 {
+            send_commit(&mut fence, &renewed_ticket, &create_upserts("next", &["a"])).unwrap_err();
+        }
+        assert_eq!(send_commit(&mut fence, &renewed_ticket, &request), Ok(vec![]));
+    }
+
+    #[test]
+    fn renewed_ticket_does_not_delete_the_edges_of_a_later_load() {
+        for (id, is_admitted) in [("a", false), ("b", false), ("c", true)] {
+            let mut fence = LoadFence::default();
+            let request = create_request("deletion", json!([{"op": "delete", "id": id}]));
+            let (renewed_ticket, later_ticket) = refuse_commit(&mut fence, &request);
+            let edge = json!({"op": "upsert_edge", "source": "a", "label": "cites", "target": "b"});
+            send_commit(&mut fence, &later_ticket, &create_request("edge", json!([edge]))).unwrap();
+            assert_eq!(send_commit(&mut fence, &renewed_ticket, &request).is_ok(), is_admitted);
+        }
+    }
+
+    #[test]
+    fn barrier_refuses_a_renewed_ticket_with_the_same_number() {
+        for (id, refusal_count, is_admitted) in
+            [("a", 1, false), ("a", MAX_REFUSAL_COUNT, false), ("b", MAX_REFUSAL_COUNT, true)]
+        {
+            let (mut fence, mut request) = (LoadFence::default(), create_upserts("slow", &["a"]));
+            let (mut ticket, later_ticket) = refuse_commit(&mut fence, &request);
+            let filter = json!({"$and": [{"$id": {"$in": []}}, {"$id": id}]});
+            let barrier =
+                create_request("barrier", json!([{"op": "delete_where", "filter": filter}]));
+            for _ in 1..refusal_count {
+                send_commit(&mut fence, &later_ticket, &barrier).unwrap();
+                ticket = send_commit(&mut fence, &ticket, &request).unwrap_err();
+            }
+            send_commit(&mut fence, &later_ticket, &barrier).unwrap();
+            request.load_ticket = Some(ticket.clone());
+            let (fence, mut check) = (Mutex::new(fence), BarrierCheck::default());
+            check.evaluate_barriers(&fence, &request).now_or_never().unwrap();
+            let result =
+                fence.lock().check_ticket(&ticket, &request, &check, EPOCH, Duration::ZERO);
+            assert_eq!(result.is_ok(), is_admitted);
+        }
+    }
+
     #[test]
     fn load_with_the_ticket_of_a_deposed_owner_fences_earlier_loads() {
         let mut fence = LoadFence::default();
@@ -433,6 +498,16 @@ mod tests {
             (json!({"metadata.year": 1}), true, false),
             (json!({"metadata.year": {"$ne": 2}}), true, false),
             (json!({"$id": "b"}), true, false),
+            (json!({"$id": "c"}), true, true),
+            (json!({"$id": {"$gt": "b"}}), true, true),
+            (json!({"$id": {"$nin": ["c"]}}), true, false),
+            (json!({"metadata.year": {"$ne": 1}}), true, true),
+            (json!({"metadata.year": {"$exists": false}}), true, true),
+            (json!({"metadata.tags": {"$elemMatch": {"name": "x"}}}), true, true),
+            (json!({"$or": [{"metadata.year": 2}, {"metadata.year": 3}]}), true, true),
+            (json!({"$or": [{"metadata.year": 2}, {"metadata.year": 1}]}), true, false),
+            (json!({"$or": [{"metadata.year": 2}, {"$version": 1}]}), true, false),
+            (json!({"$not": {"text": {"$match": "word"}}}), true, false),
             (json!({"metadata.year": "x".repeat(256 << 10)}), true, false),
         ] {
             let fence = Mutex::new(LoadFence::default());

@@ -11,6 +11,8 @@ use lantern_api::{
 };
 use twox_hash::XxHash3_128;
 
+use super::renewed_tickets::Ticket;
+
 /// About 8 MB. Beyond this, the writes of the earlier tickets are forgotten.
 const MAX_KEY_COUNT: usize = 100_000;
 /// The same for the JSON of the barriers' filters, which is that of about 2,000 deletions.
@@ -26,34 +28,65 @@ struct LoadWrite {
     is_replacement: bool,
 }
 
+#[derive(Clone)]
+pub(super) struct Barrier {
+    ticket: Ticket,
+    /// The sequence of the renewed tickets after the barrier's commit.
+    sequence: u64,
+    pub filter: Arc<Filter>,
+}
+
+impl Barrier {
+    pub fn follows_ticket(&self, ticket: Ticket) -> bool {
+        ticket.number < self.ticket.number
+            || ticket.precedes_commit(self.ticket.load_id, self.sequence)
+    }
+}
+
 pub(super) struct LoadWrites {
     /// `writes` covers every commit with a higher ticket number.
     base_number: u64,
     /// By the hash of a row, an edge or an edge's end, the write with the highest ticket number.
     writes: HashMap<u128, LoadWrite>,
-    /// The ticket number and the filter of each barrier, in the order of their commits.
-    barriers: Vec<(u64, Arc<Filter>)>,
+    /// `barriers` covers every commit with a higher sequence.
+    base_sequence: u64,
+    /// In the order of their commits.
+    barriers: Vec<Barrier>,
     barrier_bytes: usize,
 }
 
 impl LoadWrites {
-    pub fn new(base_number: u64) -> Self {
-        Self { base_number, writes: HashMap::new(), barriers: Vec::new(), barrier_bytes: 0 }
+    pub fn new(base_number: u64, base_sequence: u64) -> Self {
+        Self {
+            base_number,
+            base_sequence,
+            writes: HashMap::new(),
+            barriers: Vec::new(),
+            barrier_bytes: 0,
+        }
     }
 
     pub fn get_base_number(&self) -> u64 {
         self.base_number
     }
 
-    pub fn get_barriers(&self) -> &[(u64, Arc<Filter>)] {
+    pub fn get_base_sequence(&self) -> u64 {
+        self.base_sequence
+    }
+
+    pub fn get_barriers(&self) -> &[Barrier] {
         &self.barriers
     }
 
     /// Returns false if the barriers exceed their limit.
-    pub fn record_barrier(&mut self, ticket_number: u64, filter: &Filter) -> bool {
+    pub fn record_barrier(&mut self, ticket: Ticket, sequence: u64, filter: &Filter) -> bool {
         self.barrier_bytes += serde_json::to_vec(filter).map_or(0, |json| json.len());
         let is_within_limit = self.barrier_bytes <= MAX_BARRIER_BYTES;
-        self.barriers.extend(is_within_limit.then(|| (ticket_number, Arc::new(filter.clone()))));
+        self.barriers.extend(is_within_limit.then(|| Barrier {
+            ticket,
+            sequence,
+            filter: Arc::new(filter.clone()),
+        }));
         is_within_limit
     }
 
@@ -70,9 +103,7 @@ impl LoadWrites {
                 self.writes.retain(|_, write| write.ticket_number > ticket_number);
                 return;
             };
-            if let Operation::UpsertEdge(edge) = operation {
-                keys.extend([hash_edge_end(&edge.source), hash_edge_end(&edge.target)]);
-            }
+            keys.extend(list_written_edge_ends(operation));
             let write = LoadWrite { ticket_number, is_replacement: is_replacement(operation) };
             for key in keys {
                 let latest_write = self.writes.entry(key).or_insert(write);
@@ -93,12 +124,9 @@ impl LoadWrites {
             |key| self.writes.get(&key).filter(|write| write.ticket_number > ticket_number);
         let mut superseded_keys = SupersededKeys::new();
         for operation in operations {
-            if let Operation::Delete(Delete { edges, .. })
-            | Operation::DeleteWhere(DeleteWhere { edges, .. }) = operation
-                && *edges != EdgeDeletion::None
-                && list_row_ids(operation)?
-                    .iter()
-                    .any(|id| find_later_write(hash_edge_end(id)).is_some())
+            if list_deleted_edge_ends(operation)?
+                .into_iter()
+                .any(|key| find_later_write(key).is_some())
             {
                 return None;
             }
@@ -178,6 +206,28 @@ pub(super) fn list_keys(operation: &Operation) -> Option<Vec<u128>> {
             Some(vec![hash_key(&[&edge.source, &edge.label, &edge.target])])
         }
         _ => Some(list_row_ids(operation)?.into_iter().map(|id| hash_key(&[id])).collect()),
+    }
+}
+
+pub(super) fn list_written_edge_ends(operation: &Operation) -> Vec<u128> {
+    match operation {
+        Operation::UpsertEdge(edge) => {
+            vec![hash_edge_end(&edge.source), hash_edge_end(&edge.target)]
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Returns the hashes of the ends whose edges `operation` deletes with their row, unless it may delete any.
+pub(super) fn list_deleted_edge_ends(operation: &Operation) -> Option<Vec<u128>> {
+    match operation {
+        Operation::Delete(Delete { edges, .. })
+        | Operation::DeleteWhere(DeleteWhere { edges, .. })
+            if *edges != EdgeDeletion::None =>
+        {
+            Some(list_row_ids(operation)?.into_iter().map(hash_edge_end).collect())
+        }
+        _ => Some(Vec::new()),
     }
 }
 

@@ -9,24 +9,33 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use lantern_api::Operation;
 
-use super::load_writes::{SupersededKeys, is_replacement, list_keys};
+use super::load_writes::{
+    SupersededKeys, is_replacement, list_deleted_edge_ends, list_keys, list_written_edge_ends,
+};
 
-/// About a million keys. Beyond this, the oldest renewed tickets expire.
+/// About a million keys. Beyond this, the oldest renewed tickets expire, except for unwritten keys.
 const MAX_RECORDED_BYTES: usize = 8 << 20;
+/// About 9 MB.
+const MAX_UNWRITTEN_KEY_COUNT: usize = 400_000;
 
 /// The epoch and the number of a load's first ticket.
-type LoadId = (u64, u64);
+pub(super) type LoadId = (u64, u64);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Ticket {
     pub epoch: u64,
     pub number: u64,
-    load_id: LoadId,
+    pub load_id: LoadId,
     /// For a renewed ticket, [`RenewedTickets::get_sequence`] at the refusal.
     pub sequence: Option<u64>,
 }
 
 impl Ticket {
+    /// Returns whether `load_id` is a later load, and its commit at `sequence` followed this ticket's renewal.
+    pub fn precedes_commit(self, load_id: LoadId, sequence: u64) -> bool {
+        self.load_id < load_id && self.sequence.is_some_and(|own_sequence| own_sequence < sequence)
+    }
+
     pub fn parse_text(text: &str) -> Option<Self> {
         let parts: Vec<u64> =
             text.splitn(5, '.').map(|part| part.parse().ok()).collect::<Option<_>>()?;
@@ -49,7 +58,7 @@ struct RecordedCommit {
     sequence: u64,
     ticket: Ticket,
     has_only_replacements: bool,
-    /// Truncated to 64 bits.
+    /// With the ends of the edges. Truncated to 64 bits.
     keys: Box<[u64]>,
 }
 
@@ -68,6 +77,12 @@ pub(super) struct RenewedTickets {
     first_load_id: Option<LoadId>,
     commits: VecDeque<RecordedCommit>,
     recorded_bytes: usize,
+    /// For keys of refused commits, the sequence since which no load has written them. Unlike `commits`,
+    /// this does not grow while a slow client uploads its commit again.
+    unwritten_keys: HashMap<u64, u64>,
+    /// The latest load and the highest sequence of any barrier.
+    barrier_load_id: LoadId,
+    barrier_sequence: u64,
 }
 
 impl RenewedTickets {
@@ -87,17 +102,45 @@ impl RenewedTickets {
         *self = Self { sequence, min_sequence: sequence, ..Self::default() };
     }
 
+    pub fn record_refusal(&mut self, operations: &[Operation]) {
+        let Some(keys) = list_conflict_keys(operations) else { return };
+        if self.unwritten_keys.len() + keys.len() > MAX_UNWRITTEN_KEY_COUNT {
+            self.unwritten_keys.clear();
+        }
+        for key in keys.into_keys().take(MAX_UNWRITTEN_KEY_COUNT) {
+            self.unwritten_keys.entry(key).or_insert(self.sequence);
+        }
+    }
+
+    /// Follows the barrier's `record_commit`.
+    pub fn record_barrier(&mut self, ticket: Ticket) {
+        self.barrier_load_id = self.barrier_load_id.max(ticket.load_id);
+        self.barrier_sequence = self.sequence;
+    }
+
+    pub fn may_precede_barrier(&self, ticket: Ticket) -> bool {
+        ticket.precedes_commit(self.barrier_load_id, self.barrier_sequence)
+    }
+
     pub fn record_commit(&mut self, ticket: Ticket, operations: &[Operation]) {
-        if self.first_load_id.is_none_or(|load_id| ticket.load_id <= load_id) {
+        let is_later_load = self.first_load_id.is_some_and(|load_id| ticket.load_id > load_id);
+        if !is_later_load && self.unwritten_keys.is_empty() {
             return;
         }
-        let Some(keys) = list_all_keys(operations) else { return self.expire_tickets() };
+        let keys = list_written_keys(operations);
+        for key in keys.iter().flatten() {
+            self.unwritten_keys.remove(key);
+        }
+        if !is_later_load {
+            return;
+        }
+        let Some(keys) = keys else { return self.expire_tickets() };
         self.sequence += 1;
         let commit = RecordedCommit {
             sequence: self.sequence,
             ticket,
             has_only_replacements: operations.iter().all(is_replacement),
-            keys: keys.into_iter().map(|key| key as u64).collect(),
+            keys,
         };
         self.recorded_bytes += commit.get_byte_count();
         self.commits.push_back(commit);
@@ -119,7 +162,12 @@ impl RenewedTickets {
         let mut superseded_keys = SupersededKeys::new();
         let Some(sequence) = ticket.sequence else { return Some(superseded_keys) };
         if sequence < self.min_sequence {
-            return None;
+            let is_unwritten =
+                |key| self.unwritten_keys.get(&key).is_some_and(|start| *start <= sequence);
+            return list_conflict_keys(operations)?
+                .into_keys()
+                .all(is_unwritten)
+                .then_some(superseded_keys);
         }
         let commits = (self.commits.iter().rev().take_while(|commit| commit.sequence > sequence))
             .filter(|commit| {
@@ -128,17 +176,31 @@ impl RenewedTickets {
         let mut own_keys = HashMap::default();
         for commit in commits {
             if own_keys.is_empty() {
-                own_keys
-                    .extend(list_all_keys(operations)?.into_iter().map(|key| (key as u64, key)));
+                own_keys = list_conflict_keys(operations)?;
             }
             for key in commit.keys.iter().filter_map(|key| own_keys.get(key)) {
-                superseded_keys.insert(commit.has_only_replacements.then_some(*key)?);
+                superseded_keys.insert(key.filter(|_| commit.has_only_replacements)?);
             }
         }
         Some(superseded_keys)
     }
 }
 
-fn list_all_keys(operations: &[Operation]) -> Option<Vec<u128>> {
-    Some(operations.iter().map(list_keys).collect::<Option<Vec<_>>>()?.concat())
+fn list_written_keys(operations: &[Operation]) -> Option<Box<[u64]>> {
+    let mut keys = Vec::new();
+    for operation in operations {
+        keys.extend(list_keys(operation)?);
+        keys.extend(list_written_edge_ends(operation));
+    }
+    Some(keys.into_iter().map(|key| key as u64).collect())
+}
+
+/// Returns the truncated keys that `operations` overwrite, each with the full key if it can be omitted.
+fn list_conflict_keys(operations: &[Operation]) -> Option<HashMap<u64, Option<u128>>> {
+    let mut keys = HashMap::default();
+    for operation in operations {
+        keys.extend(list_keys(operation)?.into_iter().map(|key| (key as u64, Some(key))));
+        keys.extend(list_deleted_edge_ends(operation)?.into_iter().map(|key| (key as u64, None)));
+    }
+    Some(keys)
 }
