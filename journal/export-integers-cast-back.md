@@ -11,4 +11,4 @@ Copying them to `_overflow` was rejected, since `load` refuses an export with va
 
 **Limit.** Nothing in the file shows the rounding of an earlier release's export, or of only some of a column's cells.
 
-**Cost.** A small subset of the rows can be refused wrongly, and then needs `--column-type`. For an Arrow stream, `load` judges by the first batch with a large integer.
+**Cost.** A small subset of the rows can be refused wrongly, and then needs `--column-type`. For an Arrow stream other than a `pyarrow.Table`, `load` judges by the first batch with a large integer. At first, [complete exports were refused too](exact-export-refused-as-rounded.md).

@@ -4,6 +4,7 @@ import json
 import subprocess
 
 import pandas as pd
+import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
@@ -107,6 +108,22 @@ def test_rounded_integer_that_pandas_has_cast_back_is_an_error(export, tenant):
     exact_frame.to_parquet(export.path)
     assert export.import_file() == export.read_tenant()
     assert tenant.load(exact_frame[["_id", "hash"]][:2], id_field="_id").row_count == 2
+
+
+def test_large_integers_are_checked_across_the_parts_of_a_table(export, tenant):
+    tenant.commit(Transaction().patch("a", {"hash": 2**60}).patch("b", {"hash": 2**60 + 1}))
+    export.write_file()
+    rounded_frame = pd.read_parquet(export.path).convert_dtypes()
+    table, export.path = pq.read_table(export.path), export.path.with_name("parts")
+    export.path.mkdir()
+    pq.write_table(table[:1], export.path / "0.parquet")
+    pq.write_table(table[1:], export.path / "1.parquet")
+    assert export.import_file() == export.read_tenant()
+    chunked_table = pa.concat_tables([table[:1], table[1:2]]).select(["_id", "hash"])
+    assert tenant.load(chunked_table, id_field="_id").row_count == 2
+    rounded_frame.to_parquet(export.path / "2.parquet")
+    with pytest.raises(ValueError, match=r"2\.parquet.*rounded"):
+        export.import_file()
 
 
 def test_export_without_its_metadata_is_an_error_that_names_the_flags(export):

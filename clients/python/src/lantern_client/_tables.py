@@ -91,7 +91,8 @@ def _iterate_present_cells(column: Any) -> Iterator[Any]:
 def _iterate_arrow_stream(
     stream: ArrowStream, vector_fields: Collection[str], default_keys: Collection[str]
 ) -> Iterator[dict[str, Any]]:
-    reader = importlib.import_module("pyarrow").RecordBatchReader.from_stream(stream)
+    pyarrow = importlib.import_module("pyarrow")
+    reader = pyarrow.RecordBatchReader.from_stream(stream)
     names = _check_column_names(reader.schema.names)
     _reject_range_index(reader.schema)
     _reject_periods(reader.schema)
@@ -99,6 +100,10 @@ def _iterate_arrow_stream(
     attributes = json.loads(metadata.get(b"PANDAS_ATTRS", "{}"))
     layout_text = metadata.get(EXPORT_METADATA_KEY.encode()) or attributes.get(EXPORT_METADATA_KEY)
     converter = RecordConverter(dict(zip(names, reader.schema.types, strict=True)), layout_text, default_keys)
+    if isinstance(stream, pyarrow.Table):
+        for name in sorted(converter.large_integer_columns):
+            if str(stream[name].type).endswith("int64"):
+                converter.check_large_integers(name, (cell.as_py() for cell in stream[name]))
     for batch in reader:
         for name in sorted(converter.large_integer_columns):
             if str(batch[name].type).endswith("int64"):

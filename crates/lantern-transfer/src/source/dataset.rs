@@ -61,6 +61,7 @@ impl Dataset {
         let mut legacy_inference =
             TableInference::with_legacy_rules(&schema, &arguments.column_type);
         let (mut tables, mut column_names) = (Vec::new(), BTreeSet::new());
+        let mut rounding_check = parquet::RoundingCheck::default();
         for (index, file) in files.iter().enumerate() {
             let table = match file.format {
                 Format::Jsonl => Ok(None),
@@ -71,10 +72,11 @@ impl Dataset {
                     &mut inference,
                     &mut legacy_inference,
                 ),
-                Format::Parquet => parquet::check_columns(file, &arguments).map(|names| {
-                    column_names.extend(names);
-                    None
-                }),
+                Format::Parquet => parquet::check_columns(file, &arguments, &mut rounding_check)
+                    .map(|names| {
+                        column_names.extend(names);
+                        None
+                    }),
             };
             tables.push(table.context(file.name.clone())?);
             for (key, value) in &file.partitions {
@@ -86,6 +88,7 @@ impl Dataset {
                 legacy_inference.observe_partition(key, value, &[], &file.name);
             }
         }
+        rounding_check.check_tables()?;
         let column_types = inference.resolve_types()?;
         column_names.extend(column_types.keys().cloned());
         if let Some((name, _)) =

@@ -1,8 +1,12 @@
 //! Parquet files. A null is a missing field.
 
-use std::{collections::BTreeSet, fs::File, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    sync::Arc,
+};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use arrow_array::{
     Array, RecordBatch,
     cast::AsArray,
@@ -102,10 +106,32 @@ fn widen_int96_field(
     field.clone().with_data_type(data_type).into()
 }
 
+/// By column name and file metadata, which the parts of one table share: the first file with large
+/// integers, or `None` if one of the parts has an integer that no float equals.
+#[derive(Default)]
+pub(super) struct RoundingCheck(BTreeMap<(String, BTreeMap<String, String>), Option<String>>);
+
+impl RoundingCheck {
+    /// Follows the `check_columns` of all files.
+    pub(super) fn check_tables(self) -> Result<()> {
+        for ((name, _), rounded_file) in self.0 {
+            if let Some(file_name) = rounded_file {
+                bail!(
+                    "{file_name}: column {name:?} may hold rounded integers: all those beyond 2^53 equal \
+                     a float, unlike in the export; read the export with dtype_backend=\"pyarrow\" in \
+                     pandas, or pass --column-type \"{name}=number\""
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
 /// Returns the column names, or an error for a column whose values would be misread.
 pub(super) fn check_columns(
     file: &InputFile,
     arguments: &ImportArguments,
+    rounding_check: &mut RoundingCheck,
 ) -> Result<BTreeSet<String>> {
     let (metadata, mut names) = (read_metadata(file)?, BTreeSet::new());
     let columns = metadata.parquet_schema().root_schema().get_fields();
@@ -122,13 +148,14 @@ pub(super) fn check_columns(
         let has_type = arguments.column_type.iter().any(|(other, _)| other == name);
         if let Some(layout) = layout.as_ref().filter(|_| !has_type) {
             layout.check_renamed_column(field, metadata.schema())?;
-            ensure!(
-                !(layout.may_have_large_integers(name, metadata.schema())
-                    && may_be_rounded(file, &metadata, index)?),
-                "column {name:?} may hold rounded integers: all those beyond 2^53 equal a float, unlike \
-                 in the export; read the export with dtype_backend=\"pyarrow\" in pandas, or pass \
-                 --column-type \"{name}=number\""
-            );
+            if layout.may_have_large_integers(name, metadata.schema())
+                && let Some(is_rounded) = may_be_rounded(file, &metadata, index)?
+            {
+                let key =
+                    (name.clone(), metadata.schema().metadata().clone().into_iter().collect());
+                let rounded_file = rounding_check.0.entry(key).or_insert(Some(file.name.clone()));
+                rounded_file.take_if(|_| !is_rounded);
+            }
             ensure!(
                 !(layout.is_untyped_json(field) && may_be_decoded(file, &metadata, index)?),
                 "column {name:?} was exported as JSON text, but no cell is an object, an array or a \
@@ -180,14 +207,14 @@ fn may_be_decoded(
     Ok(has_string)
 }
 
-/// Returns whether the column has integers from 2^53 on, and each of them equals a float.
+/// Returns whether each of the column's integers from 2^53 on equals a float, unless it has none.
 fn may_be_rounded(
     file: &InputFile,
     metadata: &ArrowReaderMetadata,
     column_index: usize,
-) -> Result<bool> {
+) -> Result<Option<bool>> {
     if !metadata.schema().field(column_index).data_type().is_integer() {
-        return Ok(false);
+        return Ok(None);
     }
     let projection = ProjectionMask::roots(metadata.parquet_schema(), [column_index]);
     let input = File::open(&file.path)?;
@@ -197,12 +224,12 @@ fn may_be_rounded(
         let integers = arrow_cast::cast(batch?.column(0), &DataType::Int64)?;
         for integer in integers.as_primitive::<Int64Type>().iter().flatten() {
             if is_rounded_by_float(integer) {
-                return Ok(false);
+                return Ok(Some(false));
             }
             has_large_integer |= integer.unsigned_abs() >= 1 << f64::MANTISSA_DIGITS;
         }
     }
-    Ok(has_large_integer)
+    Ok(has_large_integer.then_some(true))
 }
 
 fn is_supported(field: &Field, column: &parquet::schema::types::Type) -> bool {

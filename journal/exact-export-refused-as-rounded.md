@@ -1,0 +1,9 @@
+# An exact export was refused as rounded
+
+**Found** by a model tester of the client fixes. `load` refused the Arrow table of an unedited export, and `lantern import` refused an export with Snowflake ids that pyarrow had partitioned.
+
+**Cause.** A regression of [the check for rounded integers](export-integers-cast-back.md), which judged by one batch or one file.
+
+**Fix.** `load` reads the whole column of a `pyarrow.Table`. The import judges all files with the same metadata together, so an exact export does not hide a file that pandas has rounded.
+
+**Test.** `test_large_integers_are_checked_across_the_parts_of_a_table` failed before the fix.
