@@ -89,7 +89,7 @@ class Batch {
   }
 }
 
-/** The iterators that a failed load has closed, which would look empty to the next. */
+/** The iterators and web streams that a failed load has closed, which would look empty to the next. */
 const closedIterators = new WeakSet<Records>();
 
 /**
@@ -98,7 +98,7 @@ const closedIterators = new WeakSet<Records>();
  */
 export async function startSource<T>(records: Records, load: (records: Records) => Promise<T>): Promise<T> {
   if (!(Symbol.asyncIterator in records)) return load(records);
-  if (closedIterators.has(records)) throw new TypeError("a failed load has closed `rows`; pass a new generator");
+  if (closedIterators.has(records)) throw new TypeError("a failed load has closed `rows`; pass a new generator or stream");
   const iterator = (async function* () {
     yield* records;
   })();
@@ -113,7 +113,7 @@ export async function startSource<T>(records: Records, load: (records: Records) 
   try {
     return await load(continueSource());
   } catch (error) {
-    if ("return" in records) closedIterators.add(records);
+    if ("return" in records || "getReader" in records) closedIterators.add(records);
     // A `RefusedError` would claim that the call can be repeated with the same source.
     throw error instanceof LanternError ? new LoadError(error, { rowCount: 0, edgeCount: 0 }) : error;
   } finally {

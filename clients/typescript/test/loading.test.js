@@ -236,6 +236,15 @@ test("a load whose lookup fails reports that it has consumed its generator", asy
   await assert.rejects(tenant.load(rows), /pass a new generator/);
 });
 
+test("a load refuses a web stream that a failed load has cancelled", async () => {
+  const tenant = await createTenant();
+  await tenant.delete();
+  const rows = globalThis.ReadableStream.from([{ id: "a" }]);
+  await assert.rejects(tenant.load(rows), LoadError);
+  await tenant.putSchema({});
+  await assert.rejects(tenant.load(rows), /pass a new generator/);
+});
+
 function* generateRows(rowCount, createRow) {
   for (let id = 0; id < rowCount; id++) yield createRow(id);
 }
