@@ -7,3 +7,5 @@
 **Fix.** `load` reads the whole column of a `pyarrow.Table`. The import judges all files with the same metadata together, so an exact export does not hide a file that pandas has rounded.
 
 **Test.** `test_large_integers_are_checked_across_the_parts_of_a_table` failed before the fix.
+
+**Still open.** An Arrow reader is judged by one batch. Waiting for later ones would take unbounded memory, or store rounded values first. `test_reader_of_an_exact_export_is_loaded` is an expected failure.

@@ -8,4 +8,5 @@
 
 **Test.** New cases of `barrier_refuses_a_starved_commit_unless_it_is_known_not_to_match`.
 
-**Cost.** A load still fails if deletions whose filter evaluates to unknown overtake one commit 32 times.
+**Still open.** A load still fails if deletions whose filter evaluates to unknown overtake one commit 32 times. Those operators need the schema or a snapshot, which the check lacks; no fix was tried.
+Reverting the barriers would bring back a lost deletion. `test_call_completes_although_deletions_by_other_words_overtake_it` is an expected failure.

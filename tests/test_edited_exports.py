@@ -126,6 +126,14 @@ def test_large_integers_are_checked_across_the_parts_of_a_table(export, tenant):
         export.import_file()
 
 
+@pytest.mark.xfail(strict=True, raises=LoadError, reason="a reader's later batches are not available yet")
+def test_reader_of_an_exact_export_is_loaded(export, tenant):
+    tenant.commit(Transaction().patch("a", {"hash": 2**60}).patch("b", {"hash": 2**60 + 1}))
+    export.write_file()
+    reader = pq.read_table(export.path, columns=["_id", "hash"])[:2].to_reader(max_chunksize=1)
+    assert tenant.load(reader, id_field="_id").row_count == 2
+
+
 def test_export_without_its_metadata_is_an_error_that_names_the_flags(export):
     frame = pd.read_parquet(export.path)
     frame.attrs = {}

@@ -332,6 +332,15 @@ def test_call_completes_although_deletions_of_other_documents_overtake_it(cluste
     assert tenant.describe()["row_count"] == 1
 
 
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="a barrier's $match is not evaluated on an upsert")
+def test_call_completes_although_deletions_by_other_words_overtake_it(cluster, tenant):
+    store = LanternVectorStore(tenant, TableEmbeddings())
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        proxy.is_delayed = lambda body: not store.delete(filter={"text": {"$match": "lease"}})
+        LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings()).add_texts(["log"])
+    assert tenant.describe()["row_count"] == 1
+
+
 def test_late_commit_of_a_repeatedly_overtaken_call_does_not_undo_a_deletion_by_filter(cluster, tenant, monkeypatch):
     store, attempt_bodies = LanternVectorStore(tenant, TableEmbeddings()), []
 
