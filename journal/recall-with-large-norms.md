@@ -16,3 +16,7 @@ Always scanning all lists was simpler, but would cost unit vectors their index. 
 | The same, with a filter that allows half | 0.694 | 0.996 |
 
 **Cost.** With unequal norms, and on old runs until their merge, a `dot` search takes time in proportion to the run, and a cold one downloads all its codes: 496 bytes a row at 768 dimensions.
+In one run of a model tester, the first cold search of 200,000 old vectors at 100 Mbit/s took 9.4 s instead of 2.8 s.
+
+**Second fix.** That tester measured 0.75 with norms of 1.009 among unit vectors with a mean cosine of 0.992. The 1% now applies to the variance of the vectors, and the tester's script gives 1.0.
+Test: `recall_holds_for_slightly_larger_norms_among_similar_vectors_under_dot`.

@@ -7,9 +7,11 @@ use super::codes::{Lanes, encode_centroid_groups};
 use super::transform::Transform;
 use crate::codec::{DecodeError, Reader};
 
-/// A norm up to this multiple of the root mean square is typical. It covers unit vectors that were
-/// rounded to 16 bits.
-const MAX_TYPICAL_NORM_RATIO: f64 = 1.01;
+/// A typical norm exceeds the root mean square, which is 1, by at most this share of the variance of
+/// the vectors. Their products with a query differ in proportion to that variance.
+const MAX_NORM_EXCESS_SHARE: f64 = 0.01;
+/// The error of the norm of a unit vector in `f32`.
+const NORM_ROUNDING_ERROR: f64 = 1e-6;
 
 /// The transform and the centroids of one vector field in one run.
 #[derive(Clone, Debug, PartialEq)]
@@ -58,7 +60,9 @@ impl Quantizer {
     }
 
     pub fn is_typical_norm(&self, norm: f64) -> bool {
-        norm * self.transform.scale <= MAX_TYPICAL_NORM_RATIO
+        let squares = self.rotated_origin.iter().map(|&value| f64::from(value).powi(2));
+        let variance = 1.0 - squares.sum::<f64>();
+        norm * self.transform.scale <= 1.0 + MAX_NORM_EXCESS_SHARE * variance + NORM_ROUNDING_ERROR
     }
 
     pub fn get_memory_bytes(&self) -> usize {

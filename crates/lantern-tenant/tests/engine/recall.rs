@@ -279,3 +279,17 @@ async fn recall_holds_among_near_duplicates_under_a_filter_that_empties_lists() 
         assert!(recall >= 0.95, "recall is {recall}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn recall_holds_for_slightly_larger_norms_among_similar_vectors_under_dot() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let centers = Vec::from_iter((0..100).map(|_| sample_vector(random, &[12.0; 64], 1.0)));
+    let vectors = Vec::from_iter((0..30_000).map(|index| {
+        let vector = sample_vector(random, &centers[index % 100], 0.5);
+        let norm = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+        let factor = if index < 20 { 1.009 / norm } else { 1.0 / norm };
+        Vec::from_iter(vector.iter().map(|value| value * factor))
+    }));
+    let recall = measure_recall(&create_compacted_owner("dot", &vectors).await, &centers).await;
+    assert!(recall >= 0.95, "recall is {recall}");
+}
