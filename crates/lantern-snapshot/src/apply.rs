@@ -91,7 +91,7 @@ impl SnapshotState {
         let ids = IdBatch::new(ids.inspect(|id| self.key_lookups.add_id(id)));
         let mut lookups = Vec::with_capacity(self.parts.len());
         for part in &self.parts {
-            lookups.push(part.data.find_ordinals(&ids, FilterUse::All, QUERY_READ_OPTIONS));
+            lookups.push(part.find_ordinals(&ids, FilterUse::All));
         }
         let matches = try_join_all(lookups).await?;
 

@@ -129,13 +129,34 @@ impl Part {
         self.data.find_lower_bound(id, QUERY_READ_OPTIONS).await
     }
 
+    /// Like [`PartData::find_ordinals`], but finds nothing without a live row. A restore keeps such a
+    /// run for its request ids, also if its other sections are damaged.
+    pub(crate) async fn find_ordinals(
+        &self,
+        ids: &IdBatch<'_>,
+        filter_use: FilterUse,
+    ) -> Result<Vec<(usize, u32)>, RunError> {
+        match self.get_live_row_count() {
+            0 => Ok(Vec::new()),
+            _ => self.data.find_ordinals(ids, filter_use, QUERY_READ_OPTIONS).await,
+        }
+    }
+
+    /// Returns false if the part has no edge, or its resolved marks cover all.
+    pub(crate) fn may_have_live_edges(&self) -> bool {
+        let edge_count = u64::from(self.data.get_summary().edge_count);
+        // The shared count can come from a later snapshot, but saves the lock in most calls.
+        self.shared.dead_edge_count.load(Ordering::Relaxed) < edge_count
+            || edge_count > 0 && self.edge_marks.get_chain().resolved.outgoing.len() < edge_count
+    }
+
     /// Returns (index in `ids`, ordinal) for each id whose live row is in this part.
     pub(crate) async fn find_live_ordinals(
         &self,
         ids: &IdBatch<'_>,
         filter_use: FilterUse,
     ) -> Result<Vec<(usize, u32)>, RunError> {
-        let mut matches = self.data.find_ordinals(ids, filter_use, QUERY_READ_OPTIONS).await?;
+        let mut matches = self.find_ordinals(ids, filter_use).await?;
         matches.retain(|(_, ordinal)| !self.dead_rows.contains(*ordinal as usize));
         Ok(matches)
     }
@@ -181,6 +202,10 @@ impl Part {
             _ => None,
         };
         let chain = self.edge_marks.get_chain();
+        if chain.resolved.outgoing.len() == u64::from(self.data.get_summary().edge_count) {
+            self.edge_marks.set_resolved(chain.resolved.clone());
+            return Ok(chain.resolved);
+        }
         let patterns: Vec<&EdgePattern> =
             chain.batches.iter().flat_map(|batch| batch.list_patterns()).collect();
         // A checkpoint may wait for the lock, so its holder must not queue behind queries or merges.

@@ -87,9 +87,7 @@ impl Snapshot {
     /// not on the degree of the node.
     pub async fn scan_edges(&self, scan: &EdgeScan<'_>) -> Result<Vec<Edge>, RunError> {
         let mut reads = Vec::new();
-        for part in
-            self.load_parts().await?.iter().filter(|part| part.data.get_summary().edge_count > 0)
-        {
+        for part in self.load_parts().await?.iter().filter(|part| part.may_have_live_edges()) {
             reads.push(async move {
                 // Most nodes have few edges, whatever the limit is.
                 let chain = part.load_edge_marks(0).await?;

@@ -107,7 +107,7 @@ impl Snapshot {
         let (filter_use, cache) = (select_filter_use(nodes.len()), &self.get_store().cache);
         let mut lookups = Vec::new();
         for (part_index, part) in parts.iter().enumerate() {
-            for &direction in directions.iter().filter(|_| part.data.get_summary().edge_count > 0) {
+            for &direction in directions.iter().filter(|_| part.may_have_live_edges()) {
                 lookups.push(async move {
                     let lists = part
                         .data

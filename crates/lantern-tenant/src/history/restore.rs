@@ -251,8 +251,8 @@ impl Engine {
         let sealed_time_ms = self.checkpointer.seal_present_time().await?;
         let view = match self.reads.read_linearizable_view().await {
             Err(error) if error.get_unreadable_data_error().is_some() => {
-                let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-                Box::pin(self.read_unapplied_tail(&mut checkpoint, error)).await?.request_view
+                let checkpoint = self.checkpointer.lock_checkpoint().await;
+                Box::pin(self.read_unapplied_tail(&checkpoint, error)).await?.request_view
             }
             result => result?,
         };

@@ -31,11 +31,11 @@ impl History {
 }
 
 impl Engine {
-    /// Returns the confirmed records after `checkpoint`, whose application has failed with `error`.
+    /// Returns the confirmed records after the published checkpoint, once the next has failed with `error`.
     /// Returns `error` unless that is corruption and the tenant has a history with all those records.
     pub(super) async fn read_unapplied_tail(
         &self,
-        checkpoint: &mut Checkpoint,
+        checkpoint: &Checkpoint,
         error: TenantError,
     ) -> Result<UnappliedTail> {
         if !matches!(&error, TenantError::Api(error) if error.code == ErrorCode::Corruption)
@@ -44,11 +44,13 @@ impl Engine {
             return Err(error);
         }
         self.head.wait_for_download(HeadState::find_download).await?;
-        let (start, end) = (checkpoint.get_position(), self.log.get_confirmed_position());
+        // `checkpoint` may have records whose edge deletions need the damaged run.
+        let (published, _objects) = self.checkpointer.get_published_checkpoint();
+        let (start, end) = (published.position, self.log.get_confirmed_position());
         let records =
             self.head.lock_state().get_unarchived_records().get_range(start, end).map(Vec::from);
         let records = records.filter(|records| !records.is_empty()).ok_or(error)?;
-        let encoded = checkpoint.encode_snapshot(&self.scope).await?;
+        let encoded = published.encoded_snapshot;
         let view = View::open(self.scope.get_context(), self.scope.get_objects(), start, &encoded)?;
         let decode_without_writes = |position, record: &Bytes| {
             let mut change = decode_record(position, record)?;
@@ -56,7 +58,11 @@ impl Engine {
             Ok(change)
         };
         let entries = Vec::from_iter((start.0 + 1..).map(Position).zip(records.iter().cloned()));
-        let request_view = view.apply_records_with(&entries, decode_without_writes).await?;
+        let (flushed, unflushed) =
+            entries.split_at((checkpoint.get_position().0 - start.0) as usize);
+        let mut view = view.apply_records_with(flushed, decode_without_writes).await?;
+        view.commit_count = checkpoint.get_view().commit_count;
+        let request_view = view.apply_records_with(unflushed, decode_without_writes).await?;
         Ok(UnappliedTail { records, request_view })
     }
 
@@ -69,14 +75,18 @@ impl Engine {
             Ok((checkpoint, state)) => return Ok((checkpoint, state, None)),
             Err(error) => error,
         };
-        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-        let tail = self.read_unapplied_tail(&mut checkpoint, error.clone()).await?;
+        let checkpoint = self.checkpointer.lock_checkpoint().await;
+        let tail = self.read_unapplied_tail(&checkpoint, error.clone()).await?;
         if tail.request_view.get_position() != self.log.get_last_position() {
             return Err(error);
         }
         let pins = self.checkpointer.get_unexpired_pins();
-        let mut state = self.checkpointer.create_manifest_state(&mut checkpoint, &pins).await?;
-        state.counts.commit_count += tail.request_view.commit_count;
+        let (context, objects) = (self.scope.get_context(), self.scope.get_objects());
+        let (published, _objects) = self.checkpointer.get_published_checkpoint();
+        let view = View::open(context, objects, published.position, &published.encoded_snapshot)?;
+        let mut base = Checkpoint::new(context, objects, view, published.encoded_snapshot, &pins);
+        let mut state = self.checkpointer.create_manifest_state(&mut base, &pins).await?;
+        state.counts.commit_count = tail.request_view.commit_count;
         let head = self.head.lock_state();
         state.vector_history = head.get_vector_history().clone();
         state.trailer.get_or_insert_default().field_changes =

@@ -380,3 +380,43 @@ async fn restore_to_a_damaged_state_can_be_undone_after_a_commit() {
         assert_eq!(tenant.list_ids(query).await, json!(["a", "c"]));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_leaves_a_run_with_damaged_keys_or_edges_unread() {
+    // An edge table adds 1 to each byte of "damaged-source".
+    for damaged_text in ["damaged-row", "ebnbhfe.tpvsdf"] {
+        let tenant = TestTenant::start(DAY_SECONDS).await;
+        let position = tenant.upsert_row("a", "text").await;
+        let upsert = json!({"op": "upsert", "id": "damaged-row"});
+        let edge = json!({"op": "upsert_edge", "source": "damaged-source", "label": "cites", "target": "z"});
+        tenant.commit_operations([upsert.clone(), edge]).await;
+        tenant.cluster.drain_and_stop_node(0).await;
+        let store = &tenant.cluster.store;
+        for key in store.inspect_keys("runs/") {
+            let mut object = store.inspect_object(&key).unwrap().to_vec();
+            let mut offsets = (0..object.len())
+                .filter(|&offset| object[offset..].starts_with(damaged_text.as_bytes()));
+            if let Some(offset) = offsets.next().filter(|_| object.starts_with(b"LRUN")) {
+                object[offset] ^= 1;
+                store.overwrite_object(&key, Some(object.into()));
+            }
+        }
+        tenant.cluster.start_nodes([0]).await;
+        let operations = json!([upsert, {"op": "delete_edges", "source": "damaged-source"}]);
+        tenant
+            .call_operation(Commit, json!({"request_id": "before", "operations": operations}))
+            .await;
+        assert_eq!(
+            tenant.get_error_code(Checkpoint, json!({})).await,
+            "corruption",
+            "{damaged_text}"
+        );
+        tenant.restore_position(position).await;
+        assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+        tenant
+            .call_operation(Commit, json!({"request_id": "after", "operations": operations}))
+            .await;
+        tenant.call_operation(Checkpoint, json!({})).await;
+        assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "damaged-row"]));
+    }
+}
