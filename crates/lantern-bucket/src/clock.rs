@@ -34,8 +34,8 @@ struct ClockState {
     store_lag: Duration,
     /// Whether the store's time comes from a `Date`, instead of a wall time that agreed with one.
     is_estimated: bool,
-    /// The last sample of each peer, by its node id.
-    peer_samples: BTreeMap<u64, PeerSample>,
+    /// The last sample of each peer, by its address, which a restart keeps.
+    peer_samples: BTreeMap<String, PeerSample>,
     /// The first sample since which the clocks have differed by the same offset.
     skew_start: Option<ClockSample>,
     /// The first and the last sample of the last skew that a correction of the earlier clock ended.
@@ -55,8 +55,8 @@ struct ClockSample {
 struct PeerSample {
     wall_time: Duration,
     monotonic_time: Duration,
-    /// Whether the peer's clock agreed with the store's until it jumped.
-    has_jumped: bool,
+    /// Whether the peer's clock agreed with the store's until it jumped, or two nodes have outvoted it.
+    is_wrong: bool,
 }
 
 impl PeerSample {
@@ -90,7 +90,7 @@ impl StoreClock {
         let state = self.state.lock();
         let sample = self.extrapolate_sample(state.last_sample);
         let ClockSample { store_time, wall_time, .. } = sample;
-        let peer_times = state.iterate_peer_times(sample);
+        let peer_times = state.iterate_peer_times(sample, 2);
         let agreeing_times = peer_times.clone().filter(|time| is_within_skew(store_time, *time));
         let agreeing_count = agreeing_times.clone().count();
         let differing_count = peer_times.clone().count() - agreeing_count;
@@ -103,9 +103,9 @@ impl StoreClock {
         let is_skewed = !is_within_skew(store_time, wall_time) && !has_wall_clock_jumped;
         // Of two nodes, one whose clock agreed with the store until it jumped is the wrong one.
         let is_outvoted = differing_count == 0 && agreeing_count > usize::from(state.is_estimated);
-        let has_peer_jumped =
-            differing_count == 1 && state.peer_samples.values().any(|peer| peer.has_jumped);
-        if !is_skewed && (differing_count <= agreeing_count || has_peer_jumped) {
+        let is_peer_wrong =
+            differing_count == 1 && state.peer_samples.values().any(|peer| peer.is_wrong);
+        if !is_skewed && (differing_count <= agreeing_count || is_peer_wrong) {
             store_time..=store_time
         } else if let Some(time) = agreeing_times.max().filter(|_| is_outvoted) {
             let time = time.clamp(min_store_time, max_store_time);
@@ -122,7 +122,7 @@ impl StoreClock {
         let state = self.state.lock();
         let sample = self.extrapolate_sample(state.last_sample);
         let min_time = sample.get_min_time();
-        let peer_times = state.iterate_peer_times(sample);
+        let peer_times = state.iterate_peer_times(sample, 1);
         peer_times.filter(|time| !is_within_skew(*time, min_time)).fold(min_time, Ord::min)
     }
 
@@ -168,23 +168,26 @@ impl StoreClock {
         state.record_sample(sample);
     }
 
-    /// Records the `wall_time` in a reply of the node `peer_id` that has just arrived.
-    pub fn record_peer_time(&self, peer_id: u64, wall_time: Duration, round_trip_time: Duration) {
+    /// Records the `wall_time` in a reply of the node at `address` that has just arrived.
+    pub fn record_peer_time(&self, address: &str, wall_time: Duration, round_trip_time: Duration) {
         if round_trip_time > MAX_ROUND_TRIP_TIME {
             return;
         }
         let mut state = self.state.lock();
-        let ClockSample { store_time, monotonic_time, .. } =
+        let ClockSample { store_time, wall_time: local_time, monotonic_time } =
             self.extrapolate_sample(state.last_sample);
         let samples = &mut state.peer_samples;
         samples.retain(|_, peer| monotonic_time <= peer.monotonic_time + MAX_PEER_SAMPLE_AGE);
-        let has_jumped = !is_within_skew(wall_time, store_time)
-            && samples.get(&peer_id).is_some_and(|last| {
-                let time = last.extrapolate_time(monotonic_time);
-                last.has_jumped
-                    || is_within_skew(time, store_time) && !is_within_skew(time, wall_time)
-            });
-        samples.insert(peer_id, PeerSample { wall_time, monotonic_time, has_jumped });
+        let is_near =
+            |peer: &PeerSample, time| is_within_skew(peer.extrapolate_time(monotonic_time), time);
+        let last = samples.remove(address);
+        let has_jumped =
+            last.is_some_and(|last| is_near(&last, store_time) && !is_near(&last, wall_time));
+        let is_outvoted = is_within_skew(local_time, store_time)
+            && samples.values().any(|peer| is_near(peer, store_time));
+        let is_wrong = !is_within_skew(wall_time, store_time)
+            && (has_jumped || is_outvoted || last.is_some_and(|last| last.is_wrong));
+        samples.insert(address.to_owned(), PeerSample { wall_time, monotonic_time, is_wrong });
     }
 
     fn extrapolate_sample(&self, last_sample: Option<ClockSample>) -> ClockSample {
@@ -202,15 +205,27 @@ impl StoreClock {
 }
 
 impl ClockState {
-    /// Yields the time at `sample` of each peer whose requests the store would accept, once a
-    /// response has had a `Date`.
-    fn iterate_peer_times(&self, sample: ClockSample) -> impl Iterator<Item = Duration> + Clone {
-        let accepted_times = sample.store_time.saturating_sub(MAX_SIGNATURE_SKEW)
-            ..=sample.store_time + self.store_lag + MAX_SIGNATURE_SKEW;
-        self.peer_samples.values().filter_map(move |peer| {
-            let age = sample.monotonic_time.saturating_sub(peer.monotonic_time);
-            let is_valid = self.last_sample.is_some() && age <= MAX_PEER_SAMPLE_AGE;
-            Some(peer.wall_time + age).filter(|time| is_valid && accepted_times.contains(time))
+    /// Yields the time at `sample` of each peer, once a response has had a `Date`. Peers whose
+    /// requests the store would reject count only if `min_rejected_count` are not known to be wrong.
+    fn iterate_peer_times(
+        &self,
+        sample: ClockSample,
+        min_rejected_count: usize,
+    ) -> impl Iterator<Item = Duration> + Clone {
+        let ClockSample { store_time, monotonic_time, .. } = sample;
+        let accepted_times = store_time.saturating_sub(MAX_SIGNATURE_SKEW)
+            ..=store_time + self.store_lag + MAX_SIGNATURE_SKEW;
+        let times = self.peer_samples.values().filter_map(move |peer| {
+            let time = peer.extrapolate_time(monotonic_time);
+            let is_accepted = accepted_times.contains(&time);
+            let is_recent = monotonic_time <= peer.monotonic_time + MAX_PEER_SAMPLE_AGE;
+            let is_valid =
+                self.last_sample.is_some() && is_recent && (is_accepted || !peer.is_wrong);
+            is_valid.then_some((time, is_accepted))
+        });
+        let rejected_count = times.clone().filter(|(_, is_accepted)| !is_accepted).count();
+        times.filter_map(move |(time, is_accepted)| {
+            (is_accepted || rejected_count >= min_rejected_count).then_some(time)
         })
     }
 

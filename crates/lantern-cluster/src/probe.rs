@@ -175,7 +175,7 @@ impl Cluster {
                 {
                     let round_trip_time = self.0.runtime.now().saturating_sub(start_time);
                     clock.record_peer_time(
-                        peer.id.0,
+                        &peer.address,
                         Duration::from_millis(time_ms),
                         round_trip_time,
                     );

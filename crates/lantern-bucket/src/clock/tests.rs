@@ -20,7 +20,7 @@ async fn receive_response(clock: &StoreClock, store: &Runtime, offset: Duration)
 /// Records replies of two peers that have the time of `store`.
 fn record_agreeing_majority(clock: &StoreClock, store: &Runtime) {
     for peer_id in [1, 2] {
-        clock.record_peer_time(peer_id, store.get_unix_time(), Duration::ZERO);
+        clock.record_peer_time(&peer_id.to_string(), store.get_unix_time(), Duration::ZERO);
     }
 }
 
@@ -40,12 +40,12 @@ async fn jump_of_either_local_clock_leaves_the_time_exact_with_a_peer() {
     for jump_clock in jumps {
         let (process, clock, store) = create_clock();
         receive_response(&clock, &store, Duration::ZERO).await;
-        clock.record_peer_time(1, store.get_unix_time(), Duration::ZERO);
+        clock.record_peer_time("1", store.get_unix_time(), Duration::ZERO);
         jump_clock(&process, store.get_unix_time());
         for _ in 0..20 {
             assert_eq!(clock.get_time_range(), store.get_unix_time()..=store.get_unix_time());
             receive_response(&clock, &store, Duration::ZERO).await;
-            clock.record_peer_time(1, store.get_unix_time(), Duration::ZERO);
+            clock.record_peer_time("1", store.get_unix_time(), Duration::ZERO);
         }
     }
 }
@@ -149,7 +149,7 @@ async fn peer_confirms_the_store_only_if_no_other_contradicts_it() {
     let (process, clock, store) = create_clock();
     process.set_unix_time(store.get_unix_time() + OFFSET);
     receive_response(&clock, &store, Duration::ZERO).await;
-    clock.record_peer_time(3, store.get_unix_time() + OFFSET, Duration::ZERO);
+    clock.record_peer_time("3", store.get_unix_time() + OFFSET, Duration::ZERO);
     record_agreeing_majority(&clock, &store);
     assert_eq!(measure_range(&clock, &store), [0, 600]);
     tokio::time::sleep(MAX_PEER_SAMPLE_AGE + DATE_RESOLUTION).await;
@@ -174,16 +174,34 @@ async fn differing_peers_widen_the_range_unless_most_nodes_agree_with_the_store(
         (&[-600], [-600, 0], 600),
         (&[-600, 0], [0, 0], 600),
         (&[-600, 0, 600], [-600, 600], 600),
-        (&[-1200, 1200], [0, 0], 0),
+        (&[1200], [0, 0], 0),
+        (&[-1200], [0, 0], 1200),
+        (&[7200, 7200], [0, 7200], 0),
+        (&[-7200, -7200], [-7200, 0], 7200),
     ] {
         let (_, clock, store) = create_clock();
         receive_response(&clock, &store, Duration::ZERO).await;
         let now = store.get_unix_time();
         for (peer_id, &offset_seconds) in (0..).zip(offsets_seconds) {
             let seconds = now.as_secs().saturating_add_signed(offset_seconds);
-            clock.record_peer_time(peer_id, Duration::from_secs(seconds), Duration::ZERO);
+            clock.record_peer_time(
+                &peer_id.to_string(),
+                Duration::from_secs(seconds),
+                Duration::ZERO,
+            );
         }
         assert_eq!(measure_range(&clock, &store), expected_range);
         assert_eq!((now - clock.get_min_time()).as_secs(), expected_lag_seconds);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn outvoted_peer_does_not_widen_the_range_while_another_peer_is_down() {
+    let (_, clock, store) = create_clock();
+    clock.record_peer_time("1", store.get_unix_time(), Duration::ZERO);
+    for _ in 0..40 {
+        receive_response(&clock, &store, Duration::ZERO).await;
+        clock.record_peer_time("2", store.get_unix_time() + OFFSET, Duration::ZERO);
+        assert_eq!(measure_range(&clock, &store), [0, 0]);
     }
 }

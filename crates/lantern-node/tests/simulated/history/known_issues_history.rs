@@ -1,6 +1,6 @@
 //! Promises of the history that do not hold. Each test is expected to fail at its last assertion.
 
-use lantern_api::TenantOperation::*;
+use lantern_api::{RequestConditions, TenantOperation::*};
 use lantern_log::{format::decode_manifest, get_manifest_key};
 use serde_json::json;
 
@@ -56,7 +56,7 @@ async fn history_of_write_version_3_survives_a_slow_store_clock() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: all clocks are ahead")]
 async fn history_survives_a_fast_clock_that_the_store_shares_with_all_nodes() {
-    assert!(is_history_kept_after_shared_jump(1).await, "known issue: all clocks are ahead");
+    assert!(is_history_kept_after_shared_jump(1, 600).await, "known issue: all clocks are ahead");
 }
 
 #[tokio::test(start_paused = true)]
@@ -93,4 +93,37 @@ async fn time_after_a_purge_on_a_fast_clock_has_not_expired() {
 async fn pin_call_that_an_earlier_release_has_executed_does_not_run_again() {
     let pin_count = count_pins_after_late_removal(None).await;
     assert_eq!(pin_count, 1, "known issue: an old owner records no pin call");
+}
+
+/// An earlier release continues the cursor of another owner only at the same position.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the removal of a pin takes a position")]
+async fn pin_removal_during_an_upgrade_takes_no_position() {
+    let tenant = TestTenant::start_at_version(3).await;
+    tenant.call_operation(PutSchema, json!({})).await;
+    let expected = tenant.upsert_row("a", "text").await;
+    let conditions =
+        RequestConditions { idempotency_key: Some("key".into()), ..Default::default() };
+    let (removal, body) = (DeletePin { id: "nightly".into() }, json!({}));
+    let reply = tenant.cluster.send_conditional_request(0, tenant.name, removal, &body, conditions);
+    assert_eq!(reply.await.unwrap().status, 200);
+    let position = tenant.call_operation(Describe, json!({})).await["position"].take();
+    assert_eq!(position, expected, "known issue: the removal of a pin takes a position");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: nothing opens an idle tenant after the upgrade")]
+async fn inherited_history_of_an_idle_tenant_is_erased_after_its_own_retention() {
+    let mut tenant = TestTenant::start_at_version(2).await;
+    tenant.reuse_name().await;
+    tenant.call_operation(PutSettings, json!({"retention_seconds": 864_000})).await;
+    tenant.restart_without_trailer(2).await;
+    // The earlier tenant's retention of 4,000 s ends during the upgrade.
+    sleep_seconds(5000).await;
+    tenant.restart_without_trailer(4).await;
+    sleep_seconds(2000).await;
+    assert!(
+        !tenant.is_stored(OLD_ID),
+        "known issue: nothing opens an idle tenant after the upgrade"
+    );
 }

@@ -144,7 +144,10 @@ async fn wrong_clock_that_the_store_shares_expires_nothing_early() {
 }
 
 /// Returns whether a past state is readable after the clocks of the store and the owner have been ahead.
-pub(super) async fn is_history_kept_after_shared_jump(node_count: usize) -> bool {
+pub(super) async fn is_history_kept_after_shared_jump(
+    node_count: usize,
+    jump_seconds: u64,
+) -> bool {
     let scenario = Scenario::start(node_count, WrongClock::Store, false).await;
     let (cluster, name) = (&scenario.tenant.cluster, scenario.tenant.name);
     let set_offset = async |offset| {
@@ -158,14 +161,15 @@ pub(super) async fn is_history_kept_after_shared_jump(node_count: usize) -> bool
     let position = scenario.tenant.upsert_two_rows().await;
     // The restore adds a root.
     scenario.tenant.restore_position(position + 1).await;
-    set_offset(OFFSET).await;
+    set_offset(Duration::from_secs(jump_seconds)).await;
     set_offset(Duration::ZERO).await;
     scenario.tenant.list_ids(json!({"at_position": position})).await == json!(["a"])
 }
 
 #[tokio::test(start_paused = true)]
 async fn history_survives_a_fast_clock_that_the_store_shares_with_the_owner() {
-    assert!(is_history_kept_after_shared_jump(2).await);
+    assert!(is_history_kept_after_shared_jump(2, 600).await);
+    assert!(is_history_kept_after_shared_jump(3, 7200).await);
 }
 
 async fn assert_expiry_is_on_time(faults: impl Iterator<Item = ClockFault>) {
