@@ -7,3 +7,6 @@
 **Fix.** It takes the retention from the archived schema at the recreation, if that is shorter. Before write version 3 nothing is separated early, so the erasure can wait for the end of the upgrade.
 
 **Test.** `longer_retention_on_an_old_owner_does_not_extend_that_of_the_earlier_tenant`.
+
+**Open.** The tester's script still fails: the copy is now refused, but the row was stored until that request. Its tenant is idle, and the deletion's reminder is due during the upgrade, so nothing opens it afterwards.
+There was no time for a fix. Expected failure: `inherited_history_of_an_idle_tenant_is_erased_after_its_own_retention`.
