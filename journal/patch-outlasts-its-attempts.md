@@ -18,6 +18,7 @@ A retry now ends an evaluation whose request id has an outcome. `resumed_patch_s
 
 **A second one.** That tester abandoned several long patches, and a patch of one cold row then waited 12 s or got 504. A tenant's reads are ordered by deadline, and the evaluations had the oldest.
 After its first second, an evaluation's deadline now moves back. `commit_that_reads_one_row_passes_abandoned_evaluations` got 504, and now takes 1.6 s.
+In the tester's script, that patch now took 0.9 s at 100 Mbit/s and 6.8 s at 12 Mbit/s (one run each, debug build). Before evaluations were continued, the latter took under 2 s.
 
 **Cost.** Up to four abandoned evaluations of a tenant read on, and keep their memory, for 20 s. An evaluation also keeps the tenant's later records in memory, and is not continued once they exceed the memtable's limit.
 
