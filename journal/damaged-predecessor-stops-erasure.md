@@ -23,3 +23,6 @@ A history value does not name its type, so one is deleted only if every type as 
 **Tests.** `deleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade` and `separated_predecessor_without_a_last_epoch_can_be_repaired_after_an_erasure`.
 
 **Cost.** While such a predecessor is damaged, a collection reads four bytes of each object of those epochs, and their history values whole.
+
+**Open.** A model tester of this fix found that an undelete raises the incarnation, so the tenant's epochs before the separation count as the predecessor's, and their objects stay. There was no time for a fix.
+Expected failure: `undeleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade`.

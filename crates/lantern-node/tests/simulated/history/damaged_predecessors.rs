@@ -145,6 +145,18 @@ async fn deleted_tenant_is_erased_although_its_predecessor_was_damaged_before_th
 
 #[tokio::test(start_paused = true)]
 async fn separated_predecessor_without_a_last_epoch_can_be_repaired_after_an_erasure() {
+    assert!(erase_successor_and_repair_predecessor(false).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an undelete hides the first epoch of a tenant")]
+async fn undeleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade() {
+    let is_erased = erase_successor_and_repair_predecessor(true).await;
+    assert!(is_erased, "known issue: an undelete hides the first epoch of a tenant");
+}
+
+/// Returns whether the later tenant's row was erased before the repair.
+async fn erase_successor_and_repair_predecessor(is_undeleted: bool) -> bool {
     let mut tenant = TestTenant::start_at_version(2).await;
     let mut old_positions = Vec::new();
     tenant.call_operation(PutSchema, json!({})).await;
@@ -170,13 +182,18 @@ async fn separated_predecessor_without_a_last_epoch_can_be_repaired_after_an_era
     tenant.cluster.drain_and_stop_node(0).await;
     let originals = tenant.replace_objects(&remove_last_epoch(&tenant), Some("damaged".into()));
     tenant.cluster.start_nodes([0]).await;
+    if is_undeleted {
+        tenant.call_operation(Delete, json!({})).await;
+        tenant.call_operation(Restore, json!({"request_id": "undelete"})).await;
+    }
     tenant.call_operation(Delete, json!({"purge": true})).await;
     sleep_seconds(ERASURE_SECONDS).await;
-    assert!(!tenant.is_stored(NEW_ID));
+    let is_erased = !tenant.is_stored(NEW_ID);
     tenant.write_objects(originals);
     tenant.crash_node().await;
     for position in old_positions {
         let ids = tenant.list_copied_ids(true, json!({"position": position})).await;
         assert_eq!(ids, json!([OLD_ID]), "position {position}");
     }
+    is_erased
 }
