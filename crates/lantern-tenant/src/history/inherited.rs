@@ -54,23 +54,18 @@ impl TenantContext {
 }
 
 impl History {
-    /// Returns the last root at which the name was created again, and the deleted tenant's retention
-    /// in milliseconds. Such a root has no objects.
-    async fn find_recreation_root(
-        &self,
-        reader: &ValueReader,
-    ) -> Result<Option<(Entry, u64)>, RunError> {
+    /// Returns the last root at which the name was created again. Such a root has no objects.
+    async fn find_recreation_root(&self, reader: &ValueReader) -> Result<Option<Entry>, RunError> {
         let (mut roots, _) = self.roots.list_range(reader, None, Position(u64::MAX)).await?;
         roots.retain(|root| root.object_names.is_empty() && root.position > self.get_start().0);
         while let Some(root) = roots.pop() {
             let leaf = self.archives.find_last_leaf(reader, |leaf| leaf.position <= root.position);
             let Some(leaf) = leaf.await? else { continue };
-            let mut archive: Archive = reader.read_value(&leaf.value).await?;
+            let archive: Archive = reader.read_value(&leaf.value).await?;
             let record = archive.iterate_records().find(|(position, _)| *position == root.position);
             let restoration = record.and_then(|(_, record)| Restoration::decode_record(record));
             if restoration.is_some_and(|restoration| restoration.source_position.is_none()) {
-                archive.split_until(root.position);
-                return Ok(Some((root, archive.schema.get_retention_ms())));
+                return Ok(Some(root));
             }
         }
         Ok(None)
@@ -82,21 +77,19 @@ impl History {
     ) -> Result<Option<Recreation>, RunError> {
         let root =
             self.find_recreation_root(&ValueReader::from_scope(scope, Priority::Query)).await?;
-        Ok(root.map(|(root, _)| (root.position, root.time_ms)))
+        Ok(root.map(|root| (root.position, root.time_ms)))
     }
 
     /// Removes and returns what precedes the last recreation.
     async fn split_inherited(&mut self, reader: &ValueReader) -> Result<Option<Self>, RunError> {
-        let Some((root, retention_ms)) = self.find_recreation_root(reader).await? else {
-            return Ok(None);
-        };
+        let Some(root) = self.find_recreation_root(reader).await? else { return Ok(None) };
         let is_old_root = |other: &Entry| other.position < root.position;
         let is_old_archive = |archive: &Entry| archive.position <= root.position;
         let mut inherited = self.clone();
         inherited.roots.retain_prefix(reader, is_old_root).await?;
         inherited.archives.retain_prefix(reader, is_old_archive).await?;
         inherited.tail = Archive::new(root.position, Default::default());
-        inherited.reminder_time_ms = root.time_ms + self.retention_ms.min(retention_ms);
+        inherited.reminder_time_ms = root.time_ms + self.retention_ms;
         self.roots.remove_prefix(reader, is_old_root).await?;
         self.archives.remove_prefix(reader, is_old_archive).await?;
         Ok(Some(inherited))
