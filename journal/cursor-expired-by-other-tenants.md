@@ -14,4 +14,7 @@ The tester's idea, to evict across tenants at 3%, was not built: it would [end l
 **Tests.** `cursor_memory_of_other_tenants_expires_no_cursor` and `cursors_on_two_memtables_above_the_memory_limit_stay_valid` got `snapshot_expired` before the fix.
 The tester's script passes.
 
-**Cost.** Cursors can hold more of the ledger until a request or a build needs it.
+**A regression.** A model tester of the fix had 25 tenants write, open a scan and checkpoint in a loop. Resident memory reached 1,249 MiB under a limit of 1,024.
+The former rule now applies at eight times the former total: `older_cursor_expires_above_the_limit_of_the_node`.
+
+**Cost.** Cursors can hold about a quarter of the memory limit.

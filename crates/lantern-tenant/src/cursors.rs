@@ -34,8 +34,12 @@ struct CursorSnapshot {
     checkpoint_position: Position,
 }
 
+/// All tenants evict their older cursors once those of the node have this multiple of one tenant's limit.
+const NODE_LIMIT_FACTOR: u64 = 8;
+
 struct CursorSnapshots {
     snapshots: BTreeMap<ViewKey, CursorSnapshot>,
+    ledger: MemoryLedger,
     reservation: Reservation,
 }
 
@@ -53,11 +57,14 @@ impl CursorSnapshots {
         loop {
             self.update_charge();
             let Some((key, last_use_time)) = self.find_oldest() else { return removed_views };
-            // Only the ledger evicts a tenant's last cursor, or any for the memory of other tenants.
+            // Only the ledger evicts a tenant's last cursor, or those of a tenant with a small share.
             // Two memtables of any size fit, so that a checkpoint between two pages ends no cursor.
             let max_bytes = options.max_cursor_memory_bytes;
-            let exceeds_memory =
-                self.snapshots.len() > 1 && self.sum_bytes(max_bytes / 5 * 2) > max_bytes;
+            let exceeds_node_limit = self.ledger.get_bytes(MemoryUse::Cursor)
+                > max_bytes.saturating_mul(NODE_LIMIT_FACTOR)
+                && self.reservation.get_bytes() > max_bytes / 64;
+            let exceeds_memory = self.snapshots.len() > 1
+                && (exceeds_node_limit || self.sum_bytes(max_bytes / 5 * 2) > max_bytes);
             if now.saturating_sub(last_use_time) <= options.cursor_retention
                 && self.snapshots.len() <= options.max_cursor_snapshot_count
                 && !exceeds_memory
@@ -127,8 +134,9 @@ pub(crate) struct Cursors {
 
 impl Cursors {
     pub fn new(scope: Arc<TenantScope>) -> Arc<Self> {
-        let reservation = open_reservation(&scope.get_context().ledger, MemoryUse::Cursor);
-        let state = Mutex::new(CursorSnapshots { snapshots: BTreeMap::new(), reservation });
+        let ledger = scope.get_context().ledger.clone();
+        let reservation = open_reservation(&ledger, MemoryUse::Cursor);
+        let state = Mutex::new(CursorSnapshots { snapshots: BTreeMap::new(), ledger, reservation });
         let expiry_job = Job::new("CursorExpiry", &scope);
         let cursors = Arc::new(Self { expiry_job, scope: scope.clone(), state });
         let mut tenants = scope.get_context().cursors.0.lock();

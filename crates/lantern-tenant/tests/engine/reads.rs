@@ -144,6 +144,22 @@ async fn cursor_memory_of_other_tenants_expires_no_cursor() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn older_cursor_expires_above_the_limit_of_the_node() {
+    let options = TenantOptions { max_cursor_memory_bytes: 1_000_000, ..Default::default() };
+    let owner = Owner::create_with(options).await;
+    let account = owner.context.get_ledger().open_account(TenantKey::NODE, MemoryUse::Cursor);
+    let _other_cursors = account.record_bytes(8_000_000);
+    let mut cursors = Vec::new();
+    for revision in 0..2 {
+        owner.write_rows(30, revision).await;
+        cursors.push(read_page(&owner, None).await.unwrap().next_cursor.unwrap());
+        owner.tenant.checkpoint().await.unwrap();
+    }
+    assert!(read_page(&owner, Some(&cursors[0])).await.is_err());
+    read_page(&owner, Some(&cursors[1])).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn cursors_on_two_memtables_above_the_memory_limit_stay_valid() {
     let options = TenantOptions { max_cursor_memory_bytes: 150_000, ..Default::default() };
     let owner = Owner::create_with(options).await;
