@@ -126,6 +126,19 @@ def test_large_integers_are_checked_across_the_parts_of_a_table(export, tenant):
         export.import_file()
 
 
+def test_exact_part_from_pandas_does_not_hide_a_rounded_one(export, tenant):
+    tenant.commit(Transaction().patch("a", {"hash": 2**60 + 1}))
+    export.write_file()
+    frame = pd.read_parquet(export.path, dtype_backend="pyarrow")[:1].copy()
+    export.path = export.path.with_name("parts")
+    export.path.mkdir()
+    frame.to_parquet(export.path / "0.parquet", index=False)
+    frame["hash"] -= 1
+    frame.to_parquet(export.path / "1.parquet", index=False)
+    with pytest.raises(ValueError, match=r"1\.parquet.*rounded"):
+        export.import_file()
+
+
 @pytest.mark.xfail(strict=True, raises=LoadError, reason="a reader's later batches are not available yet")
 def test_reader_of_an_exact_export_is_loaded(export, tenant):
     tenant.commit(Transaction().patch("a", {"hash": 2**60}).patch("b", {"hash": 2**60 + 1}))

@@ -151,8 +151,10 @@ pub(super) fn check_columns(
             if layout.may_have_large_integers(name, metadata.schema())
                 && let Some(is_rounded) = may_be_rounded(file, &metadata, index)?
             {
-                let key =
-                    (name.clone(), metadata.schema().metadata().clone().into_iter().collect());
+                let mut entries = BTreeMap::from_iter(metadata.schema().metadata().clone());
+                // pandas may have rounded each of its files separately.
+                entries.entry("pandas".to_owned()).and_modify(|value| value.clone_from(&file.name));
+                let key = (name.clone(), entries);
                 let rounded_file = rounding_check.0.entry(key).or_insert(Some(file.name.clone()));
                 rounded_file.take_if(|_| !is_rounded);
             }
