@@ -21,3 +21,4 @@ At 20 and 40 Mbit/s and three start times, both pass with the delay and fail wit
 **Open.** The delay does not slow clients that send without waiting for replies. `restore_under_steady_writes_fails_no_commit` has those, on the link of 4 Mbit/s, and
 now fails 190 commits instead of 162. A drain with such clients, such a link or a long warming can still end in a takeover.
 The test on that link is kept as the expected failure `drain_under_steady_writes_on_a_slow_link_moves_the_tenant`.
+A model tester of the fix still got 503s from a restore under eight waiting connections at 100 Mbit/s, in three of four runs, with gaps of 8 to 10 s instead of 19.

@@ -7,3 +7,6 @@
 **Fix.** Only an entry that guards the copy replaces them. Otherwise the earlier entry stays until a restore of the name has succeeded, and the hold until a replacement has, or until it expires.
 
 **Test.** `failed_restore_of_another_tenant_into_the_name_keeps_its_copy` failed before the fix.
+
+**An open regression.** A model tester of the fix showed that the hold also outlives a successful restore of another state, and then delays an erasure by up to 24 hours.
+The old bug lost the copy, so the fix stays. No further fix was tried. Expected failure: `restore_of_another_tenant_into_the_name_ends_its_hold`.

@@ -25,3 +25,5 @@ In the tester's script, that patch now took 0.9 s at 100 Mbit/s and 6.8 s at 12 
 **Still open.** If one of its rows is written meanwhile, the result is discarded, and the attempt gets `overloaded`. Under steady writes to those rows it never finishes:
 `patch_that_outlasts_the_commit_timeout_finishes_while_its_rows_are_written` is expected to fail. Evaluating it again behind the closed gate would stop all commits of the tenant for over 20 s.
 A fix would have to evaluate only the changed rows again.
+
+Another model tester measured, in single runs, that a cold patch of 4 s beside small cold commits takes 9 to 25 s since the change of its deadline, instead of 4 to 12 s.

@@ -398,6 +398,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn deletion_completes_while_a_later_load_writes_edges_of_its_row() {
+        let mut fence = LoadFence::default();
+        let request = create_request("deletion", json!([{"op": "delete", "id": "b"}]));
+        let (mut ticket, later_ticket) = refuse_commit(&mut fence, &request);
+        let edge = json!({"op": "upsert_edge", "source": "c", "label": "cites", "target": "b"});
+        let is_admitted = (0..32).any(|_| {
+            send_commit(&mut fence, &later_ticket, &create_request("edge", json!([edge]))).unwrap();
+            send_commit(&mut fence, &ticket, &request).map_err(|renewed| ticket = renewed).is_ok()
+        });
+        assert!(is_admitted, "known issue: each attempt is refused");
+    }
+
+    #[test]
     fn barrier_refuses_a_renewed_ticket_with_the_same_number() {
         for (id, refusal_count, is_admitted) in
             [("a", 1, false), ("a", MAX_REFUSAL_COUNT, false), ("b", MAX_REFUSAL_COUNT, true)]

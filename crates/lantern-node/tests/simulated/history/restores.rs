@@ -420,3 +420,33 @@ async fn restore_leaves_a_run_with_damaged_keys_or_edges_unread() {
         assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "damaged-row"]));
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn restore_repairs_damage_at_any_offset_of_a_later_run() {
+    for step in 0..40 {
+        let tenant = TestTenant::start(DAY_SECONDS).await;
+        let position = tenant.upsert_row("a", "text").await;
+        tenant.upsert_row("b", "text").await;
+        tenant.cluster.drain_and_stop_node(0).await;
+        let store = &tenant.cluster.store;
+        for key in store.inspect_keys("runs/") {
+            let mut object = store.inspect_object(&key).unwrap().to_vec();
+            if object.starts_with(b"LRUN") {
+                let offset = object.len() * step / 40;
+                object[offset] ^= 1;
+                store.overwrite_object(&key, Some(object.into()));
+            }
+        }
+        tenant.cluster.start_nodes([0]).await;
+        for (operation, body) in [
+            (Restore, json!({"request_id": "restore", "position": position})),
+            (Query, json!({"queries": [{"type": "count", "filter": {"text": "text"}}]})),
+            (Compact, json!({})),
+        ] {
+            let code = tenant.get_error_code(operation, body).await;
+            assert_ne!(code, "corruption", "known issue: the damaged run is read at step {step}");
+            assert!(code.is_null(), "{code}");
+        }
+    }
+}

@@ -97,3 +97,19 @@ async fn renewed_hold_advises_no_purge_while_a_backup_deletes_its_copy() {
         "known issue: a deletion overtakes the hold"
     );
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a hold outlives another restore")]
+async fn restore_of_another_tenant_into_the_name_ends_its_hold() {
+    let (tenant, backup) = create_backup(0).await;
+    tenant.create_with_row("other", "b").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    let tenants = vec!["other".parse().unwrap()];
+    let options = RestoreOptions { tenants, ..create_options(Some("tenant"), None) };
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    let message = tenant.write_backup(&backup).await.err();
+    assert_eq!(message, None, "known issue: a hold outlives another restore");
+}
