@@ -34,7 +34,7 @@ struct CursorSnapshot {
     checkpoint_position: Position,
 }
 
-/// All tenants evict their older cursors once those of the node have this multiple of one tenant's limit.
+/// A tenant evicts its older cursors once those of the others have this multiple of its limit.
 const NODE_LIMIT_FACTOR: u64 = 8;
 
 struct CursorSnapshots {
@@ -60,8 +60,11 @@ impl CursorSnapshots {
             // Only the ledger evicts a tenant's last cursor, or those of a tenant with a small share.
             // Two memtables of any size fit, so that a checkpoint between two pages ends no cursor.
             let max_bytes = options.max_cursor_memory_bytes;
-            let exceeds_node_limit = self.ledger.get_bytes(MemoryUse::Cursor)
-                > max_bytes.saturating_mul(NODE_LIMIT_FACTOR)
+            let other_bytes = self
+                .ledger
+                .get_bytes(MemoryUse::Cursor)
+                .saturating_sub(self.reservation.get_bytes());
+            let exceeds_node_limit = other_bytes >= max_bytes.saturating_mul(NODE_LIMIT_FACTOR)
                 && self.reservation.get_bytes() > max_bytes / 64;
             let exceeds_memory = self.snapshots.len() > 1
                 && (exceeds_node_limit || self.sum_bytes(max_bytes / 5 * 2) > max_bytes);
