@@ -629,3 +629,17 @@ A model tester that wrote none of them read every change of an existing test fro
 | `generated_ids_do_not_depend_on_the_schema_or_the_column_types` | The released ids of delimited files in an empty tenant | Yes: those ids depend on other records |
 | `held_copy_keeps_the_rows_that_the_live_tenant_has_lost`, `hold_stops_no_backup_of_an_undeleted_or_restored_tenant` | That a restore chooses between two copies. It must fail, and succeed with `--position` | The requirement changed: either choice can lose rows |
 | `test_settings_quotas_and_usage` | `RefusedError` for the storage quota | Yes, behind a proxy that resends |
+
+## Changes that came with later fixes
+
+The model testers of those fixes read them, and wrote none.
+
+| Test | Verdict |
+|---|---|
+| Three tests of `StoreClock`, now with two peers | Narrower: they lose the case of two nodes, which [has regressed](store-shares-a-wrong-clock.md) |
+| `test_maintenance_call_ends_if_no_node_is_reachable_for_the_timeout` | Narrower: probes get 502. Answered probes beside dropped calls have no test |
+| `two_running_loads_need_one_renewal` | It required the bug. Another test covers the overlap |
+| `is_accepted_by_version_3` | Weaker during a hold, which is now an expected failure |
+| The reference model's boost | It was wrong. It now has the product's formula, so only the new engine test checks that order |
+| `pin_call_does_not_run_again_after_an_owner_of_an_earlier_release` | As strict on the pins. The reply may be `request_expired` |
+| The tests of TypeScript's getters, the query quota, the row limit and a refused `--as` | As strict, or stricter |
