@@ -1,4 +1,4 @@
-# Open: TypeScript's `load` loses the leading lines of a `readline` source in `edges`
+# TypeScript's `load` lost the leading lines of a `readline` source in `edges`
 
 **Found** by a model tester of the client fixes. In two of four runs, `load` succeeded with fewer edges than the file had.
 
@@ -6,10 +6,15 @@
 
 **Failed attempt.** `load` requested the first record of an asynchronous `edges` at once, and failed if that source had ended without a record and without I/O. The test passed.
 But the released manual promises "rows, and then edges", and two kinds of correct program then lost edges without an error: a generator that filters an edge file by
-the ids that the rows' generator has seen, and one that takes a snapshot of collected edges. The change was withdrawn.
+the ids that the rows' generator has seen, and one that takes a snapshot of collected edges. No start time suits both, so the change was withdrawn.
 
-**Why no start time works.** A generator over `readline` must start before the event loop's next turn, and those generators must start after the last row. Both are
-opaque objects, and neither can be restarted. Only a patch of the prototype of `readline.Interface` could observe the discarded lines, and it would change Node.js for the whole process.
-Creating the interface inside the generator avoids the loss.
+**Fix.** While a load with asynchronous `edges` runs, a wrapper of `emit` on `readline`'s prototype marks each interface that emits a line without a listener. If the code that
+produces the next edge then listens to such an interface, the load fails with the remedy. `AsyncLocalStorage` identifies that code, so other interfaces and other loads are unaffected.
 
-**Test.** "known issue: a load loses the leading lines of a readline interface in edges" is an expected failure. "an asynchronous source of edges starts after the last row" guards the other order.
+Buffering the lines was rejected. `load` cannot know which interface is its source, and a buffer either grows without a bound or pauses an unrelated interface for good.
+
+**Tests.** "a load fails if a readline interface in edges has discarded its leading lines" replaces the expected failure, with the same input. It requires the error instead of both edges.
+"discarded lines fail only the load that reads their interface, even if that has closed" covers two loads, and "an asynchronous source of edges starts after the last row" the order.
+
+**Cost.** Such a program fails after its rows are saved. A prototype of Node.js is wrapped during the load, and once any interface has discarded a line, promise hooks are on until such loads have ended.
+Lines that the program discards before it calls `load` are not seen.
