@@ -43,6 +43,12 @@ impl Router {
             let view = self.context.cluster.get_view();
             view.find_member(target.id).map_or(u8::MAX, |member| member.versions.max)
         };
+        if !self.context.tenant_context.supports_predecessors()
+            && get_peer_version() < 3
+            && let Err(error) = Box::pin(self.refuse_shared_erasure(request)).await
+        {
+            return AttemptResult::Reply(error.into());
+        }
         let (is_operator, idempotency_key) =
             (request.conditions.is_operator, request.conditions.idempotency_key.clone());
         let needs_extension =

@@ -3,8 +3,8 @@
 //! The same holds for a copy of a past state, which may read earlier tenants only for an operator.
 
 use bytes::Bytes;
-use lantern_api::{ApiError, CopyRequest, RestoreRequest, TenantOperation};
-use lantern_log::ManifestState;
+use lantern_api::{ApiError, CopyRequest, RestoreRequest, SettingsUpdate, TenantOperation};
+use lantern_log::{LogError, ManifestState};
 use lantern_tenant::{ErasureScope, has_history};
 
 use super::Router;
@@ -26,6 +26,35 @@ fn erases_history(request: &NodeRequest) -> bool {
 }
 
 impl Router {
+    /// Fails if a node of protocol version 2 could erase an earlier tenant of the name by executing
+    /// `request`, unless that is an operator's purge.
+    pub(super) async fn refuse_shared_erasure(
+        &self,
+        request: &NodeRequest,
+    ) -> Result<(), ApiError> {
+        let retention_seconds = if request.operation == TenantOperation::PutSettings
+            && let Ok(SettingsUpdate { retention_seconds: Some(seconds), .. }) =
+                serde_json::from_slice(&request.body)
+        {
+            seconds.unwrap_or(self.context.options.tenant.default_retention.as_secs())
+        } else if erases_history(request) && !request.conditions.is_operator {
+            0
+        } else {
+            return Ok(());
+        };
+        match self.context.log.read_manifest(&request.tenant).await {
+            Ok(Some(manifest)) => {
+                self.context
+                    .tenant_context
+                    .check_shared_retention(&manifest, retention_seconds)
+                    .await
+            }
+            // A tenant with a damaged manifest must stay deletable.
+            Ok(None) | Err(LogError::Corruption { .. }) => Ok(()),
+            Err(error) => Err(convert_log_error(error)),
+        }
+    }
+
     /// Fails if the request of `header` and `body`, which lacks `is_operator`, depends on that value.
     pub async fn refuse_unscoped_purge(
         &self,

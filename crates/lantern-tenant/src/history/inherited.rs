@@ -5,7 +5,7 @@
 //! inherited part stays in the history and is hidden from reads. From write version 3 on, a manifest
 //! write *separates* it as a [`Predecessor`].
 
-use lantern_api::Position;
+use lantern_api::{ApiError, ErrorCode, Position};
 use lantern_bucket::Priority;
 use lantern_log::Manifest;
 use lantern_run::RunError;
@@ -27,6 +27,39 @@ impl TenantContext {
     /// Returns whether every node that can own a tenant keeps the predecessors of its manifest.
     pub fn supports_predecessors(&self) -> bool {
         self.get_write_version() >= PREDECESSOR_WRITE_VERSION
+    }
+
+    /// Fails if an owner could drop the predecessors of `histories` before they expire.
+    fn check_separation(&self, histories: &[(History, Recreation)]) -> Result<(), ApiError> {
+        if self.supports_predecessors()
+            || !histories
+                .iter()
+                .any(|(history, _)| self.is_in_future(history.get_erasure_time_ms()))
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "until the upgrade reaches write version {PREDECESSOR_WRITE_VERSION}, a purge or a lower \
+             retention_seconds could erase an earlier tenant of this name. Retry then, or erase \
+             both tenants' histories by a purge with `admin` on all tenants"
+        );
+        Err(ApiError::new(ErrorCode::Unavailable, message))
+    }
+
+    /// Fails if a node of protocol version 2 could erase an earlier tenant of `manifest` by setting
+    /// `retention_seconds`. For a purge, that is 0.
+    pub async fn check_shared_retention(
+        &self,
+        manifest: &Manifest,
+        retention_seconds: u64,
+    ) -> Result<(), ApiError> {
+        if manifest.incarnation.0 <= 1 {
+            return Ok(());
+        }
+        let mut state = CheckpointState::decode(&manifest.checkpoint_state)?;
+        state.history.take_if(|history| history.retention_ms / 1000 <= retention_seconds);
+        let (scope, _guard) = self.create_scope(&manifest.tenant, Some(manifest));
+        self.check_separation(&state.split_inherited_histories(&scope).await?)
     }
 
     /// Returns whether `manifest` keeps the history of an earlier tenant of its name.
@@ -118,26 +151,39 @@ impl CheckpointState {
         }
     }
 
-    /// Turns the history's inherited part into a predecessor.
-    pub async fn separate_inherited_history(
+    /// Removes the history's inherited part, and returns its histories, each with its end.
+    async fn split_inherited_histories(
         &mut self,
         scope: &TenantScope,
-    ) -> Result<(), RunError> {
+    ) -> Result<Vec<(History, Recreation)>, RunError> {
         let (Some(deadline_ms), Some(history)) =
             (self.get_inherited_deadline_ms(), &mut self.history)
         else {
-            return Ok(());
+            return Ok(Vec::new());
         };
-        let trailer = self.trailer.get_or_insert_default();
         let reader = ValueReader::from_scope(scope, Priority::Checkpoint);
+        let mut histories = Vec::new();
         if let Some(mut inherited) = history.split_inherited(&reader).await? {
             inherited.reminder_time_ms = inherited.reminder_time_ms.min(deadline_ms);
-            store_reminder(scope, inherited.get_erasure_time_ms()).await?;
-            let (position, time_ms) = history.get_start();
-            let predecessor = Predecessor::store(scope, &inherited, position, time_ms).await?;
-            trailer.predecessors.push(predecessor);
+            histories.push((inherited, history.get_start()));
         }
-        trailer.inherited_deadline_ms = None;
+        self.trailer.get_or_insert_default().inherited_deadline_ms = None;
+        Ok(histories)
+    }
+
+    /// Turns the history's inherited part into predecessors. Before write version 3, it fails with
+    /// `unavailable` unless that part has expired. Discard this state after an error.
+    pub async fn separate_inherited_history(
+        &mut self,
+        scope: &TenantScope,
+    ) -> Result<(), ApiError> {
+        let histories = self.split_inherited_histories(scope).await?;
+        scope.get_context().check_separation(&histories)?;
+        for (history, (position, time_ms)) in histories {
+            store_reminder(scope, history.get_erasure_time_ms()).await?;
+            let predecessor = Predecessor::store(scope, &history, position, time_ms).await?;
+            self.trailer.get_or_insert_default().predecessors.push(predecessor);
+        }
         Ok(())
     }
 }

@@ -53,8 +53,12 @@ async fn purge_from_a_node_of_version_2_is_refused_only_for_a_reused_name() {
         tenant.crash_node().await;
         tenant.call_operation(Describe, json!({})).await;
         tenant.cluster.start_nodes([1]).await;
-        assert!(tenant.send_as(false, operation, json!({"purge": true})).await["error"].is_null());
-        assert_eq!(tenant.list_copied_ids(true, json!({"position": 1})).await, json!([OLD_ID]));
+        let (purge, copy) = (json!({"purge": true}), json!({"position": 1}));
+        let error = tenant.send_as(false, operation.clone(), purge.clone()).await["error"].take();
+        assert!(error["message"].as_str().unwrap().contains("write version 3"), "{error}");
+        assert_eq!(tenant.list_copied_ids(true, copy.clone()).await, json!([OLD_ID]));
+        assert!(tenant.send_as(true, operation, purge).await["error"].is_null());
+        assert_ne!(tenant.list_copied_ids(true, copy).await, json!([OLD_ID]));
     }
 }
 

@@ -151,8 +151,10 @@ async fn only_an_operators_purge_erases_a_predecessor_at_write_version_2() {
             let tenant = TestTenant::start_at_version(2).await;
             tenant.reuse_name().await;
             for (operation, body) in requests.clone() {
-                let reply = tenant.send_as(is_operator, operation, body).await;
-                assert!(reply["error"].is_null(), "{reply}");
+                let is_purge = operation == Purge || body["purge"] == true;
+                let is_refused = operation == PutSettings || is_purge && !is_operator;
+                let error = tenant.send_as(is_operator, operation, body).await["error"].take();
+                assert_eq!(error["code"].as_str(), is_refused.then_some("unavailable"), "{error}");
             }
             sleep_seconds(ERASURE_SECONDS).await;
             assert_eq!(tenant.is_stored(OLD_ID), !is_operator, "{requests:?}");
@@ -161,6 +163,52 @@ async fn only_an_operators_purge_erases_a_predecessor_at_write_version_2() {
             tenant.cluster.kill_node(0);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn predecessor_survives_a_tenants_purge_and_an_owner_of_version_2() {
+    for (operation, body) in [
+        (Purge, json!({})),
+        (PutSettings, json!({"retention_seconds": 0})),
+        (Delete, json!({"purge": true})),
+    ] {
+        let mut tenant = TestTenant::start_at_version(2).await;
+        tenant.reuse_name().await;
+        // The owner receives the first request, and an upgraded peer the second.
+        for is_forwarded in [false, true] {
+            if is_forwarded {
+                tenant.cluster.options.cluster.versions = VersionRange::CURRENT;
+                tenant.cluster.start_nodes([1]).await;
+            }
+            let error =
+                tenant.send_as(false, operation.clone(), body.clone()).await["error"].take();
+            assert_eq!([&error["code"], &error["outcome"]], ["unavailable", "refused"]);
+            assert!(error["message"].as_str().unwrap().contains("write version 3"), "{error}");
+        }
+        let update = json!({"retention_seconds": RETENTION_SECONDS + 1});
+        assert!(tenant.send_as(false, PutSettings, update).await["error"].is_null());
+        tenant.cluster.drain_and_stop_node(1).await;
+        tenant.restart_without_trailer(2).await;
+        tenant.assert_position_is_hidden(1).await;
+
+        tenant.restart_without_trailer(VersionRange::CURRENT.max).await;
+        sleep_seconds(700).await;
+        assert!(tenant.send_as(false, operation, body).await["error"].is_null());
+        sleep_seconds(ERASURE_SECONDS).await;
+        assert_eq!(tenant.list_copied_ids(true, json!({"position": 1})).await, json!([OLD_ID]));
+        tenant.cluster.kill_node(0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_at_write_version_2_is_accepted_once_the_earlier_tenant_has_expired() {
+    let tenant = TestTenant::start_at_version(2).await;
+    tenant.call_operation(PutSchema, json!({})).await;
+    tenant.call_operation(PutSettings, json!({"retention_seconds": 60})).await;
+    tenant.recreate().await;
+    assert_eq!(tenant.send_as(false, Purge, json!({})).await["error"]["code"], "unavailable");
+    sleep_seconds(61).await;
+    assert!(tenant.send_as(false, Purge, json!({})).await["error"].is_null());
 }
 
 /// Readers of state version 2 cannot decode every schema that a history embeds, and nodes of write

@@ -12,16 +12,15 @@ use super::{
 };
 use crate::harness::sleep_seconds;
 
+/// Build `f51facf` executes every purge that it receives as this one does an operator's.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an old owner drops a separated predecessor")]
-async fn predecessor_survives_a_tenants_purge_and_an_owner_of_version_2() {
-    let mut tenant = TestTenant::start_at_version(2).await;
+#[should_panic(expected = "known issue: an old owner purges the whole name")]
+async fn predecessor_survives_a_purge_that_a_node_of_version_2_receives_and_executes() {
+    let tenant = TestTenant::start_at_version(2).await;
     tenant.reuse_name().await;
-    tenant.call_operation(Purge, json!({})).await;
-    tenant.assert_position_is_hidden(1).await;
-    tenant.restart_without_trailer(2).await;
+    assert!(tenant.send_as(true, Purge, json!({})).await["error"].is_null());
     let ids = tenant.list_copied_ids(true, json!({"position": 1})).await;
-    assert_eq!(ids, json!([OLD_ID]), "known issue: an old owner drops a separated predecessor");
+    assert_eq!(ids, json!([OLD_ID]), "known issue: an old owner purges the whole name");
 }
 
 /// Build `f51facf` reports a state of version 2 whose history has an extended schema as damage.
