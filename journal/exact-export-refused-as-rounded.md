@@ -11,4 +11,5 @@
 **A regression.** A model tester of that fix rewrote each part with pandas. The parts had equal metadata, so an exact one hid a rounded one. A file that pandas wrote is now judged alone:
 `test_exact_part_from_pandas_does_not_hide_a_rounded_one`. An exact part from pandas may need `--column-type`.
 
-**Still open.** An Arrow reader is judged by one batch. Waiting for later ones would take unbounded memory, or store rounded values first. `test_reader_of_an_exact_export_is_loaded` is an expected failure.
+**Readers.** An Arrow reader was still judged by one batch, since waiting for later ones in memory has no bound. Batches now wait in a temporary file while those read so far look rounded, which can take
+as much disk as the rest of the reader. `test_reader_of_an_exact_export_is_loaded` was an expected failure, and `test_reader_is_judged_by_all_its_batches` requires that no waiting batch is stored.

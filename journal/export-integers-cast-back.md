@@ -9,6 +9,9 @@ Copying them to `_overflow` was rejected, since `load` refuses an export with va
 
 **Test.** `test_rounded_integer_that_pandas_has_cast_back_is_an_error` failed before the fix.
 
-**Limit.** Nothing in the file shows the rounding of an earlier release's export, or of only some of a column's cells.
+**Exports of `4e462dd`** lack that list, although its manual promises that rounded integers fail. If pandas wrote such a table, every column of integers now counts as listed, so an unedited export still opens.
+An exact column from pandas in which all large integers equal floats needs `--column-type`. `test_rounded_integer_in_an_export_of_an_earlier_release_is_an_error` failed before the fix.
 
-**Cost.** A small subset of the rows can be refused wrongly, and then needs `--column-type`. For an Arrow stream other than a `pyarrow.Table`, `load` judges by the first batch with a large integer. At first, [complete exports were refused too](exact-export-refused-as-rounded.md).
+The rounding of [only some cells](partly-rounded-export.md) and of [partition keys](rounded-partition-keys.md) needed further fixes.
+
+**Cost.** A small subset of the rows can be refused wrongly, and then needs `--column-type`. At first, [complete exports were refused too](exact-export-refused-as-rounded.md).

@@ -1,5 +1,6 @@
 """Imports Parquet exports that pandas or pyarrow has rewritten."""
 
+import contextlib
 import json
 import subprocess
 
@@ -110,6 +111,30 @@ def test_rounded_integer_that_pandas_has_cast_back_is_an_error(export, tenant):
     assert tenant.load(exact_frame[["_id", "hash"]][:2], id_field="_id").row_count == 2
 
 
+@pytest.mark.parametrize("name", ["hash", "digest"])
+def test_rounded_integer_in_an_export_of_an_earlier_release_is_an_error(export, tenant, name):
+    tenant.commit(Transaction().patch("a", {"hash": 2**60 + 1, "size": 2**60}))
+    export.write_file()
+    table = pq.read_table(export.path)
+    layout = json.loads(table.schema.metadata[b"lantern"])
+    del layout["large_integer_columns"], layout["boolean_columns"]
+    attributes = {"lantern": json.dumps(layout)}
+    table = table.replace_schema_metadata({**attributes, "PANDAS_ATTRS": json.dumps(attributes)})
+    pq.write_table(table, export.path)
+    assert export.import_file() == export.read_tenant()
+    assert tenant.load(table.select(["_id", "size"])[:2], id_field="_id").row_count == 2
+    exact_frame = pd.read_parquet(export.path, dtype_backend="pyarrow")[["_id", "hash"]][:2]
+    frame = pd.read_parquet(export.path).convert_dtypes()[["_id", "hash"]][:2].rename(columns={"hash": name})
+    frame.to_parquet(export.path)
+    with pytest.raises(ValueError, match=f'rounded.*"{name}=number"'):
+        export.import_file()
+    for source in (frame, pq.read_table(export.path)):
+        with pytest.raises(LoadError, match="rounded"):
+            tenant.load(source, id_field="_id")
+    exact_frame.to_parquet(export.path)
+    assert export.import_rows()["a"] == {"hash": 2**60 + 1}
+
+
 def test_large_integers_are_checked_across_the_parts_of_a_table(export, tenant):
     tenant.commit(Transaction().patch("a", {"hash": 2**60}).patch("b", {"hash": 2**60 + 1}))
     export.write_file()
@@ -139,12 +164,64 @@ def test_exact_part_from_pandas_does_not_hide_a_rounded_one(export, tenant):
         export.import_file()
 
 
-@pytest.mark.xfail(strict=True, raises=LoadError, reason="a reader's later batches are not available yet")
+@pytest.mark.parametrize("wrap_value", [int, lambda integer: [integer]], ids=["integer", "list"])
+def test_exact_batch_does_not_hide_a_rounded_one(export, tenant, wrap_value):
+    hashes = [wrap_value(2**60 + 1), wrap_value(2**60 + 3)]
+    tenant.commit(Transaction().patch("a", {"hash": hashes[0]}).patch("b", {"hash": hashes[1]}))
+    export.write_file()
+    metadata = pq.read_schema(export.path).metadata
+    table = pa.table({"_id": ["a", "b", "c"], "hash": [*hashes, wrap_value(2**60)]}, metadata=metadata)
+    pq.write_table(table[1:], export.path)
+    with pytest.raises(ValueError, match=r'rounded.*"hash=number"'):
+        export.import_file()
+    for source in (table[1:], table[1:].to_reader(max_chunksize=1), pd.read_parquet(export.path)):
+        with pytest.raises(LoadError, match="rounded"):
+            tenant.load(source, id_field="_id")
+    # Beside all exported integers, the same row is an addition.
+    pq.write_table(table, export.path)
+    assert len(export.import_rows()) == tenant.load(table, id_field="_id").row_count == 3
+
+
+@pytest.mark.parametrize("converts_types", [False, True])
+def test_rounded_partition_key_is_an_error(export, tenant, converts_types):
+    tenant.commit(Transaction().patch("a", {"owner": 2**60 + 1}))
+    export.write_file()
+    frame, export.path = pd.read_parquet(export.path), export.path.with_name("partitions")
+    (frame.convert_dtypes() if converts_types else frame).to_parquet(export.path, partition_cols=["owner"])
+    with pytest.raises(ValueError, match=r"rounded.*owner=number"):
+        export.import_file("--column-type=mixed=json")
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "options"),
+    [(10**12, "owner", {}), *((2**60, name, {"dtype_backend": "pyarrow"}) for name in ("owner", "id"))],
+)
+def test_exact_integers_are_imported_from_partitions(export, tenant, owner, name, options):
+    tenant.commit(Transaction().patch("a", {"owner": owner}).patch("b", {"owner": owner + 1}))
+    export.write_file()
+    frame, export.path = pd.read_parquet(export.path, **options), export.path.with_name("partitions")
+    frame.to_parquet(export.path, partition_cols=[name])
+    assert export.import_file("--column-type=mixed=json") == export.read_tenant()
+
+
 def test_reader_of_an_exact_export_is_loaded(export, tenant):
     tenant.commit(Transaction().patch("a", {"hash": 2**60}).patch("b", {"hash": 2**60 + 1}))
     export.write_file()
     reader = pq.read_table(export.path, columns=["_id", "hash"])[:2].to_reader(max_chunksize=1)
     assert tenant.load(reader, id_field="_id").row_count == 2
+
+
+@pytest.mark.parametrize("exact_index", [2, 4, None])
+def test_reader_is_judged_by_all_its_batches(export, tenant, monkeypatch, exact_index):
+    monkeypatch.setattr("lantern_client._loading.MAX_OPERATION_COUNT", 1)
+    tenant.commit(Transaction().patch("a", {"hash": 2**60 + 1}))
+    export.write_file()
+    hashes = [0, *(2**60 + (index == exact_index) for index in range(1, 5))]
+    table = pa.table({"key": list("01234"), "hash": hashes}, metadata=pq.read_schema(export.path).metadata)
+    with pytest.raises(LoadError, match="rounded") if exact_index is None else contextlib.nullcontext():
+        tenant.load(table.to_reader(max_chunksize=1), id_field="key")
+    rows = tenant.query({"type": "get", "ids": list("01234")})["results"][0]["rows"]
+    assert [row["fields"]["hash"] for row in rows] == (hashes[:1] if exact_index is None else hashes)
 
 
 def test_export_without_its_metadata_is_an_error_that_names_the_flags(export):

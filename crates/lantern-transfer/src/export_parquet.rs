@@ -24,7 +24,8 @@ use serde_json::Value;
 use crate::{
     batch::EDGE_KEYS,
     export::ExportHeader,
-    parquet_layout::{ExportLayout, OVERFLOW_COLUMN, is_rounded_by_float},
+    large_integers::LargeIntegerCounts,
+    parquet_layout::{ExportLayout, OVERFLOW_COLUMN},
 };
 
 /// Fields beyond this count are written to the overflow column.
@@ -94,14 +95,17 @@ fn plan_columns(
                 .map(|name| (name.clone(), Some(DataType::new_list(DataType::Float32, true)))),
         )
         .collect();
-    let (mut has_edges, mut large_integer_columns) = (false, BTreeSet::new());
+    let mut has_edges = false;
+    let mut large_integer_counts = BTreeMap::<_, LargeIntegerCounts>::new();
     for operation in operations {
         let (keys, fields) = split_operation(operation?.0)?;
         has_edges |= keys.len() == EDGE_KEYS.len();
         for (name, value) in fields.into_iter().filter(|(name, _)| !vectors.contains_key(name)) {
             if column_types.len() < MAX_COLUMN_COUNT || column_types.contains_key(&name) {
-                if value.as_i64().is_some_and(is_rounded_by_float) {
-                    large_integer_columns.insert(name.clone());
+                let mut counts = LargeIntegerCounts::default();
+                counts.add_value(&value);
+                if counts != LargeIntegerCounts::default() {
+                    *large_integer_counts.entry(name.clone()).or_default() += counts;
                 }
                 let column_type = column_types.entry(name).or_insert(Some(DataType::Null));
                 *column_type =
@@ -109,6 +113,7 @@ fn plan_columns(
             }
         }
     }
+    large_integer_counts.retain(|_, counts| counts.unrepresentable > 0);
 
     // SQL engines ignore the letter case of column names.
     let find_unused_name = |name: &str| {
@@ -124,7 +129,8 @@ fn plan_columns(
         overflow_column: find_unused_name(OVERFLOW_COLUMN),
         field_columns: BTreeMap::new(),
         boolean_columns: BTreeSet::new(),
-        large_integer_columns,
+        large_integer_columns: Some(large_integer_counts.keys().cloned().collect()),
+        large_integer_counts,
         header,
     };
     let fields = (std::iter::once(&layout.id_column)

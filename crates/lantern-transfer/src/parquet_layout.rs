@@ -12,7 +12,11 @@ use lantern_api::{Fields, Operation, Upsert, UpsertEdge};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::{export::ExportHeader, source::parse_exact_json};
+use crate::{
+    export::ExportHeader,
+    large_integers::{ExportedColumn, LargeIntegerCounts},
+    source::parse_exact_json,
+};
 
 /// The name of the overflow column, before underscores are prepended to make it unique.
 pub(crate) const OVERFLOW_COLUMN: &str = "_overflow";
@@ -35,9 +39,12 @@ pub(crate) struct ExportLayout {
     /// Those of `field_columns` that have the type boolean.
     #[serde(default)]
     pub(crate) boolean_columns: BTreeSet<String>,
-    /// Those of `field_columns` that have an integer which no float equals.
+    /// Those of `field_columns` that have an integer which no float equals. Earlier releases did not
+    /// record them.
+    pub(crate) large_integer_columns: Option<BTreeSet<String>>,
+    /// The counts of each of `large_integer_columns`.
     #[serde(default)]
-    pub(crate) large_integer_columns: BTreeSet<String>,
+    pub(crate) large_integer_counts: BTreeMap<String, LargeIntegerCounts>,
 }
 
 /// The part of a column's type that a data frame loses: pandas writes JSON as plain strings, and
@@ -79,6 +86,12 @@ impl ExportLayout {
         if layout.field_columns.is_empty() {
             layout.record_field_columns(schema.fields());
         }
+        // Without that record, pandas may have rounded any column of integers.
+        if layout.large_integer_columns.is_none() && schema.metadata().contains_key("pandas") {
+            let columns = (layout.field_columns.iter())
+                .filter(|(_, content)| matches!(content, ColumnContent::Integers));
+            layout.large_integer_columns = Some(columns.map(|(name, _)| name.clone()).collect());
+        }
         Ok(Some(layout))
     }
 
@@ -91,16 +104,29 @@ impl ExportLayout {
             .filter(|column| *column.data_type() == DataType::Boolean)
             .map(|column| column.name().clone())
             .collect();
-        self.large_integer_columns
-            .retain(|name| matches!(self.field_columns.get(name), Some(ColumnContent::Integers)));
+        if let Some(names) = &mut self.large_integer_columns {
+            names.retain(|name| {
+                matches!(self.field_columns.get(name), Some(ColumnContent::Integers))
+            });
+            self.large_integer_counts.retain(|name, _| names.contains(name));
+        }
     }
 
-    /// Returns whether the column `name` of `table` is one of `large_integer_columns`, or may be a renamed one.
-    pub(crate) fn may_have_large_integers(&self, name: &str, table: &arrow_schema::Schema) -> bool {
-        self.large_integer_columns.iter().any(|old_name| {
-            old_name == name
+    /// Describes the column `name` of `table`, if it is one of `large_integer_columns` or may be a renamed one.
+    pub(crate) fn find_large_integer_column(
+        &self,
+        name: &str,
+        table: &arrow_schema::Schema,
+    ) -> Option<ExportedColumn> {
+        let mut old_names = self.large_integer_columns.iter().flatten().filter(|old_name| {
+            *old_name == name
                 || !(self.field_columns.contains_key(name)
                     || table.column_with_name(old_name).is_some())
+        });
+        let counts = self.large_integer_counts.get(old_names.next()?).copied();
+        Some(ExportedColumn {
+            name: name.into(),
+            counts: counts.filter(|_| old_names.next().is_none()),
         })
     }
 
@@ -170,6 +196,25 @@ impl ExportLayout {
             "the partition {name:?} has lost the type of the export's column; pass --column-type \
              \"{name}=string\" or \"{name}={other_type}\""
         )
+    }
+
+    /// Returns the exported integer, if pandas has written it as the float `text` in a directory's name.
+    pub(crate) fn restore_partition(
+        &self,
+        name: &str,
+        text: &str,
+        table: &arrow_schema::Schema,
+    ) -> Result<Option<Value>> {
+        let has_integers = matches!(self.field_columns.get(name), Some(ColumnContent::Integers));
+        let (Err(_), Ok(float)) = (text.parse::<i128>(), text.parse::<f64>()) else {
+            return Ok(None);
+        };
+        if !has_integers && self.find_large_integer_column(name, table).is_none() {
+            return Ok(None);
+        }
+        let value =
+            restore_integers(name, float.into()).with_context(|| format!("partition {name:?}"))?;
+        Ok(Some(value).filter(|value| has_integers && value.is_i64()))
     }
 
     /// Gives `value`, a cell of `column` in `table`, the type that the export wrote.

@@ -2,10 +2,12 @@
 
 import json
 import math
-import numbers
 import re
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any
+
+import numpy as np
 
 # The key under which `lantern export` describes its columns, in Arrow's metadata and in `DataFrame.attrs`.
 EXPORT_METADATA_KEY = "lantern"
@@ -16,7 +18,11 @@ class RecordConverter:
     """Converts the records of one table. `types` has the Arrow type of each column, or `None`."""
 
     def __init__(
-        self, types: Mapping[str, Any], layout_text: str | bytes | None, default_keys: Collection[str]
+        self,
+        types: Mapping[str, Any],
+        layout_text: str | bytes | None,
+        default_keys: Collection[str],
+        is_from_pandas: bool,
     ) -> None:
         """`default_keys` are the key columns that the caller has not named."""
         layout = json.loads(layout_text or "{}")
@@ -30,9 +36,15 @@ class RecordConverter:
         # A column that the export did not write may be one of its missing columns under a new name.
         self._new_columns = types.keys() - self._exported_contents.keys() - key_columns
         self._missing_contents = {value for name, value in self._exported_contents.items() if name not in types}
-        # The columns that may have had an integer which no float equals.
-        self.large_integer_columns = set(layout.get("large_integer_columns", ()))
-        if self.large_integer_columns - types.keys():
+        # The columns that may have had an integer which no float equals. Earlier releases did not record them.
+        integer_columns = [name for name, content in self._exported_contents.items() if content == "integers"]
+        self.large_integer_columns = set(layout.get("large_integer_columns", integer_columns if is_from_pandas else ()))
+        # By column, how many integers from 2**53 on are `representable` and `unrepresentable` as floats.
+        self._exported_counts: dict[str, Mapping[str, int]] = layout.get("large_integer_counts", {})
+        self._counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        if missing_names := self.large_integer_columns - types.keys():
+            if len(missing_names) == 1 and (counts := self._exported_counts.get(missing_names.pop())):
+                self._exported_counts.update(dict.fromkeys(self._new_columns, counts))
             self.large_integer_columns = (self.large_integer_columns & types.keys()) | self._new_columns
         if not layout and (names := [name for name in types if re.fullmatch("_+overflow", name)]):
             raise ValueError(
@@ -44,18 +56,30 @@ class RecordConverter:
                 remedy = f"pass id_field={column!r}" if key == "id" else "use `lantern import`"
                 raise ValueError(f"this export has a field {key!r}, so its key column is {column!r}; {remedy}")
 
-    def check_large_integers(self, name: str, cells: Iterable[Any]) -> None:
-        """Raises `ValueError` if pandas may have rounded `cells`, and cast them back to integers."""
-        if name not in self.large_integer_columns:
-            return
-        integers = [int(cell) for cell in cells if isinstance(cell, numbers.Integral) and abs(int(cell)) >= 2**53]
-        if any(float(integer) != integer for integer in integers):
-            self.large_integer_columns.remove(name)
-        elif integers:
-            raise ValueError(
-                f"column {name!r} may hold rounded integers: all those beyond 2**53 equal a float, unlike in the "
-                'export; read the export with dtype_backend="pyarrow", or use `lantern import`'
-            )
+    def count_large_integers(self, name: str, cells: Iterable[Any]) -> None:
+        """Adds the integers in `cells` of one of `large_integer_columns` to those that `find_rounding_error` judges."""
+        counts = self._counts[name]
+        for cell in cells:
+            if isinstance(cell, list | np.ndarray):
+                self.count_large_integers(name, cell)
+            elif isinstance(cell, int | np.integer) and abs(integer := int(cell)) >= 2**53:
+                counts["representable" if float(integer) == integer else "unrepresentable"] += 1
+
+    def find_rounding_error(self) -> ValueError | None:
+        """Returns an error if pandas may have rounded counted integers, and cast them back."""
+        for name, counts in sorted(self._counts.items()):
+            # Removing rows raises neither count, and adding rows lowers neither.
+            exported_counts = self._exported_counts.get(name, counts)
+            if (counts["representable"] and not counts["unrepresentable"]) or (
+                counts["representable"] > exported_counts["representable"]
+                and counts["unrepresentable"] < exported_counts["unrepresentable"]
+            ):
+                return ValueError(
+                    f"column {name!r} may hold rounded integers, in any row: {counts['representable']} of "
+                    f"{counts.total()} beyond 2**53 equal a float; read the export with "
+                    'dtype_backend="pyarrow", or use `lantern import`'
+                )
+        return None
 
     def check_column(self, name: str, cells: Iterable[Any]) -> None:
         """Raises `ValueError` if the strings among the non-missing `cells` may be JSON text or decoded values."""

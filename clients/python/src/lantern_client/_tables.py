@@ -3,6 +3,7 @@
 import importlib
 import json
 import sys
+import tempfile
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, Protocol
 
@@ -52,10 +53,13 @@ def _iterate_data_frame(
         frame = frame.reset_index(index_names)
     names = _check_column_names([str(name) for name in frame.columns])
     types = {name: getattr(dtype, "pyarrow_dtype", None) for name, dtype in zip(names, frame.dtypes, strict=True)}
-    converter = RecordConverter(types, frame.attrs.get(EXPORT_METADATA_KEY), default_keys)
+    converter = RecordConverter(types, frame.attrs.get(EXPORT_METADATA_KEY), default_keys, is_from_pandas=True)
     for name, (_, column) in zip(names, frame.items(), strict=True):
         converter.check_column(name, _iterate_present_cells(column))
-        converter.check_large_integers(name, _iterate_present_cells(column))
+        if name in converter.large_integer_columns:
+            converter.count_large_integers(name, _iterate_present_cells(column))
+    if error := converter.find_rounding_error():
+        raise error
     for cells in frame.itertuples(index=False, name=None):
         record = {
             name: cell.tolist() if is_float_vector(cell) and name not in vector_fields else cell
@@ -99,21 +103,43 @@ def _iterate_arrow_stream(
     metadata = reader.schema.metadata or {}
     attributes = json.loads(metadata.get(b"PANDAS_ATTRS", "{}"))
     layout_text = metadata.get(EXPORT_METADATA_KEY.encode()) or attributes.get(EXPORT_METADATA_KEY)
-    converter = RecordConverter(dict(zip(names, reader.schema.types, strict=True)), layout_text, default_keys)
-    if isinstance(stream, pyarrow.Table):
-        for name in sorted(converter.large_integer_columns):
-            if str(stream[name].type).endswith("int64"):
-                converter.check_large_integers(name, (cell.as_py() for cell in stream[name]))
-    for batch in reader:
-        for name in sorted(converter.large_integer_columns):
-            if str(batch[name].type).endswith("int64"):
-                converter.check_large_integers(name, batch[name].to_pylist())
+    types = dict(zip(names, reader.schema.types, strict=True))
+    converter = RecordConverter(types, layout_text, default_keys, is_from_pandas=b"pandas" in metadata)
+    is_table = isinstance(stream, pyarrow.Table)
+    if is_table and (error := _find_rounding_error(stream, converter)):
+        raise error
+    for batch in reader if is_table else _iterate_checked_batches(pyarrow, reader, converter):
         for offset in range(0, len(batch), SLICE_ROW_COUNT):
             rows = batch.slice(offset, SLICE_ROW_COUNT)
             columns = [_read_arrow_column(name, rows[name], name in vector_fields) for name in names]
             for cells in zip(*columns, strict=True):
                 record = {name: cell for name, cell in zip(names, cells, strict=True) if cell is not None}
                 yield converter.convert_record(record)
+
+
+def _find_rounding_error(table: Any, converter: RecordConverter) -> ValueError | None:
+    """Judges an Arrow table or batch together with those that `converter` has counted before."""
+    for name in converter.large_integer_columns:
+        if "int64" in str(table[name].type):
+            for offset in range(0, len(table), SLICE_ROW_COUNT):
+                converter.count_large_integers(name, table[name].slice(offset, SLICE_ROW_COUNT).to_pylist())
+    return converter.find_rounding_error()
+
+
+def _iterate_checked_batches(pyarrow: Any, reader: Any, converter: RecordConverter) -> Iterator[Any]:
+    """Batches that may have rounded integers wait in a temporary file, until a later one shows that they are exact."""
+    for batch in reader:
+        if error := _find_rounding_error(batch, converter):
+            with tempfile.TemporaryFile() as file:
+                with pyarrow.ipc.new_stream(file, reader.schema) as writer:
+                    while error:
+                        writer.write_batch(batch)
+                        if (batch := next(reader, None)) is None:
+                            raise error
+                        error = _find_rounding_error(batch, converter)
+                file.seek(0)
+                yield from pyarrow.ipc.open_stream(file)
+        yield batch
 
 
 def _reject_range_index(schema: Any) -> None:

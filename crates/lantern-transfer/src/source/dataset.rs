@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     ImportArguments, batch::EDGE_KEYS, export::EXPORT_FORMAT_VERSION, file_type::Format,
-    parquet_layout::ExportLayout,
+    large_integers::RoundingCheck, parquet_layout::ExportLayout,
 };
 
 pub(crate) struct Dataset {
@@ -61,7 +61,7 @@ impl Dataset {
         let mut legacy_inference =
             TableInference::with_legacy_rules(&schema, &arguments.column_type);
         let (mut tables, mut column_names) = (Vec::new(), BTreeSet::new());
-        let mut rounding_check = parquet::RoundingCheck::default();
+        let mut rounding_check = RoundingCheck::default();
         for (index, file) in files.iter().enumerate() {
             let table = match file.format {
                 Format::Jsonl => Ok(None),

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use arrow_array::{
     Array, RecordBatch,
     cast::AsArray,
@@ -32,7 +32,8 @@ use super::{
 };
 use crate::{
     ImportArguments,
-    parquet_layout::{ExportLayout, OVERFLOW_COLUMN, is_rounded_by_float},
+    large_integers::{LargeIntegerCounts, RoundingCheck},
+    parquet_layout::{ExportLayout, OVERFLOW_COLUMN},
 };
 
 const READ_ROW_COUNT: usize = 1024;
@@ -106,27 +107,6 @@ fn widen_int96_field(
     field.clone().with_data_type(data_type).into()
 }
 
-/// By column name and file metadata, which the parts of one table share: the first file with large
-/// integers, or `None` if one of the parts has an integer that no float equals.
-#[derive(Default)]
-pub(super) struct RoundingCheck(BTreeMap<(String, BTreeMap<String, String>), Option<String>>);
-
-impl RoundingCheck {
-    /// Follows the `check_columns` of all files.
-    pub(super) fn check_tables(self) -> Result<()> {
-        for ((name, _), rounded_file) in self.0 {
-            if let Some(file_name) = rounded_file {
-                bail!(
-                    "{file_name}: column {name:?} may hold rounded integers: all those beyond 2^53 equal \
-                     a float, unlike in the export; read the export with dtype_backend=\"pyarrow\" in \
-                     pandas, or pass --column-type \"{name}=number\""
-                );
-            }
-        }
-        Ok(())
-    }
-}
-
 /// Returns the column names, or an error for a column whose values would be misread.
 pub(super) fn check_columns(
     file: &InputFile,
@@ -148,15 +128,12 @@ pub(super) fn check_columns(
         let has_type = arguments.column_type.iter().any(|(other, _)| other == name);
         if let Some(layout) = layout.as_ref().filter(|_| !has_type) {
             layout.check_renamed_column(field, metadata.schema())?;
-            if layout.may_have_large_integers(name, metadata.schema())
-                && let Some(is_rounded) = may_be_rounded(file, &metadata, index)?
-            {
+            if let Some(column) = layout.find_large_integer_column(name, metadata.schema()) {
                 let mut entries = BTreeMap::from_iter(metadata.schema().metadata().clone());
                 // pandas may have rounded each of its files separately.
                 entries.entry("pandas".to_owned()).and_modify(|value| value.clone_from(&file.name));
-                let key = (name.clone(), entries);
-                let rounded_file = rounding_check.0.entry(key).or_insert(Some(file.name.clone()));
-                rounded_file.take_if(|_| !is_rounded);
+                let counts = count_large_integers(file, &metadata, index)?;
+                rounding_check.add_counts(column, entries, &file.name, counts);
             }
             ensure!(
                 !(layout.is_untyped_json(field) && may_be_decoded(file, &metadata, index)?),
@@ -175,6 +152,20 @@ pub(super) fn check_columns(
              import it as a plain table with --schema, --column-type \"{name}=skip\", and \
              --column-type NAME=json for each column that has become JSON text"
         );
+    }
+    for (name, text) in &file.partitions {
+        let has_type = arguments.column_type.iter().any(|(other, _)| other == name);
+        let Some(layout) = layout.as_ref().filter(|_| !has_type) else { continue };
+        layout.restore_partition(name, text, metadata.schema())?;
+        if let Some(column) = layout.find_large_integer_column(name, metadata.schema())
+            && let Ok(integer) = text.parse()
+        {
+            let mut counts = LargeIntegerCounts::default();
+            (0..metadata.metadata().file_metadata().num_rows())
+                .for_each(|_| counts.add_integer(integer));
+            // A file has only one key, so all files are one part.
+            rounding_check.add_counts(column, BTreeMap::new(), &file.name, counts);
+        }
     }
     if let Some(index) = RangeIndex::read_from_metadata(&metadata) {
         let row_count = metadata.metadata().file_metadata().num_rows() as u64;
@@ -209,29 +200,35 @@ fn may_be_decoded(
     Ok(has_string)
 }
 
-/// Returns whether each of the column's integers from 2^53 on equals a float, unless it has none.
-fn may_be_rounded(
+/// Counts those in a column of integers, or of lists of integers.
+fn count_large_integers(
     file: &InputFile,
     metadata: &ArrowReaderMetadata,
     column_index: usize,
-) -> Result<Option<bool>> {
-    if !metadata.schema().field(column_index).data_type().is_integer() {
-        return Ok(None);
+) -> Result<LargeIntegerCounts> {
+    let mut counts = LargeIntegerCounts::default();
+    let (mut data_type, mut list_depth) = (metadata.schema().field(column_index).data_type(), 0);
+    while let DataType::List(element) | DataType::LargeList(element) = data_type {
+        (data_type, list_depth) = (element.data_type(), list_depth + 1);
+    }
+    if !data_type.is_integer() {
+        return Ok(counts);
     }
     let projection = ProjectionMask::roots(metadata.parquet_schema(), [column_index]);
     let input = File::open(&file.path)?;
     let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(input, metadata.clone());
-    let mut has_large_integer = false;
     for batch in builder.with_projection(projection).with_batch_size(READ_ROW_COUNT).build()? {
-        let integers = arrow_cast::cast(batch?.column(0), &DataType::Int64)?;
+        let elements = (0..list_depth).fold(batch?.column(0).clone(), |lists, _| {
+            (lists.as_list_opt::<i32>().map(|lists| lists.values()))
+                .unwrap_or_else(|| lists.as_list::<i64>().values())
+                .clone()
+        });
+        let integers = arrow_cast::cast(&elements, &DataType::Int64)?;
         for integer in integers.as_primitive::<Int64Type>().iter().flatten() {
-            if is_rounded_by_float(integer) {
-                return Ok(Some(false));
-            }
-            has_large_integer |= integer.unsigned_abs() >= 1 << f64::MANTISSA_DIGITS;
+            counts.add_integer(integer);
         }
     }
-    Ok(has_large_integer.then_some(true))
+    Ok(counts)
 }
 
 fn is_supported(field: &Field, column: &parquet::schema::types::Type) -> bool {
@@ -266,7 +263,7 @@ pub(super) fn read_chunks(
     let metadata = read_metadata(file)?;
     let total_row_count = metadata.metadata().file_metadata().num_rows() as u64;
     let vector_types = schema.vectors.keys().map(|name| (name.clone(), ColumnType::Vector));
-    let converter = Arc::new(RowConverter {
+    let mut converter = RowConverter {
         column_types: vector_types.chain(arguments.column_type.iter().cloned()).collect(),
         layout: ExportLayout::read_from_schema(metadata.schema())?,
         generates_ids: arguments.generate_ids,
@@ -276,13 +273,16 @@ pub(super) fn read_chunks(
             && !file.partitions.iter().any(|(key, _)| key.eq_ignore_ascii_case("label")),
         partition_cells,
         range_index: RangeIndex::read_from_metadata(&metadata),
-    });
+    };
     for (name, text) in &file.partitions {
         let has_type = converter.column_types.contains_key(name);
         if let Some(layout) = converter.layout.as_ref().filter(|_| !has_type) {
             layout.check_partition(name, text, converter.partition_cells.get(name))?;
+            let integer = layout.restore_partition(name, text, metadata.schema())?;
+            converter.partition_cells.extend(integer.map(|integer| (name.clone(), integer)));
         }
     }
+    let converter = Arc::new(converter);
     let columns = metadata.parquet_schema().root_schema().get_fields();
     let column_indexes = (metadata.schema().fields().iter().enumerate())
         .filter(|(index, field)| {
