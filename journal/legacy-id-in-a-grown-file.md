@@ -12,7 +12,16 @@ Probing only a sample of the records was rejected, since those rows may have bee
 **Several files.** Types span all files, so the first fix missed a file that grew in the middle of the input. The changes of each single file are now reverted too:
 `test_released_ids_survive_a_type_change_in_one_shard`.
 
-**Still open.** If several files have changed types, the earlier types are one of a number of combinations that is exponential in those files, and the attempt above tries only a linear number.
-`test_released_ids_survive_type_changes_in_two_shards` is an expected failure. The first value of a column of `NA` is not reverted for later files, which would cost a lookup for most `NA` cells.
+**Several grown files.** That still missed changes in two files, and the first value of a column of `NA`. The combinations of prefixes are exponential in the files, so the import now enumerates those of a record's
+cells instead. An earlier type of a cell fits its own file up to that line, fits the first record of every file, and precedes the final type. `test_released_ids_survive_type_changes_in_two_shards` and
+`test_released_ids_survive_the_first_values_of_columns_in_shards` failed before. Of 63 random sets of shards that grew after an import by `4e462dd`, 3 had duplicates before, and none afterwards.
 
-**Cost.** A hash and a looked-up id for each record and each later row that changes the type of one of its cells.
+**Still open.** That enumeration is exponential in a record's ambiguous cells, so it ends after the 127 smallest combinations. It fails `test_released_ids_survive_type_changes_of_eight_columns_in_shards`, an expected failure.
+
+| Rejected without a trial | Why |
+|---|---|
+| Refuse a record above the limit | The leading records of any sparse shards with `NA` are above it, and nothing shows that an earlier release has imported them |
+| Read the earlier types from the stored rows | The first import by this release overwrites their fields and keeps their ids, so the second would duplicate them |
+
+**Cost.** A hash and a looked-up id for each record and each later row that changes the type of one of its cells. With several CSV files and a tenant that has rows, also one more inference in the first pass,
+and up to 127 hashes and ids for a record with ambiguous cells.

@@ -204,6 +204,39 @@ def test_released_ids_survive_a_type_change_in_one_shard(run_command, tenant, tm
     assert count_duplicates_of_shards(run_command, tenant, tmp_path, {name: "x,01,1,1\n"}) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the combinations of prefixes are not enumerated")
 def test_released_ids_survive_type_changes_in_two_shards(run_command, tenant, tmp_path):
     assert count_duplicates_of_shards(run_command, tenant, tmp_path, {"a": "x,01,1,1\n", "b": "x,1,01,1\n"}) == 0
+
+
+def test_released_ids_survive_the_first_values_of_columns_in_shards(run_command, tenant, tmp_path):
+    tenant.put_schema()
+    released_ids = [
+        "2423e8b717d4f3cff6269710cf74b0d3",
+        "3d1dd0701354a0b96eb3d3c7cbcd2d00",
+        "e18bc4434ffa9a2b5f2cd00156de22c6",
+    ]
+    tenant.load({"id": row_id} for row_id in released_ids)
+    (tmp_path / "shards").mkdir()
+    for name, appended_record in {"a": "5,NA\n", "b": "6,true\n", "c": "7,false\n"}.items():
+        (tmp_path / f"shards/{name}.csv").write_text("x,y\nNA,NA\n" + appended_record)
+    for _ in range(2):
+        run_command("import", "shards", "--generate-ids")
+        assert tenant.describe()["row_count"] == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="at most 127 combinations of a record are looked up")
+def test_released_ids_survive_type_changes_of_eight_columns_in_shards(run_command, tenant, tmp_path):
+    tenant.put_schema()
+    released_ids = [
+        "0a81727407a4a2b657defb51f83c5608",
+        "98c506133993d3c672919343dc4ab655",
+        "ad2c4b524f6a15529253f3f6bee8206d",
+        "fe4bcb8258e31824df4941b079aca860",
+    ]
+    tenant.load({"id": row_id} for row_id in released_ids)
+    (tmp_path / "shards").mkdir()
+    # The release has imported the last of these records too.
+    for name, record in {"a": "A,A,A,A,1,1,1,1", "b": "1,1,1,1,A,A,A,1", "c": "1,1,1,1,1,1,1,A"}.items():
+        (tmp_path / f"shards/{name}.csv").write_text(f"c0,c1,c2,c3,c4,c5,c6,c7\n1,1,1,1,1,1,1,1\n{record}\n")
+    run_command("import", "shards", "--generate-ids")
+    assert tenant.describe()["row_count"] == 6

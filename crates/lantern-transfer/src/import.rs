@@ -107,7 +107,8 @@ async fn prepare_import(
         arguments.read_schema(&merge_schemas(default_schema, exported_schema.clone()))?;
     let required_schema = merge_schemas(exported_schema, declared_schema.clone());
     let schema = merge_schemas(existing_schema.clone(), required_schema.clone());
-    let dataset = Dataset::scan_files(files, arguments, schema)?;
+    let has_stored_rows = description.as_ref().is_some_and(|description| description.row_count > 0);
+    let dataset = Dataset::scan_files(files, arguments, schema, has_stored_rows)?;
     check_declared_fields(&dataset, &declared_schema, &existing_schema)?;
     match description {
         Some(description) if dataset.schema == existing_schema => Ok((dataset, description)),

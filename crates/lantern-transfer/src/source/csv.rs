@@ -14,6 +14,7 @@ use super::{
     PreviousValues, Record, decode_utf8,
     dialect::Dialect,
     inference::{TableInference, TypeChange},
+    prefix_types::{PrefixInference, PrefixTypes},
     tokenizer::{Cell, Row},
 };
 use crate::{ImportArguments, batch::EDGE_KEYS};
@@ -27,6 +28,8 @@ pub(super) struct CsvTable {
     id_columns: Vec<(String, ColumnType)>,
     /// With `--generate-ids`, the names that releases up to format 3 gave the columns.
     legacy_names: Vec<String>,
+    /// Empty unless `scan_file` got `needs_prefix_types` and found a record.
+    pub(super) prefix_types: PrefixTypes,
 }
 
 impl CsvTable {
@@ -37,6 +40,7 @@ impl CsvTable {
         arguments: &ImportArguments,
         inference: &mut TableInference,
         legacy_inference: &mut TableInference,
+        needs_prefix_types: bool,
     ) -> Result<Option<Self>> {
         let Some(mut dialect) = Dialect::detect_in_file(file, arguments)? else { return Ok(None) };
         let has_column = |name| dialect.header.has_cell(name);
@@ -71,8 +75,16 @@ impl CsvTable {
 
         let is_valid =
             |row: &Row| row.fits_columns(column_indexes.len()) && !row.has_text_after_quote;
+        let (mut prefix_inference, delimiter) = (None, dialect.delimiter);
         let mut observe_row = |row: &Row| {
             if is_valid(row) {
+                if needs_prefix_types {
+                    prefix_inference
+                        .get_or_insert_with(|| {
+                            PrefixInference::new(legacy_inference, &legacy_names, delimiter)
+                        })
+                        .observe_row(row);
+                }
                 for (index, cell) in legacy_indexes.iter().zip(row.iterate_cells()) {
                     legacy_inference.observe_cell(*index, cell, &file.name, row.line);
                 }
@@ -126,7 +138,8 @@ impl CsvTable {
             legacy_inference.record_type_changes((file_index, row.line));
         }
         let id_columns = id_inference.map(TableInference::resolve_id_types).unwrap_or_default();
-        Ok(Some(Self { file_index, dialect, column_names, id_columns, legacy_names }))
+        let prefix_types = prefix_inference.map(|inference| inference.types).unwrap_or_default();
+        Ok(Some(Self { file_index, dialect, column_names, id_columns, legacy_names, prefix_types }))
     }
 
     pub(super) fn read_chunks(
@@ -144,13 +157,14 @@ impl CsvTable {
             self.legacy_names.iter().map(|name| (name.clone(), legacy_types[name])).collect();
         let legacy_columns = (legacy_columns != columns).then_some(legacy_columns);
         let (input, handle) = file.open_text()?;
-        let file_index = self.file_index;
+        let (file_index, prefix_types) = (self.file_index, Arc::new(self.prefix_types.clone()));
         let cell_indexes = Arc::new(HashMap::from_iter(self.legacy_names.iter().cloned().zip(0..)));
         let mut chunks = ChunkBuilder::new(handle, sink, move |row| {
             let mut record = parse_row(&columns, &id_columns, legacy_columns.as_deref(), &row)?;
             if let Record::Converted { legacy_readings, .. } = &mut record {
                 legacy_readings.previous_values =
                     parse_previous_values(&type_changes, &cell_indexes, file_index, &row);
+                legacy_readings.possible_values = prefix_types.parse_values(&row);
             }
             Ok(record)
         });
@@ -234,7 +248,7 @@ fn parse_row(
             legacy_readings: LegacyReadings {
                 fields: legacy_columns.and_then(|columns| parse_fields(columns, row).ok()),
                 default_fields: Some(parse_default_fields(id_columns, row)?),
-                previous_values: Vec::new(),
+                ..Default::default()
             },
         },
     })

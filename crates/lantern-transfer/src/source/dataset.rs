@@ -15,6 +15,7 @@ use super::{
     generated_ids::IdGenerator,
     inference::{TableInference, TypeChange},
     jsonl, parquet,
+    prefix_types::retain_earlier_types,
 };
 use crate::{
     ImportArguments, batch::EDGE_KEYS, export::EXPORT_FORMAT_VERSION, file_type::Format,
@@ -51,12 +52,18 @@ pub(crate) fn read_export_schema(file: &InputFile) -> Result<Option<Schema>> {
 }
 
 impl Dataset {
-    /// Infers the column types, which takes a pass over each CSV file.
+    /// Infers the column types, which takes a pass over each CSV file. `has_stored_rows` says
+    /// whether a legacy id can be in use.
     pub(crate) fn scan_files(
         files: Vec<InputFile>,
         arguments: ImportArguments,
         schema: Schema,
+        has_stored_rows: bool,
     ) -> Result<Self> {
+        // For a single file, `type_changes` gives every earlier combination of types.
+        let needs_prefix_types = arguments.generate_ids
+            && has_stored_rows
+            && files.iter().filter(|file| file.format == Format::Csv).count() > 1;
         let mut inference = TableInference::new(&schema, &arguments.column_type);
         let mut legacy_inference =
             TableInference::with_legacy_rules(&schema, &arguments.column_type);
@@ -71,6 +78,7 @@ impl Dataset {
                     &arguments,
                     &mut inference,
                     &mut legacy_inference,
+                    needs_prefix_types,
                 ),
                 Format::Parquet => parquet::check_columns(file, &arguments, &mut rounding_check)
                     .map(|names| {
@@ -109,6 +117,8 @@ impl Dataset {
         let id_generator = IdGenerator::default();
         let type_changes = std::mem::take(&mut legacy_inference.type_changes).into();
         let legacy_types = legacy_inference.resolve_id_types().into_iter().collect();
+        let prefix_types = tables.iter_mut().flatten().map(|table| &mut table.prefix_types);
+        retain_earlier_types(prefix_types.collect(), &legacy_types);
         let mut dataset = Self {
             arguments,
             schema,

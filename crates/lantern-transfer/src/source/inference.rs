@@ -80,6 +80,40 @@ impl TableInference {
         inference
     }
 
+    /// Returns an inference without cells, in which the same columns have known types.
+    pub(super) fn copy_rules(&self) -> Self {
+        let known_types = (self.column_indexes.iter())
+            .filter_map(|(name, index)| Some((name.clone(), self.columns[*index].known_type?)))
+            .collect();
+        Self {
+            known_types,
+            inferred_types: self.inferred_types,
+            ..Self::new(&Schema::default(), &[])
+        }
+    }
+
+    /// Returns whether [`Self::with_legacy_rules`] chooses `column_type` if `other_type` fits too.
+    pub(super) fn is_legacy_type_preferred(
+        column_type: ColumnType,
+        other_type: ColumnType,
+    ) -> bool {
+        (INFERRED_TYPES.into_iter().map(ColumnType::to_legacy_type))
+            .take_while(|candidate| *candidate != other_type)
+            .any(|candidate| candidate == column_type)
+    }
+
+    /// Returns the inferred types that fit the column `index`, and `String` if it has no value yet.
+    pub(super) fn list_possible_types(&self, index: usize) -> impl Iterator<Item = ColumnType> {
+        let column = &self.columns[index];
+        let has_quoted_string = self.has_unquoted_cell && column.has_optional_quotes;
+        (column.candidates.iter().copied())
+            .filter(move |candidate| {
+                !(has_quoted_string && matches!(candidate, Boolean | Number | DecimalComma))
+            })
+            .chain((column.value_count == 0).then_some(ColumnType::String))
+            .filter(|_| column.known_type.is_none())
+    }
+
     /// Returns the field name and the index of the column `name`. `key_names` and the columns of
     /// known type match in any letter case.
     pub(super) fn add_column(
