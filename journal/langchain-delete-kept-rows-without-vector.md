@@ -8,4 +8,4 @@
 
 **Test.** `test_delete_with_a_filter_removes_documents_without_a_vector` failed before the fix.
 
-**Cost.** None.
+**Cost.** At first it [erased another store's documents](langchain-delete-erased-another-store.md).

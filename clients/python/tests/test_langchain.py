@@ -413,12 +413,21 @@ def test_deletion_fails_while_other_loads_keep_adding_edges_of_its_row(cluster, 
 
 
 def test_delete_with_a_filter_removes_documents_without_a_vector(tenant):
-    create_store(tenant)
-    store = LanternVectorStore(tenant, TableEmbeddings(), vector_field="second_embedding")
+    store = create_store(tenant)
+    LanternVectorStore(tenant, TableEmbeddings(), vector_field="second_embedding")
+    tenant.load({"id": text, "text": text} for text in VECTORS)
     store.delete()
     assert tenant.describe()["row_count"] == len(VECTORS)
     store.delete(filter={"$id": "log"})
     assert get_ids(store.similarity_search("log", hybrid=True)) == ["sealed log"]
+
+
+def test_delete_with_a_filter_keeps_the_documents_of_another_store(tenant):
+    create_store(tenant)
+    store = LanternVectorStore(tenant, TableEmbeddings(), vector_field="second_embedding")
+    store.add_texts(["log"], ids=["second"])
+    store.delete(filter={"text": "log"})
+    assert get_ids(store.get_by_ids(["log", "second"])) == ["log"]
 
 
 def test_error_of_the_embedding_names_the_first_unsaved_document(tenant):

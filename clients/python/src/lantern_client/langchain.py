@@ -348,14 +348,24 @@ class LanternVectorStore(VectorStore):
         if ids is not None:
             row_ids = _collect_list("ids", ids)
             return (row_ids[start : start + MAX_ID_COUNT] for start in range(0, len(row_ids), MAX_ID_COUNT))
-        filter = self._create_deletion_filter(filter)
+        exclusions = self._exclude_other_stores() if filter else []
+        filter = self._create_deletion_filter(filter, *exclusions)
         scan: ScanQuery = {"type": "scan", "filter": filter, "select": [], "limit": MAX_ID_COUNT}
         # All pages are read first, so that the deletions cannot outlast the cursor.
         return [[row["id"] for row in page["rows"]] for page in self._tenant.query_pages(scan) if page["rows"]]
 
-    def _create_deletion_filter(self, filter: Filter | None) -> Filter:
+    def _create_deletion_filter(self, filter: Filter | None, *exclusions: Filter) -> Filter:
         # A hybrid search with `filter` also returns rows without a vector. Without one, they may be another store's.
-        return {"$and": [{self._text_field: {"$exists": True}}, filter or {self._vector_field: {"$exists": True}}]}
+        filter = filter or {self._vector_field: {"$exists": True}}
+        return {"$and": [{self._text_field: {"$exists": True}}, filter, *exclusions]}
+
+    def _exclude_other_stores(self) -> list[Filter]:
+        """Returns the filters that reject each row which has a vector, but none in `vector_field`."""
+        description = self._tenant.describe()
+        pending_names = {name for name, progress in description.get("indexing", {}).items() if "vector" in progress}
+        other_names = sorted((description["schema"]["vectors"].keys() | pending_names) - {self._vector_field})
+        alternatives = [{self._vector_field: {"$exists": True}}, {name: {"$exists": False} for name in other_names}]
+        return [{"$or": alternatives}] if other_names else []
 
     def _encode_metadata(self, metadata: dict[str, Any]) -> dict[str, Any]:
         if not isinstance(metadata, Mapping | None):
