@@ -8,5 +8,8 @@
 
 **Test.** New cases of `barrier_refuses_a_starved_commit_unless_it_is_known_not_to_match`.
 
-**Still open.** A load still fails if deletions whose filter evaluates to unknown overtake one commit 32 times. Those operators need the schema or a snapshot, which the check lacks; no fix was tried.
-Reverting the barriers would bring back a lost deletion. `test_call_completes_although_deletions_by_other_words_overtake_it` is an expected failure.
+**A second fix** [gave the check the schema](barrier-misjudged-base64-vectors.md). `$match` now uses the field's analyzer, once for each row and field, and the words that the query uses.
+`$version` is decided for a bound below the barrier's position, since the commit can count as just before the barrier. `test_call_completes_although_deletions_by_other_words_overtake_it` passes.
+
+**Still open.** A load fails if deletions by `$reachable`, or by a version that is not yet reached, overtake one commit 32 times. `$reachable` needs the graph at the barrier with the commit applied, and the deletion
+has since removed those edges. That would keep a snapshot for each barrier, and was not built. `test_call_completes_although_deletions_by_reachability_overtake_it` is an expected failure.

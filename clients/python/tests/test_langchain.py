@@ -332,11 +332,20 @@ def test_call_completes_although_deletions_of_other_documents_overtake_it(cluste
     assert tenant.describe()["row_count"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedError, reason="a barrier's $match is not evaluated on an upsert")
 def test_call_completes_although_deletions_by_other_words_overtake_it(cluster, tenant):
     store = LanternVectorStore(tenant, TableEmbeddings())
     with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
         proxy.is_delayed = lambda body: not store.delete(filter={"text": {"$match": "lease"}})
+        LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings()).add_texts(["log"])
+    assert tenant.describe()["row_count"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="a barrier's $reachable is not evaluated on an upsert")
+def test_call_completes_although_deletions_by_reachability_overtake_it(cluster, tenant):
+    store = LanternVectorStore(tenant, TableEmbeddings())
+    reachable = {"start": {"ids": ["other"]}, "steps": [{"direction": "out"}]}
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        proxy.is_delayed = lambda body: not store.delete(filter={"$reachable": reachable})
         LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings()).add_texts(["log"])
     assert tenant.describe()["row_count"] == 1
 

@@ -391,8 +391,12 @@ impl Sequencer {
                 Some(_) => None,
             };
             if let Some(request) = complete_request.filter(|request| request.load_ticket.is_some())
+                && let Some((_, reads)) = &reads
             {
-                barrier_check.evaluate_barriers(&self.load_fence, request).boxed().await;
+                barrier_check
+                    .evaluate_barriers(&self.load_fence, request, &reads.schema)
+                    .boxed()
+                    .await;
             }
             let verdict = {
                 let mut state = self.head.lock_state();
@@ -430,7 +434,12 @@ impl Sequencer {
                             if let Some((admission, request)) = admission.zip(request)
                                 && is_committed
                             {
-                                self.load_fence.lock().record_commit(admission.ticket, request);
+                                self.load_fence.lock().record_commit(
+                                    admission.ticket,
+                                    request,
+                                    position,
+                                    state.get_schema(),
+                                );
                             }
                             return Ok(Decision { position, outcome, first_fingerprint: None });
                         }

@@ -11,12 +11,13 @@
 //! A deletion by filter cannot name the rows that are absent, so it first commits a barrier with its
 //! filter. That refuses even a starved commit, unless the filter matches none of its rows.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_api::{
-    ApiError, CommitRequest, Epoch, ErrorCode, Filter, Operation, Outcome, abbreviate_text,
+    ApiError, CommitRequest, Epoch, ErrorCode, Operation, Outcome, Position, abbreviate_text,
 };
 use lantern_query::RowPrefilter;
+use lantern_run::TenantSchema;
 use parking_lot::Mutex;
 
 use super::{
@@ -72,12 +73,17 @@ pub(super) struct BarrierCheck {
 
 impl BarrierCheck {
     /// Evaluates the barriers that are new since the last call, without holding a lock.
-    pub async fn evaluate_barriers(&mut self, fence: &Mutex<LoadFence>, request: &CommitRequest) {
+    pub async fn evaluate_barriers(
+        &mut self,
+        fence: &Mutex<LoadFence>,
+        request: &CommitRequest,
+        schema: &TenantSchema,
+    ) {
         let ticket = request.load_ticket.as_deref().and_then(Ticket::parse_text);
         let ticket = ticket.unwrap_or_default();
         // Barriers can commit during a pass. Those after the last pass refuse the commit.
         for _ in 0..MAX_BARRIER_PASS_COUNT {
-            let barriers = {
+            let mut barriers = {
                 let fence = fence.lock();
                 if fence.find_starved_commit(request).is_none() {
                     return;
@@ -85,17 +91,29 @@ impl BarrierCheck {
                 let start = std::mem::replace(&mut self.barrier_count, fence.barrier_count);
                 fence.get_barriers_from(start).to_vec()
             };
-            for barrier in barriers {
-                self.has_match = self.has_match
-                    || (barrier.follows_ticket(ticket)
-                        && may_write_matching_row(request, &barrier.filter).await);
+            barriers.retain(|barrier| barrier.follows_ticket(ticket));
+            if self.has_match || barriers.is_empty() {
+                return;
             }
+            self.has_match = may_write_matching_row(request, &barriers, schema).await;
         }
     }
 }
 
-async fn may_write_matching_row(request: &CommitRequest, filter: &Filter) -> bool {
-    let prefilter = RowPrefilter::new(filter);
+async fn may_write_matching_row(
+    request: &CommitRequest,
+    barriers: &[Barrier],
+    schema: &TenantSchema,
+) -> bool {
+    let mut filters = Vec::new();
+    for barrier in barriers {
+        // The deletion's scan may have used either declaration of a field.
+        if barrier.schema.vectors != schema.vectors || barrier.schema.text != schema.text {
+            return true;
+        }
+        filters.push((&*barrier.filter, barrier.position));
+    }
+    let prefilter = RowPrefilter::new(&filters, schema);
     for operation in &request.operations {
         match operation {
             Operation::Upsert(row) if prefilter.may_match_row(&row.id, &row.fields).await => {
@@ -152,11 +170,13 @@ impl LoadFence {
             .with_detail("load_ticket", valid_ticket))
     }
 
-    /// Follows the append of `request`, which has taken effect with `ticket`.
+    /// Follows the append of `request`, which has taken effect with `ticket` at `position`.
     pub fn record_commit(
         &mut self,
         ticket @ Ticket { number, .. }: Ticket,
         request: &CommitRequest,
+        position: Position,
+        schema: &Arc<TenantSchema>,
     ) {
         self.renewed_tickets.record_commit(ticket, &request.operations);
         self.last_used_number = self.last_used_number.max(number);
@@ -167,7 +187,7 @@ impl LoadFence {
             self.renewed_tickets.record_barrier(ticket);
             let sequence = self.renewed_tickets.get_sequence();
             if let Some(writes) = &mut self.writes
-                && !writes.record_barrier(ticket, sequence, filter)
+                && !writes.record_barrier(ticket, sequence, filter, position, schema)
             {
                 *writes = LoadWrites::new(self.last_used_number, sequence);
             }
@@ -288,7 +308,12 @@ mod tests {
             (fence.check_ticket(ticket, request, &BarrierCheck::default(), EPOCH, Duration::ZERO))
                 .map_err(|error| error.details["load_ticket"].as_str().unwrap().to_owned())?;
         let reduced_request = omit_keys(request, &admission.superseded_keys);
-        fence.record_commit(admission.ticket, reduced_request.as_ref().unwrap_or(request));
+        fence.record_commit(
+            admission.ticket,
+            reduced_request.as_ref().unwrap_or(request),
+            Position(1),
+            &Arc::default(),
+        );
         let applied_operations = &reduced_request.as_ref().unwrap_or(request).operations;
         let is_changed = |index: &usize| {
             reduced_request.is_some() && !applied_operations.contains(&request.operations[*index])
@@ -428,7 +453,10 @@ mod tests {
             send_commit(&mut fence, &later_ticket, &barrier).unwrap();
             request.load_ticket = Some(ticket.clone());
             let (fence, mut check) = (Mutex::new(fence), BarrierCheck::default());
-            check.evaluate_barriers(&fence, &request).now_or_never().unwrap();
+            check
+                .evaluate_barriers(&fence, &request, &TenantSchema::default())
+                .now_or_never()
+                .unwrap();
             let result =
                 fence.lock().check_ticket(&ticket, &request, &check, EPOCH, Duration::ZERO);
             assert_eq!(result.is_ok(), is_admitted);
@@ -531,7 +559,10 @@ mod tests {
             run_load(&mut fence.lock(), &create_request("barrier", barrier));
             let mut check = BarrierCheck::default();
             if is_evaluated {
-                check.evaluate_barriers(&fence, &request).now_or_never().unwrap();
+                check
+                    .evaluate_barriers(&fence, &request, &TenantSchema::default())
+                    .now_or_never()
+                    .unwrap();
             }
             let result =
                 fence.lock().check_ticket(&ticket, &request, &check, EPOCH, Duration::ZERO);

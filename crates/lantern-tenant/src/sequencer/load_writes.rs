@@ -7,8 +7,9 @@ use std::{
 
 use lantern_api::{
     CommitRequest, Condition, Delete, DeleteEdges, DeleteWhere, EdgeDeletion, Filter, ID_FIELD,
-    Operation, PatchWhere,
+    Operation, PatchWhere, Position,
 };
+use lantern_run::TenantSchema;
 use twox_hash::XxHash3_128;
 
 use super::renewed_tickets::Ticket;
@@ -34,6 +35,8 @@ pub(super) struct Barrier {
     /// The sequence of the renewed tickets after the barrier's commit.
     sequence: u64,
     pub filter: Arc<Filter>,
+    pub position: Position,
+    pub schema: Arc<TenantSchema>,
 }
 
 impl Barrier {
@@ -79,13 +82,22 @@ impl LoadWrites {
     }
 
     /// Returns false if the barriers exceed their limit.
-    pub fn record_barrier(&mut self, ticket: Ticket, sequence: u64, filter: &Filter) -> bool {
+    pub fn record_barrier(
+        &mut self,
+        ticket: Ticket,
+        sequence: u64,
+        filter: &Filter,
+        position: Position,
+        schema: &Arc<TenantSchema>,
+    ) -> bool {
         self.barrier_bytes += serde_json::to_vec(filter).map_or(0, |json| json.len());
         let is_within_limit = self.barrier_bytes <= MAX_BARRIER_BYTES;
         self.barriers.extend(is_within_limit.then(|| Barrier {
             ticket,
             sequence,
             filter: Arc::new(filter.clone()),
+            position,
+            schema: schema.clone(),
         }));
         is_within_limit
     }

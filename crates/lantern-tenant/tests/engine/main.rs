@@ -12,6 +12,7 @@ mod graph;
 mod heap;
 mod indexing;
 mod large_rows;
+mod load_tickets;
 mod maintenance;
 mod memory_estimates;
 mod merge_memory;
