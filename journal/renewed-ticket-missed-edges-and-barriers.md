@@ -10,5 +10,4 @@
 
 **Cost.** An edge takes three of the million recorded keys.
 
-**An open regression.** A model tester of the fix ran a deletion at 10 Mbit/s beside a load of edges of its documents, and the deletion failed. The old bug lost edges, so the fix stays.
-No further fix was tried. Expected failure: `deletion_completes_while_a_later_load_writes_edges_of_its_row`.
+This fix [starved deletions](edge-load-starved-a-deletion.md).

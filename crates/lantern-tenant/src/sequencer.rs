@@ -7,6 +7,7 @@
 
 mod append_gate;
 mod indexing;
+mod later_edges;
 mod load_fence;
 mod load_writes;
 mod long_evaluation;
@@ -35,7 +36,7 @@ use lantern_threshold::Threshold;
 use self::append_gate::{AppendGate, ExclusiveGuard};
 use self::indexing::Indexing;
 use self::load_fence::{BarrierCheck, LOAD_TICKET_WRITE_VERSION, LoadFence};
-use self::load_writes::{SupersededKeys, omit_keys};
+use self::load_writes::{SupersededKeys, list_superseded_edge_ends, omit_keys};
 use self::long_evaluation::{CommitTask, EvaluationState, report_discarded_evaluation};
 use self::revalidation::{
     MAX_EXCLUSIVE_RECORD_BYTES, MIN_REVALIDATED_EVALUATION_TIME, advance_reads,
@@ -339,7 +340,26 @@ impl Sequencer {
         let complete_request = request;
         let mut barrier_check = BarrierCheck::default();
         loop {
-            let request = reduced_request.as_ref().or(complete_request);
+            // `reduced_request`, followed by the later loads' edges that it would delete.
+            let mut extended_request = None;
+            if let Some(request) = complete_request.filter(|_| !omitted_keys.is_empty())
+                && let Some(ticket) = &request.load_ticket
+                && !list_superseded_edge_ends(request, &omitted_keys).is_empty()
+            {
+                drop(exclusive_guard.take());
+                let edges = self
+                    .collect_later_edges(ticket, request, &omitted_keys, &mut barrier_check)
+                    .boxed()
+                    .await?;
+                (exclusive_guard, omitted_keys) = (Some(edges.guard), edges.superseded_keys);
+                reduced_request = omit_keys(request, &omitted_keys);
+                extended_request = reduced_request.clone().map(|mut request: CommitRequest| {
+                    request.operations.extend(edges.upserts);
+                    Box::new(request)
+                });
+            }
+            let own_request = reduced_request.as_ref().or(complete_request);
+            let request = extended_request.as_deref().or(own_request);
             let (record, outcome, reads) = match request.zip(complete_request) {
                 Some((request, complete_request)) => {
                     let runtime = self.scope.get_runtime();
@@ -431,7 +451,7 @@ impl Sequencer {
                         }
                         _ => {
                             let position = self.append_record(&mut state, record, Some(key))?;
-                            if let Some((admission, request)) = admission.zip(request)
+                            if let Some((admission, request)) = admission.zip(own_request)
                                 && is_committed
                             {
                                 self.load_fence.lock().record_commit(

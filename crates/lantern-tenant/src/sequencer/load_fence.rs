@@ -147,16 +147,44 @@ impl LoadFence {
             self.refused_commits.clear();
         }
         let parsed_ticket = Ticket::parse_text(ticket).unwrap_or_default();
-        let valid_number = match self.admit_commit(parsed_ticket, request, barrier_check, epoch) {
+        match self.admit_commit(parsed_ticket, request, barrier_check, epoch) {
             Ok(superseded_keys) => {
                 if parsed_ticket.sequence.is_some() || parsed_ticket.number < self.last_used_number
                 {
                     self.last_overtaken_time = now;
                 }
-                return Ok(Admission { ticket: parsed_ticket, superseded_keys });
+                Ok(Admission { ticket: parsed_ticket, superseded_keys })
             }
-            Err(valid_number) => valid_number,
-        };
+            Err(valid_number) => Err(self.refuse_commit(ticket, request, epoch, valid_number, now)),
+        }
+    }
+
+    /// Returns the keys of the `edges` that later loads have written since the admitted `ticket`.
+    /// Refuses `request` if those are unknown, or if `edges` is `None`.
+    pub fn check_edges(
+        &mut self,
+        ticket: &str,
+        request: &CommitRequest,
+        edges: Option<&[Operation]>,
+        now: Duration,
+    ) -> Result<SupersededKeys, ApiError> {
+        let parsed_ticket = Ticket::parse_text(ticket).unwrap_or_default();
+        (edges.ok_or(self.last_used_number.max(parsed_ticket.number)))
+            .and_then(|edges| self.find_superseded_keys(parsed_ticket, edges))
+            .map_err(|number| {
+                self.refuse_commit(ticket, request, Epoch(parsed_ticket.epoch), number, now)
+            })
+    }
+
+    fn refuse_commit(
+        &mut self,
+        ticket: &str,
+        request: &CommitRequest,
+        epoch: Epoch,
+        valid_number: u64,
+        now: Duration,
+    ) -> ApiError {
+        let parsed_ticket = Ticket::parse_text(ticket).unwrap_or_default();
         self.last_overtaken_time = now;
         self.renewed_tickets.record_refusal(&request.operations);
         let valid_ticket = self.renewed_tickets.renew_ticket(parsed_ticket, epoch.0, valid_number);
@@ -165,9 +193,9 @@ impl LoadFence {
              with this error's load_ticket",
             abbreviate_text(ticket)
         );
-        Err(ApiError::new(ErrorCode::PreconditionFailed, message)
+        ApiError::new(ErrorCode::PreconditionFailed, message)
             .with_outcome(Outcome::Refused)
-            .with_detail("load_ticket", valid_ticket))
+            .with_detail("load_ticket", valid_ticket)
     }
 
     /// Follows the append of `request`, which has taken effect with `ticket` at `position`.
@@ -237,8 +265,6 @@ impl LoadFence {
             number >= commit.concurrent_number
                 && ticket.sequence >= Some(commit.concurrent_sequence)
         });
-        let mut keys = (self.renewed_tickets.find_superseded_keys(ticket, &request.operations))
-            .ok_or(self.last_used_number.max(number))?;
         if number < self.barrier_number || self.renewed_tickets.may_precede_barrier(ticket) {
             let may_match_barrier = barrier_check.has_match
                 || (self.writes.as_ref())
@@ -249,19 +275,29 @@ impl LoadFence {
                 return Err(self.last_used_number.max(number));
             }
         }
+        let keys = self.find_superseded_keys(ticket, &request.operations)?;
+        let is_admitted = keys.is_empty() || (is_starved && can_omit_keys(request));
+        is_admitted.then_some(keys).ok_or(self.last_used_number.max(number))
+    }
+
+    /// The error is the ticket number for a refusal.
+    fn find_superseded_keys(
+        &self,
+        ticket @ Ticket { number, .. }: Ticket,
+        operations: &[Operation],
+    ) -> Result<SupersededKeys, u64> {
+        let mut keys = (self.renewed_tickets.find_superseded_keys(ticket, operations))
+            .ok_or(self.last_used_number.max(number))?;
         if number < self.last_used_number {
             let writes = self.writes.as_ref().ok_or(self.last_used_number)?;
             if number < writes.get_base_number() {
                 return Err(writes.get_base_number());
             }
             keys.extend(
-                writes
-                    .find_superseded_keys(number, &request.operations)
-                    .ok_or(self.last_used_number)?,
+                writes.find_superseded_keys(number, operations).ok_or(self.last_used_number)?,
             );
         }
-        let is_admitted = keys.is_empty() || (is_starved && can_omit_keys(request));
-        is_admitted.then_some(keys).ok_or(self.last_used_number.max(number))
+        Ok(keys)
     }
 
     fn record_refusal(&mut self, request_id: &str) {
@@ -423,7 +459,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: ")]
     fn deletion_completes_while_a_later_load_writes_edges_of_its_row() {
         let mut fence = LoadFence::default();
         let request = create_request("deletion", json!([{"op": "delete", "id": "b"}]));
@@ -433,7 +468,7 @@ mod tests {
             send_commit(&mut fence, &later_ticket, &create_request("edge", json!([edge]))).unwrap();
             send_commit(&mut fence, &ticket, &request).map_err(|renewed| ticket = renewed).is_ok()
         });
-        assert!(is_admitted, "known issue: each attempt is refused");
+        assert!(is_admitted, "each attempt is refused");
     }
 
     #[test]
@@ -511,7 +546,6 @@ mod tests {
         let any_deletion =
             create_request("any", json!([{"op": "delete_where", "filter": {"year": 1}}]));
         let upsert = create_upserts("upsert", &["b"]);
-        let edge = json!({"op": "upsert_edge", "source": "c", "label": "cites", "target": "d"});
         for (request, later_request, is_admitted) in [
             (&upsert, &deletion("b"), false),
             (&upsert, &deletion("c"), true),
@@ -519,9 +553,6 @@ mod tests {
             (&deletion("b"), &deletion("b"), false),
             (&deletion("c"), &upsert, true),
             (&any_deletion, &upsert, false),
-            (&deletion("c"), &create_request("edge", json!([edge])), false),
-            (&deletion("d"), &create_request("edge", json!([edge])), false),
-            (&deletion("b"), &create_request("edge", json!([edge])), true),
         ] {
             let mut fence = LoadFence::default();
             let ticket = starve_commit(&mut fence, request).pop().unwrap();

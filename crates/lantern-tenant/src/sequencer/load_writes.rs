@@ -19,7 +19,7 @@ const MAX_KEY_COUNT: usize = 100_000;
 /// The same for the JSON of the barriers' filters, which is that of about 2,000 deletions.
 const MAX_BARRIER_BYTES: usize = 256 << 10;
 
-/// The hashes of the rows and edges that later tickets have replaced.
+/// The hashes of the rows and edges that later tickets have replaced, and of the deleted ends of their edges.
 pub(super) type SupersededKeys = BTreeSet<u128>;
 
 #[derive(Clone, Copy)]
@@ -136,13 +136,7 @@ impl LoadWrites {
             |key| self.writes.get(&key).filter(|write| write.ticket_number > ticket_number);
         let mut superseded_keys = SupersededKeys::new();
         for operation in operations {
-            if list_deleted_edge_ends(operation)?
-                .into_iter()
-                .any(|key| find_later_write(key).is_some())
-            {
-                return None;
-            }
-            for key in list_keys(operation)? {
+            for key in list_overwritten_keys(operation)? {
                 if let Some(write) = find_later_write(key) {
                     superseded_keys.insert(write.is_replacement.then_some(key)?);
                 }
@@ -168,7 +162,7 @@ pub(super) fn omit_keys(request: &CommitRequest, keys: &SupersededKeys) -> Optio
     let mut operations = Vec::new();
     for operation in &request.operations {
         match operation {
-            _ if !list_keys(operation).iter().flatten().any(|key| keys.contains(key)) => {
+            _ if !has_superseded_key(operation, keys) => {
                 operations.push(operation.clone());
             }
             // The later write has kept the edges of the row.
@@ -197,6 +191,19 @@ pub(super) fn omit_keys(request: &CommitRequest, keys: &SupersededKeys) -> Optio
         }
     }
     Some(CommitRequest { request_id: request.request_id.clone(), operations, ..Default::default() })
+}
+
+pub(super) fn has_superseded_key(operation: &Operation, keys: &SupersededKeys) -> bool {
+    list_keys(operation).iter().flatten().any(|key| keys.contains(key))
+}
+
+/// Returns the distinct row ids of `request` that `keys` has as the end of an edge.
+pub(super) fn list_superseded_edge_ends<'a>(
+    request: &'a CommitRequest,
+    keys: &SupersededKeys,
+) -> Vec<&'a str> {
+    let ids = request.operations.iter().filter_map(list_row_ids).flatten();
+    Vec::from_iter(BTreeSet::from_iter(ids.filter(|id| keys.contains(&hash_edge_end(id)))))
 }
 
 /// Returns the filter of a *barrier*: a `delete_where` of no ids, which announces a deletion by filter.
@@ -230,8 +237,15 @@ pub(super) fn list_written_edge_ends(operation: &Operation) -> Vec<u128> {
     }
 }
 
+/// Returns [`list_keys`] and [`list_deleted_edge_ends`].
+pub(super) fn list_overwritten_keys(operation: &Operation) -> Option<Vec<u128>> {
+    let mut keys = list_keys(operation)?;
+    keys.extend(list_deleted_edge_ends(operation)?);
+    Some(keys)
+}
+
 /// Returns the hashes of the ends whose edges `operation` deletes with their row, unless it may delete any.
-pub(super) fn list_deleted_edge_ends(operation: &Operation) -> Option<Vec<u128>> {
+fn list_deleted_edge_ends(operation: &Operation) -> Option<Vec<u128>> {
     match operation {
         Operation::Delete(Delete { edges, .. })
         | Operation::DeleteWhere(DeleteWhere { edges, .. })

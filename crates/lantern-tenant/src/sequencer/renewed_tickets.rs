@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use lantern_api::Operation;
 
 use super::load_writes::{
-    SupersededKeys, is_replacement, list_deleted_edge_ends, list_keys, list_written_edge_ends,
+    SupersededKeys, is_replacement, list_keys, list_overwritten_keys, list_written_edge_ends,
 };
 
 /// About a million keys. Beyond this, the oldest renewed tickets expire, except for unwritten keys.
@@ -179,7 +179,7 @@ impl RenewedTickets {
                 own_keys = list_conflict_keys(operations)?;
             }
             for key in commit.keys.iter().filter_map(|key| own_keys.get(key)) {
-                superseded_keys.insert(key.filter(|_| commit.has_only_replacements)?);
+                superseded_keys.insert(commit.has_only_replacements.then_some(*key)?);
             }
         }
         Some(superseded_keys)
@@ -195,12 +195,11 @@ fn list_written_keys(operations: &[Operation]) -> Option<Box<[u64]>> {
     Some(keys.into_iter().map(|key| key as u64).collect())
 }
 
-/// Returns the truncated keys that `operations` overwrite, each with the full key if it can be omitted.
-fn list_conflict_keys(operations: &[Operation]) -> Option<HashMap<u64, Option<u128>>> {
+/// Returns the truncated keys that `operations` overwrite, each with the full key.
+fn list_conflict_keys(operations: &[Operation]) -> Option<HashMap<u64, u128>> {
     let mut keys = HashMap::default();
     for operation in operations {
-        keys.extend(list_keys(operation)?.into_iter().map(|key| (key as u64, Some(key))));
-        keys.extend(list_deleted_edge_ends(operation)?.into_iter().map(|key| (key as u64, None)));
+        keys.extend(list_overwritten_keys(operation)?.into_iter().map(|key| (key as u64, key)));
     }
     Some(keys)
 }

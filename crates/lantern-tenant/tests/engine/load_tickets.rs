@@ -100,3 +100,77 @@ async fn barrier_of_other_declarations_refuses_a_starved_commit_once() {
     assert!(send_attempt(&owner, &mut request).await.is_none());
     assert!(send_attempt(&owner, &mut request).await.is_some());
 }
+
+fn create_edge(source: &str, target: &str, fields: Value) -> Value {
+    json!({"op": "upsert_edge", "source": source, "label": "cites", "target": target, "fields": fields})
+}
+
+async fn read_edges(owner: &Owner) -> Value {
+    json!(owner.query_one(json!({"type": "edges", "limit": 10_000})).await.edges.unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn starved_deletion_has_the_result_of_preceding_the_later_load_of_edges() {
+    let delete_where = |year| {
+        let filter = json!({"$and": [{"$id": {"$in": ["a", "b"]}}, {"year": year}]});
+        json!([{"op": "delete_where", "filter": filter}])
+    };
+    let mut old_operations = vec![upsert("a", json!({"year": 1})), upsert("b", json!({"year": 2}))];
+    let old_edges = [("a", "b"), ("a", "z"), ("b", "z"), ("y", "a"), ("z", "a")];
+    old_operations.extend(old_edges.map(|(source, target)| create_edge(source, target, json!({}))));
+    // The later edges of "a" are on the second page of its scan.
+    old_operations.extend((0..1100).map(|index| create_edge("a", &index.to_string(), json!({}))));
+    let later_edges = [("a", "a"), ("a", "new"), ("a", "z"), ("z", "a"), ("new", "b"), ("y", "z")]
+        .map(|(source, target)| create_edge(source, target, json!({"values": [0.1, u64::MAX]})));
+    for (deletion, later_id) in [
+        (json!([{"op": "delete", "id": "a"}]), "c"),
+        (json!([{"op": "delete", "id": "a"}]), "a"),
+        (json!([{"op": "delete", "id": "0"}]), "c"),
+        (json!([{"op": "delete", "id": "a", "edges": "out"}]), "c"),
+        (json!([{"op": "delete", "id": "a"}, create_edge("a", "z", json!({"is_own": true}))]), "c"),
+        (delete_where(1), "c"),
+        (delete_where(3), "c"),
+    ] {
+        let later_operations = json!([&later_edges[..], &[upsert(later_id, json!({}))]].concat());
+        let reference = Owner::create().await;
+        reference.commit(json!(old_operations)).await;
+        let expected_response = reference.commit(deletion.clone()).await;
+        reference.commit(later_operations.clone()).await;
+        for shares_ticket_number in [false, true] {
+            let owner = Owner::create().await;
+            owner.commit(json!(old_operations)).await;
+            owner.tenant.checkpoint().await.unwrap();
+            let mut request = starve_commit(&owner, deletion.clone()).await;
+            let components = Vec::from_iter(request["load_ticket"].as_str().unwrap().split('.'));
+            let ticket = match shares_ticket_number {
+                true => components[..2].join("."),
+                false => issue_ticket(&owner).await,
+            };
+            owner
+                .send(json!({"load_ticket": ticket, "operations": later_operations}))
+                .await
+                .unwrap();
+            let response = send_attempt(&owner, &mut request).await.unwrap();
+            assert_eq!(response.affected, expected_response.affected);
+            let owner = owner.take_over().await;
+            assert!(send_attempt(&owner, &mut request).await.unwrap().replayed);
+            assert_eq!(owner.read_rows().await, reference.read_rows().await, "{deletion}");
+            assert_eq!(read_edges(&owner).await, read_edges(&reference).await, "{deletion}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn deletion_of_a_row_with_20_mb_of_edges_completes_beside_a_later_load() {
+    let owner = Owner::create().await;
+    for index in 0..20 {
+        let fields = json!({"padding": "x".repeat(1_000_000)});
+        owner.commit(json!([create_edge("z", &index.to_string(), fields)])).await;
+    }
+    let mut request = starve_commit(&owner, json!([{"op": "delete", "id": "z"}])).await;
+    run_load(&owner, json!([create_edge("a", "z", json!({}))])).await;
+    let response = send_attempt(&owner, &mut request).await;
+    assert_eq!(read_edges(&owner).await[0]["source"], "a");
+    assert!(response.is_some(), "known issue: the deletion is refused");
+}
