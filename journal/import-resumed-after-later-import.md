@@ -7,7 +7,7 @@
 **Cause.** Resumption checked only for restores, field drops and schema changes.
 
 **Fix.** A new import marks the state files of the tenant's interrupted imports as superseded, and those require `--restart`.
-A resumed import marks none, so concurrent imports that were interrupted together can all be resumed. Writes of other clients,
+At first a resumed import [marked none](imports-interrupted-together.md). Writes of other clients,
 including imports with another state directory, count as concurrent with the import, and a resumption does not overwrite them.
 
 **Tests.** `test_import_is_not_resumed_after_a_later_import` failed before. `test_import_is_resumed_after_other_imports_have_aborted_its_commits`

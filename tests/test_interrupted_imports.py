@@ -253,6 +253,24 @@ def test_only_an_edge_that_another_import_overwrote_blocks_the_resumption(import
         importer.run_import(*arguments)
 
 
+def test_resumed_import_supersedes_one_that_was_interrupted_with_it(importer):
+    # Only the last batch of this file overwrites the first batch of rows.jsonl.
+    rows = ({"id": index, "revision": 2} for index in reversed(range(ROW_COUNT)))
+    (importer.directory / "other.jsonl").write_text("\n".join(map(json.dumps, rows)))
+
+    def interrupt_concurrent_import():
+        importer.proxy.after_commit, is_delayed = lambda: None, importer.proxy.is_delayed
+        importer.interrupt_import("--concurrency=1", "rows.jsonl")
+        importer.proxy.is_delayed = is_delayed
+
+    importer.proxy.after_commit = interrupt_concurrent_import
+    importer.interrupt_import("--concurrency=1", "other.jsonl")
+    assert importer.count_rows(revision=1) == BATCH_SIZE
+    importer.run_import("other.jsonl")
+    with pytest.raises(RuntimeError, match=r"a later import.*--restart"):
+        importer.run_import("rows.jsonl")
+
+
 def test_import_is_not_resumed_after_a_resumed_one_has_overwritten_its_rows(importer):
     importer.interrupt_import("--concurrency=1", "rows.jsonl")
     for name, row_id in [("first.jsonl", ROW_COUNT - 1), ("second.jsonl", BATCH_SIZE)]:

@@ -119,10 +119,7 @@ impl ImportIdentity {
             Some(mut file) => {
                 let state = &mut file.state;
                 check_resumption(state, &new_state, dataset, tenant).await?;
-                // The imports that superseded this one may be interrupted too.
-                if state.is_superseded {
-                    supersede_imports(other_files, tenant).await?;
-                }
+                supersede_imports(other_files, tenant).await?;
                 state.concurrency = state.concurrency.max(new_state.concurrency);
                 state.urls.retain(|url| !new_state.urls.contains(url));
                 state.urls.extend(new_state.urls);
@@ -187,7 +184,7 @@ impl BatchRequest {
     }
 }
 
-/// Records in `files` that a new import may overwrite the batches that they committed to `tenant`.
+/// Records in `files` that this import may overwrite the batches that they committed to `tenant`.
 async fn supersede_imports(files: Vec<StateFile>, tenant: &TenantClient) -> Result<()> {
     for mut file in files {
         if !file.state.is_superseded && has_committed_batch(tenant, &file.state).await? {
