@@ -204,6 +204,24 @@ def test_exact_integers_are_imported_from_partitions(export, tenant, owner, name
     assert export.import_file("--column-type=mixed=json") == export.read_tenant()
 
 
+@pytest.mark.parametrize("checksum", [2**63 + 1, [0.5, -(2**53) - 1]])
+def test_integer_that_only_the_dropped_overflow_column_held_is_an_error(export, tenant, checksum):
+    tenant.commit(Transaction().patch("a", {"checksum": checksum, "energy": 1e17}))
+    export.write_file()
+    assert export.import_file() == export.read_tenant()
+    with pytest.raises(ValueError, match=r'"_overflow".*"checksum=number"'):
+        export.import_file("--column-type=_overflow=skip")
+    frame = pd.read_parquet(export.path, dtype_backend="pyarrow")[["_id", "checksum", "energy"]][:1]
+    frame.to_parquet(export.path)
+    with pytest.raises(ValueError, match=r'"_overflow".*"checksum=number"'):
+        export.import_file()
+    for name in ("checksum", "digest"):
+        with pytest.raises(LoadError, match="rounded"):
+            tenant.load(frame.rename(columns={"checksum": name}), id_field="_id")
+    assert export.import_rows("--column-type=checksum=number")["a"]["energy"] == 1e17
+    assert tenant.load(frame[["_id", "energy"]], id_field="_id").row_count == 1
+
+
 def test_reader_of_an_exact_export_is_loaded(export, tenant):
     tenant.commit(Transaction().patch("a", {"hash": 2**60}).patch("b", {"hash": 2**60 + 1}))
     export.write_file()

@@ -25,7 +25,7 @@ use crate::{
     batch::EDGE_KEYS,
     export::ExportHeader,
     large_integers::LargeIntegerCounts,
-    parquet_layout::{ExportLayout, OVERFLOW_COLUMN},
+    parquet_layout::{ExportLayout, OVERFLOW_COLUMN, has_unrepresentable_integer},
 };
 
 /// Fields beyond this count are written to the overflow column.
@@ -95,7 +95,7 @@ fn plan_columns(
                 .map(|name| (name.clone(), Some(DataType::new_list(DataType::Float32, true)))),
         )
         .collect();
-    let mut has_edges = false;
+    let (mut has_edges, mut rounded_columns) = (false, BTreeSet::new());
     let mut large_integer_counts = BTreeMap::<_, LargeIntegerCounts>::new();
     for operation in operations {
         let (keys, fields) = split_operation(operation?.0)?;
@@ -107,6 +107,9 @@ fn plan_columns(
                 if counts != LargeIntegerCounts::default() {
                     *large_integer_counts.entry(name.clone()).or_default() += counts;
                 }
+                if has_unrepresentable_integer(&value) {
+                    rounded_columns.insert(name.clone());
+                }
                 let column_type = column_types.entry(name).or_insert(Some(DataType::Null));
                 *column_type =
                     column_type.take().and_then(|data_type| widen_type(data_type, &value));
@@ -114,6 +117,8 @@ fn plan_columns(
         }
     }
     large_integer_counts.retain(|_, counts| counts.unrepresentable > 0);
+    let float_types = [Some(DataType::Float64), Some(DataType::new_list(DataType::Float64, true))];
+    rounded_columns.retain(|name| float_types.contains(&column_types[name]));
 
     // SQL engines ignore the letter case of column names.
     let find_unused_name = |name: &str| {
@@ -131,6 +136,7 @@ fn plan_columns(
         boolean_columns: BTreeSet::new(),
         large_integer_columns: Some(large_integer_counts.keys().cloned().collect()),
         large_integer_counts,
+        rounded_columns: Some(rounded_columns),
         header,
     };
     let fields = (std::iter::once(&layout.id_column)

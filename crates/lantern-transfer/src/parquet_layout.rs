@@ -45,6 +45,9 @@ pub(crate) struct ExportLayout {
     /// The counts of each of `large_integer_columns`.
     #[serde(default)]
     pub(crate) large_integer_counts: BTreeMap<String, LargeIntegerCounts>,
+    /// The columns of floats in which the export has rounded an integer. Earlier releases did not
+    /// record them.
+    pub(crate) rounded_columns: Option<BTreeSet<String>>,
 }
 
 /// The part of a column's type that a data frame loses: pandas writes JSON as plain strings, and
@@ -232,6 +235,21 @@ impl ExportLayout {
             (Some(ColumnContent::Integers), ColumnContent::Other, value) => {
                 restore_integers(column.name(), value)
             }
+            (Some(ColumnContent::Other), _, value)
+                if self
+                    .rounded_columns
+                    .as_ref()
+                    .is_none_or(|names| names.contains(column.name()))
+                    && has_imprecise_float(&value)
+                    && table.column_with_name(&self.overflow_column).is_none() =>
+            {
+                bail!(
+                    "the cell may be a rounded integer, whose exact value the export wrote to the \
+                     column {:?}; keep that column, or pass --column-type \"{}=number\"",
+                    self.overflow_column,
+                    column.name()
+                )
+            }
             // A renamed column has neither its recorded type nor its entries in the overflow column.
             (None, ColumnContent::Other, value) if has_imprecise_float(&value) => {
                 let is_missing = |name: &&String| table.column_with_name(name).is_none();
@@ -296,6 +314,17 @@ impl ExportLayout {
 
 pub(crate) fn is_rounded_by_float(integer: i64) -> bool {
     integer as f64 as i128 != i128::from(integer)
+}
+
+/// Returns whether `value` has a signed or unsigned integer that no float equals.
+pub(crate) fn has_unrepresentable_integer(value: &Value) -> bool {
+    match value {
+        Value::Array(elements) => elements.iter().any(has_unrepresentable_integer),
+        Value::Number(number) => {
+            number.as_i128().is_some_and(|integer| integer as f64 as i128 != integer)
+        }
+        _ => false,
+    }
 }
 
 fn is_equal_as_float(cell: &Value, value: &Value) -> bool {

@@ -36,6 +36,13 @@ class RecordConverter:
         # A column that the export did not write may be one of its missing columns under a new name.
         self._new_columns = types.keys() - self._exported_contents.keys() - key_columns
         self._missing_contents = {value for name, value in self._exported_contents.items() if name not in types}
+        # The columns of floats in which the export may have rounded an integer, under their present names.
+        other_columns = [name for name in types if self._exported_contents.get(name) == "other"]
+        self._rounded_columns = set(layout.get("rounded_columns", other_columns))
+        if self._rounded_columns - types.keys():
+            self._rounded_columns |= self._new_columns
+        if self._overflow_column in types:
+            self._rounded_columns.clear()
         # The columns that may have had an integer which no float equals. Earlier releases did not record them.
         integer_columns = [name for name, content in self._exported_contents.items() if content == "integers"]
         self.large_integer_columns = set(layout.get("large_integer_columns", integer_columns if is_from_pandas else ()))
@@ -117,6 +124,11 @@ class RecordConverter:
                 return _parse_json_members(self._json_types[name], cell)
             if content == "json" and isinstance(cell, str):
                 return json.loads(cell)
+            if name in self._rounded_columns and _has_imprecise_float(cell):
+                raise ValueError(
+                    "the cell may be a rounded integer, whose exact value the export wrote to the column "
+                    f"{self._overflow_column!r}; keep that column, and use `lantern import`"
+                )
             if self._missing_contents and name in self._new_columns:
                 self._check_renamed_cell(cell)
             return _restore_integers(cell) if content == "integers" else cell
