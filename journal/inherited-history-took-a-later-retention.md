@@ -1,10 +1,20 @@
-# A deleted tenant was kept for the retention of its name's next tenant (open)
+# A deleted tenant was kept for the retention of its name's next tenant (partly open)
 
 **Found by** a model tester of the operator's tools. On `f51facf`, a tenant with a retention of 40 s was deleted, and its name reused with a day. After the upgrade, its row was still stored after 990 s.
 
 **Cause.** That build records no deadline for the inherited history, so the separation took the retention of the shared one.
 
 **Undone fix.** The separation took the retention from the archived schema at the last recreation, if that was shorter. A model tester of the fix used one name three times, with retentions of a day,
-20 s and a day. The first tenant then expired early, which is worse. A fix needs the deadline of each recreation, and must also open an idle tenant whose reminder was due during the upgrade.
+20 s and a day. The first tenant then expired early, which is worse.
 
-**Tests.** `longer_retention_on_an_old_owner_does_not_extend_that_of_the_earlier_tenant` and `inherited_history_of_an_idle_tenant_is_erased_after_its_own_retention` are expected failures.
+**Fix.** The separation splits at every recreation, so each tenant becomes a predecessor with its own retention. If damage hides the earlier ones, they stay together for at least the shared retention.
+A tombstone is separated too, by its reminder or by the reuse of its name. A reminder that was due before write version 3 is gone, so the daily sweep stores one for each unseparated history,
+and also runs when that version is reached.
+
+**Tests.** `longer_retention_on_an_old_owner_does_not_extend_that_of_the_earlier_tenant` and `inherited_history_of_an_idle_tenant_is_erased_after_its_own_retention` were expected failures.
+`each_tenant_of_an_inherited_history_keeps_its_own_retention` has the case that undid the first fix.
+
+**Cost.** One more sweep in an upgrade, which opens once each tenant of `f51facf` that has a history and was ever deleted. Each earlier tenant takes a read of the index of roots, a GET and three PUTs, during which checkpoints wait.
+
+**Open.** `f51facf` overwrites the time of a deletion, so the retention counts from the recreation; any earlier guess could erase a restorable tenant. By the code, a predecessor that `4e462dd` has already separated keeps
+that build's deadline. Expected failure: `retention_of_an_inherited_history_starts_at_its_deletion`.

@@ -40,21 +40,25 @@ impl Collector {
         }
     }
 
-    /// One node sweeps at the start of each UTC day, so restarts do not postpone it.
+    /// One node sweeps at the start of each UTC day, so restarts do not postpone it, and once
+    /// inherited histories can be separated.
     pub(super) async fn run_daily_sweeps(self: Arc<Self>) {
-        let get_day = || self.context.runtime.get_unix_time().as_secs() / SWEEP_PERIOD.as_secs();
-        let mut swept_day = get_day();
+        let get_period = || {
+            let day = self.context.runtime.get_unix_time().as_secs() / SWEEP_PERIOD.as_secs();
+            (day, self.context.tenant_context.supports_predecessors())
+        };
+        let mut swept_period = get_period();
         loop {
             tokio::time::sleep(SWEEP_DELAY).await;
-            let (day, view) = (get_day(), self.context.cluster.get_view());
-            if day != swept_day
+            let (period, view) = (get_period(), self.context.cluster.get_view());
+            if period != swept_period
                 && view.choose_home("sweep") == Some(self.context.get_local())
                 && let Err(error) = self.collect_late_objects().await
             {
                 tracing::warn!(%error, "cannot sweep the objects that landed late");
                 continue;
             }
-            swept_day = day;
+            swept_period = period;
         }
     }
 
@@ -73,6 +77,8 @@ impl Collector {
         let tenants = Vec::from_iter(&tenants_with_runs | &tenants_with_blobs);
         let manifests = self.context.read_manifests(&tenants, CHECKPOINT_CONCURRENCY).await;
         for manifest in manifests.iter().flatten().flatten() {
+            let separation = self.context.tenant_context.schedule_separation(manifest);
+            separation.await.map_err(create_retryable_error)?;
             if manifest.state == ManifestState::Deleted {
                 self.ownership.start_tombstone_collection(manifest);
             } else if tenants_with_blobs.contains(&manifest.tenant) {

@@ -62,6 +62,20 @@ impl TenantContext {
         self.check_separation(&state.split_inherited_histories(&scope).await?)
     }
 
+    /// Stores a due reminder if the history of `manifest` may have a part that can be separated. That
+    /// part's own reminder is gone if it was due before write version 3.
+    pub async fn schedule_separation(&self, manifest: &Manifest) -> Result<(), RunError> {
+        if self.supports_predecessors()
+            && manifest.incarnation.0 > 1
+            && let Ok(state) = CheckpointState::decode(&manifest.checkpoint_state)
+            && state.get_inherited_deadline_ms().is_some()
+        {
+            let (scope, _guard) = self.create_scope(&manifest.tenant, None);
+            store_reminder(&scope, scope.get_store_time_ms()).await?;
+        }
+        Ok(())
+    }
+
     /// Returns whether `manifest` keeps the history of an earlier tenant of its name.
     pub async fn has_earlier_tenants(&self, manifest: &Manifest) -> Result<bool, RunError> {
         let state = CheckpointState::decode(&manifest.checkpoint_state)?;
@@ -87,18 +101,23 @@ impl TenantContext {
 }
 
 impl History {
-    /// Returns the last root at which the name was created again. Such a root has no objects.
-    async fn find_recreation_root(&self, reader: &ValueReader) -> Result<Option<Entry>, RunError> {
+    /// Returns the last root at which the name was created again, and the deleted tenant's retention
+    /// in milliseconds. Such a root has no objects.
+    async fn find_recreation_root(
+        &self,
+        reader: &ValueReader,
+    ) -> Result<Option<(Entry, u64)>, RunError> {
         let (mut roots, _) = self.roots.list_range(reader, None, Position(u64::MAX)).await?;
         roots.retain(|root| root.object_names.is_empty() && root.position > self.get_start().0);
         while let Some(root) = roots.pop() {
             let leaf = self.archives.find_last_leaf(reader, |leaf| leaf.position <= root.position);
             let Some(leaf) = leaf.await? else { continue };
-            let archive: Archive = reader.read_value(&leaf.value).await?;
+            let mut archive: Archive = reader.read_value(&leaf.value).await?;
             let record = archive.iterate_records().find(|(position, _)| *position == root.position);
             let restoration = record.and_then(|(_, record)| Restoration::decode_record(record));
             if restoration.is_some_and(|restoration| restoration.source_position.is_none()) {
-                return Ok(Some(root));
+                archive.split_until(root.position);
+                return Ok(Some((root, archive.schema.get_retention_ms())));
             }
         }
         Ok(None)
@@ -110,19 +129,21 @@ impl History {
     ) -> Result<Option<Recreation>, RunError> {
         let root =
             self.find_recreation_root(&ValueReader::from_scope(scope, Priority::Query)).await?;
-        Ok(root.map(|root| (root.position, root.time_ms)))
+        Ok(root.map(|(root, _)| (root.position, root.time_ms)))
     }
 
-    /// Removes and returns what precedes the last recreation.
+    /// Removes and returns what precedes the last recreation, with the retention of its last tenant.
     async fn split_inherited(&mut self, reader: &ValueReader) -> Result<Option<Self>, RunError> {
-        let Some(root) = self.find_recreation_root(reader).await? else { return Ok(None) };
+        let Some((root, retention_ms)) = self.find_recreation_root(reader).await? else {
+            return Ok(None);
+        };
         let is_old_root = |other: &Entry| other.position < root.position;
         let is_old_archive = |archive: &Entry| archive.position <= root.position;
         let mut inherited = self.clone();
         inherited.roots.retain_prefix(reader, is_old_root).await?;
         inherited.archives.retain_prefix(reader, is_old_archive).await?;
         inherited.tail = Archive::new(root.position, Default::default());
-        inherited.reminder_time_ms = root.time_ms + self.retention_ms;
+        inherited.retention_ms = retention_ms;
         self.roots.remove_prefix(reader, is_old_root).await?;
         self.archives.remove_prefix(reader, is_old_archive).await?;
         Ok(Some(inherited))
@@ -151,7 +172,7 @@ impl CheckpointState {
         }
     }
 
-    /// Removes the history's inherited part, and returns its histories, each with its end.
+    /// Removes the history's inherited part, and returns each tenant's history with its end.
     async fn split_inherited_histories(
         &mut self,
         scope: &TenantScope,
@@ -163,10 +184,23 @@ impl CheckpointState {
         };
         let reader = ValueReader::from_scope(scope, Priority::Checkpoint);
         let mut histories = Vec::new();
-        if let Some(mut inherited) = history.split_inherited(&reader).await? {
-            inherited.reminder_time_ms = inherited.reminder_time_ms.min(deadline_ms);
-            histories.push((inherited, history.get_start()));
+        let mut end = None;
+        let mut remainder = history.split_inherited(&reader).await?;
+        while let Some(mut inherited) = remainder.take() {
+            let mut last = inherited.clone();
+            match last.split_inherited(&reader).await {
+                Ok(earlier) => (inherited, remainder) = (last, earlier),
+                // Damage can hide earlier tenants, for which the shared retention then stands.
+                Err(RunError::NotFound { .. } | RunError::Corrupt { .. }) => {
+                    inherited.retention_ms = inherited.retention_ms.max(history.retention_ms);
+                }
+                Err(error) => return Err(error),
+            }
+            let end = end.replace(inherited.get_start()).unwrap_or(history.get_start());
+            inherited.reminder_time_ms = deadline_ms.min(end.1 + inherited.retention_ms);
+            histories.push((inherited, end));
         }
+        histories.reverse();
         self.trailer.get_or_insert_default().inherited_deadline_ms = None;
         Ok(histories)
     }
@@ -179,10 +213,42 @@ impl CheckpointState {
     ) -> Result<(), ApiError> {
         let histories = self.split_inherited_histories(scope).await?;
         scope.get_context().check_separation(&histories)?;
+        Ok(self.store_predecessors(scope, histories).await?)
+    }
+
+    /// Like [`Self::separate_inherited_history`] for the state of `tombstone`, but does nothing
+    /// before write version 3 or if the history is damaged. Returns whether the state changed.
+    pub(super) async fn separate_intact_history(
+        &mut self,
+        scope: &TenantScope,
+        tombstone: &Manifest,
+    ) -> Result<bool, RunError> {
+        if !scope.get_context().supports_predecessors()
+            || tombstone.incarnation.0 <= 1
+            || self.get_inherited_deadline_ms().is_none()
+        {
+            return Ok(false);
+        }
+        let mut state = self.clone();
+        match state.split_inherited_histories(scope).await {
+            Err(RunError::NotFound { .. } | RunError::Corrupt { .. }) => return Ok(false),
+            histories => state.store_predecessors(scope, histories?).await?,
+        }
+        *self = state;
+        Ok(true)
+    }
+
+    async fn store_predecessors(
+        &mut self,
+        scope: &TenantScope,
+        histories: Vec<(History, Recreation)>,
+    ) -> Result<(), RunError> {
         for (history, (position, time_ms)) in histories {
             store_reminder(scope, history.get_erasure_time_ms()).await?;
-            let predecessor = Predecessor::store(scope, &history, position, time_ms).await?;
-            self.trailer.get_or_insert_default().predecessors.push(predecessor);
+            if scope.get_context().is_in_future(history.get_erasure_time_ms()) {
+                let predecessor = Predecessor::store(scope, &history, position, time_ms).await?;
+                self.trailer.get_or_insert_default().predecessors.push(predecessor);
+            }
         }
         Ok(())
     }

@@ -169,7 +169,7 @@ impl TenantContext {
         let encoded = self.encode_erased_state(tombstone, ErasureScope::Expired).await?;
         let mut state = CheckpointState::decode(&encoded)?;
         let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
-        let mut is_changed = false;
+        let mut is_changed = Box::pin(state.separate_intact_history(&scope, tombstone)).await?;
         if let Some(history) = &mut state.history {
             is_changed |= history.shorten_intact(&scope).await?;
         }
@@ -194,6 +194,7 @@ impl TenantContext {
         let mut state = self.decode_unexpired_state(tombstone)?;
         // An earlier release has not done this for the deletion.
         Box::pin(state.add_final_root(scope)).await?;
+        Box::pin(state.separate_intact_history(scope, tombstone)).await?;
         trailer.predecessors = state.get_predecessors().to_vec();
         if let Some(mut history) = state.history.take_if(|_| self.supports_predecessors()) {
             let (position, time_ms) =

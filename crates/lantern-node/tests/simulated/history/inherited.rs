@@ -59,6 +59,21 @@ impl TestTenant {
         verify_checkpoint(&bucket, &name, state, &mut Default::default()).await.is_empty()
     }
 
+    /// Restarts the node, and meanwhile changes the retention of the manifest's history.
+    async fn replace_shared_retention(&self, old_seconds: u64, new_seconds: u64) {
+        self.cluster.drain_and_stop_node(0).await;
+        let [old, new] = [old_seconds, new_seconds]
+            .map(|seconds| postcard::to_extend(&Some(seconds * 1000), Vec::new()).unwrap());
+        let mut manifest = self.inspect_manifest();
+        let mut state = manifest.checkpoint_state.to_vec();
+        let offset = state.windows(old.len()).position(|window| window == old).unwrap();
+        state.splice(offset..offset + old.len(), new);
+        manifest.checkpoint_state = state.into();
+        let key = get_manifest_key(&manifest.tenant);
+        self.cluster.store.overwrite_object(&key, Some(encode_manifest(&manifest)));
+        self.cluster.start_nodes([0]).await;
+    }
+
     /// Restarts the node with `max_version`, and meanwhile removes the trailer as an owner of f51facf
     /// does. A state without its trailer is its shortest decodable prefix.
     pub(super) async fn restart_without_trailer(&mut self, max_version: u8) {
@@ -238,7 +253,6 @@ async fn state_with_a_history_has_version_3_from_write_version_4_on() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn longer_retention_on_an_old_owner_does_not_extend_that_of_the_earlier_tenant() {
     let mut tenant = TestTenant::start_at_version(2).await;
     tenant.reuse_name().await;
@@ -249,5 +263,63 @@ async fn longer_retention_on_an_old_owner_does_not_extend_that_of_the_earlier_te
     sleep_seconds(RETENTION_SECONDS - 900).await;
     assert_eq!(tenant.list_copied_ids(true, json!({"position": 1})).await, json!([OLD_ID]));
     sleep_seconds(200 + ERASURE_SECONDS).await;
-    assert!(!tenant.is_stored(OLD_ID), "known issue: the later retention applies");
+    assert!(!tenant.is_stored(OLD_ID));
+}
+
+#[tokio::test(start_paused = true)]
+async fn inherited_history_of_an_idle_tenant_is_erased_after_its_own_retention() {
+    for is_deleted in [false, true] {
+        let mut tenant = TestTenant::start_at_version(2).await;
+        tenant.reuse_name().await;
+        tenant.call_operation(PutSettings, json!({"retention_seconds": 864_000})).await;
+        if is_deleted {
+            tenant.call_operation(Delete, json!({})).await;
+        }
+        tenant.restart_without_trailer(2).await;
+        // The earlier tenant's retention of 4,000 s ends during the upgrade.
+        sleep_seconds(5000).await;
+        tenant.restart_without_trailer(4).await;
+        sleep_seconds(2000).await;
+        assert!(!tenant.is_stored(OLD_ID), "is_deleted: {is_deleted}");
+        tenant.cluster.kill_node(0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_tenant_of_an_inherited_history_keeps_its_own_retention() {
+    for last_operations in [&[][..], &[Delete], &[Delete, PutSchema]] {
+        let mut tenant = TestTenant::start_at_version(2).await;
+        tenant.call_operation(PutSchema, json!({})).await;
+        tenant.upsert_row(OLD_ID, "first").await;
+        tenant
+            .call_operation(PutSettings, json!({"retention_seconds": 3 * RETENTION_SECONDS}))
+            .await;
+        tenant.call_operation(Delete, json!({})).await;
+        // As on f51facf, the second tenant starts with the shorter default retention.
+        tenant.replace_shared_retention(3 * RETENTION_SECONDS, RETENTION_SECONDS).await;
+        tenant.call_operation(PutSchema, json!({})).await;
+        let position = tenant.upsert_row(NEW_ID, "second").await;
+        tenant.recreate().await;
+        tenant.call_operation(PutSettings, json!({"retention_seconds": DAY_SECONDS})).await;
+        if last_operations.contains(&Delete) {
+            tenant.call_operation(Delete, json!({})).await;
+        }
+        tenant.restart_without_trailer(VersionRange::CURRENT.max).await;
+        sleep_seconds(610).await;
+        if last_operations.contains(&PutSchema) {
+            tenant.call_operation(PutSchema, json!({})).await;
+        }
+        let mut elapsed_seconds = 610;
+        for (id, position, retention_seconds) in
+            [(NEW_ID, position, RETENTION_SECONDS), (OLD_ID, 1, 3 * RETENTION_SECONDS)]
+        {
+            sleep_seconds(retention_seconds - 100 - elapsed_seconds).await;
+            let ids = tenant.list_copied_ids(true, json!({"position": position})).await;
+            assert_eq!(ids, json!([id]), "{last_operations:?}");
+            sleep_seconds(100 + ERASURE_SECONDS).await;
+            assert!(!tenant.is_stored(id), "{id} after {last_operations:?}");
+            elapsed_seconds = retention_seconds + ERASURE_SECONDS;
+        }
+        tenant.cluster.kill_node(0);
+    }
 }

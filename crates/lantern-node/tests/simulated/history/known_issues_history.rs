@@ -111,18 +111,16 @@ async fn pin_removal_during_an_upgrade_takes_no_position() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: nothing opens an idle tenant after the upgrade")]
-async fn inherited_history_of_an_idle_tenant_is_erased_after_its_own_retention() {
+#[should_panic(expected = "known issue: an old owner drops the time of a deletion")]
+async fn retention_of_an_inherited_history_starts_at_its_deletion() {
     let mut tenant = TestTenant::start_at_version(2).await;
-    tenant.reuse_name().await;
-    tenant.call_operation(PutSettings, json!({"retention_seconds": 864_000})).await;
-    tenant.restart_without_trailer(2).await;
-    // The earlier tenant's retention of 4,000 s ends during the upgrade.
-    sleep_seconds(5000).await;
+    tenant.call_operation(PutSchema, json!({})).await;
+    tenant.upsert_row(OLD_ID, "old").await;
+    tenant.call_operation(Delete, json!({})).await;
+    sleep_seconds(3000).await;
+    tenant.call_operation(PutSchema, json!({})).await;
     tenant.restart_without_trailer(4).await;
-    sleep_seconds(2000).await;
-    assert!(
-        !tenant.is_stored(OLD_ID),
-        "known issue: nothing opens an idle tenant after the upgrade"
-    );
+    // This is the rest of the retention of 4,000 s, and 15 minutes.
+    sleep_seconds(1900).await;
+    assert!(!tenant.is_stored(OLD_ID), "known issue: an old owner drops the time of a deletion");
 }
