@@ -24,5 +24,15 @@ A history value does not name its type, so one is deleted only if every type as 
 
 **Cost.** While such a predecessor is damaged, a collection reads four bytes of each object of those epochs, and their history values whole.
 
-**Open.** A model tester of this fix found that an undelete raises the incarnation, so the tenant's epochs before the separation count as the predecessor's, and their objects stay. There was no time for a fix.
-Expected failure: `undeleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade`.
+## After an undelete
+
+**Found by** a model tester of this fix. An undelete raises the incarnation, so the tenant's epochs before the separation counted as the predecessor's, and their objects stayed.
+
+**Fix.** An undelete or a reuse of the name records the replaced incarnation with each such predecessor, in a new last field of the trailer that earlier releases ignore.
+
+**Test.** `undeleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade` was an expected failure.
+
+**Cost.** One byte in each manifest.
+
+**Open.** An earlier release's undelete records nothing, and a run does not say which tenant wrote it, so deleting those objects could prevent the repair.
+Expected failure: `tenant_that_an_earlier_release_undeleted_is_erased_beside_a_damaged_predecessor`.

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use lantern_api::{ApiError, Position, Schema, TenantName, check_format_version};
+use lantern_api::{ApiError, Epoch, Position, Schema, TenantName, check_format_version};
 use lantern_bucket::{Bucket, Priority};
 use lantern_run::{DecodeError, RunError, TenantSchema};
 use lantern_snapshot::{encode_empty_state, verify_new_objects};
@@ -71,6 +71,8 @@ pub(crate) struct StateTrailer {
     pub sealed_time_ms: Option<u64>,
     /// Like `pin_calls`, for the renewals and the calls on single-use ids.
     pub repeatable_pin_calls: Vec<(u64, Position)>,
+    /// Each [`Predecessor::later_incarnation`] by the index of its predecessor. Empty in memory.
+    pub later_incarnations: BTreeMap<usize, Epoch>,
     /// See [`CheckpointState::get_inherited_deadline_ms`].
     #[serde(skip)]
     pub inherited_deadline_ms: Option<u64>,
@@ -80,14 +82,20 @@ impl StateTrailer {
     fn decode(bytes: &[u8]) -> postcard::Result<Option<Self>> {
         // A zero byte stands for a missing trailer, or for each of its missing last fields.
         let bytes = [bytes, &[0; 16]].concat();
-        match postcard::take_from_bytes(&bytes)? {
-            (Some(trailer), _) => Ok(Some(trailer)),
+        let mut trailer = match postcard::take_from_bytes(&bytes)? {
+            (Some(trailer), _) => Some(trailer),
             (None, rest) => {
                 let (inherited_deadline_ms, trailer): (_, Option<Self>) =
                     postcard::from_bytes(rest)?;
-                Ok(trailer.map(|trailer| Self { inherited_deadline_ms, ..trailer }))
+                trailer.map(|trailer| Self { inherited_deadline_ms, ..trailer })
+            }
+        };
+        if let Some(Self { predecessors, later_incarnations, .. }) = &mut trailer {
+            for (index, predecessor) in predecessors.iter_mut().enumerate() {
+                predecessor.later_incarnation = later_incarnations.remove(&index);
             }
         }
+        Ok(trailer)
     }
 }
 
@@ -140,7 +148,14 @@ impl CheckpointState {
         let version =
             if has_history && write_version >= FORMAT_WRITE_VERSION { FORMAT_VERSION } else { 2 };
         let history_bytes = self.history.as_ref().map_or(0, |history| history.object_bytes);
-        let trailer = self.trailer.clone().map(|trailer| StateTrailer { history_bytes, ..trailer });
+        let later_incarnations = (self.get_predecessors().iter().enumerate())
+            .filter_map(|(index, predecessor)| Some((index, predecessor.later_incarnation?)))
+            .collect();
+        let trailer = self.trailer.clone().map(|trailer| StateTrailer {
+            history_bytes,
+            later_incarnations,
+            ..trailer
+        });
         let prefix = vec![version];
         let bytes = match trailer.as_ref().and_then(|trailer| trailer.inherited_deadline_ms) {
             None => postcard::to_extend(&(self, trailer), prefix),

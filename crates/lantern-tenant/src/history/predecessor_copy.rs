@@ -27,6 +27,8 @@ pub(super) async fn extend_predecessor_copy(
     mut predecessors: Vec<Predecessor>,
 ) -> Result<(), RunError> {
     predecessors.retain(|predecessor| !predecessor.is_inline());
+    // The list does not store this field, so a comparison with its entries must ignore it.
+    predecessors.iter_mut().for_each(|predecessor| predecessor.later_incarnation = None);
     let (context, key) = (scope.get_context(), format_key(scope.get_tenant()));
     while !predecessors.is_empty() {
         let (mut entries, etag) = context.read_predecessor_copy(scope.get_tenant()).await?;

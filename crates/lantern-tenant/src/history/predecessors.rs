@@ -75,6 +75,10 @@ pub(crate) struct Predecessor {
     /// The bucket has a reminder for this time.
     pub erasure_time_ms: u64,
     history: ValueLocation,
+    /// The first incarnation of a later tenant that another one has replaced. Only a predecessor
+    /// without a last epoch has it. The state's trailer stores it.
+    #[serde(skip)]
+    pub later_incarnation: Option<Epoch>,
 }
 
 impl Predecessor {
@@ -92,6 +96,7 @@ impl Predecessor {
             times_ms: start_time_ms..end_time_ms,
             erasure_time_ms: history.get_erasure_time_ms(),
             history: write_value_object(scope, key, history).await?,
+            later_incarnation: None,
         };
         Box::pin(extend_predecessor_copy(scope, vec![predecessor.clone()])).await?;
         Ok(predecessor)
@@ -100,6 +105,13 @@ impl Predecessor {
     /// Returns whether the key of the history's object has the last epoch, which earlier releases omit.
     pub fn has_last_epoch(&self) -> bool {
         self.find_epoch_bound().is_some_and(|(name, _)| name.contains(LAST_EPOCH_PREFIX))
+    }
+
+    /// Call when a new incarnation replaces `incarnation`, which [`Self::may_need_object`] needs.
+    pub(super) fn record_incarnation(&mut self, incarnation: Epoch) {
+        if !self.has_last_epoch() && incarnation.0 > 1 {
+            self.later_incarnation.get_or_insert(incarnation);
+        }
     }
 
     /// Stores the history again if a part has expired or its key lacks the last epoch. Returns
@@ -157,6 +169,7 @@ impl Predecessor {
         else {
             return Ok(true);
         };
+        let incarnation = self.later_incarnation.unwrap_or(incarnation);
         let is_later_epoch = |epoch| epoch >= bound || (Epoch(2)..=epoch).contains(&incarnation);
         if name == history_name || epoch > bound || self.has_last_epoch() || !is_later_epoch(epoch)
         {

@@ -359,6 +359,10 @@ impl TenantContext {
         let inherited_deadline_ms = state.get_inherited_deadline_ms();
         let trailer = state.trailer.get_or_insert_default();
         (trailer.age_ms, trailer.inherited_deadline_ms) = (0, inherited_deadline_ms);
+        trailer
+            .predecessors
+            .iter_mut()
+            .for_each(|other| other.record_incarnation(tombstone.incarnation));
         // A copy raises the tombstone's position once the retention has ended by its node's clock.
         let history = (state.history.clone())
             .filter(|history| history.get_last_position() == tombstone.checkpoint_position)

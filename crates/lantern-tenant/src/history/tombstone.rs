@@ -196,6 +196,10 @@ impl TenantContext {
         Box::pin(state.add_final_root(scope)).await?;
         Box::pin(state.separate_intact_history(scope, tombstone)).await?;
         trailer.predecessors = state.get_predecessors().to_vec();
+        trailer
+            .predecessors
+            .iter_mut()
+            .for_each(|other| other.record_incarnation(tombstone.incarnation));
         if let Some(mut history) = state.history.take_if(|_| self.supports_predecessors()) {
             let (position, time_ms) =
                 (tombstone.checkpoint_position.next(), scope.get_unix_time_ms());

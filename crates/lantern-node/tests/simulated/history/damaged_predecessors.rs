@@ -145,18 +145,36 @@ async fn deleted_tenant_is_erased_although_its_predecessor_was_damaged_before_th
 
 #[tokio::test(start_paused = true)]
 async fn separated_predecessor_without_a_last_epoch_can_be_repaired_after_an_erasure() {
-    assert!(erase_successor_and_repair_predecessor(false).await);
+    assert!(erase_successor_and_repair_predecessor(0, 0).await);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an undelete hides the first epoch of a tenant")]
 async fn undeleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade() {
-    let is_erased = erase_successor_and_repair_predecessor(true).await;
-    assert!(is_erased, "known issue: an undelete hides the first epoch of a tenant");
+    assert!(erase_successor_and_repair_predecessor(0, 1).await);
+    assert!(erase_successor_and_repair_predecessor(0, 2).await);
 }
 
-/// Returns whether the later tenant's row was erased before the repair.
-async fn erase_successor_and_repair_predecessor(is_undeleted: bool) -> bool {
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an earlier release records no replaced incarnation")]
+async fn tenant_that_an_earlier_release_undeleted_is_erased_beside_a_damaged_predecessor() {
+    let is_erased = erase_successor_and_repair_predecessor(1, 0).await;
+    assert!(is_erased, "known issue: an earlier release records no replaced incarnation");
+}
+
+async fn delete_and_restore(tenant: &TestTenant, request_id_prefix: &str, count: usize) {
+    for index in 0..count {
+        tenant.call_operation(Delete, json!({})).await;
+        let request_id = format!("{request_id_prefix}-{index}");
+        tenant.call_operation(Restore, json!({"request_id": request_id})).await;
+    }
+}
+
+/// The counts are those before and after the upgrade. Returns whether the later tenant's row was
+/// erased before the repair.
+async fn erase_successor_and_repair_predecessor(
+    old_undelete_count: usize,
+    new_undelete_count: usize,
+) -> bool {
     let mut tenant = TestTenant::start_at_version(2).await;
     let mut old_positions = Vec::new();
     tenant.call_operation(PutSchema, json!({})).await;
@@ -179,13 +197,11 @@ async fn erase_successor_and_repair_predecessor(is_undeleted: bool) -> bool {
     sleep_seconds(700).await;
     tenant.call_operation(Checkpoint, json!({})).await;
     sleep_seconds(30).await;
+    delete_and_restore(&tenant, "old", old_undelete_count).await;
     tenant.cluster.drain_and_stop_node(0).await;
     let originals = tenant.replace_objects(&remove_last_epoch(&tenant), Some("damaged".into()));
     tenant.cluster.start_nodes([0]).await;
-    if is_undeleted {
-        tenant.call_operation(Delete, json!({})).await;
-        tenant.call_operation(Restore, json!({"request_id": "undelete"})).await;
-    }
+    delete_and_restore(&tenant, "new", new_undelete_count).await;
     tenant.call_operation(Delete, json!({"purge": true})).await;
     sleep_seconds(ERASURE_SECONDS).await;
     let is_erased = !tenant.is_stored(NEW_ID);
