@@ -18,14 +18,13 @@ The first version gave every tie a range, and failed `copy_by_time_is_exact_on_a
 
 | Find | Result |
 |---|---|
-| A restarted peer voted twice, against a right store or for a wrong one | Samples are kept by address. Only the tester's script covers this |
+| A restarted peer voted twice, against a right store or for a wrong one | [Fixed](restarted-peer-votes-twice.md) |
 | With one of three nodes down, a wrong one made a tie | A peer that was outvoted stays so: `outvoted_peer_does_not_widen_the_range_while_another_peer_is_down` |
 | If one of two nodes starts ahead, the other's new tenants [report times as expired](history-starts-under-a-fast-clock.md) | A regression that stays. The owner has the readings of a slow host with the store, where the old rule erased history |
 
 ## What stays open
 
-- A store that is over 15 minutes off rejects the right nodes, and the node on its host evicts them. Counting peers that far off passed in simulation, but the tester's script
-  still lost a pin after a jump of 2 hours for 40 s. Once they are evicted, this is the next case.
+- A store that is over 15 minutes off rejects the right nodes, and the node on its host evicts them. Once [their clocks stop counting](evicted-peers-clocks.md), this is the next case.
 - If the store and all nodes share a clock, its jump ahead has the readings of a pause of their host, after which expiry is due. A constant offset changes no reading at all. No rule is right for both.
 - If most nodes share it, the readings equal those of a wrong minority. Only a refusal is right for both, so one drifting node would end `at_time` for every busy tenant of its cluster.
   `time_is_exact_or_refused_with_one_wrong_clock` requires an answer there.

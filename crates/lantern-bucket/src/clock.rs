@@ -21,6 +21,9 @@ const MIN_DISAGREEMENT_TIME: Duration = Duration::from_secs(5);
 const MAX_SIGNATURE_SKEW: Duration = Duration::from_secs(900);
 /// A peer's time confirms or contradicts the store's clock for this long.
 const MAX_PEER_SAMPLE_AGE: Duration = Duration::from_secs(10);
+/// A peer that the store rejects is evicted and no longer probed, although its clock may be right.
+/// If that clock is behind the store's, its last sample counts for this long.
+const MAX_REJECTED_SAMPLE_AGE: Duration = Duration::from_secs(24 * 3600);
 
 pub struct StoreClock {
     runtime: Runtime,
@@ -55,11 +58,26 @@ struct ClockSample {
 struct PeerSample {
     wall_time: Duration,
     monotonic_time: Duration,
-    /// Whether the peer's clock agreed with the store's until it jumped, or two nodes have outvoted it.
+    /// The monotonic time of the first probe that the peer answered.
+    first_probe_time: Duration,
+    /// Whether the peer's clock agreed with the store's until it jumped, or most nodes have outvoted it.
     is_wrong: bool,
+    /// Whether `wall_time` was over [`MAX_SIGNATURE_SKEW`] behind the store's time, without `is_wrong`.
+    is_rejected: bool,
 }
 
 impl PeerSample {
+    fn is_recent(&self, monotonic_time: Duration) -> bool {
+        monotonic_time <= self.monotonic_time + MAX_PEER_SAMPLE_AGE
+    }
+
+    fn is_valid_at(&self, ClockSample { store_time, monotonic_time, .. }: ClockSample) -> bool {
+        self.is_recent(monotonic_time)
+            || self.is_rejected
+                && monotonic_time <= self.monotonic_time + MAX_REJECTED_SAMPLE_AGE
+                && self.extrapolate_time(monotonic_time) + MAX_SIGNATURE_SKEW < store_time
+    }
+
     fn extrapolate_time(&self, monotonic_time: Duration) -> Duration {
         self.wall_time + monotonic_time.saturating_sub(self.monotonic_time)
     }
@@ -90,7 +108,7 @@ impl StoreClock {
         let state = self.state.lock();
         let sample = self.extrapolate_sample(state.last_sample);
         let ClockSample { store_time, wall_time, .. } = sample;
-        let peer_times = state.iterate_peer_times(sample, 2);
+        let peer_times = state.iterate_peer_times(sample, true);
         let agreeing_times = peer_times.clone().filter(|time| is_within_skew(store_time, *time));
         let agreeing_count = agreeing_times.clone().count();
         let differing_count = peer_times.clone().count() - agreeing_count;
@@ -122,7 +140,7 @@ impl StoreClock {
         let state = self.state.lock();
         let sample = self.extrapolate_sample(state.last_sample);
         let min_time = sample.get_min_time();
-        let peer_times = state.iterate_peer_times(sample, 1);
+        let peer_times = state.iterate_peer_times(sample, false);
         peer_times.filter(|time| !is_within_skew(*time, min_time)).fold(min_time, Ord::min)
     }
 
@@ -174,20 +192,26 @@ impl StoreClock {
             return;
         }
         let mut state = self.state.lock();
-        let ClockSample { store_time, wall_time: local_time, monotonic_time } =
+        let sample @ ClockSample { store_time, wall_time: local_time, monotonic_time } =
             self.extrapolate_sample(state.last_sample);
         let samples = &mut state.peer_samples;
-        samples.retain(|_, peer| monotonic_time <= peer.monotonic_time + MAX_PEER_SAMPLE_AGE);
+        samples.retain(|_, peer| peer.is_valid_at(sample));
         let is_near =
             |peer: &PeerSample, time| is_within_skew(peer.extrapolate_time(monotonic_time), time);
         let last = samples.remove(address);
         let has_jumped =
             last.is_some_and(|last| is_near(&last, store_time) && !is_near(&last, wall_time));
-        let is_outvoted = is_within_skew(local_time, store_time)
-            && samples.values().any(|peer| is_near(peer, store_time));
+        let agreeing_count = samples.values().filter(|peer| is_near(peer, store_time)).count();
+        let is_outvoted =
+            is_within_skew(local_time, store_time) && 2 * agreeing_count > samples.len();
         let is_wrong = !is_within_skew(wall_time, store_time)
             && (has_jumped || is_outvoted || last.is_some_and(|last| last.is_wrong));
-        samples.insert(address.to_owned(), PeerSample { wall_time, monotonic_time, is_wrong });
+        let is_rejected = !is_wrong && wall_time + MAX_SIGNATURE_SKEW < store_time;
+        let first_probe_time = last
+            .map_or(monotonic_time.saturating_sub(round_trip_time), |last| last.first_probe_time);
+        let peer =
+            PeerSample { wall_time, monotonic_time, first_probe_time, is_wrong, is_rejected };
+        samples.insert(address.to_owned(), peer);
     }
 
     fn extrapolate_sample(&self, last_sample: Option<ClockSample>) -> ClockSample {
@@ -206,21 +230,28 @@ impl StoreClock {
 
 impl ClockState {
     /// Yields the time at `sample` of each peer, once a response has had a `Date`. Peers whose
-    /// requests the store would reject count only if `min_rejected_count` are not known to be wrong.
+    /// requests the store would reject count only if they are not known to be wrong.
+    ///
+    /// With `is_vote`, there must be two of those. A peer is then also omitted while it may be the
+    /// restart of a recent one, that is until each of them has replied since its first probe.
     fn iterate_peer_times(
         &self,
         sample: ClockSample,
-        min_rejected_count: usize,
+        is_vote: bool,
     ) -> impl Iterator<Item = Duration> + Clone {
         let ClockSample { store_time, monotonic_time, .. } = sample;
+        let min_rejected_count = if is_vote { 2 } else { 1 };
+        let recent_peers = self.peer_samples.values().filter(|peer| peer.is_recent(monotonic_time));
+        let min_reply_time = recent_peers.map(|peer| peer.monotonic_time).min().filter(|_| is_vote);
         let accepted_times = store_time.saturating_sub(MAX_SIGNATURE_SKEW)
             ..=store_time + self.store_lag + MAX_SIGNATURE_SKEW;
         let times = self.peer_samples.values().filter_map(move |peer| {
             let time = peer.extrapolate_time(monotonic_time);
             let is_accepted = accepted_times.contains(&time);
-            let is_recent = monotonic_time <= peer.monotonic_time + MAX_PEER_SAMPLE_AGE;
-            let is_valid =
-                self.last_sample.is_some() && is_recent && (is_accepted || !peer.is_wrong);
+            let is_valid = self.last_sample.is_some()
+                && peer.is_valid_at(sample)
+                && min_reply_time.is_none_or(|time| peer.first_probe_time <= time)
+                && (is_accepted || !peer.is_wrong);
             is_valid.then_some((time, is_accepted))
         });
         let rejected_count = times.clone().filter(|(_, is_accepted)| !is_accepted).count();

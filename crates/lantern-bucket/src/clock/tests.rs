@@ -205,3 +205,69 @@ async fn outvoted_peer_does_not_widen_the_range_while_another_peer_is_down() {
         assert_eq!(measure_range(&clock, &store), [0, 0]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn peer_that_restarts_on_another_address_does_not_outvote_the_store() {
+    let (_, clock, store) = create_clock();
+    for index in 0..40 {
+        receive_response(&clock, &store, Duration::ZERO).await;
+        clock.record_peer_time("1", store.get_unix_time(), Duration::ZERO);
+        let address = if index < 5 { "2" } else { "3" };
+        clock.record_peer_time(address, store.get_unix_time() + OFFSET, Duration::ZERO);
+        assert_eq!(measure_range(&clock, &store), [0, 0], "response {index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_that_restarts_on_another_address_does_not_confirm_the_store() {
+    let (_, clock, store) = create_clock();
+    for index in 0..40 {
+        receive_response(&clock, &store, OFFSET).await;
+        let address = if index < 5 { "1" } else { "2" };
+        clock.record_peer_time(address, store.get_unix_time() + OFFSET, Duration::ZERO);
+        assert_eq!(measure_range(&clock, &store), [0, 600], "response {index}");
+    }
+    // A third node votes once the second has replied after it.
+    receive_response(&clock, &store, OFFSET).await;
+    for address in ["3", "2"] {
+        clock.record_peer_time(address, store.get_unix_time() + OFFSET, Duration::ZERO);
+    }
+    assert_eq!(measure_range(&clock, &store), [600, 600]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_that_a_fast_store_rejects_count_after_their_eviction() {
+    let jump = Duration::from_secs(7200);
+    for (fast_peer_count, correct_peer_count) in [(0, 2), (1, 3)] {
+        let (process, clock, store) = create_clock();
+        for offset in [Duration::ZERO, jump, jump] {
+            process.set_unix_time(store.get_unix_time() + offset);
+            receive_response(&clock, &store, offset).await;
+            for index in 0..fast_peer_count + correct_peer_count {
+                let time = store.get_unix_time() + offset * u32::from(index < fast_peer_count);
+                clock.record_peer_time(&index.to_string(), time, Duration::ZERO);
+            }
+        }
+        for _ in 0..100 {
+            receive_response(&clock, &store, jump).await;
+            if fast_peer_count > 0 {
+                clock.record_peer_time("0", store.get_unix_time() + jump, Duration::ZERO);
+            }
+            assert_eq!(clock.get_min_time(), store.get_unix_time());
+            assert_eq!(measure_range(&clock, &store), [0, 7200]);
+        }
+        tokio::time::sleep(Duration::from_secs(24 * 3600)).await;
+        assert_eq!(clock.get_min_time(), store.get_unix_time() + jump);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn evicted_peer_whose_clock_jumped_back_delays_no_expiry() {
+    let (_, clock, store) = create_clock();
+    for offset in [Duration::ZERO, 2 * OFFSET] {
+        receive_response(&clock, &store, Duration::ZERO).await;
+        clock.record_peer_time("1", store.get_unix_time() - offset, Duration::ZERO);
+    }
+    tokio::time::sleep(2 * MAX_PEER_SAMPLE_AGE).await;
+    assert_eq!(clock.get_min_time(), store.get_unix_time());
+}
