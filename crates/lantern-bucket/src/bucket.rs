@@ -233,6 +233,11 @@ impl Bucket {
         *self.get_time_range().end()
     }
 
+    /// Like [`Self::get_unix_time`], but the clock of an outvoted node counts too.
+    pub fn get_max_clock_time(&self) -> Duration {
+        self.get_clock().map_or_else(|| self.0.runtime.get_unix_time(), StoreClock::get_max_time)
+    }
+
     /// Returns the store's Unix time, which may be wrong but is the same on all nodes.
     pub fn get_store_time(&self) -> Duration {
         self.get_clock().map_or_else(|| self.0.runtime.get_unix_time(), StoreClock::get_store_time)

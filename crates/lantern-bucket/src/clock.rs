@@ -144,6 +144,16 @@ impl StoreClock {
         peer_times.filter(|time| !is_within_skew(*time, min_time)).fold(min_time, Ord::min)
     }
 
+    /// Returns the latest time of [`Self::get_time_range`] and of the nodes that the store accepts.
+    pub fn get_max_time(&self) -> Duration {
+        let range_end = *self.get_time_range().end();
+        let state = self.state.lock();
+        let sample = self.extrapolate_sample(state.last_sample);
+        let later_times = range_end + MAX_CLOCK_SKEW..=sample.store_time + MAX_SIGNATURE_SKEW;
+        let times = state.iterate_peer_times(sample, false).chain([sample.wall_time]);
+        times.filter(|time| later_times.contains(time)).fold(range_end, Ord::max)
+    }
+
     /// Returns the estimate of the store's Unix time.
     pub fn get_store_time(&self) -> Duration {
         self.extrapolate_sample(self.state.lock().last_sample).store_time

@@ -238,3 +238,18 @@ pub(super) async fn is_later_commit_selected_with_slow_peers(node_count: usize) 
     scenario.correct_clocks_and_restart().await;
     scenario.tenant.list_ids(json!({"at_time": time})).await == json!(["a", "b"])
 }
+
+#[tokio::test(start_paused = true)]
+async fn pin_survives_a_slow_clock_that_the_store_shares_with_most_nodes() {
+    let scenario = Scenario::start(3, WrongClock::StoreAndPeers, false).await;
+    let tenant = &scenario.tenant;
+    tenant.call_operation(PutSettings, json!({"retention_seconds": 0})).await;
+    let query = json!({"at_position": tenant.upsert_row("a", "text").await});
+    tenant.call_operation(CreatePin { id: "pin".into() }, json!({"ttl_seconds": 300})).await;
+    tenant.upsert_row("b", "text").await;
+    scenario.correct_clocks_and_restart().await;
+    sleep_seconds(260).await;
+    assert_eq!(tenant.list_ids(query.clone()).await, json!(["a"]));
+    sleep_seconds(120).await;
+    assert_eq!(tenant.list_ids(query).await, "snapshot_expired");
+}
