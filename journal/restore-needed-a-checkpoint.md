@@ -21,5 +21,4 @@ A model tester of this fix found both. `restore_leaves_a_run_with_damaged_keys_o
 | A damaged edge table still stopped the restore | Edge deletions are resolved after the unpublished checkpoint has advanced | The restore builds on the published one |
 | After the restore, a write of an id of the damaged run failed queries again | The run stays for its request ids, and was still searched | A part without a live row or edge is not searched for one |
 
-**Still open.** Another model tester flipped a bit at 40 offsets of the run. The restore failed at 12, `compact` at 7, and filters at 3. By reading, filters and merges still use parts without a live row.
-No fix was tried. Expected failure: `restore_repairs_damage_at_any_offset_of_a_later_run`.
+Queries and merges [still read that run](restored-tenant-read-a-replaced-run.md).

@@ -35,6 +35,18 @@ pub(crate) struct Execution<'a> {
     result_ids: Vec<SetOnce<Vec<String>>>,
 }
 
+/// Loads the marks and headers of `snapshot`, and returns the snapshot for an [`Execution`].
+pub(crate) async fn prepare_snapshot(snapshot: &Snapshot) -> Result<Snapshot, ApiError> {
+    // A reader or a restored backup can have an activation without the checkpoint before it.
+    if snapshot.count_rows_before(snapshot.get_schema().get_active_index_generation()) > 0 {
+        let message = "some runs lack the index of a declared field and are being rewritten";
+        return Err(ApiError::new(lantern_api::ErrorCode::Unavailable, message));
+    }
+    let _timer = StageTimer::start("snapshot");
+    snapshot.prefetch_headers().await?;
+    Ok(snapshot.omit_dead_runs().await?)
+}
+
 impl<'a> Execution<'a> {
     pub async fn for_request(
         snapshot: &'a Snapshot,
@@ -51,13 +63,6 @@ impl<'a> Execution<'a> {
     }
 
     pub async fn for_filter(snapshot: &'a Snapshot) -> Result<Self, ApiError> {
-        // A reader or a restored backup can have an activation without the checkpoint before it.
-        if snapshot.count_rows_before(snapshot.get_schema().get_active_index_generation()) > 0 {
-            let message = "some runs lack the index of a declared field and are being rewritten";
-            return Err(ApiError::new(lantern_api::ErrorCode::Unavailable, message));
-        }
-        let _timer = StageTimer::start("snapshot");
-        snapshot.prefetch_headers().await?;
         let parts = snapshot.load_parts().await?;
         Counter::Runs.add_count(parts.iter().filter_map(|part| part.get_data().get_run()).count());
         Ok(Self {

@@ -45,7 +45,7 @@ use lantern_snapshot::Snapshot;
 pub use cursor::get_cursor_position;
 pub use value_filter::RowPrefilter;
 
-use crate::execution::Execution;
+use crate::execution::{Execution, prepare_snapshot};
 
 /// The memory that one request may use for its working state and its results. It leaves room for a
 /// traversal through a million rows, or for several full pages.
@@ -68,6 +68,7 @@ pub async fn execute_request(
     request: &QueryRequest,
     context: &QueryContext<'_>,
 ) -> Result<QueryResponse, ApiError> {
+    let snapshot = &prepare_snapshot(snapshot).await?;
     let execution = Execution::for_request(snapshot, request, context.memory_limit).await?;
     let results = execution.run_queries(request, context.tenant).await?;
     execution.budget.transfer_to_account();
@@ -81,6 +82,7 @@ pub async fn find_matching_rows(
     filter: &Filter,
     max_rows: usize,
 ) -> Result<Vec<String>, ApiError> {
+    let snapshot = &prepare_snapshot(snapshot).await?;
     let execution = Execution::for_filter(snapshot).await?;
     let rows = execution.find_allowed_rows(Some(filter)).await?;
     let row_count = rows.count_rows();
@@ -96,6 +98,7 @@ pub async fn find_matching_rows(
 
 /// Returns the number of rows that match `filter`.
 pub async fn count_matching_rows(snapshot: &Snapshot, filter: &Filter) -> Result<u64, ApiError> {
+    let snapshot = &prepare_snapshot(snapshot).await?;
     let execution = Execution::for_filter(snapshot).await?;
     Ok(execution.find_allowed_rows(Some(filter)).await?.count_rows() as u64)
 }

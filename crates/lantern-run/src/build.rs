@@ -9,8 +9,9 @@ use lantern_threshold::Threshold;
 
 use crate::table::TableWriter;
 use crate::{
-    DeadEdges, Destination, Direction, PartData, PartSummary, Run, RunError, RunStore, RunWriter,
-    SectionId, TenantSchema, attribute, edges, keys, requests, rows, text, vector, words,
+    DeadEdges, Destination, Direction, MemoryPart, PartData, PartSummary, Run, RunError, RunStore,
+    RunWriter, SectionId, TenantSchema, attribute, edges, keys, requests, rows, text, vector,
+    words,
 };
 
 /// The new ordinal of a row or an edge that was left out.
@@ -30,6 +31,22 @@ pub struct BuildInput {
     pub data: PartData,
     pub dead_rows: Arc<FixedBitSet>,
     pub dead_edges: Arc<DeadEdges>,
+}
+
+impl BuildInput {
+    /// Returns an empty input in place of a run without a live row or edge, which may be damaged.
+    fn omit_dead_run(&self) -> Self {
+        let has_live_data = !self.dead_rows.is_full()
+            || self.dead_edges.outgoing.len() < u64::from(self.data.get_summary().edge_count);
+        match self.data {
+            PartData::Run(_) if !has_live_data => Self {
+                data: PartData::Memory(MemoryPart::new(Vec::new(), &[], &[]).into()),
+                dead_rows: Arc::default(),
+                dead_edges: Arc::default(),
+            },
+            _ => self.clone(),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -169,16 +186,17 @@ fn measure_inputs(inputs: &[BuildInput]) -> (u64, u64) {
     })
 }
 
-/// Builds a run of the rows and edges of `inputs` and the request ids of `request_inputs`.
+/// Builds a run of the rows and edges of `data_inputs` and the request ids of `request_inputs`.
 async fn build_sections(
     store: &RunStore,
     schema: &TenantSchema,
-    inputs: &[BuildInput],
+    data_inputs: &[BuildInput],
     request_inputs: &[BuildInput],
     options: &BuildOptions,
 ) -> Result<BuildOutput, RunError> {
     let read_options = options.destination.get_read_options();
-    let size_hint = measure_inputs(request_inputs).0.saturating_add(measure_inputs(inputs).1);
+    let size_hint = measure_inputs(request_inputs).0.saturating_add(measure_inputs(data_inputs).1);
+    let inputs = &Vec::from_iter(data_inputs.iter().map(BuildInput::omit_dead_run));
     let writer = &mut RunWriter::new(store.clone(), options.destination.clone(), size_hint);
     let mut summary = PartSummary::default();
     let mut maps = OrdinalMaps::default();
@@ -235,6 +253,13 @@ async fn build_sections(
         table.finish_section().await?;
     }
     writer.set_section_header(SectionId::Sizes, entry_sizes).await?;
+    // The maps of the omitted runs are still empty.
+    for (index, input) in data_inputs.iter().enumerate() {
+        let &PartSummary { row_count, edge_count, .. } = input.data.get_summary();
+        maps.rows[index].resize(row_count as usize, DEAD_ORDINAL);
+        maps.outgoing_edges[index].resize(edge_count as usize, DEAD_ORDINAL);
+        maps.incoming_edges[index].resize(edge_count as usize, DEAD_ORDINAL);
+    }
 
     let requests_offset = writer.get_byte_count();
     let mut table = TableWriter::new(SectionId::Requests, Some(writer));

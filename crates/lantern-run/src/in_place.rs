@@ -98,6 +98,9 @@ impl PartData {
         limit: usize,
         options: ReadOptions,
     ) -> Result<Vec<InvalidRow>, RunError> {
+        if dead_rows.is_full() {
+            return Ok(Vec::new());
+        }
         let conditions = [Condition::for_presence()];
         let mut candidates = attribute::find_rows(self, schema, name, &conditions, options).await?;
         candidates.difference_with(dead_rows);

@@ -177,8 +177,20 @@ pub(crate) async fn merge_requests(
         let outcome = reader.get_remaining();
         Some([&value[..value.len() - outcome.len()], &(options.replace_outcome)(outcome)?].concat())
     };
-    let mut merger = TableMerger::open(inputs, SectionId::Requests, read_options).await?;
-    let mut horizon_ms = None;
+    let (mut unexpired_inputs, mut horizon_ms) = (Vec::new(), None);
+    for input in inputs {
+        let input_summary = input.data.get_summary();
+        match input_summary.request_time_range_ms.filter(|_| !input_summary.has_permanent_requests)
+        {
+            // Damage in a table of expired ids must not fail the merge.
+            Some((_, newest_ms)) if newest_ms < options.drop_requests_before_ms => {
+                horizon_ms = horizon_ms.max(Some(newest_ms))
+            }
+            _ => unexpired_inputs.push(input.clone()),
+        }
+    }
+    let mut merger =
+        TableMerger::open(&unexpired_inputs, SectionId::Requests, read_options).await?;
     while let Some((_, entry)) = merger.get_entry() {
         match decode_timestamp_ms(entry.key) {
             Some(time) if time < options.drop_requests_before_ms => {

@@ -107,6 +107,7 @@ impl PartData {
         let (total_bytes, mut dead_bytes) = (summary.logical_size.edge_bytes, 0);
         match self {
             _ if dead_edges.is_empty() => {}
+            _ if dead_edges.len() == u64::from(summary.edge_count) => return Ok(0),
             Self::Memory(_) => {
                 (self.open_table(SectionId::OutgoingEdges, QUERY_READ_OPTIONS).await?)
                     .visit_ordinals(&Vec::from_iter(dead_edges), |_, entry| {

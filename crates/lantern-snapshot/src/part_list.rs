@@ -104,12 +104,16 @@ impl PartList {
         self.iterate_runs().for_each(Run::release_header);
     }
 
-    /// Loads the headers of all runs with rows or edges.
+    /// Loads the headers of all runs with live rows or edges.
     pub async fn prefetch_headers(&self) -> Result<(), RunError> {
         let mut reads = Vec::new();
-        for run in self.iterate_runs() {
-            let summary = &run.get_reference().summary;
-            if summary.row_count > 0 || summary.edge_count > 0 {
+        for part in &self.parts {
+            // This count can come from a later snapshot. A reader then loads the header itself.
+            let dead_edge_count = part.shared.dead_edge_count.load(Ordering::Relaxed);
+            let has_edges = dead_edge_count < part.data.get_summary().edge_count.into();
+            if let Some(run) = part.data.get_run()
+                && (part.get_live_row_count() > 0 || has_edges)
+            {
                 reads.push(run.prefetch_header(QUERY_READ_OPTIONS));
             }
         }

@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use lantern_api::Position;
 use lantern_bucket::Priority;
-use lantern_run::{PartData, RunError, RunStore, TenantSchema};
+use lantern_run::{MemoryPart, PartData, RunError, RunStore, TenantSchema};
 
 use crate::part_list::PartList;
-use crate::{KeyLookups, Part, PartId, PartStatistics};
+use crate::{KeyLookups, Part, PartId, PartKind, PartStatistics};
 
 /// A tenant's data at one position. Clones are cheap.
 #[derive(Clone)]
@@ -137,6 +137,28 @@ impl Snapshot {
         self.0.parts.load(self.get_store()).await
     }
 
+    /// Returns the same rows and edges at the same locations, with an empty part in place of each stored
+    /// run that has no live one. A restore keeps such a run, also if it is damaged.
+    ///
+    /// The result lacks the request ids of those runs, so it is only for queries.
+    pub async fn omit_dead_runs(&self) -> Result<Self, RunError> {
+        let is_dead_run = |part: &Part| {
+            part.get_live_row_count() == 0
+                && part.get_kind() == PartKind::Stored
+                && !part.may_have_live_edges()
+        };
+        if !self.load_parts().await?.iter().any(is_dead_run) {
+            return Ok(self.clone());
+        }
+        let mut state = self.fork_state().await?;
+        let data = PartData::Memory(MemoryPart::new(Vec::new(), &[], &[]).into());
+        for part in state.parts.iter_mut().filter(|part| is_dead_run(part)) {
+            // Neighbor hints name rows by `part.id`, and would take those of this run for live.
+            *part = Part::new(PartId(u64::MAX), data.clone());
+        }
+        Ok(state.into_snapshot())
+    }
+
     /// Returns a copy of the state, with its marks loaded, to derive another snapshot from.
     pub(crate) async fn fork_state(&self) -> Result<SnapshotState, RunError> {
         Ok(self.0.with_parts(self.load_parts().await?.to_vec()))
@@ -175,7 +197,7 @@ impl Snapshot {
         self.0.parts.release_headers();
     }
 
-    /// Loads the dead marks and the headers of all runs with rows or edges in one round trip.
+    /// Loads the dead marks and the headers of all runs with live rows or edges in one round trip.
     pub async fn prefetch_headers(&self) -> Result<(), RunError> {
         futures::try_join!(self.load_parts(), self.0.parts.prefetch_headers()).map(drop)
     }

@@ -71,6 +71,7 @@ impl Maintenance {
             for path in self.scope.get_word_paths().list_paths() {
                 for part in view.snapshot.load_parts().await? {
                     if part.get_row_count() > MAX_DERIVED_WORDS_ROW_COUNT
+                        && part.get_live_row_count() > 0
                         && let Some(field) = view.snapshot.get_schema().text.get(&path)
                         && let Some(run) = part.get_data().get_run()
                         && !has_stored_words(run, field.id, QUERY_READ_OPTIONS).await?

@@ -134,3 +134,19 @@ async fn hub_queries_return_the_smallest_ids_across_labels() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn neighbor_hints_into_a_run_without_live_rows_are_ignored() {
+    let owner = Owner::create().await;
+    let create_row = |index: u32| json!({"op": "upsert", "id": index.to_string()});
+    let create_edge = |index: u32| json!({"op": "upsert_edge", "source": "hub", "label": "cites", "target": index.to_string()});
+    owner.commit((0..100).map(create_row).collect()).await;
+    owner.tenant.checkpoint().await.unwrap();
+    owner.commit((0..100).map(create_edge).collect()).await;
+    let filter =
+        json!({"$reachable": {"start": {"ids": ["hub"]}, "steps": [{"direction": "out"}]}});
+    assert_eq!(owner.count_rows(filter.clone()).await, 100);
+    let deletion = json!({"op": "delete_where", "filter": {"$id": {"$gte": "0"}}, "edges": "none"});
+    owner.commit(json!([deletion, create_row(7)])).await;
+    assert_eq!(owner.count_rows(filter).await, 1);
+}

@@ -6,6 +6,7 @@ mod clock_jumps;
 mod copies;
 mod copy_cleaning;
 mod damaged_predecessors;
+mod damaged_runs;
 mod deletions;
 mod erasure;
 mod failed_copies;

@@ -1,0 +1,20 @@
+# Queries and merges read the damaged run that a restore had replaced
+
+**Found** by a model tester of [the earlier fix](restore-needed-a-checkpoint.md), who flipped a bit at 40 offsets of a run and restored the state before it. The restore failed at 12, `compact` at 7, and filters at 3.
+
+**Cause.** A restore keeps such a run for its request ids, with all rows and edges dead. Readers applied the dead marks after reading.
+
+**Fix.** Queries and builds put an empty part in place of a run without a live row or edge, at the same index. Runs hold no tombstones, since a deletion is a mark on the older part, so nothing else needs their data.
+Usage, indexing and the prefetch of headers skip such a run too. A merge does not read a request table whose ids have all expired: the summary has their newest time.
+Storing the run with a row count of 0 was rejected: `compact` would not erase its rows, and a later restore may need them.
+
+**Test.** `restored_tenant_reads_only_the_unexpired_request_ids_of_a_damaged_run`.
+
+**A failed attempt.** The empty part first kept the run's id, so cached neighbor hints found its rows without dead marks. The reference models passed, but 3 of 400 simulation seeds got `corruption`.
+`neighbor_hints_into_a_run_without_live_rows_are_ignored` covers that.
+
+**Cost.** While such a run exists, each query copies the list of parts.
+
+**Still open.** If the header or the request table is damaged, a merge of that run fails until its ids expire. Ids other than UUIDv7 never do, and a restore under such an id must look itself up there.
+Skipping the table would let a retry apply a commit twice. Rebuilding it from the history works only if that reaches back to the run's oldest id, and a run does not record the positions of its ids; that was not built.
+Expected failure: `restore_repairs_damage_at_any_offset_of_a_later_run`.
