@@ -80,15 +80,16 @@ impl Snapshot {
         Ok(keys)
     }
 
-    /// Returns the first `limit` ids above `after`, in order. It leaves out the rows that `other`
+    /// Returns the first `limit` ids above any `after`, in order. It leaves out the rows that `other`
     /// reads from the same run in the same way, which are equal.
     pub async fn list_unshared_ids(
         &self,
         other: Option<&Self>,
-        after: &str,
+        after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<CompactString>, RunError> {
-        let (min_id, mut reads) = (&[after.as_bytes(), &[0]].concat(), Vec::new());
+        let min_id = &after.map(|id| [id.as_bytes(), &[0]].concat()).unwrap_or_default();
+        let mut reads = Vec::new();
         for part in self.load_parts().await? {
             let mut rows = part.compute_live_rows();
             if let (Some(other), key @ Some(_)) = (other, get_run_key(part))

@@ -348,3 +348,16 @@ async fn timestamped_extended_schema_has_an_outer_type_above_format_2_and_the_sa
     }
     assert_eq!(changes[0], changes[1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_a_restore_across_a_field_drop_has_the_row_with_the_empty_id() {
+    let _thresholds = ShrunkThresholds::new(Shrinking::All);
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    // Each row fills a page.
+    let upsert = |id| json!({"op": "upsert", "id": id, "fields": {"note": "x".repeat(5000)}});
+    let position = tenant.commit_operations(["", "a", "b"].map(upsert)).await;
+    tenant.call_operation(Checkpoint, json!({})).await;
+    tenant.call_operation(DropField { name: "note".into() }, json!({})).await;
+    tenant.restore_position(position).await;
+    assert_changes_reproduce(&tenant, &read_paged_changes(&tenant, 0).await).await;
+}

@@ -106,7 +106,9 @@ impl UndoEffects {
     ) -> Result<Option<CompactString>> {
         let parts = [old, new].map(Snapshot::get_part_statistics).concat();
         let sizes = parts.iter().map(|part| part.summary.logical_size.max_row_bytes);
-        let limit = compute_batch_size(sizes.max().unwrap_or(0) as usize);
+        // The empty id is `DiffCursor::START`, so no batch may end with it.
+        let limit = compute_batch_size(sizes.max().unwrap_or(0) as usize).max(2);
+        let after = Some(after).filter(|id| !id.is_empty());
         let (old_ids, new_ids) = futures::try_join!(
             old.list_unshared_ids(Some(new), after, limit),
             new.list_unshared_ids(dropped_names.is_empty().then_some(old), after, limit)
