@@ -85,12 +85,24 @@ impl Highlighter {
     ) -> BTreeMap<String, T> {
         let mut reader = TextReader::new(row).ok();
         let convert_field = |(name, (field, finder)): (&String, &(TextField, Arc<SpanFinder>))| {
-            let text = reader
-                .as_mut()
-                .and_then(|reader| reader.map_texts(name, field, |texts| texts.join("\n")).ok());
-            let text = text.flatten().unwrap_or_default();
-            (name.clone(), convert(name, &text, finder.find_spans(&text)))
+            let join_texts = |texts: &[&str]| (texts.join("\n"), find_joined_spans(finder, texts));
+            let matches =
+                reader.as_mut().and_then(|reader| reader.map_texts(name, field, join_texts).ok());
+            let (text, spans) = matches.flatten().unwrap_or_default();
+            (name.clone(), convert(name, &text, spans))
         };
         self.finders.iter().map(convert_field).collect()
     }
+}
+
+/// Tokenizes each of `texts` alone, as the index does. The spans count one separator after each.
+fn find_joined_spans(finder: &SpanFinder, texts: &[&str]) -> Vec<[usize; 2]> {
+    let (mut spans, mut text_offset) = (Vec::new(), 0);
+    for text in texts {
+        spans.extend(
+            finder.find_spans(text).iter().map(|span| span.map(|offset| text_offset + offset)),
+        );
+        text_offset += text.chars().count() + 1;
+    }
+    spans
 }

@@ -168,3 +168,15 @@ async fn field_gets_analyzer_4_only_when_it_is_declared_in_write_version_4() {
         assert_eq!(find_ids(&owner, &search).await, ["a", "b"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn highlight_follows_an_array_string_that_ends_with_a_hyphen() {
+    let owner = Owner::create().await;
+    owner.commit(json!([upsert("a", json!({"body": ["é", "OH-", "CO<sub>2</sub>"]}))])).await;
+    owner.commit(json!([upsert("b", json!({"body": "é OH, CO<sub>2</sub>"}))])).await;
+    let search =
+        json!({"type": "search", "text": {"field": "body", "query": "CO2"}, "highlight": ["body"]});
+    let rows = json!(owner.query_one(search).await.rows);
+    assert_eq!(rows[0]["highlights"]["body"][0][0], 6);
+    assert_eq!(rows[0]["highlights"], rows[1]["highlights"]);
+}
