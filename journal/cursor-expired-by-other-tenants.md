@@ -17,4 +17,10 @@ The tester's script passes.
 **A regression.** A model tester of the fix had 25 tenants write, open a scan and checkpoint in a loop. Resident memory reached 1,249 MiB under a limit of 1,024.
 The former rule now applies at eight times the former total: `older_cursor_expires_above_the_limit_of_the_node`.
 
+**The bug again.** A model tester of the core reached that total with 70 idle tenants under a limit of 1 GiB. The rule still evicted snapshots that share a memtable.
+It now counts only the memory beyond the most recently used snapshot: `cursors_on_one_memtable_stay_valid_above_the_limit_of_the_node`.
+
+**Still open.** At that total, a tenant evicts its own snapshot of an earlier memtable before the last one of an idle tenant. Evicting those would end scans that complete today, and was not built.
+Expected failure: `idle_cursors_of_other_tenants_expire_before_a_recent_one`.
+
 **Cost.** Cursors can hold about a quarter of the memory limit.

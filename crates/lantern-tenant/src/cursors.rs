@@ -50,6 +50,12 @@ impl CursorSnapshots {
         uses.min_by_key(|(_, last_use_time)| *last_use_time)
     }
 
+    /// Returns the memory of the most recently used snapshot, which evicting the others does not free.
+    fn find_newest_bytes(&self) -> u64 {
+        let newest = self.snapshots.values().max_by_key(|snapshot| snapshot.last_use_time);
+        newest.map_or(0, |snapshot| snapshot.usage.memtable_bytes + snapshot.usage.mark_bytes)
+    }
+
     /// Removes the snapshots that are past their retention, and the least recently used ones while
     /// a limit is exceeded. Returns them, to be dropped outside the lock.
     fn remove_expired(&mut self, now: Duration, options: &TenantOptions) -> Vec<View> {
@@ -57,7 +63,7 @@ impl CursorSnapshots {
         loop {
             self.update_charge();
             let Some((key, last_use_time)) = self.find_oldest() else { return removed_views };
-            // Only the ledger evicts a tenant's last cursor, or those of a tenant with a small share.
+            // Only the ledger evicts a tenant's last cursor, or those that add little to it.
             // Two memtables of any size fit, so that a checkpoint between two pages ends no cursor.
             let max_bytes = options.max_cursor_memory_bytes;
             let other_bytes = self
@@ -65,7 +71,7 @@ impl CursorSnapshots {
                 .get_bytes(MemoryUse::Cursor)
                 .saturating_sub(self.reservation.get_bytes());
             let exceeds_node_limit = other_bytes >= max_bytes.saturating_mul(NODE_LIMIT_FACTOR)
-                && self.reservation.get_bytes() > max_bytes / 64;
+                && self.reservation.get_bytes() > self.find_newest_bytes() + max_bytes / 64;
             let exceeds_memory = self.snapshots.len() > 1
                 && (exceeds_node_limit || self.sum_bytes(max_bytes / 5 * 2) > max_bytes);
             if now.saturating_sub(last_use_time) <= options.cursor_retention

@@ -3,6 +3,7 @@
 use futures::future::join_all;
 use lantern_api::TenantOperation;
 use lantern_node::{Layout, NodeOptions};
+use serde_json::{Value, json};
 
 use crate::{
     admission::{SMALL_MEMORY_LIMIT, commit_text, start_with_damaged_tenants},
@@ -54,4 +55,37 @@ async fn several_damaged_tenants_leave_space_for_a_large_commit_of_a_neighbour()
     for tenant in ["first", "second"] {
         assert_eq!(cluster.call_operation(0, tenant, TenantOperation::Delete).await.status, 200);
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn idle_cursors_of_other_tenants_expire_before_a_recent_one() {
+    let mut options = create_options(Layout::Shared);
+    options.tenant.max_cursor_memory_bytes = 10_000;
+    let cluster = TestCluster::start(1, options).await;
+    let send_request = async |tenant: &str, operation, body: Value| {
+        cluster.send_request(0, tenant, operation, &body).await.unwrap().body
+    };
+    let mut cursors = Vec::new();
+    for tenant in ["idle", "active"] {
+        cluster.create_tenant(0, tenant).await;
+    }
+    for (index, tenant) in ["idle", "active", "active"].into_iter().enumerate() {
+        let upsert = |id| json!({"op": "upsert", "id": id, "fields": {"note": "x".repeat(50_000)}});
+        let operations = ["a", "b"].map(upsert);
+        let commit = json!({"request_id": index.to_string(), "operations": operations});
+        send_request(tenant, TenantOperation::Commit, commit).await;
+        let query = json!({"queries": [{"type": "scan", "limit": 1}]});
+        let reply = send_request(tenant, TenantOperation::Query, query).await;
+        cursors.push(reply["results"][0]["next_cursor"].as_str().unwrap().to_owned());
+        cluster.call_operation(0, tenant, TenantOperation::Checkpoint).await;
+        sleep_seconds(if index == 0 { 20 } else { 0 }).await;
+    }
+    let query = json!({"queries": [{"type": "scan", "limit": 1, "cursor": cursors[1]}]});
+    let reply = send_request("active", TenantOperation::Query, query).await;
+    assert_ne!(
+        reply["error"]["code"], "snapshot_expired",
+        "known issue: the recent cursor expired"
+    );
+    assert!(reply["error"].is_null(), "{reply}");
 }

@@ -160,6 +160,22 @@ async fn older_cursor_expires_above_the_limit_of_the_node() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn cursors_on_one_memtable_stay_valid_above_the_limit_of_the_node() {
+    let options = TenantOptions { max_cursor_memory_bytes: 1_000_000, ..Default::default() };
+    let owner = Owner::create_with(options).await;
+    let account = owner.context.get_ledger().open_account(TenantKey::NODE, MemoryUse::Cursor);
+    let _other_cursors = account.record_bytes(8_000_000);
+    let mut cursors = Vec::new();
+    for (row_count, revision) in [(30, 0), (1, 1)] {
+        owner.write_rows(row_count, revision).await;
+        cursors.push(read_page(&owner, None).await.unwrap().next_cursor.unwrap());
+    }
+    for cursor in cursors {
+        read_page(&owner, Some(&cursor)).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn cursors_on_two_memtables_above_the_memory_limit_stay_valid() {
     let options = TenantOptions { max_cursor_memory_bytes: 150_000, ..Default::default() };
     let owner = Owner::create_with(options).await;
