@@ -291,7 +291,7 @@ def test_added_column_with_the_name_of_an_edge_key_is_a_field(export, name):
     assert [fields.get(name) for fields in export.import_rows().values()] == ["added"] * len(ROWS)
 
 
-@pytest.mark.parametrize("name", ["id", "flag", "label"])
+@pytest.mark.parametrize("name", ["id", "flag", "label", "year"])
 def test_partitioned_export_keeps_its_partition_column(export, name):
     table, export.path = pq.read_table(export.path), export.path.with_name("partitions")
     pq.write_to_dataset(table, export.path, partition_cols=[name])

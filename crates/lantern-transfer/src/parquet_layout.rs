@@ -272,6 +272,7 @@ impl ExportLayout {
         &self,
         mut fields: Fields,
         table: &arrow_schema::Schema,
+        null_partition_keys: &[String],
     ) -> Result<Operation> {
         let mut take_key = |name: &String| Some(fields.remove(name)?.as_str()?.to_owned());
         let id = take_key(&self.id_column);
@@ -290,9 +291,11 @@ impl ExportLayout {
             // A vector's column does not hold an edge's field of that name.
             let has_column = self.field_columns.contains_key(&name)
                 && (keys.0.is_some() || !self.header.schema.vectors.contains_key(&name));
+            let has_null_cell =
+                || table.column_with_name(&name).is_some() || null_partition_keys.contains(&name);
             let is_unchanged = match fields.get(&name) {
                 Some(cell) => is_equal_as_float(cell, &value),
-                None => !has_column || (value.is_null() && table.column_with_name(&name).is_some()),
+                None => !has_column || (value.is_null() && has_null_cell()),
             };
             if is_unchanged {
                 fields.insert(name, value);

@@ -29,6 +29,8 @@ pub(crate) struct InputFile {
     pub(crate) format: Format,
     /// The keys and values of the enclosing Hive partitions, such as `year=2024/`.
     pub(super) partitions: Vec<(String, String)>,
+    /// The keys of the enclosing partitions of nulls, which `partitions` omits.
+    pub(super) null_partition_keys: Vec<String>,
     /// The copy of a stream, which `path` refers to.
     pub(crate) spool: Option<TempPath>,
     compression: Option<Compression>,
@@ -99,12 +101,17 @@ impl InputFile {
             )?,
         };
         let spool = spool_stream(path)?;
+        let (null_partitions, partitions): (Vec<_>, _) = parse_partitions(shard_path)
+            .context("a partition's name is not UTF-8")?
+            .into_iter()
+            .partition(|(_, value)| value == NULL_PARTITION);
         Ok(Self {
             name: path.display().to_string(),
             shard_name: shard_path.display().to_string(),
             path: std::path::absolute(spool.as_deref().unwrap_or(path))?,
             format,
-            partitions: parse_partitions(shard_path).context("a partition's name is not UTF-8")?,
+            partitions,
+            null_partition_keys: null_partitions.into_iter().map(|(key, _)| key).collect(),
             spool,
             compression,
             encoding: arguments.encoding,
@@ -136,7 +143,6 @@ fn parse_partitions(shard_path: &Path) -> Result<Vec<(String, String)>> {
     let decode_text = |text| percent_decode_str(text).decode_utf8().map(String::from);
     (shard_path.parent().into_iter().flatten())
         .filter_map(|directory| directory.to_str()?.split_once('='))
-        .filter(|(_, value)| *value != NULL_PARTITION)
         .map(|(key, value)| Ok((decode_text(key)?, decode_text(value)?)))
         .collect()
 }

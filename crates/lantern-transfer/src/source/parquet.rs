@@ -272,6 +272,7 @@ pub(super) fn read_chunks(
             && arguments.label.is_none()
             && !file.partitions.iter().any(|(key, _)| key.eq_ignore_ascii_case("label")),
         partition_cells,
+        null_partition_keys: file.null_partition_keys.clone(),
         range_index: RangeIndex::read_from_metadata(&metadata),
     };
     for (name, text) in &file.partitions {
@@ -332,6 +333,7 @@ struct RowConverter {
     edge_needs_label_cell: bool,
     /// The columns that a writer has moved to the names of directories.
     partition_cells: Fields,
+    null_partition_keys: Vec<String>,
     range_index: Option<RangeIndex>,
 }
 
@@ -371,7 +373,9 @@ impl RowConverter {
                 for (name, cell) in &self.partition_cells {
                     fields.entry(name).or_insert_with(|| cell.clone());
                 }
-                layout.restore_operation(fields, batch.schema_ref()).map(Record::Operation)
+                layout
+                    .restore_operation(fields, batch.schema_ref(), &self.null_partition_keys)
+                    .map(Record::Operation)
             }
             None if self.generates_ids => {
                 let id_fields = columns
