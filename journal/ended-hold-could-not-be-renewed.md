@@ -6,7 +6,6 @@
 
 **Fix.** It applies only if the newest copy was selected.
 
-**Still open.** A run that read the holds while there was none may still delete that copy. No fix was tried.
-`renewed_hold_advises_no_purge_while_a_backup_deletes_its_copy` is an expected failure.
+A run that read the holds while there was none may still delete that copy, so step 1 [advises no purge](purge-advised-without-a-reliable-hold.md) for it.
 
 **Test.** `copy_of_an_ended_hold_can_be_held_again`. The tester's script failed before the fix.

@@ -11,7 +11,7 @@ killed restore be repeated with the same `--at`. A hold in `backup.json` was rej
 **Limit.** A restore into another database with read-only access to the backup has no way to reach the backup run. It prints a warning and proceeds.
 No fix exists for that case. The run reads the same objects whether or not such a restore is running, and without one it must delete the expired generation, since `--keep` bounds how long erased data stays. A grace period
 is only a longer `--keep`, which a longer restore outlasts. The restore cannot read everything before the expiry either, and refusing a generation that is close to it would refuse restores that succeed today.
-The restore fails with an error, and no node starts on its partial result.
+The restore fails with an error, and no node starts on its partial result. If its name is in use, it [advises no purge](purge-advised-without-a-reliable-hold.md).
 
 **Cost.** Four GETs for a run in which a generation expires. A refused or killed restore keeps its generation, erased data included, for up to 24 hours after its start.
 

@@ -14,7 +14,6 @@ No record avoids both, since that `verify` and `--adopt` accept the same ones.
 A run of that build that has already started deletes nothing once the record has changed, but still replaces the manifest, as the same tester showed. So step 1 saves that manifest itself if the
 record has no checksum: `held_copy_survives_the_manifest_write_of_a_running_backup_of_version_3`.
 
-**Still open.** `f51facf` never reads the record. After its run, step 3 reports that the copy is missing. Expected failures:
-`backup_of_version_2_is_refused_during_a_hold` and `adoption_by_version_3_is_refused_after_a_hold_with_read_access`. They check the stored bytes, and do not run those builds.
+`f51facf` never reads the record, and has [a guard of its own](purge-advised-without-a-reliable-hold.md).
 
 **Test.** `backup_of_version_3_is_refused_during_a_hold` failed before the fix. On real processes, that build erased the copy before the fix, and was refused after it.

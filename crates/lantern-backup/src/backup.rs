@@ -26,7 +26,7 @@ use crate::{
     adoption::{create_empty_tombstone, is_empty_tombstone, is_unfinished_tombstone},
     database::{PRIORITY, list_failed_tenants, list_object_keys},
     keys::{format_backup_key, format_source_key},
-    manifest_format::ManifestFormat,
+    manifest_format::{ManifestFormat, needs_snapshot_version},
     record::{ADOPTION_ADVICE, BackupRecord, EMPTY_SOURCE_MESSAGE},
     tail::Tails,
 };
@@ -451,16 +451,17 @@ impl Backup<'_> {
         let mut unused_keys = Vec::from_iter(
             &(&stored_keys - &keys) - self.retained_keys.as_ref().unwrap_or(&stored_keys),
         );
+        let raises_copy = self.manifest_format.raises_copies && needs_snapshot_version(&manifest);
         if !is_changed {
             self.target.retain_held_copy(self.source, &manifest, &mut unused_keys).await?;
-            if unused_keys.is_empty() {
+            if unused_keys.is_empty() && !raises_copy {
                 return Ok(());
             }
         } else if let Some(old) = old_manifest {
             unused_keys.extend(self.target.save_replaced_manifest(old, &manifest).await?);
         }
         // Even an unchanged manifest is written, which fails a concurrent run that has copied those objects.
-        let manifest = if self.record.retention_ms > 0 {
+        let manifest = if self.record.retention_ms > 0 || raises_copy {
             self.target.write_raised_manifest(old_manifest, manifest, self.manifest_format).await?
         } else {
             self.target.log.write_unowned_manifest(old_manifest, manifest).await?

@@ -1,5 +1,5 @@
-//! Stores manifests in formats that build `f51facf` refuses. Its `backup` knows no generations, and
-//! would delete their objects with each manifest that it replaces.
+//! Stores manifests in formats that build `f51facf` refuses. Its `backup` knows no generations and no
+//! holds, and would delete their objects with each manifest that it replaces.
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,9 +12,12 @@ use crate::{Database, ManifestObjects, TENANT_CONCURRENCY, database::PRIORITY};
 /// The write version of build `4e462dd`, whose tools must accept the backups of such a cluster.
 const GENERATIONS_WRITE_VERSION: u8 = 3;
 
-/// How a backup with generations encodes its manifests.
+/// How a backup encodes its manifests.
 #[derive(Clone, Copy)]
 pub(crate) struct ManifestFormat {
+    /// Whether live manifests are raised without generations too, since a restore may hold them.
+    /// False while the source can run on `f51facf`, whose tools must then accept its backups.
+    pub raises_copies: bool,
     /// Build `4e462dd` refuses a raised tombstone too.
     raises_tombstones: bool,
 }
@@ -34,6 +37,12 @@ pub(crate) fn raise_manifest_format(mut manifest: Manifest) -> Result<Manifest> 
     Ok(manifest)
 }
 
+/// Returns whether `manifest` is live and has a snapshot version that `f51facf` accepts.
+pub(crate) fn needs_snapshot_version(manifest: &Manifest) -> bool {
+    raise_manifest_format(manifest.clone())
+        .is_ok_and(|raised| raised.checkpoint_state != manifest.checkpoint_state)
+}
+
 impl Database {
     /// Returns `None` if this database has no readable member list.
     pub(crate) async fn read_write_version(&self) -> Result<Option<u8>> {
@@ -44,7 +53,10 @@ impl Database {
     /// Returns the format for the backups of this database.
     pub(crate) async fn select_manifest_format(&self) -> Result<ManifestFormat> {
         let write_version = self.read_write_version().await?;
-        Ok(ManifestFormat { raises_tombstones: write_version != Some(GENERATIONS_WRITE_VERSION) })
+        Ok(ManifestFormat {
+            raises_copies: write_version.is_none_or(|version| version >= GENERATIONS_WRITE_VERSION),
+            raises_tombstones: write_version != Some(GENERATIONS_WRITE_VERSION),
+        })
     }
 
     /// Replaces `old` by `new` in `format`.
@@ -71,8 +83,7 @@ impl Database {
             objects.decode_manifest(name).is_ok_and(|old| {
                 match format.needs_tombstone_version(&old) {
                     true => objects.0[name] != Some(encode_backup_tombstone(&old)),
-                    false => raise_manifest_format(old.clone())
-                        .is_ok_and(|new| new.checkpoint_state != old.checkpoint_state),
+                    false => needs_snapshot_version(&old),
                 }
             })
         });

@@ -27,6 +27,8 @@ use crate::{
     record::BackupRecord,
 };
 
+const EARLIER_RELEASE_RISK: &str = "the `backup` of an earlier release would delete the copy";
+
 /// The parameters of [`restore_database`].
 #[derive(Default)]
 pub struct RestoreOptions {
@@ -50,6 +52,7 @@ pub async fn restore_database(
 ) -> Result<TransferSummary> {
     ensure!(new_name.is_none() || tenants.len() == 1, "--as needs exactly one --tenant");
     let new_name = &new_name.clone().filter(|name| !tenants.contains(name));
+    let start_time_ms = target.get_unix_time_ms();
     // The newest state stays restorable if the record is damaged.
     let record = match backup.read_record().await {
         Err(error) if error.is::<BucketError>() => return Err(error),
@@ -287,6 +290,13 @@ pub async fn restore_database(
                     bail!("the name {new_name} is in use in the target; pass another --as")
                 }
                 Some(TenantPlan::Refused) => {
+                    if let Some(generation) = &generation {
+                        ensure!(
+                            *time_ms <= Some(start_time_ms.max(generation.time_ms)),
+                            "the name is in use in the target; do not delete that tenant yet, because --at is in the future and may then select a later generation. Repeat this command with --at {}",
+                            format_time_ms(generation.time_ms)
+                        );
+                    }
                     let guard_copy = async {
                         // The flag stops the deletions of such a run, but not its manifest writes.
                         if let Some(record) = version_3_record.as_ref().filter(|_| holds_copies)
@@ -328,6 +338,24 @@ pub async fn restore_database(
                     verification.context(
                         "the name is in use in the target; do not delete that tenant, because the backup's copy cannot be read",
                     )?;
+                    let risk = if database_id.is_none() {
+                        Some(EARLIER_RELEASE_RISK)
+                    } else if target_id == database_id {
+                        protect_held_copy(backup, target, &source, generation.is_some()).await?
+                    } else if has_hold_in_backup {
+                        version_3_record.as_ref().map(|_| EARLIER_RELEASE_RISK)
+                    } else {
+                        Some("the backups of another database may delete the copy")
+                    };
+                    if let Some(risk) = risk {
+                        let selection = match &generation {
+                            Some(generation) => format!("--at {}", format_time_ms(generation.time_ms)),
+                            None => format!("--position {}", source.checkpoint_position),
+                        };
+                        bail!(
+                            "the name is in use in the target; do not delete that tenant yet, because {risk}. First restore the copy under another name, with {selection} and --as. \"A lost bucket\" in docs/recovery.md has the next steps"
+                        );
+                    }
                     bail!(
                         "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup. If an earlier run has already restored it, end that hold by deleting the target's object {PENDING_RESTORES_KEY}",
                         format_time_ms(hold.expiry_time_ms)
@@ -414,6 +442,31 @@ pub async fn restore_database(
         update.await?;
     }
     summary
+}
+
+/// Makes `f51facf` refuse `copy`, in a `backup` of `target`, whose hold must be stored. Returns why
+/// a run may delete it in spite of that hold.
+async fn protect_held_copy(
+    backup: &Database,
+    target: &Database,
+    copy: &Manifest,
+    reads_generation: bool,
+) -> Result<Option<&'static str>> {
+    let format = target.select_manifest_format().await?;
+    if !format.raises_copies {
+        return Ok(Some(EARLIER_RELEASE_RISK));
+    }
+    if reads_generation {
+        return Ok(None);
+    }
+    let newest = backup.read_manifests(std::slice::from_ref(&copy.tenant)).await?;
+    // Only a run that replaces the copy after this read is certain to see the hold.
+    if find_copy_position(&newest, &copy.tenant).ok() != Some(copy.checkpoint_position) {
+        return Ok(Some("a backup has replaced the copy, and deletes it if it has found no hold"));
+    }
+    // This writes nothing, and so needs no write access, after a run of this release.
+    let result = backup.raise_manifest_formats(&newest, format).await;
+    Ok(result.is_err().then_some(EARLIER_RELEASE_RISK))
 }
 
 fn find_copy_position(manifests: &ManifestObjects, name: &TenantName) -> Result<Position> {

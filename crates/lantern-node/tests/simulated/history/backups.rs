@@ -12,6 +12,7 @@ mod known_issues_generations;
 mod known_issues_holds;
 mod newer_formats;
 mod positions;
+mod purge_advice;
 mod read_faults;
 mod tenant_restores;
 

@@ -126,7 +126,8 @@ async fn verify_reports_each_damaged_object_of_an_older_generation() {
 /// The `backup` of build `f51facf` deletes the replaced objects of each manifest that it can decode.
 #[tokio::test(start_paused = true)]
 async fn manifest_that_shares_objects_with_a_generation_has_snapshot_version_3() {
-    let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    let mut tenant = TestTenant::start_at_version(2).await.with_name("tenant");
+    let backup = MemoryBucket::default();
     let read_version = |store: &MemoryBucket, name: &str| {
         let object = store.inspect_object(&format!("tenants/{name}/manifest")).unwrap();
         let manifest =

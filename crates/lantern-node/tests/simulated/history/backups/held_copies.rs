@@ -16,14 +16,24 @@ use super::{
 };
 use crate::harness::sleep_seconds;
 
-const PURGE_ADVICE: &str = "delete it with purge";
+pub(super) const PURGE_ADVICE: &str = "delete it with purge";
+pub(super) const NEW_NAME_ADVICE: &str = "First restore the copy under another name";
 
 impl TestTenant {
     async fn delete_first_row(&self) {
         self.commit_operations([json!({"op": "delete", "id": "a"})]).await;
     }
 
-    async fn hold_copy(&self, backup: &MemoryBucket, options: &RestoreOptions) {
+    async fn hold_copy_without_purge_advice(
+        &self,
+        backup: &MemoryBucket,
+        options: &RestoreOptions,
+    ) {
+        let message = self.restore_backup_with(backup, options).await.unwrap_err();
+        assert!(message.contains(NEW_NAME_ADVICE) && !message.contains("purge"), "{message}");
+    }
+
+    pub(super) async fn hold_copy(&self, backup: &MemoryBucket, options: &RestoreOptions) {
         let message = self.restore_backup_with(backup, options).await.unwrap_err();
         assert!(message.contains(PURGE_ADVICE), "{message}");
     }
@@ -69,7 +79,7 @@ async fn copy_is_held_in_a_backup_without_an_id() {
     let (tenant, backup) = create_backup(0).await;
     backup.overwrite_object("backup.json", None);
     tenant.delete_first_row().await;
-    tenant.hold_copy(&backup, &create_options(None, None)).await;
+    tenant.hold_copy_without_purge_advice(&backup, &create_options(None, None)).await;
     tenant.write_backup(&backup).await.unwrap();
     tenant.assert_held_copy_is_restored(&backup).await;
 }
@@ -277,7 +287,7 @@ async fn copy_of_an_ended_hold_can_be_held_again() {
     let (tenant, backup) = create_replaced_held_copy().await;
     let options = select_held_copy(&tenant, &backup, None).await;
     tenant.cluster.store.overwrite_object("cluster/restores", None);
-    tenant.hold_copy(&backup, &options).await;
+    tenant.hold_copy_without_purge_advice(&backup, &options).await;
     tenant.write_backup(&backup).await.unwrap();
     tenant.assert_held_copy_is_restored(&backup).await;
 }
