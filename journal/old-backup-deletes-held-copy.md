@@ -8,8 +8,8 @@ it asks for a run of this build instead. A successful restore or the first run a
 The first fix used the [suffix of the id](old-verify-calls-record-damaged.md). A model tester of that fix then passed the `--adopt` that the old error offers, which erased the copy.
 `adoption_by_version_3_is_refused_during_a_hold` covers that, unless step 1 has only read access.
 
-**Cost.** During the hold, that build's runs fail for all tenants, and its `verify` calls the record damaged: `record_is_not_damaged_for_version_3_during_a_hold` is an expected failure.
-No record avoids both, since that `verify` and `--adopt` accept the same ones.
+**Cost.** During the hold, that build's runs fail for all tenants, and its `verify` calls the record damaged.
+From write version 4, [a marker](old-build-adopts-a-held-backup.md) replaces the field.
 
 A run of that build that has already started deletes nothing once the record has changed, but still replaces the manifest, as the same tester showed. So step 1 saves that manifest itself if the
 record has no checksum: `held_copy_survives_the_manifest_write_of_a_running_backup_of_version_3`.

@@ -7,6 +7,6 @@
 **Fix.** The checksum is a suffix of `database_id`, after the words "needs a newer Lantern". That build's `verify` and `restore` ignore the id, and its `backup` refuses the mismatch and prints it.
 A checksum in `nonce` or in another object was rejected, because that `backup` would then run, and [ignore holds](old-backup-deletes-held-copy.md).
 
-**Limit.** That build's `--adopt` overrides the refusal. So `retained_ranges`, which [guards a last copy](old-backup-deletes-last-copy.md), stays a field like `has_holds`, and is still reported as damage by that build.
+**Limit.** That build's `--adopt` overrides the refusal. So `retained_ranges`, which [guards a last copy](old-backup-deletes-last-copy.md), stays a field like `has_holds`, and is reported as damage by that build, until [a marker](old-build-adopts-a-held-backup.md) replaces both at write version 4.
 
 **Test.** `record_with_a_checksum_is_refused_but_not_damaged_for_version_3` failed before the fix.

@@ -11,11 +11,14 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use lantern_api::format_time_ms;
 use lantern_bucket::{Bucket, BucketError, CasOutcome, Etag};
-use lantern_cluster::{MEMBER_LIST_KEY, read_database_id, refuse_incomplete_restore};
+use lantern_cluster::{
+    MEMBER_LIST_KEY, MemberListError, check_member_list, read_database_id,
+    refuse_incomplete_restore,
+};
 use serde::{Deserialize, Serialize, de::Error};
 
 use crate::{
-    BackupOptions, Database,
+    BackupOptions, Database, FORMAT_MARKER,
     checked_json::{CheckedJson, update_checksum},
     database::PRIORITY,
     generations::{GENERATION_PREFIX, Generation},
@@ -48,10 +51,11 @@ pub(crate) struct BackupRecord {
     pub generations: Vec<Generation>,
     /// The `time_ms` of each generation that outlives `retention_ms`, and the last `--at` that selects
     /// it. Build `4e462dd` would delete such a generation, and refuses a record with this field.
+    /// With a `checksum`, it is stored after that, together with its generations.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub retained_ranges: BTreeMap<u64, u64>,
     /// Whether the source has a hold or an unfinished restore. Build `4e462dd` would ignore those,
-    /// and refuses a record with this field even with `--adopt`.
+    /// and refuses a record with this field even with `--adopt`. Not set beside [`FORMAT_MARKER`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_holds: bool,
     /// Stored at the end of `database_id`, if there is one.
@@ -70,6 +74,17 @@ impl CheckedJson for BackupRecord {
             && let Some(checksum) = record.checksum.take()
         {
             *id = format!("{id}{CHECKSUM_SEPARATOR}{checksum}");
+            // The `restore` of build `4e462dd` would select these generations outside their ranges.
+            let ranges = std::mem::take(&mut record.retained_ranges);
+            if let Some(last_time_ms) = ranges.keys().next_back() {
+                let count = record
+                    .generations
+                    .iter()
+                    .take_while(|old| old.time_ms <= *last_time_ms)
+                    .count();
+                let generations = Vec::from_iter(record.generations.drain(..count));
+                *id = format!("{id} {}", serde_json::to_string(&(generations, ranges))?);
+            }
         }
         serde_json::to_vec(&record)
     }
@@ -77,9 +92,15 @@ impl CheckedJson for BackupRecord {
     fn decode_object(bytes: &[u8]) -> serde_json::Result<Self> {
         let mut record: Self = serde_json::from_slice(bytes)?;
         if let Some(text) = record.database_id.take_if(|id| id.contains(", ")) {
-            let (id, checksum) = (text.split_once(CHECKSUM_SEPARATOR))
+            let (id, mut suffix) = (text.split_once(CHECKSUM_SEPARATOR))
                 .ok_or_else(|| serde_json::Error::custom("database_id has an invalid suffix"))?;
-            record.checksum = Some(checksum.parse().map_err(serde_json::Error::custom)?);
+            if let Some((checksum, retained)) = suffix.split_once(' ') {
+                let generations: Vec<Generation>;
+                (generations, record.retained_ranges) = serde_json::from_str(retained)?;
+                record.generations.splice(..0, generations);
+                suffix = checksum;
+            }
+            record.checksum = Some(suffix.parse().map_err(serde_json::Error::custom)?);
             record.database_id = Some(id.to_owned());
         }
         record.verify_checksum()
@@ -95,9 +116,16 @@ impl BackupRecord {
         options: &BackupOptions,
     ) -> Result<(Self, Etag)> {
         let is_backup = target.read_catalog().await?.is_some();
+        let marker = target.bucket.get(MEMBER_LIST_KEY, PRIORITY).await?;
+        // This run replaces a damaged marker.
+        let is_marker = |bytes: &[u8]| {
+            bytes == FORMAT_MARKER || check_member_list(bytes) == Err(MemberListError::Corrupt)
+        };
         ensure!(
-            (is_backup || target.bucket.find_first_object("", PRIORITY).await?.is_none())
-                && !target.contains_key(MEMBER_LIST_KEY).await?,
+            match &marker {
+                Some(object) => is_backup && is_marker(&object.bytes),
+                None => is_backup || target.bucket.find_first_object("", PRIORITY).await?.is_none(),
+            },
             "the target is neither empty nor a backup, or a node has started on it"
         );
         let (mut record, etag) = target.read_record().await?;
@@ -135,9 +163,14 @@ impl BackupRecord {
         if !replaces_backup && !record.is_adopting() {
             record.database_id = database_id.clone();
         }
-        let has_checksum = source.read_write_version().await? >= Some(CHECKSUM_WRITE_VERSION);
+        let has_checksum = (source.read_write_version().await?)
+            .map_or(marker.is_some(), |version| version >= CHECKSUM_WRITE_VERSION);
+        if has_checksum && marker.as_ref().is_none_or(|object| object.bytes != FORMAT_MARKER) {
+            let expected = marker.as_ref().map(|object| &object.etag);
+            target.replace_object(MEMBER_LIST_KEY, expected, FORMAT_MARKER.into()).await?;
+        }
         record.checksum = has_checksum.then_some(0);
-        record.has_holds = source.has_holds().await?;
+        record.has_holds = !has_checksum && source.has_holds().await?;
         record.nonce = target.runtime.random_u64();
         record.start_time_ms = target.get_unix_time_ms();
         let retention_ms = match options.retention {
@@ -188,6 +221,10 @@ impl BackupRecord {
         }
         for generation in &record.generations {
             expired_keys.remove(&generation.format_key());
+        }
+        if marker.is_some() && !has_checksum {
+            // A database with an earlier write version has adopted the backup.
+            expired_keys.insert(MEMBER_LIST_KEY.to_owned());
         }
         target.bucket.delete_many(&Vec::from_iter(expired_keys), PRIORITY).await?;
         Ok((record, etag))
@@ -323,6 +360,7 @@ impl Database {
         loop {
             let (mut record, etag) = self.read_record().await?;
             if record.has_holds == has_holds
+                || (has_holds && record.checksum.is_some() && self.has_format_marker().await?)
                 || record.database_id.is_none()
                 || record.database_id != read_database_id(&source.bucket).await?
                 || source.has_holds().await? != has_holds
@@ -331,12 +369,9 @@ impl Database {
             }
             record.has_holds = has_holds;
             let bytes = record.encode_object()?.into();
-            match self.bucket.compare_and_swap(RECORD_KEY, etag.as_ref(), bytes, PRIORITY).await {
-                Ok(CasOutcome::Won(_)) => return Ok(()),
-                Ok(_) => {}
-                // With only read access, the checksum still stops that build's scheduled runs.
-                Err(_) if record.checksum.is_some() => return Ok(()),
-                Err(error) => return Err(error.into()),
+            let write = self.bucket.compare_and_swap(RECORD_KEY, etag.as_ref(), bytes, PRIORITY);
+            if let CasOutcome::Won(_) = write.await? {
+                return Ok(());
             }
         }
     }

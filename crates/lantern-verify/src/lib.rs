@@ -202,7 +202,8 @@ impl Verifier<'_> {
             let problem = "the id is missing or has a wrong checksum";
             self.report.add_finding(Finding::new_invalid(DATABASE_ID_KEY, problem), None);
         }
-        match self.bucket.get(MEMBER_LIST_KEY, PRIORITY).await? {
+        let member_list = self.bucket.get(MEMBER_LIST_KEY, PRIORITY).await?;
+        match member_list.filter(|object| object.bytes != lantern_backup::FORMAT_MARKER) {
             None if self.suspects.is_empty() => return Err(VerifyError::NoDatabase),
             Some(object) => {
                 let finding = match check_member_list(&object.bytes) {

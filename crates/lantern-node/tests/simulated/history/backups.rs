@@ -2,6 +2,7 @@
 
 mod adoption;
 mod completeness;
+mod format_marker;
 mod generations;
 mod held_copies;
 mod holds;

@@ -243,9 +243,10 @@ async fn record_with_a_last_copy_is_refused_by_earlier_releases() {
     first.write_backup(backup).await.unwrap();
     second.cluster.store.overwrite_object(COMMON_MANIFEST_KEY, Some("damaged".into()));
     second.write_backup_with(backup, &create_adoption_options()).await.unwrap_err();
-    let record: Value =
-        lantern_api::parse_json(&backup.inspect_object("backup.json").unwrap()).unwrap();
-    assert!(record["generations"][0].is_object() && record["retention_ms"] == 0, "{record}");
+    let bytes = backup.inspect_object("backup.json").unwrap();
+    let record: Value = lantern_api::parse_json(&bytes).unwrap();
+    let generations = lantern_backup::decode_generations(&bytes).unwrap();
+    assert!(!generations.is_empty() && record["retention_ms"] == 0, "{record}");
     let source_id = second.cluster.store.inspect_object("cluster/id").unwrap();
     assert!(
         record["database_id"].as_str().unwrap().as_bytes() != source_id

@@ -69,7 +69,7 @@ async fn generation_is_restorable_until_its_retention_ends_and_then_erased() {
     tenant.write_generation(&backup, Some(0)).await.unwrap();
     assert_eq!(
         backup.inspect_keys(""),
-        ["backup", "backup.json", "tenants/tenant/manifest", "versions.json"]
+        ["backup", "backup.json", "cluster/members", "tenants/tenant/manifest", "versions.json"]
     );
 }
 
@@ -115,7 +115,9 @@ async fn verify_reports_each_damaged_object_of_an_older_generation() {
     let sizes = objects.iter().flat_map(|(_, object)| object).map(|object| object.len() as u64);
     // The catalog is read again after the listed tenants.
     let catalog_size = backup.inspect_object("backup").unwrap().len() as u64;
-    assert_eq!(report.read_bytes, sizes.sum::<u64>() + catalog_size);
+    // The check of the database's id reads the marker again.
+    let marker_size = lantern_backup::FORMAT_MARKER.len() as u64;
+    assert_eq!(report.read_bytes, sizes.sum::<u64>() + catalog_size + marker_size);
     for (key, object) in objects.into_iter().filter(|(key, _)| key != "backup") {
         backup.overwrite_object(&key, Some("damaged".into()));
         assert_eq!(Vec::from_iter(verify_backup().await.damaged_objects.keys()), [&key]);

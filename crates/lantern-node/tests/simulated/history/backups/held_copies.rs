@@ -317,21 +317,6 @@ async fn step_1_at_version_3_stops_no_erasure_and_no_generation_of_a_running_bac
 }
 
 #[tokio::test(start_paused = true)]
-async fn adoption_by_version_3_is_refused_during_a_hold() {
-    let (tenant, backup) = create_backup(0).await;
-    let (options, progress) = (create_options(None, None), ProgressBar::hidden());
-    let ([target, _], source) =
-        (tenant.open_databases(&backup), tenant.open_with_fault(&backup, ReadFault::DenyWrites));
-    let error = restore_database(&source, &target, &options, &progress).await.unwrap_err();
-    assert!(error.to_string().contains(PURGE_ADVICE), "{error}");
-    tenant.hold_copy(&backup, &options).await;
-    assert_eq!(decode_version_3_record(&backup), None);
-    tenant.call_operation(Delete, json!({"purge": true})).await;
-    tenant.restore_backup_with(&backup, &options).await.unwrap();
-    assert!(decode_version_3_record(&backup).is_some());
-}
-
-#[tokio::test(start_paused = true)]
 async fn held_copy_survives_the_manifest_write_of_a_running_backup_of_version_3() {
     let (tenant, backup) = (TestTenant::start_at_version(3).await, MemoryBucket::default());
     let (tenant, key) = (tenant.with_name("tenant"), "tenants/tenant/manifest");

@@ -1,8 +1,7 @@
 //! The open bugs of holds.
 
-use indicatif::ProgressBar;
 use lantern_api::TenantOperation::Delete;
-use lantern_backup::{RestoreOptions, restore_database};
+use lantern_backup::RestoreOptions;
 use lantern_bucket::MemoryBucket;
 use serde_json::json;
 
@@ -10,7 +9,6 @@ use super::{
     TestTenant,
     held_copies::decode_version_3_record,
     holds::{create_backup, create_options},
-    read_faults::ReadFault,
 };
 
 #[tokio::test(start_paused = true)]
@@ -32,29 +30,6 @@ async fn restore_under_a_new_name_releases_the_hold_of_its_refusal() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: build 4e462dd reports the record as damaged")]
-async fn record_is_not_damaged_for_version_3_during_a_hold() {
-    let (tenant, backup) = create_backup(0).await;
-    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
-    let record = decode_version_3_record(&backup);
-    assert!(record.is_some(), "known issue: build 4e462dd reports the record as damaged");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: build 4e462dd can adopt the backup")]
-async fn adoption_by_version_3_is_refused_after_a_hold_with_read_access() {
-    let (tenant, backup) = create_backup(0).await;
-    let (options, progress) = (create_options(None, None), ProgressBar::hidden());
-    let ([target, _], source) =
-        (tenant.open_databases(&backup), tenant.open_with_fault(&backup, ReadFault::DenyWrites));
-    let error = restore_database(&source, &target, &options, &progress).await.unwrap_err();
-    assert!(
-        decode_version_3_record(&backup).is_none() || !error.to_string().contains("purge"),
-        "known issue: build 4e462dd can adopt the backup"
-    );
-}
-
-#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a hold outlives another restore")]
 async fn restore_of_another_tenant_into_the_name_ends_its_hold() {
     let (tenant, backup) = create_backup(0).await;
@@ -68,4 +43,15 @@ async fn restore_of_another_tenant_into_the_name_ends_its_hold() {
     tenant.call_operation(Delete, json!({"purge": true})).await;
     let message = tenant.write_backup(&backup).await.err();
     assert_eq!(message, None, "known issue: a hold outlives another restore");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: build 4e462dd reports the record as damaged")]
+async fn record_is_not_damaged_during_a_hold_at_write_version_3() {
+    let (tenant, backup) = (TestTenant::start_at_version(3).await, MemoryBucket::default());
+    tenant.create_with_row("tenant", "a").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.hold_copy(&backup, &create_options(None, None)).await;
+    let record = decode_version_3_record(&backup);
+    assert!(record.is_some(), "known issue: build 4e462dd reports the record as damaged");
 }
