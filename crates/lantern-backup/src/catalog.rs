@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use lantern_api::TenantName;
+use lantern_log::{get_manifest_key, has_tenant_objects};
 
 use crate::{CATALOG_KEY, Database, RECORD_KEY, database::PRIORITY};
 
@@ -36,7 +37,65 @@ pub fn decode_unfinished_tenants(bytes: &[u8]) -> BTreeSet<TenantName> {
     entries.filter_map(|(name, is_unfinished)| is_unfinished.then_some(name)).collect()
 }
 
+/// Returns whether the lines of `left` and those of `right` have the same bytes except one. It
+/// ignores their order, which a changed, a joined or a split line does not keep.
+fn differ_in_one_byte(left: &BTreeSet<TenantName>, right: &BTreeSet<TenantName>) -> bool {
+    let mut differences = [0_i64; 256];
+    for (names, increment) in [(left, 1), (right, -1)] {
+        for byte in names.iter().flat_map(|name| name.as_str().bytes().chain([b'\n'])) {
+            differences[usize::from(byte)] += increment;
+        }
+    }
+    let nonzero = Vec::from_iter(differences.into_iter().filter(|difference| *difference != 0));
+    matches!(nonzero[..], [1, -1] | [-1, 1])
+}
+
 impl Database {
+    /// Returns the names that damage has put into the catalog in place of some of `listed_names`.
+    /// No run removes a tenant's name, so only damage makes the catalog lack one with a manifest.
+    pub(crate) async fn find_changed_names(
+        &self,
+        catalog: &BTreeSet<TenantName>,
+        listed_names: &BTreeSet<TenantName>,
+    ) -> Result<BTreeSet<TenantName>> {
+        let (mut missing_names, mut unknown_names) = (BTreeSet::new(), BTreeSet::new());
+        if listed_names.is_subset(catalog) || catalog.is_subset(listed_names) {
+            return Ok(unknown_names);
+        }
+        // A run may have added listed names since `catalog` was read.
+        let catalog = self.read_catalog().await?.unwrap_or_default();
+        // Any other record of a name makes it an unfinished or a lost tenant.
+        let finished_names = &catalog - &self.read_unfinished_tenants().await?;
+        let (versions, _) = self.read_versions().await?;
+        for name in &finished_names - listed_names {
+            if !versions.contains_tenant(&name)
+                && !self.contains_key(&get_manifest_key(&name)).await?
+                && !has_tenant_objects(&self.bucket, &name, PRIORITY).await?
+            {
+                unknown_names.insert(name);
+            }
+        }
+        for name in listed_names - &catalog {
+            if !unknown_names.is_empty() && self.contains_key(&get_manifest_key(&name)).await? {
+                missing_names.insert(name);
+            }
+        }
+        Ok(if differ_in_one_byte(&unknown_names, &missing_names) {
+            unknown_names
+        } else {
+            BTreeSet::new()
+        })
+    }
+
+    /// Creates the catalog, or rewrites it without its invalid lines and changed names.
+    pub(crate) async fn repair_catalog(&self, catalog: &BTreeSet<TenantName>) -> Result<()> {
+        let changed_names = self.find_changed_names(catalog, &self.list_tenants().await?).await?;
+        self.update_catalog(|entries| {
+            entries.retain(|name, is_unfinished| *is_unfinished || !changed_names.contains(name));
+        })
+        .await
+    }
+
     /// Returns the tenants of this backup, or `None` if it is no backup.
     pub(crate) async fn read_catalog(&self) -> Result<Option<BTreeSet<TenantName>>> {
         Ok(match self.bucket.get(CATALOG_KEY, PRIORITY).await? {

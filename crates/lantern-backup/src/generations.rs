@@ -69,7 +69,11 @@ impl Database {
         let catalog = self.read_catalog().await?.context("the source is not a backup")?;
         // The catalog has no checksum and a listing may lag, so each completes the other.
         let names = match tenants {
-            [] => &catalog | &self.list_tenants().await?,
+            [] => {
+                let listed_names = self.list_tenants().await?;
+                &(&catalog - &self.find_changed_names(&catalog, &listed_names).await?)
+                    | &listed_names
+            }
             _ => tenants.iter().cloned().collect(),
         };
         let (versions, _) = self.read_versions().await?;

@@ -115,7 +115,8 @@ impl BackupRecord {
         target: &Database,
         options: &BackupOptions,
     ) -> Result<(Self, Etag)> {
-        let is_backup = target.read_catalog().await?.is_some();
+        let catalog = target.read_catalog().await?;
+        let (is_backup, catalog) = (catalog.is_some(), catalog.unwrap_or_default());
         let marker = target.bucket.get(MEMBER_LIST_KEY, PRIORITY).await?;
         // This run replaces a damaged marker.
         let is_marker = |bytes: &[u8]| {
@@ -158,8 +159,10 @@ impl BackupRecord {
             tokio::time::sleep(options.listing_lag).await;
             ensure!(!source.list_tenants().await?.is_empty(), EMPTY_SOURCE_MESSAGE);
         }
-        target.extend_catalog(Default::default()).await?;
-        let mut expired_keys = target.list_keys(GENERATION_PREFIX).await?;
+        let ((), mut expired_keys) = futures::try_join!(
+            target.repair_catalog(&catalog),
+            target.list_keys(GENERATION_PREFIX)
+        )?;
         if !replaces_backup && !record.is_adopting() {
             record.database_id = database_id.clone();
         }

@@ -31,6 +31,10 @@ impl ManifestVersions {
             .insert(manifest.tenant.clone(), (manifest.counter, manifest.checkpoint_position));
     }
 
+    pub(crate) fn contains_tenant(&self, name: &TenantName) -> bool {
+        self.tenants.contains_key(name)
+    }
+
     /// Returns the time since which `objects` have had their positions, if these versions cover them all.
     pub(crate) fn find_completion_time(&self, objects: &ManifestObjects) -> Option<u64> {
         let mut manifests = objects.0.keys().flat_map(|name| objects.decode_manifest(name));

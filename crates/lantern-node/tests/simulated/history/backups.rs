@@ -1,6 +1,7 @@
 //! Backups of a running database, and restores from them.
 
 mod adoption;
+mod catalog;
 mod completeness;
 mod format_marker;
 mod generations;
@@ -8,7 +9,6 @@ mod held_copies;
 mod holds;
 mod identity;
 mod indexing;
-mod known_issues_catalog;
 mod known_issues_generations;
 mod known_issues_holds;
 mod newer_formats;

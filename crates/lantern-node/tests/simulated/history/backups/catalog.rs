@@ -1,0 +1,52 @@
+//! Damage that turns one name of a backup's catalog into another.
+
+use lantern_bucket::MemoryBucket;
+
+use super::holds::create_backup;
+
+#[tokio::test(start_paused = true)]
+async fn changed_name_in_the_catalog_fails_no_restore() {
+    let (mut tenant, backup) = create_backup(0).await;
+    backup.overwrite_object("backup", Some("tenanu\n".into()));
+    tenant.cluster.kill_node(0);
+    tenant.cluster.store = MemoryBucket::default();
+    let message = tenant.restore_backup(&backup, &[]).await.err();
+    assert!(message.as_ref().is_none_or(|text| text.contains("tenanu")), "{message:?}");
+    assert_eq!(message, None, "a damaged name counts as a lost tenant");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_repairs_each_flipped_bit_of_the_catalog() {
+    let (tenant, backup) = create_backup(0).await;
+    // `J` and the newline differ in one bit.
+    tenant.create_with_row("labJob", "a").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.cluster.drain_and_stop_node(0).await;
+    let original = backup.inspect_object("backup").unwrap();
+    for bit_index in 0..8 * original.len() {
+        let mut bytes = original.to_vec();
+        bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+        backup.overwrite_object("backup", Some(bytes.into()));
+        tenant.write_backup(&backup).await.unwrap();
+        assert_eq!(backup.inspect_object("backup").unwrap(), original, "bit {bit_index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_tenant_is_reported_although_a_truncated_catalog_lacks_a_similar_name() {
+    for lost_prefix in ["runs/tenans/", "versions.json"] {
+        let (mut tenant, backup) = create_backup(0).await;
+        tenant.create_with_row("tenans", "a").await;
+        tenant.write_backup(&backup).await.unwrap();
+        backup.overwrite_object("backup", Some("tenans\n".into()));
+        for key in
+            ["tenants/tenans/", lost_prefix].map(|prefix| backup.inspect_keys(prefix)).concat()
+        {
+            backup.overwrite_object(&key, None);
+        }
+        tenant.cluster.kill_node(0);
+        tenant.cluster.store = MemoryBucket::default();
+        let message = tenant.restore_backup(&backup, &[]).await.unwrap_err();
+        assert!(message.contains("tenans: no backup run has finished"), "{message}");
+    }
+}
