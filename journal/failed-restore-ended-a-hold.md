@@ -9,4 +9,8 @@
 **Test.** `failed_restore_of_another_tenant_into_the_name_keeps_its_copy` failed before the fix.
 
 **An open regression.** A model tester of the fix showed that the hold also outlives a successful restore of another state, and then delays an erasure by up to 24 hours.
-The old bug lost the copy, so the fix stays. No further fix was tried. Expected failure: `restore_of_another_tenant_into_the_name_ends_its_hold`.
+The old bug lost the copy, so the fix stays. Expected failure: `restore_of_another_tenant_into_the_name_ends_its_hold`.
+
+One attempt let each successful restore end the holds of the name that it wrote. That test then passed, and `hold_outlasts_the_restore_of_another_tenant_into_its_name` lost its only copy:
+an operator who has restored the wrong tenant purges it and repeats step 3, and sends the same requests until then. The attempt was undone.
+A killed step 1 also keeps its hold after a replacement with `--at`. Its stored hold is that of a step 1 that is still verifying, and will then advise a purge.

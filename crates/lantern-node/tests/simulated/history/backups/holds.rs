@@ -441,3 +441,19 @@ async fn restore_under_an_unused_name_releases_the_hold_of_a_refused_new_name() 
     tenant.call_operation(Delete, json!({"purge": true})).await;
     tenant.write_backup(&backup).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn hold_outlasts_the_restore_of_another_tenant_into_its_name() {
+    let (tenant, backup) = create_backup(0).await;
+    tenant.create_with_row("other", "b").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    let tenants = vec!["other".parse().unwrap()];
+    let options = RestoreOptions { tenants, ..create_options(Some("tenant"), None) };
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    let _ = tenant.write_backup(&backup).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+}
