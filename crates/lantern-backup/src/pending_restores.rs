@@ -3,6 +3,8 @@
 //! Such a tenant is deleted in the database, and a backup must not copy that deletion over the only
 //! copy. A tombstone cannot carry this information, because nodes rewrite its state.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
 use lantern_api::{Position, TenantName, format_time_ms};
 use lantern_bucket::{CasOutcome, Etag};
@@ -76,6 +78,29 @@ impl StoredRestores {
         }
         self.restores.extend_from_slice(restores);
     }
+
+    /// Returns whether to delete this object to end the hold of `name`, which ends all the others too.
+    pub fn format_release_advice(&self, name: &TenantName) -> String {
+        let guards = self.restores.iter().filter(|old| !old.tombstone_positions.is_empty());
+        let held_names =
+            self.holds.iter().flat_map(|hold| hold.tenants.union(&hold.failed_tenants));
+        let names = held_names.chain(guards.map(|old| &old.source_name));
+        let mut others = BTreeSet::from_iter(
+            names.filter(|other| *other != name).map(|other| format!("tenant {other}")),
+        );
+        // Such a hold names no tenant until its command has ended.
+        let running_holds = self.holds.iter().filter(|hold| hold.failed_tenants.is_empty());
+        let generations = running_holds.filter_map(|hold| hold.generation.as_ref());
+        others.extend(generations.map(|old| format!("generation {}", format_time_ms(old.time_ms))));
+        match others.first() {
+            None => format!(
+                "To end this hold, delete the database's object {PENDING_RESTORES_KEY} before any other restore starts"
+            ),
+            Some(other) => format!(
+                "Do not delete the database's object {PENDING_RESTORES_KEY}, which has other holds too, such as that of {other}"
+            ),
+        }
+    }
 }
 
 /// Fails unless `bytes` are a valid object [`PENDING_RESTORES_KEY`].
@@ -140,15 +165,17 @@ impl Database {
         let stored = self.read_pending_restores().await?;
         ensure!(
             !stored.restores.iter().any(needs_tenant),
-            "its restore is incomplete, so the backup keeps it; let `lantern restore` finish, repeat it, or delete the source's object {PENDING_RESTORES_KEY} to abandon it"
+            "its restore is incomplete, so the backup keeps it; let `lantern restore` finish, or repeat it. {}",
+            stored.format_release_advice(&manifest.tenant)
         );
         if let Some(hold) =
             stored.holds.iter().rfind(|hold| hold.tenants.contains(&manifest.tenant))
             && (is_deleted || !self.context.is_restored_since(manifest, copy.checkpoint_position))
         {
             bail!(
-                "a refused or unfinished `lantern restore` needs it, so the backup keeps it until {}; repeat that command, or delete the source's object {PENDING_RESTORES_KEY} to abandon it",
-                format_time_ms(hold.expiry_time_ms)
+                "a refused or unfinished `lantern restore` needs it, so the backup keeps it until {}; repeat that command. {}",
+                format_time_ms(hold.expiry_time_ms),
+                stored.format_release_advice(&manifest.tenant)
             );
         }
         // A restore may have finished, and removed its entry, since `manifest` was read.

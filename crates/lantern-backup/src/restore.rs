@@ -23,7 +23,7 @@ use crate::{
     holds::{HOLD_DURATION, Hold},
     is_unfinished_tombstone,
     origin::{ClockOffsets, MAX_CLOCK_SKEW_MS},
-    pending_restores::{PENDING_RESTORES_KEY, PendingRestore},
+    pending_restores::PendingRestore,
     record::BackupRecord,
 };
 
@@ -356,9 +356,11 @@ pub async fn restore_database(
                             "the name is in use in the target; do not delete that tenant yet, because {risk}. First restore the copy under another name, with {selection} and --as. \"A lost bucket\" in docs/recovery.md has the next steps"
                         );
                     }
+                    let mut stored = target.read_pending_restores().await?;
+                    stored.insert_hold(&Hold { failed_tenants: names.clone(), ..hold.clone() });
                     bail!(
-                        "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup. If an earlier run has already restored it, end that hold by deleting the target's object {PENDING_RESTORES_KEY}",
-                        format_time_ms(hold.expiry_time_ms)
+                        "the target has this tenant or its history; to replace it, delete it with purge=true and repeat this command. Until {}, that deletion erases nothing in the backup. If an earlier run has already restored it, the hold only delays an erasure. {}",
+                        format_time_ms(hold.expiry_time_ms), stored.format_release_advice(&name)
                     )
                 }
                 Some(TenantPlan::Failed(message)) => bail!("{message}"),

@@ -154,3 +154,28 @@ async fn future_time_is_replaced_by_that_of_its_generation_before_a_purge() {
     tenant.restore_backup_with(&backup, &options).await.unwrap();
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn deletion_of_the_holds_is_advised_only_if_no_other_tenant_has_one() {
+    for uses_generation in [false, true] {
+        let (tenant, backup) = create_generation().await;
+        tenant.create_with_row("other", "b").await;
+        tenant.write_backup(&backup).await.unwrap();
+        let time_ms =
+            uses_generation.then_some(tenant.cluster.runtime.get_unix_time().as_millis() as u64);
+        let options = RestoreOptions {
+            tenants: vec!["other".parse().unwrap()],
+            ..create_options(None, time_ms)
+        };
+        let message = tenant.restore_backup_with(&backup, &options).await.unwrap_err();
+        assert!(message.contains("To end this hold, delete"), "{message}");
+        let refusal = tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        for message in [refusal, tenant.write_backup(&backup).await.unwrap_err()] {
+            assert!(
+                message.contains("Do not delete") && message.ends_with("tenant other"),
+                "{message}"
+            );
+        }
+    }
+}
