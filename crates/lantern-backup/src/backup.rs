@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt,
     time::Duration,
 };
 
@@ -33,6 +34,16 @@ use crate::{
 
 const MAX_ATTEMPT_COUNT: usize = 10;
 const RUN_PREFIX: &str = "runs/";
+
+/// The source has neither a manifest nor objects of a name.
+#[derive(Debug)]
+struct UnknownTenantError;
+
+impl fmt::Display for UnknownTenantError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the source has no such tenant; if the backup has it, {ADOPTION_ADVICE}")
+    }
+}
 
 struct TenantBackup {
     name: TenantName,
@@ -71,6 +82,8 @@ struct Backup<'a> {
     record_etag: Etag,
     manifest_format: ManifestFormat,
     adopts_target: bool,
+    /// Whether the names come from listings. One from `--tenant` may be mistyped.
+    lists_tenants: bool,
     /// The target's objects at the start, with those that an interrupted run has left.
     listed_keys: BTreeSet<String>,
     /// The objects of the generations. While one is unreadable, it may need any object.
@@ -91,6 +104,7 @@ pub async fn back_up_database(
         listed_keys: target.list_keys(RUN_PREFIX).await?,
         retained_keys: target.list_retained_keys(&record.generations).await?,
         adopts_target: options.adopts_target || record.is_adopting(),
+        lists_tenants: options.tenants.is_empty(),
         manifest_format: source.select_manifest_format().await?,
         source,
         target,
@@ -160,7 +174,7 @@ async fn back_up_tenants(
     progress: &ProgressBar,
 ) -> Result<Vec<(TenantName, Result<bool>)>> {
     progress.set_length(progress.position() + names.len() as u64);
-    let mut results = Vec::new();
+    let (mut results, mut catalog_names) = (Vec::new(), names.clone());
     let mut groups = BTreeMap::<_, Vec<TenantBackup>>::new();
     let mut starts = stream::iter(&names)
         .map(|name| backup.start_tenant(name, requires_source))
@@ -175,15 +189,17 @@ async fn back_up_tenants(
                     binding.map(|binding| binding.stream).filter(|stream| !stream.is_dedicated());
                 groups.entry(stream).or_default().push(tenant);
             }
-            Err(error) => results.push((name.clone(), Err(error))),
+            Err(error) => {
+                if !(requires_source && backup.lists_tenants) || error.is::<UnknownTenantError>() {
+                    catalog_names.remove(name);
+                }
+                results.push((name.clone(), Err(error)));
+            }
         }
     }
     backup.verify_target_id().await?;
-    // If this run is interrupted, a restore then reports the tenants that it has not reached.
-    backup
-        .target
-        .extend_catalog(groups.values().flatten().map(|tenant| tenant.name.clone()).collect())
-        .await?;
+    // A restore then reports the tenants for which this run fails, or that it does not reach.
+    backup.target.extend_catalog(catalog_names).await?;
     // A later adoption finds these names in the catalog, and its writes fail those of this run.
     backup.verify_target_id().await?;
     let mut versions = ManifestVersions::default();
@@ -307,10 +323,7 @@ impl Backup<'_> {
             !has_tenant_objects(&self.source.bucket, name, PRIORITY).await?,
             "object {key} of the source is missing"
         );
-        ensure!(
-            may_be_foreign,
-            "the source has no such tenant; if the backup has it, {ADOPTION_ADVICE}"
-        );
+        ensure!(may_be_foreign, UnknownTenantError);
         Ok(create_empty_tombstone(name))
     }
 

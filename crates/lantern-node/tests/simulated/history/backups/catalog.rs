@@ -1,6 +1,8 @@
-//! Damage that turns one name of a backup's catalog into another.
+//! A backup's catalog names every tenant that a run has found, and no other.
 
+use lantern_api::TenantOperation::Delete;
 use lantern_bucket::MemoryBucket;
+use serde_json::json;
 
 use super::holds::create_backup;
 
@@ -49,4 +51,24 @@ async fn lost_tenant_is_reported_although_a_truncated_catalog_lacks_a_similar_na
         let message = tenant.restore_backup(&backup, &[]).await.unwrap_err();
         assert!(message.contains("tenans: no backup run has finished"), "{message}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_tenant_with_a_damaged_manifest_is_unfinished_until_its_deletion() {
+    let (mut tenant, backup) = create_backup(0).await;
+    tenant.create_with_row("lab", "a").await;
+    tenant.cluster.drain_and_stop_node(0).await;
+    tenant.cluster.store.overwrite_object("tenants/lab/manifest", Some("damaged".into()));
+    tenant.write_backup(&backup).await.unwrap_err();
+    let mut restored = tenant.with_name("tenant");
+    restored.cluster.store = MemoryBucket::default();
+    let message = restored.restore_backup(&backup, &[]).await.unwrap_err();
+    assert!(
+        message.contains("lab: no backup run") && message.contains("nodes can start"),
+        "{message}"
+    );
+    tenant.cluster.start_nodes([0]).await;
+    tenant.with_name("lab").call_operation(Delete, json!({"purge": true})).await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.lose_bucket(&backup).await;
 }
