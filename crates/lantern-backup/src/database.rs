@@ -57,6 +57,16 @@ impl Database {
         self.runtime.get_unix_time().as_millis() as u64
     }
 
+    /// Returns the later time of this host's clock and the store's, for timestamps and deadlines.
+    pub(crate) fn get_max_time_ms(&self) -> u64 {
+        self.bucket.get_unix_time().as_millis() as u64
+    }
+
+    /// Returns the earlier time of this host's clock and the store's, up to which deadlines have expired.
+    pub(crate) fn get_min_time_ms(&self) -> u64 {
+        self.bucket.get_expiry_cutoff().as_millis() as u64
+    }
+
     /// Tells this database's nodes that a backup has every commit from before `time_ms`.
     pub async fn write_backup_time(&self, time_ms: u64) -> Result<()> {
         if read_database_id(&self.bucket).await?.is_some() {

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use lantern_api::{Position, TenantName};
+use lantern_api::{Position, TenantName, format_time_ms};
 use lantern_bucket::BucketError;
 use lantern_log::{Manifest, format::decode_manifest, get_manifest_key};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use crate::{
     Database, TENANT_CONCURRENCY,
     database::{PRIORITY, list_object_keys},
     is_unfinished_tombstone,
+    record::BackupRecord,
 };
 
 pub(crate) const GENERATION_PREFIX: &str = "generations/";
@@ -119,7 +120,8 @@ impl Database {
         self.raise_manifest_formats(&objects, source.select_manifest_format().await?).await?;
         let bytes = postcard::to_extend(&objects.0, Vec::new())?;
         let checksum = twox_hash::XxHash3_64::oneshot(&bytes);
-        let mut generation = Generation { time_ms: self.get_unix_time_ms(), checksum };
+        let (min_time, max_time) = self.bucket.get_time_range().into_inner();
+        let mut generation = Generation { time_ms: max_time.as_millis() as u64, checksum };
         if let Some(min_time_ms) = min_time_ms
             && let Some(time_ms) = self.read_versions().await?.0.find_completion_time(&objects)
             && (min_time_ms..generation.time_ms).contains(&time_ms)
@@ -127,7 +129,33 @@ impl Database {
             generation.time_ms = time_ms;
         }
         self.bucket.create_unique(&generation.format_key(), bytes, PRIORITY).await?;
+        if min_time < max_time {
+            self.write_clock_skew(generation.time_ms, (max_time - min_time).as_millis() as u64)
+                .await?;
+        }
         Ok(generation)
+    }
+
+    /// Returns the generation of `record` for `time_ms`, unless that depends on which clock was right.
+    pub(crate) async fn select_generation(
+        &self,
+        record: &BackupRecord,
+        time_ms: u64,
+    ) -> Result<Generation> {
+        let (generation, (versions, _)) =
+            (record.find_generation(time_ms)?, self.read_versions().await?);
+        let mut successors = record.generations.iter().rev().take_while(|next| *next != generation);
+        if time_ms != generation.time_ms
+            && let Some(next) = successors
+                .find(|next| next.time_ms - time_ms <= versions.get_clock_skew_ms(next.time_ms))
+        {
+            bail!(
+                "a run may have ended before or after --at, because its host's clock differed from the store's; pass --at {} for that run, or --at {} for the last one that had certainly ended",
+                format_time_ms(next.time_ms),
+                format_time_ms(generation.time_ms)
+            );
+        }
+        Ok(generation.clone())
     }
 
     pub(crate) async fn read_generation(&self, generation: &Generation) -> Result<ManifestObjects> {

@@ -115,7 +115,7 @@ impl Database {
         };
         let mut stored = StoredRestores::decode_object(&object.bytes)
             .with_context(|| format!("object {PENDING_RESTORES_KEY} is damaged; put it back, or delete it to abandon the unfinished restores and their holds"))?;
-        stored.remove_inactive_holds(self.get_unix_time_ms());
+        stored.remove_inactive_holds(self.get_min_time_ms());
         Ok((stored, Some(object.etag)))
     }
 
@@ -132,7 +132,7 @@ impl Database {
             let (old, etag) = self.read_restores_object().await?;
             let mut new = old.clone();
             update(&mut new);
-            new.remove_inactive_holds(self.get_unix_time_ms());
+            new.remove_inactive_holds(self.get_min_time_ms());
             if new == old {
                 return Ok(());
             }

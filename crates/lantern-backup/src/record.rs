@@ -175,7 +175,7 @@ impl BackupRecord {
         record.checksum = has_checksum.then_some(0);
         record.has_holds = !has_checksum && source.has_holds().await?;
         record.nonce = target.runtime.random_u64();
-        record.start_time_ms = target.get_unix_time_ms();
+        record.start_time_ms = target.get_min_time_ms();
         let retention_ms = match options.retention {
             Some(retention) => retention.as_millis().try_into()?,
             None => record.retention_ms,
@@ -190,7 +190,7 @@ impl BackupRecord {
         }
         let unfiltered_record = record;
         let mut record = unfiltered_record.filter_generations(source, target).await?;
-        let record_time_ms = target.get_unix_time_ms();
+        let record_time_ms = target.get_max_time_ms();
         let mut etag = target.write_record(&record, etag.as_ref()).await?;
         if starts_retention {
             target.complete_versions(record_time_ms).await?;
@@ -283,7 +283,7 @@ impl BackupRecord {
             let next = self.generations.get(index + 1);
             let end_ms = next.map_or(self.start_time_ms, |next| next.time_ms.saturating_sub(1));
             let end_ms = *self.retained_ranges.get(&old.time_ms).unwrap_or(&end_ms);
-            retained_ranges.entry(old.time_ms).or_insert(end_ms);
+            retained_ranges.entry(old.time_ms).or_insert(end_ms.max(old.time_ms));
             generations.push(old.clone());
         }
         generations.extend_from_slice(unexpired);
@@ -303,6 +303,10 @@ impl BackupRecord {
 
     /// Returns the generation that was the newest at `time_ms`.
     pub fn find_generation(&self, time_ms: u64) -> Result<&Generation> {
+        // After a clock's correction, a later generation can have an earlier time.
+        if let Some(generation) = self.generations.iter().rfind(|old| old.time_ms == time_ms) {
+            return Ok(generation);
+        }
         let oldest = self
             .generations
             .first()

@@ -72,7 +72,7 @@ pub async fn restore_database(
     let version_3_record = (record.as_ref().ok().cloned())
         .filter(|record| record.database_id.is_some() && record.checksum.is_none());
     let generation = match time_ms {
-        Some(time_ms) => Some(record?.find_generation(*time_ms)?.clone()),
+        Some(time_ms) => Some(backup.select_generation(&record?, *time_ms).await?),
         None => record
             .ok()
             .filter(BackupRecord::is_adopting)
@@ -173,7 +173,7 @@ pub async fn restore_database(
     let mut plans = BTreeMap::new();
     let mut hold = Hold {
         command_hash: command_hash.clone(),
-        expiry_time_ms: target.get_unix_time_ms() + HOLD_DURATION.as_millis() as u64,
+        expiry_time_ms: target.get_max_time_ms() + HOLD_DURATION.as_millis() as u64,
         tenants: BTreeSet::new(),
         generation: generation.clone(),
         failed_tenants: BTreeSet::new(),
@@ -292,7 +292,7 @@ pub async fn restore_database(
                 Some(TenantPlan::Refused) => {
                     if let Some(generation) = &generation {
                         ensure!(
-                            *time_ms <= Some(start_time_ms.max(generation.time_ms)),
+                            *time_ms <= Some(start_time_ms.min(target.get_min_time_ms()).max(generation.time_ms)),
                             "the name is in use in the target; do not delete that tenant yet, because --at is in the future and may then select a later generation. Repeat this command with --at {}",
                             format_time_ms(generation.time_ms)
                         );

@@ -23,6 +23,10 @@ pub struct ManifestVersions {
     /// When `tenants` last changed.
     time_ms: u64,
     tenants: BTreeMap<TenantName, (u64, Position)>,
+    /// By how much the `time_ms` of a generation may be too late. It is not in the record, since
+    /// build `4e462dd` would refuse that.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    clock_skews_ms: BTreeMap<u64, u64>,
 }
 
 impl ManifestVersions {
@@ -33,6 +37,10 @@ impl ManifestVersions {
 
     pub(crate) fn contains_tenant(&self, name: &TenantName) -> bool {
         self.tenants.contains_key(name)
+    }
+
+    pub(crate) fn get_clock_skew_ms(&self, generation_time_ms: u64) -> u64 {
+        self.clock_skews_ms.get(&generation_time_ms).copied().unwrap_or(0)
     }
 
     /// Returns the time since which `objects` have had their positions, if these versions cover them all.
@@ -95,14 +103,39 @@ impl Database {
         versions: ManifestVersions,
         time_ms: u64,
     ) -> Result<()> {
+        self.edit_versions(|stored| {
+            for (name, version) in &versions.tenants {
+                if stored.tenants.insert(name.clone(), *version) != Some(*version) {
+                    stored.time_ms = time_ms;
+                }
+            }
+        })
+        .await
+    }
+
+    /// Stores the `skew_ms` of a new generation, and removes those of the expired ones.
+    pub(crate) async fn write_clock_skew(
+        &self,
+        generation_time_ms: u64,
+        skew_ms: u64,
+    ) -> Result<()> {
+        let generations = self.read_record().await?.0.generations;
+        self.edit_versions(|stored| {
+            let skews_ms = &mut stored.clock_skews_ms;
+            skews_ms.retain(|time_ms, _| generations.iter().any(|old| old.time_ms == *time_ms));
+            skews_ms.insert(generation_time_ms, skew_ms);
+        })
+        .await
+    }
+
+    async fn edit_versions(&self, edit: impl Fn(&mut ManifestVersions)) -> Result<()> {
         loop {
             let (old, etag) = self.read_versions().await?;
             let mut new = old.clone();
-            new.tenants.extend(versions.tenants.clone());
+            edit(&mut new);
             if new == old {
                 return Ok(());
             }
-            new.time_ms = time_ms;
             let bytes = serde_json::to_vec(&new)?.into();
             let write = self.bucket.compare_and_swap(VERSIONS_KEY, etag.as_ref(), bytes, PRIORITY);
             if let CasOutcome::Won(_) = write.await? {

@@ -7,6 +7,7 @@ mod format_marker;
 mod generations;
 mod held_copies;
 mod holds;
+mod host_clocks;
 mod identity;
 mod indexing;
 mod known_issues_generations;

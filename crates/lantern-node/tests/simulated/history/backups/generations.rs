@@ -28,7 +28,7 @@ impl TestTenant {
     }
 
     /// Restores the generation at `time_ms` under a new name, and returns its row ids.
-    async fn restore_generation(
+    pub(super) async fn restore_generation(
         &self,
         backup: &MemoryBucket,
         time_ms: u64,

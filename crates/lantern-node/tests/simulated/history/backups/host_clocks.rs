@@ -1,0 +1,62 @@
+//! A wrong clock on the host of `backup` selects no other generation, and expires none early.
+
+use std::time::Duration;
+
+use indicatif::ProgressBar;
+use lantern_api::parse_time_ms;
+use lantern_backup::{Database, back_up_database};
+use lantern_bucket::MemoryBucket;
+use lantern_runtime::SimulatedProcess;
+use serde_json::json;
+
+use super::{TestTenant, generations::create_generation};
+use crate::harness::sleep_seconds;
+
+impl TestTenant {
+    /// Returns the correct time, 10 s after the run.
+    async fn write_backup_with_clock_offset(&self, backup: &MemoryBucket, offset_ms: i64) -> u64 {
+        let get_time_ms = || self.cluster.runtime.get_unix_time().as_millis() as u64;
+        let process = SimulatedProcess::new(self.cluster.runtime.random_u64());
+        process
+            .set_unix_time(Duration::from_millis(get_time_ms().saturating_add_signed(offset_ms)));
+        let runtime = &process.get_runtime();
+        let [source, target] = &[&self.cluster.store, backup].map(|store| {
+            let store = store.clone().with_clock(&self.cluster.runtime, runtime);
+            Database::new(store.open_bucket(runtime), runtime)
+        });
+        back_up_database(source, target, &Default::default(), &ProgressBar::hidden())
+            .await
+            .unwrap();
+        sleep_seconds(10).await;
+        get_time_ms()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_selects_the_right_generation_or_is_refused_after_a_run_with_a_wrong_clock() {
+    for offset_ms in [-800_000, 800_000] {
+        let (tenant, backup) = create_generation().await;
+        let earlier_time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64 + 10_000;
+        sleep_seconds(20).await;
+        tenant.upsert_row("b", "x").await;
+        let later_time_ms = tenant.write_backup_with_clock_offset(&backup, offset_ms).await;
+        let time_ms = if offset_ms < 0 { earlier_time_ms } else { later_time_ms };
+        let message = tenant.restore_generation(&backup, time_ms).await.unwrap_err();
+        let choices = message.rsplit("--at ").map(|text| text.split(' ').next().unwrap());
+        for (choice, expected) in choices.zip([json!(["a"]), json!(["a", "b"])]) {
+            let time_ms = parse_time_ms("--at", choice).expect(&message);
+            assert_eq!(tenant.restore_generation(&backup, time_ms).await, Ok(expected));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn run_with_a_fast_clock_expires_no_generation_early() {
+    let (tenant, backup) = create_generation().await;
+    let key = backup.inspect_keys("generations/").remove(0);
+    sleep_seconds(10).await;
+    for offset_ms in [0, 800_000] {
+        tenant.write_backup_with_clock_offset(&backup, offset_ms).await;
+    }
+    assert!(backup.inspect_object(&key).is_some());
+}
