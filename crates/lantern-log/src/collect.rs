@@ -235,6 +235,13 @@ impl Log {
         });
     }
 
+    /// Soon deletes the late copies below the stored trim of `id`. It seals nothing, so any node may
+    /// call it for a running stream.
+    pub fn schedule_stream_sweep(&self, id: StreamId) {
+        let sweep = move |log: Log| async move { log.sweep_stream(id, None).await };
+        self.run_in_background(SWEEP_DELAY, sweep);
+    }
+
     /// Collects the dedicated streams that `old` refers to and `new` does not.
     pub(crate) fn collect_closed_extents(&self, old: &Manifest, new: &Manifest) {
         let taken_over = old.binding.filter(|_| old.state == ManifestState::Recovering);

@@ -151,6 +151,13 @@ impl StreamWriter {
         if !self.stopped.is_cancelled() {
             self.stopped.cancel();
             state.queue.depose_all();
+            // The writer trims only confirmed slots, and no member list names a dedicated stream.
+            let has_unconfirmed_slots =
+                state.queue.first_unconfirmed_slot < state.queue.get_next_slot();
+            drop(state);
+            if has_unconfirmed_slots && self.id.is_dedicated() {
+                self.schedule_sweep();
+            }
         }
     }
 

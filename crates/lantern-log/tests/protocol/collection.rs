@@ -196,6 +196,32 @@ async fn stream_is_collected_after_a_delete_with_an_unknown_outcome() {
     assert_eq!(bucket.inspect_keys("streams/"), [node.get_slot_key(1), trim_key]);
 }
 
+/// The PUT of the barrier's empty segment is answered, but its confirmation waits for the end record.
+#[tokio::test(start_paused = true)]
+async fn dedicated_stream_that_stops_with_an_unconfirmed_segment_is_collected() {
+    for is_deleted in [false, true] {
+        let bucket = MemoryBucket::default();
+        let [mut node] = start_nodes(&bucket);
+        node.stream = node.log.create_dedicated_stream();
+        let log = node.create_tenant("t").await;
+        commit_text(&log, "a").await.unwrap();
+        sleep(Duration::from_secs(600)).await;
+        let gates = ["ends/", "/manifest"]
+            .map(|key| node.backend.add_gate(RequestKind::Get, key, Stage::BeforeEffect));
+        assert!(is_blocked(log.take_barrier()).await);
+        assert!(bucket.inspect_object(&node.get_slot_key(1)).is_some());
+        gates[1].open();
+        match is_deleted {
+            true => log.delete().await.unwrap(),
+            false => log.release(Position(1), Bytes::new()).await.unwrap(),
+        }
+        gates[0].open();
+        sleep(Duration::from_secs(600)).await;
+        let trim_key = node.stream.get_id().get_trim_key();
+        assert_eq!(bucket.inspect_keys("streams/"), [node.get_slot_key(2), trim_key]);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn running_writer_replaces_its_damaged_trim() {
     let bucket = MemoryBucket::default();

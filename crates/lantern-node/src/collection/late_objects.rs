@@ -85,6 +85,9 @@ impl Collector {
                 self.context.log.schedule_blob_sweep(&manifest.tenant);
             }
         }
+        // The collections below seal, so they omit the streams of members and of open tenants.
+        let streams = self.context.log.list_streams().await.map_err(create_retryable_error)?;
+        streams.into_iter().for_each(|id| self.context.log.schedule_stream_sweep(id));
         self.adopt_lost_streams().await?;
         self.sweep_manifests(&[]).await.map(drop).map_err(create_retryable_error)
     }

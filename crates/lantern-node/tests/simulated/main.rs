@@ -13,6 +13,7 @@ mod history;
 mod known_issues_saturation;
 mod known_issues_takeover;
 mod late_requests;
+mod late_segments;
 mod long_commits;
 mod memory_limit;
 mod orphaned_blobs;
