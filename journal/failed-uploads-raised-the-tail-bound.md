@@ -8,4 +8,4 @@
 
 **Test.** `failed_uploads_do_not_raise_the_tail_bound`.
 
-**Limit.** The estimate still never falls. If a link becomes slower while its node runs, the tail may reach 256 MiB, which takes 21 s at 100 Mbit/s.
+**Limit.** The estimate still never fell, which was [fixed later](link-estimate-never-fell.md).

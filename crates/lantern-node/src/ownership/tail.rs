@@ -37,10 +37,14 @@ const MAX_CONCURRENT_CHECKPOINT_COUNT: usize = 64;
 /// a failure takes seconds, key tables follow the tail, and ranges include gaps.
 const MAX_DOWNLOAD_TIME: Duration = Duration::from_secs(3);
 
-/// Estimates the successors' bandwidth from the highest rate at which this node has uploaded.
+/// These span 30 s. A link can become slower, and an older rate is no evidence of its bandwidth.
+const RATE_SAMPLE_COUNT: usize = 5;
+
+/// Estimates the successors' bandwidth from the highest rate at which this node has recently uploaded.
 #[derive(Default)]
 pub(super) struct BandwidthEstimate {
-    bytes_per_second: f64,
+    /// In bytes a second, newest first.
+    rate_samples: [f64; RATE_SAMPLE_COUNT],
     sample_time: Duration,
     uploaded_bytes: u64,
 }
@@ -51,12 +55,14 @@ impl BandwidthEstimate {
         let duration = now.saturating_sub(self.sample_time);
         if duration >= 2 * MAX_DOWNLOAD_TIME {
             let rate = (uploaded_bytes - self.uploaded_bytes) as f64 / duration.as_secs_f64();
-            *self = Self {
-                bytes_per_second: rate.max(self.bytes_per_second),
-                sample_time: now,
-                uploaded_bytes,
-            };
+            self.rate_samples.rotate_right(1);
+            self.rate_samples[0] = rate;
+            (self.sample_time, self.uploaded_bytes) = (now, uploaded_bytes);
         }
+    }
+
+    fn get_max_rate(&self) -> f64 {
+        self.rate_samples.into_iter().fold(0.0, f64::max)
     }
 }
 
@@ -116,7 +122,7 @@ impl Ownership {
         let NodeContext { options, runtime, cache, .. } = &*self.context;
         let uploaded_bytes = cache.get_bucket().get_metrics().completed_upload_bytes;
         bandwidth.record_total(uploaded_bytes, runtime.now());
-        let bytes_per_second = bandwidth.bytes_per_second.max(options.min_link_bytes_per_second);
+        let bytes_per_second = bandwidth.get_max_rate().max(options.min_link_bytes_per_second);
         options.max_tail_bytes.min((bytes_per_second * MAX_DOWNLOAD_TIME.as_secs_f64()) as u64)
     }
 

@@ -97,6 +97,44 @@ async fn failed_uploads_do_not_raise_the_tail_bound() {
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
 
+/// Returns a cluster whose node 0 has written a tail of 5.4 MB at four times
+/// [`LINK_BYTES_PER_SECOND`], after which all links have fallen to that rate.
+async fn limit_links_after_fast_uploads() -> SlowLinkCluster {
+    let fixture = SlowLinkCluster::start(1, 0).await;
+    fixture.cluster.start_nodes(1..3).await;
+    let upsert = json!({"op": "upsert", "id": "row", "fields": {"note": "x".repeat(200_000)}});
+    let send_commit = async |index: usize| {
+        sleep(Duration::from_millis(100) * index as u32).await;
+        fixture.commit_operations([upsert.clone()]).await;
+    };
+    join_all((0..150).map(send_commit)).await;
+    fixture.call_each_tenant(Checkpoint, json!({})).await;
+    join_all((0..27).map(send_commit)).await;
+    let link_bytes_per_second = LINK_BYTES_PER_SECOND;
+    let profile = FaultProfile { link_bytes_per_second, ..FaultProfile::STANDARD };
+    fixture.cluster.store.set_profile(profile);
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn tail_bound_falls_after_the_link_has_become_slower() {
+    let fixture = limit_links_after_fast_uploads().await;
+    fixture.call_each_tenant(Checkpoint, json!({})).await;
+    overwrite_row(&fixture, 5_400_000).await;
+    fixture.cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the outage was")]
+async fn takeover_meets_the_bound_right_after_the_link_has_become_slower() {
+    let fixture = limit_links_after_fast_uploads().await;
+    fixture.cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "known issue: the outage was {outage:?}");
+}
+
 /// The size up to which a cache downloads a run whole is not divided by 25 like the link and the
 /// data, so with its production value a successor would download every run.
 fn shrink_thresholds() -> ShrunkThresholds {
