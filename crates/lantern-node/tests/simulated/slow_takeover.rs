@@ -172,7 +172,9 @@ enum TailContent {
     SchemaChange,
     Blobs,
     /// The link is congested while it is written.
-    UnpackedSegments,
+    UnpackedSegments {
+        link_bytes_per_second: f64,
+    },
 }
 
 /// Crashes the owner of a tail with `content` that takes 20 s to download.
@@ -189,8 +191,8 @@ async fn crash_owner_of_content(content: TailContent, seed: u64) -> Result<TestC
     cluster.start_nodes([1]).await;
     let link_bytes_per_second = (ROW_COUNT * 4000 / 20) as f64;
     let slow_link = FaultProfile { link_bytes_per_second, ..FaultProfile::STANDARD };
-    if content == TailContent::UnpackedSegments {
-        cluster.store.set_profile(FaultProfile { link_bytes_per_second: 100e3, ..slow_link });
+    if let TailContent::UnpackedSegments { link_bytes_per_second } = content {
+        cluster.store.set_profile(FaultProfile { link_bytes_per_second, ..slow_link });
     }
     let commit_row = async |index: u64| {
         sleep(Duration::from_millis(50 * index)).await;
@@ -255,5 +257,5 @@ async fn blind_write_passes_a_tail_with_blobs() {
 
 #[tokio::test(start_paused = true)]
 async fn blind_write_passes_a_tail_that_a_congested_link_left_unpacked() {
-    check_blind_write_passes(TailContent::UnpackedSegments).await;
+    check_blind_write_passes(TailContent::UnpackedSegments { link_bytes_per_second: 100e3 }).await;
 }

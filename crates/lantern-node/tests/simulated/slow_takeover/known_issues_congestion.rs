@@ -1,16 +1,21 @@
 //! The test of the congested link on more seeds. It is expected to fail.
 
 use super::*;
+use crate::harness::run_with_seed;
 
-/// About one seed in 100 fails. Any change of timing alters which, so the test names none of them.
+/// The commits have 80 kB/s. Any change of timing alters which seeds fail: about one in 400 on a
+/// link of 100 kB/s, which may be none of these, and about half at 90 kB/s.
 #[test]
 #[should_panic(expected = "known issue: ")]
 fn congested_link_fails_no_commit_with_any_seed() {
     let mut failures = Vec::new();
-    for seed in 1..=300 {
-        let mut builder = tokio::runtime::Builder::new_current_thread();
-        builder.enable_time().start_paused(true).build().unwrap().block_on(async {
-            match crash_owner_of_content(TailContent::UnpackedSegments, seed).await {
+    let cases = [(1..=60, 100e3), (301..=330, 90e3), (61..=300, 100e3)]
+        .into_iter()
+        .flat_map(|(seeds, rate)| seeds.map(move |seed| (seed, rate)));
+    for (seed, link_bytes_per_second) in cases {
+        let content = TailContent::UnpackedSegments { link_bytes_per_second };
+        run_with_seed(seed, async {
+            match crash_owner_of_content(content, seed).await {
                 Ok(cluster) => {
                     let (reply, latency) = measure_blind_write(&cluster).await;
                     assert!(latency < Duration::from_secs(10), "seed {seed}: {latency:?}");
