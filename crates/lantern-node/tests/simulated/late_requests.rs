@@ -1,7 +1,7 @@
 //! Requests that arrive twice or late, and reads from an owner whose clock has stopped.
 
 use lantern_api::{
-    ClockEcho, Position, RequestConditions, TenantGeneration,
+    ClockEcho, Epoch, Position, RequestConditions, TenantGeneration,
     TenantOperation::{self, *},
 };
 use lantern_node::Layout;
@@ -91,6 +91,25 @@ async fn repeated_delete_has_the_first_reply_and_a_late_put_creates_nothing() {
     }
     assert_eq!(cluster.send_copy(other, (PutSchema, json!({})), &conditions).await.status, 404);
     assert_eq!(cluster.call_operation(other, TENANT, Delete).await.status, 404);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the creation failed")]
+async fn creation_succeeds_if_the_deleted_tenant_expires_after_its_lookup() {
+    let mut options = create_options(Layout::Shared);
+    options.tenant.default_retention = std::time::Duration::from_secs(60);
+    for delay_seconds in [1, 1200] {
+        let cluster = TestCluster::start(1, options.clone()).await;
+        cluster.create_tenant(0, TENANT).await;
+        assert_eq!(cluster.call_operation(0, TENANT, Delete).await.status, 200);
+        let lookup = cluster.call_operation(0, TENANT, GetGeneration).await.body;
+        let incarnation = Some(Epoch(lookup["error"]["next_incarnation"].as_u64().unwrap()));
+        let conditions = RequestConditions { incarnation, ..Default::default() };
+        sleep_seconds(delay_seconds).await;
+        let reply = cluster.send_copy(0, (PutSchema, json!({})), &conditions).await;
+        assert!(delay_seconds == 1 || reply.status != 404, "known issue: the creation failed");
+        assert_eq!(reply.status, 201, "{reply:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
