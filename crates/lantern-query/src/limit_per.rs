@@ -44,7 +44,9 @@ pub(crate) async fn rank_with_limit_per(
         depth = get_next_depth(depth);
         let mut candidates = ranking.find_best_rows(execution, searched_rows, depth).await?;
         keep_first_by_id(execution, &mut candidates, depth, compare_scores).await?;
-        let is_exhausted = candidates.len() < depth;
+        let max_depth = if ranking.has_bounded_depth() { MAX_RESULT_COUNT } else { usize::MAX };
+        let is_exhausted = candidates.len() < depth.min(max_depth);
+        let is_new_ranking = ranking.has_bounded_depth() && !keeps_ranks;
         candidates.retain(|(_, location)| eligible.contains(*location));
         let mut capped_values = Vec::new();
         for batch in candidates.chunks((2 * limit).max(32).min(execution.get_row_batch_size())) {
@@ -65,7 +67,11 @@ pub(crate) async fn rank_with_limit_per(
                     }
                     reservation.grow(key_bytes)?;
                 }
-                accepted_rows.push(*candidate);
+                // The rows of a new ranking must sort after those of the earlier ones.
+                let previous_row = accepted_rows.last().filter(|_| is_new_ranking);
+                let max_score =
+                    previous_row.map_or(f64::MAX, |row| row.0.next_down().max(f64::MIN));
+                accepted_rows.push((candidate.0.min(max_score), candidate.1));
                 if accepted_rows.len() == limit {
                     return Ok(accepted_rows);
                 }

@@ -63,6 +63,12 @@ impl<'a> SearchRanking<'a> {
         self.query.vector.is_some() && (self.query.text.is_some() || self.query.boost.is_some())
     }
 
+    /// Returns whether [`Self::find_best_rows`] ranks only the best `MAX_RESULT_COUNT` of its
+    /// `allowed` rows, and does so anew in each call.
+    pub fn has_bounded_depth(&self) -> bool {
+        self.query.vector.is_some() && self.query.boost.is_some()
+    }
+
     /// Returns whether [`Self::find_unboosted_rows`] has returned its rows in order, without extra ties.
     pub fn has_ordered_side(&self) -> bool {
         matches!(&self.sides[..], [side] if side.is_ordered)

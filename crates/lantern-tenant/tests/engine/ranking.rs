@@ -414,3 +414,29 @@ async fn boost_keeps_the_order_of_a_side_with_weight_zero() {
         assert_eq!(list_ids(find_scores(&owner, &search, limit).await), expected_ids[..limit]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn boosted_search_is_full_although_capped_values_fill_the_best_10_000_rows() {
+    let owner = Owner::create().await;
+    let create_row = |index: usize| {
+        let paper = index.saturating_sub(10_989);
+        let fields = json!({"embedding": [10, paper + 1], "body": "log", "paper": paper});
+        upsert(&format!("{index:05}"), fields)
+    };
+    for indexes in [0..5500, 5500..11_000] {
+        owner.commit(indexes.map(create_row).collect()).await;
+    }
+    for text in [None, Some(json!({"field": "body", "query": "log"}))] {
+        let mut search = json!({
+            "type": "search",
+            "vector": {"field": "embedding", "value": [1, 0]},
+            "boost": {"field": "paper", "origin": 0, "half_life": 100},
+            "limit_per": {"field": "paper", "limit": 2},
+        });
+        search.as_object_mut().unwrap().extend(text.map(|text| ("text".into(), text)));
+        let rows = find_scores(&owner, &search, 5).await;
+        let ids = Vec::from_iter(rows.iter().map(|row| row.0.as_str()));
+        assert_eq!(ids, ["00000", "00001", "10990", "10991", "10992"], "{search}");
+        assert!(rows.is_sorted_by(|left, right| left.1 >= right.1), "{rows:?}");
+    }
+}
