@@ -29,6 +29,9 @@ const IDLE_SEGMENT_DELAY: Duration = Duration::from_millis(500);
 const END_RECORD_SLOT_COUNT: u64 = 16;
 const END_RECORD_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The end record is also raised once it has lagged by any number of slots for this long.
+const MAX_END_RECORD_LAG: Duration = Duration::from_secs(10);
+
 /// A handle to a stream that this process writes. The writer stops when it finds a seal, or when
 /// the last handle, including those inside [`crate::TenantLog`], is dropped.
 #[derive(Clone)]
@@ -273,14 +276,20 @@ impl StreamWriter {
     async fn run_end_record_loop(self: Arc<Self>) {
         let (store, runtime) = (&self.log.0.store, &self.log.0.runtime);
         let (mut version, mut due_time) = (EndRecordVersion::default(), Duration::ZERO);
+        let mut lag_deadline = None;
         while !version.record.is_sealed {
             let confirmation = self.confirmation.notified();
             let (min_end, is_urgent) = {
                 let queue = &self.state.lock().queue;
                 (queue.find_first_unstored_slot(), queue.is_blocked_by_end_record())
             };
-            let is_lagging = min_end >= version.record.min_end + END_RECORD_SLOT_COUNT;
-            let delay = due_time.saturating_sub(runtime.now());
+            let write_time = match min_end.0.saturating_sub(version.record.min_end.0) {
+                0 => None,
+                END_RECORD_SLOT_COUNT.. => Some(due_time),
+                _ => Some(*lag_deadline.get_or_insert(runtime.now() + MAX_END_RECORD_LAG)),
+            };
+            let is_lagging = write_time.is_some();
+            let delay = write_time.unwrap_or_default().saturating_sub(runtime.now());
             if !(is_urgent || (is_lagging && delay.is_zero())) {
                 tokio::select! {
                     biased;
@@ -297,7 +306,7 @@ impl StreamWriter {
                 tracing::warn!(stream = %self.id, %error, "raising the end record failed");
                 backoff.wait_before_retry().await;
             }
-            due_time = runtime.now() + END_RECORD_INTERVAL;
+            (due_time, lag_deadline) = (runtime.now() + END_RECORD_INTERVAL, None);
             self.apply_confirmation(|queue| {
                 queue.set_first_unrecorded_slot(version.record.min_end)
             });

@@ -20,9 +20,13 @@ async fn lone_commit_is_sent_at_once_and_an_idle_stream_sends_nothing() {
     let start_time = Instant::now();
     assert_eq!(commit_text(&log, "a").await.unwrap(), Position(1));
     assert_eq!(start_time.elapsed(), Duration::ZERO);
-    let request_counts = node.bucket.get_metrics().requests;
-    sleep(Duration::from_secs(3600)).await;
-    assert_eq!(node.bucket.get_metrics().requests, request_counts);
+    let mut request_counts = node.bucket.get_metrics().requests;
+    // The end record follows the commit once.
+    request_counts.put += 1;
+    for seconds in [11, 3600] {
+        sleep(Duration::from_secs(seconds)).await;
+        assert_eq!(node.bucket.get_metrics().requests, request_counts);
+    }
 }
 
 #[tokio::test(start_paused = true)]

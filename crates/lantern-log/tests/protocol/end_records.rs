@@ -178,3 +178,13 @@ async fn open_that_loses_its_race_keeps_the_winner_in_the_binding_record() {
     claim.erase_tenant(Default::default(), [].into(), Default::default()).await.unwrap();
     assert_deposed(commit_text(&log, "stale").await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_the_last_segment_of_an_idle_stream_is_found() {
+    let bucket = MemoryBucket::default();
+    let [old, new] = start_nodes(&bucket);
+    commit_records(&old.create_tenant("t").await, 10).await;
+    sleep(Duration::from_secs(11)).await;
+    bucket.overwrite_object(&old.get_slot_key(9), None);
+    assert_eq!(recover_records(&new, "t").await, None);
+}
