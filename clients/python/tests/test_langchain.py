@@ -454,6 +454,13 @@ def test_filter_of_a_retriever_is_applied(tenant):
     assert get_ids(create_store(tenant).as_retriever(filter={"$id": "lease"}).invoke("log")) == ["lease"]
 
 
+def test_search_kwargs_override_an_argument_of_a_retriever_other_than_its_filter(tenant):
+    store = create_store(tenant)
+    assert len(store.as_retriever(k=2, search_kwargs={"k": 3}).invoke("log")) == 3
+    with pytest.raises(TypeError, match="filter"):
+        store.as_retriever(filter={"$id": "lease"}, search_kwargs={"filter": {"$id": "log"}})
+
+
 def test_ids_of_none_keep_those_of_the_documents(tenant):
     store = LanternVectorStore.from_documents([Document("log", id="a")], TableEmbeddings(), tenant=tenant, ids=None)
     assert store.add_documents([Document("lease", id="a")], ids=None) == ["a"]

@@ -117,7 +117,10 @@ class LanternVectorStore(VectorStore):
     def as_retriever(self, **kwargs: Any) -> VectorStoreRetriever:
         """An argument that the retriever would ignore, such as `filter`, is passed to each search."""
         search_options = {name: kwargs.pop(name) for name in kwargs.keys() - VectorStoreRetriever.model_fields.keys()}
-        kwargs["search_kwargs"] = dict(**search_options, **kwargs.get("search_kwargs", {}))
+        search_kwargs = kwargs.get("search_kwargs", {})
+        if "filter" in search_options and "filter" in search_kwargs:
+            raise TypeError("filter is both an argument and a key of search_kwargs; combine them with $and")
+        kwargs["search_kwargs"] = {**search_options, **search_kwargs}
         return super().as_retriever(**kwargs)
 
     def add_texts(
