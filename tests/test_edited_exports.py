@@ -252,8 +252,9 @@ def test_export_without_its_metadata_is_an_error_that_names_the_flags(export):
     assert export.import_rows("--id-key=_id", *flags)["a"] == ROWS["a"]
 
 
-def test_renamed_column_of_objects_is_an_error_that_names_the_flag(export):
-    pd.read_parquet(export.path).rename(columns={"page": "location"}).to_parquet(export.path)
+@pytest.mark.parametrize("types", [{}, {"page": "category"}])
+def test_renamed_column_of_objects_is_an_error_that_names_the_flag(export, types):
+    pd.read_parquet(export.path).astype(types).rename(columns={"page": "location"}).to_parquet(export.path)
     with pytest.raises(ValueError, match=r'"page".*"location=json"'):
         export.import_file()
     assert export.import_rows("--column-type=location=json")["a"]["location"] == ROWS["a"]["page"]
@@ -317,6 +318,20 @@ def test_partition_by_strings_that_resemble_another_type_needs_a_column_type(exp
     with pytest.raises(ValueError, match='"tag=string"'):
         export.import_file()
     assert export.import_file("--column-type=tag=string") == export.read_tenant()
+
+
+@pytest.mark.parametrize(
+    ("value", "is_changed"), [(True, True), (2**40, True), (1.5, True), ("12345", True), (7, False), ("text", False)]
+)
+def test_load_refuses_a_partition_column_that_has_lost_its_type(export, tenant, value, is_changed):
+    tenant.commit(Transaction().patch("a", {"key": value}))
+    export.write_file()
+    directory = export.path.with_name("partitions")
+    pq.write_to_dataset(pq.read_table(export.path, columns=["_id", "key"])[:1], directory, ["key"])
+    for source in (pq.read_table(directory), pd.read_parquet(directory)):
+        with pytest.raises(LoadError, match="partition") if is_changed else contextlib.nullcontext():
+            tenant.load(source, id_field="_id")
+        assert tenant.query({"type": "get", "ids": ["a"]})["results"][0]["rows"][0]["fields"]["key"] == value
 
 
 def test_flags_override_the_schema_of_an_export(export):

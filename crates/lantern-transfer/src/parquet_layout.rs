@@ -157,8 +157,12 @@ impl ExportLayout {
         table: &arrow_schema::Schema,
     ) -> Result<()> {
         let name = column.name();
+        let value_type = match column.data_type() {
+            DataType::Dictionary(_, value_type) => value_type,
+            data_type => data_type,
+        };
         let is_text = matches!(
-            (column.data_type(), column.into()),
+            (value_type, column.into()),
             (DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View, ColumnContent::Other)
         );
         let is_known = self.field_columns.contains_key(name)

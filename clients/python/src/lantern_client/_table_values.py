@@ -107,6 +107,17 @@ class RecordConverter:
                 "so its strings may be decoded values; decode all JSON columns once and call DataFrame.attrs.clear()"
             )
 
+    def check_categories(self, name: str, categories: Iterable[Any]) -> None:
+        """pyarrow reads a partition key as categories of 32-bit integers or else of strings, whatever its type was."""
+        content = self._exported_contents.get(name)
+        pattern = r"true|false|-?\d+[.e][\d.e+-]+" + (r"|-?\d+" if content == "integers" else "")
+        for value in categories if content in ("integers", "other") else ():
+            if re.fullmatch(pattern, value) if isinstance(value, str) else (content, type(value)) == ("other", int):
+                raise ValueError(
+                    f"categorical column {name!r} has {value!r}, so it may be a partition key that has lost its "
+                    "exported type; cast it to that type, or use `lantern import`"
+                )
+
     def convert_record(self, record: dict[str, Any]) -> dict[str, Any]:
         if self._overflow_column in record:
             raise ValueError(

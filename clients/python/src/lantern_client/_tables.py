@@ -56,6 +56,8 @@ def _iterate_data_frame(
     converter = RecordConverter(types, frame.attrs.get(EXPORT_METADATA_KEY), default_keys, is_from_pandas=True)
     for name, (_, column) in zip(names, frame.items(), strict=True):
         converter.check_column(name, _iterate_present_cells(column))
+        if isinstance(column.dtype, pandas.CategoricalDtype) or hasattr(types[name], "index_type"):
+            converter.check_categories(name, _iterate_present_cells(column))
         if name in converter.large_integer_columns:
             converter.count_large_integers(name, _iterate_present_cells(column))
     if error := converter.find_rounding_error():
@@ -109,6 +111,9 @@ def _iterate_arrow_stream(
     if is_table and (error := _find_rounding_error(stream, converter)):
         raise error
     for batch in reader if is_table else _iterate_checked_batches(pyarrow, reader, converter):
+        for name in names:
+            if isinstance(batch[name], pyarrow.DictionaryArray):
+                converter.check_categories(name, (value.as_py() for value in batch[name].dictionary))
         for offset in range(0, len(batch), SLICE_ROW_COUNT):
             rows = batch.slice(offset, SLICE_ROW_COUNT)
             columns = [_read_arrow_column(name, rows[name], name in vector_fields) for name in names]
