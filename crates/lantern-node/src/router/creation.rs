@@ -8,7 +8,7 @@ use lantern_api::{
     ApiError, COPY_PIN_PREFIX, CopyRequest, Epoch, ErrorCode, Outcome, PinRequest, Position,
     PositionResponse, RestoreRequest, Schema, TenantName, TenantOperation,
 };
-use lantern_log::{Manifest, StoredManifest};
+use lantern_log::{Manifest, ManifestState, StoredManifest};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
 use lantern_tenant::{CopySource, RestorePlan, TenantError, has_history};
 
@@ -106,6 +106,10 @@ impl Router {
             Err(error) if error.code == ErrorCode::TenantNotFound && includes_predecessors => {
                 let source = read_source(Position(0)).await?;
                 let source = source.filter(|source| has_history(&source.manifest)).ok_or(error)?;
+                // The source has been created again since, so the next attempt can pin it.
+                if source.manifest.state != ManifestState::Deleted {
+                    return Err(TenantError::NotOwner);
+                }
                 return self.copy_source(source, copy, tombstone).await.map(CreationPlan::Create);
             }
             result => result?,

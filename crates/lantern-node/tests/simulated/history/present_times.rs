@@ -1,6 +1,9 @@
 //! A copy or restore by a time near the present has every commit up to it, or is refused.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicI32, Ordering::Relaxed},
+    time::Duration,
+};
 
 use lantern_api::{TenantGeneration, TenantOperation::*, format_time_ms};
 use lantern_bucket::FaultProfile;
@@ -97,4 +100,34 @@ async fn restore_by_time_has_every_commit_of_its_millisecond() {
     assert_eq!(expected, json!(["first", "last"]));
     let ids = tenant.list_ids(json!({})).await;
     assert_eq!(ids, expected, "a restore omits a commit of its millisecond");
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_by_a_past_time_succeeds_during_an_undelete() {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    tenant.upsert_row("row", "text").await;
+    // Each copy seals a time before that of the next one.
+    assert_eq!(tenant.list_copied_ids(true, json!({})).await, json!(["row"]));
+    static REMAINING_READ_COUNT: AtomicI32 = AtomicI32::new(0);
+    for accepted_count in 0..4 {
+        sleep_seconds(1).await;
+        let time = tenant.format_present_time();
+        sleep_seconds(1).await;
+        tenant.call_operation(Delete, json!({})).await;
+        sleep_seconds(1).await;
+        // With one of these counts, the copy's pin fails and its next read waits for the undelete.
+        REMAINING_READ_COUNT.store(accepted_count, Relaxed);
+        let store = &tenant.cluster.store;
+        store.set_profile(FaultProfile::default());
+        store.set_read_filter(|key| {
+            key != "tenants/tenant/manifest" || REMAINING_READ_COUNT.fetch_sub(1, Relaxed) > 0
+        });
+        let undelete = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            store.set_read_filter(|_| true);
+            tenant.call_operation(Restore, json!({"request_id": accepted_count.to_string()})).await
+        };
+        let (ids, _) = tokio::join!(tenant.list_copied_ids(true, json!({"time": time})), undelete);
+        assert_eq!(ids, json!(["row"]), "accepted_count: {accepted_count}");
+    }
 }
