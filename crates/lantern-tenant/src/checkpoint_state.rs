@@ -73,6 +73,10 @@ pub(crate) struct StateTrailer {
     pub repeatable_pin_calls: Vec<(u64, Position)>,
     /// Each [`Predecessor::later_incarnation`] by the index of its predecessor. Empty in memory.
     pub later_incarnations: BTreeMap<usize, Epoch>,
+    /// No checkpoint after this position has a run that the last `compact` replaced.
+    pub compaction_position: Option<Position>,
+    /// Whether a restore may have brought such a run back, which no compaction has rewritten yet.
+    pub needs_compaction: bool,
     /// See [`CheckpointState::get_inherited_deadline_ms`].
     #[serde(skip)]
     pub inherited_deadline_ms: Option<u64>,
@@ -81,7 +85,7 @@ pub(crate) struct StateTrailer {
 impl StateTrailer {
     fn decode(bytes: &[u8]) -> postcard::Result<Option<Self>> {
         // A zero byte stands for a missing trailer, or for each of its missing last fields.
-        let bytes = [bytes, &[0; 16]].concat();
+        let bytes = [bytes, &[0; 32]].concat();
         let mut trailer = match postcard::take_from_bytes(&bytes)? {
             (Some(trailer), _) => Some(trailer),
             (None, rest) => {

@@ -65,6 +65,9 @@ struct Progress {
     inherited_deadline_ms: Option<u64>,
     finished_purge_position: Position,
     sealed_time_ms: Option<u64>,
+    /// See [`StateTrailer`]. The next manifest stores both.
+    compaction_position: Option<Position>,
+    needs_compaction: bool,
     ended_pin_hashes: PinRecords<u64>,
     pin_calls: PinCalls,
     /// Whether this epoch has had a history, whose objects only the orphan collection deletes.
@@ -126,6 +129,8 @@ impl Checkpointer {
             inherited_deadline_ms: trailer.inherited_deadline_ms,
             finished_purge_position,
             sealed_time_ms: trailer.sealed_time_ms,
+            compaction_position: trailer.compaction_position,
+            needs_compaction: trailer.needs_compaction,
             ended_pin_hashes: PinRecords::new(trailer.ended_pin_hashes, trailer.ended_pin_times),
             pin_calls: PinCalls {
                 unrepeatable: PinRecords::new(trailer.pin_calls, trailer.pin_call_times),
@@ -408,6 +413,8 @@ impl Checkpointer {
             self.head.lock_state().get_field_changes().truncate_after(checkpoint.get_position());
         let finished_purge_position = Some(self.progress.lock().finished_purge_position);
         let sealed_time_ms = self.progress.lock().sealed_time_ms;
+        let compaction_position = self.progress.lock().compaction_position;
+        let needs_compaction = self.needs_compaction();
         Ok(CheckpointState {
             snapshot,
             history,
@@ -423,6 +430,8 @@ impl Checkpointer {
                 field_changes: Some(field_changes),
                 finished_purge_position,
                 sealed_time_ms,
+                compaction_position,
+                needs_compaction,
                 ..Default::default()
             }),
             last_write_position: checkpoint.get_view().last_write_position,

@@ -39,6 +39,8 @@ use crate::{
 };
 
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// Keeps the compaction after a restore out of a takeover, and lets successive restores share it.
+const PENDING_COMPACTION_DELAY: Duration = Duration::from_secs(30);
 
 pub(crate) struct Maintenance {
     scope: Arc<TenantScope>,
@@ -49,6 +51,7 @@ pub(crate) struct Maintenance {
     checkpoint_job: Job,
     word_section_job: Job,
     apply_job: Job,
+    compaction_job: Job,
     /// Those of the last checkpoint that [`Self::publish_checkpoint`] has written.
     covered_key_lookups: Mutex<KeyLookups>,
     /// Shared by each background merge; exclusive for whoever needs that none is running. It is
@@ -72,6 +75,7 @@ impl Maintenance {
         Arc::new(Self {
             checkpoint_job: Job::new("Checkpoint", &scope),
             apply_job: Job::new("Apply", &scope),
+            compaction_job: Job::new("Compaction", &scope),
             covered_key_lookups: Mutex::default(),
             word_section_job: Job::new("Indexing", &scope),
             scope,
@@ -262,10 +266,37 @@ impl Maintenance {
         Ok(*position)
     }
 
+    /// Repeats the compaction that a restore has undone, if any. Only corruption ends its retries.
+    pub fn start_pending_compaction(self: &Arc<Self>) {
+        if self.checkpointer.needs_compaction() {
+            self.compaction_job.start_if_idle(self, Self::run_pending_compaction);
+        }
+    }
+
+    pub fn has_pending_compaction(&self) -> bool {
+        self.compaction_job.is_running()
+    }
+
+    async fn run_pending_compaction(self: Arc<Self>) -> Result<()> {
+        loop {
+            tokio::time::sleep(PENDING_COMPACTION_DELAY).await;
+            if !self.checkpointer.needs_compaction() {
+                return Ok(());
+            }
+            match verify_corruption(&self.log, self.compact().await).await {
+                Err(error @ TenantError::Api(_)) if error.get_unreadable_data_error().is_none() => {
+                    self.scope.report_failure("Compaction", &error);
+                }
+                result => return result.map(drop),
+            }
+        }
+    }
+
     async fn rewrite_runs(self: &Arc<Self>) -> Result<Position> {
         let gate_guard = self.merge_gate.write().await;
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
         self.checkpointer.flush_memtable(&mut checkpoint).await?;
+        self.checkpointer.record_compaction(checkpoint.get_position(), false);
         // Publishing resolves edge deletions, which makes the statistics exact.
         self.publish_checkpoint(&mut checkpoint).await?;
         let view = checkpoint.get_view().clone();
@@ -288,9 +319,12 @@ impl Maintenance {
             drop(checkpoint);
             self.merge_runs(view, part_ids).await?;
             let mut checkpoint = self.checkpointer.lock_checkpoint().await;
+            self.checkpointer.record_compaction(checkpoint.get_position(), true);
             if !checkpoint.is_published() {
                 self.publish_checkpoint(&mut checkpoint).await?;
             }
+        } else {
+            self.checkpointer.record_compaction(position, true);
         }
         self.checkpointer.start_orphan_collection();
         Ok(position)

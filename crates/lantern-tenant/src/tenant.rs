@@ -97,6 +97,7 @@ impl Tenant {
         engine.sequencer.start_quota_copy_repair();
         let engine = Arc::new(engine);
         engine.start_copy_cleaning();
+        engine.maintenance.start_pending_compaction();
         Ok(Self { engine, _cancellation_guard: Arc::new(guard) })
     }
 
@@ -480,6 +481,7 @@ impl Tenant {
                 || has_pins
                 || !engine.reads.search_pages.views.is_empty()
                 || engine.checkpointer.is_collecting_orphans()
+                || engine.maintenance.has_pending_compaction()
                 || engine.sequencer.is_indexing(),
             has_pins,
             has_cursors,

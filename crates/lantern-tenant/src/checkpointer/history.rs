@@ -49,6 +49,18 @@ impl Checkpointer {
         self.progress.lock().sealed_time_ms = Some(time_ms);
     }
 
+    /// Returns whether a restore may have undone a compaction.
+    pub fn needs_compaction(&self) -> bool {
+        self.progress.lock().needs_compaction
+    }
+
+    /// Records that the checkpoints up to `position` may have the inputs of a compaction.
+    pub fn record_compaction(&self, position: Position, is_finished: bool) {
+        let mut progress = self.progress.lock();
+        progress.compaction_position = Some(position);
+        progress.needs_compaction &= !is_finished;
+    }
+
     /// Returns [`CheckpointState::get_inherited_deadline_ms`] of the last manifest.
     pub fn get_inherited_deadline_ms(&self) -> Option<u64> {
         self.progress.lock().inherited_deadline_ms
@@ -227,7 +239,11 @@ impl Checkpointer {
     ) -> Result<(), RunError> {
         let needs_cleaning =
             state.pins.iter().any(|pin| pin.1.contains_key(&Some(CLEANING_PIN_ID.into())));
-        if needs_cleaning || self.is_collecting_orphans() || self.is_history_shortened(state) {
+        if needs_cleaning
+            || self.needs_compaction()
+            || self.is_collecting_orphans()
+            || self.is_history_shortened(state)
+        {
             return store_reminder(&self.scope, self.scope.get_store_time_ms()).await;
         }
         if let Some(time_ms) = self.find_predecessor_due_time_ms() {

@@ -62,7 +62,7 @@ pub struct PreparedRestore {
 
 /// What names the objects of the state to restore. None is collected while the manifest has it.
 pub(super) enum RestoreBase {
-    Root(ValueLocation),
+    Root(Position, ValueLocation),
     /// The encoded snapshot of a pin or of the checkpoint.
     Snapshot(Bytes),
 }
@@ -90,7 +90,7 @@ impl PreparedRestore {
         timeline.check_position(position).await?;
         let (root, source) =
             futures::try_join!(timeline.find_root(position), timeline.load_view(position))?;
-        Ok(Self { request, source, base: RestoreBase::Root(root.value) })
+        Ok(Self { request, source, base: RestoreBase::Root(root.position, root.value) })
     }
 
     /// Returns the state that follows `state` and its `tail`, which end at `last_position`.
@@ -120,7 +120,7 @@ impl PreparedRestore {
         }
         let (source_position, position) = (self.source.get_position(), last_position.next());
         let has_base = match &self.base {
-            RestoreBase::Root(value) => {
+            RestoreBase::Root(_, value) => {
                 let history = state.history.clone().ok_or_else(report_missing_history)?;
                 Timeline::new(scope, history).find_root(source_position).await?.value == *value
             }
@@ -133,6 +133,16 @@ impl PreparedRestore {
             return Err(ApiError::new(ErrorCode::Unavailable, message).into());
         }
 
+        let base_position = match &self.base {
+            RestoreBase::Root(position, _) => Some(*position),
+            RestoreBase::Snapshot(snapshot) => {
+                (state.snapshot != snapshot).then_some(source_position)
+            }
+        };
+        if let Some(trailer) = &mut state.trailer {
+            trailer.needs_compaction |=
+                base_position.is_some() && base_position <= trailer.compaction_position;
+        }
         state.add_final_root(scope).await?;
         let schema = view
             .snapshot

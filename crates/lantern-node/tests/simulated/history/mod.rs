@@ -24,6 +24,7 @@ mod present_times;
 mod purged_pins;
 mod refused_deletions;
 mod replay;
+mod restored_runs;
 mod restores;
 mod reused_names;
 mod schema_races;

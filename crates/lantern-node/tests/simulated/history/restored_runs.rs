@@ -1,0 +1,56 @@
+//! A restore can bring back runs that a `compact` has replaced.
+
+use lantern_api::TenantOperation::*;
+use serde_json::json;
+
+use super::{
+    TestTenant,
+    reused_names::{ERASURE_SECONDS, OLD_ID},
+};
+use crate::harness::sleep_seconds;
+
+const RETENTION_SECONDS: u64 = 4000;
+
+/// Deletes a row, compacts, and undoes a later commit after `delay_seconds`. Returns whether the row
+/// is erased by the deadline of the compaction.
+async fn is_row_erased_after_restore(delay_seconds: u64, is_undelete: bool) -> bool {
+    let tenant = TestTenant::start(RETENTION_SECONDS).await;
+    // One dead row of these starts no merge.
+    let ids = (0..2000).map(|index| format!("row-{index}")).chain([OLD_ID.to_owned()]);
+    let upserts = Vec::from_iter(ids.map(|id| json!({"op": "upsert", "id": id, "fields": {}})));
+    let commit = json!({"request_id": "load", "operations": upserts});
+    let position = tenant.call_operation(Commit, commit).await["position"].as_u64().unwrap();
+    // The restore adds a root with the run of that row.
+    tenant.restore_position(position).await;
+    let commit = json!({"request_id": "delete", "operations": [{"op": "delete", "id": OLD_ID}]});
+    tenant.call_operation(Commit, commit).await;
+    tenant.call_operation(Compact, json!({})).await;
+    let position = tenant.upsert_row("a", "text").await;
+    let expected = tenant.list_ids(json!({})).await;
+    tenant.upsert_row("b", "text").await;
+    sleep_seconds(delay_seconds).await;
+    tenant.crash_node().await;
+    if is_undelete {
+        tenant.call_operation(Delete, json!({})).await;
+    }
+    tenant.restore_position(position).await;
+    tenant.crash_node().await;
+    sleep_seconds(RETENTION_SECONDS * 5 / 4 + ERASURE_SECONDS - delay_seconds).await;
+    let is_erased = !tenant.is_stored(OLD_ID);
+    assert_eq!(tenant.list_ids(json!({})).await, expected);
+    tenant.cluster.kill_node(0);
+    is_erased
+}
+
+#[tokio::test(start_paused = true)]
+async fn compacted_row_is_erased_after_a_restore_to_a_later_position() {
+    assert!(is_row_erased_after_restore(0, false).await);
+    assert!(is_row_erased_after_restore(0, true).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the root of a restore keeps replaced runs")]
+async fn late_restore_does_not_delay_the_erasure_of_a_compacted_row() {
+    let is_erased = is_row_erased_after_restore(3000, false).await;
+    assert!(is_erased, "known issue: the root of a restore keeps replaced runs");
+}
