@@ -9,7 +9,7 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import type { EventEmitter } from "node:events";
 import { Interface } from "node:readline";
 
-/** In the code that produces a guarded source's next record, the function that rejects that record. */
+/** In the code that produces a guarded source's next record, the function that fails that source. */
 const recordContext = new AsyncLocalStorage<(error: Error) => void>();
 /** `recordContext` slows all promises down, so it is unused until some interface has discarded a line. */
 let hasDiscardedLine = false;
@@ -48,17 +48,21 @@ function guardSource<T>(source: AsyncIterable<T>): AsyncIterable<T> {
   const iterator = (async function* () {
     yield* source;
   })();
-  const readRecord = (): Promise<IteratorResult<T>> => {
-    if (!hasDiscardedLine) return iterator.next();
-    return new Promise((resolve, reject) => {
-      const rejectRecord = (error: Error): void => {
-        reject(error);
-        // The iteration of a closed interface never ends, so this is not awaited.
-        iterator.return().catch(() => undefined);
-      };
-      recordContext.run(rejectRecord, () => iterator.next()).then(resolve, reject);
-    });
+  let failure: Error | undefined;
+  let rejectRecord: ((error: Error) => void) | undefined;
+  // A stream reads ahead, so this can run in the context of a record that has already been returned.
+  const failSource = (error: Error): void => {
+    failure = error;
+    rejectRecord?.(error);
+    // The iteration of a closed interface never ends, so this is not awaited.
+    iterator.return().catch(() => undefined);
   };
+  const readRecord = (): Promise<IteratorResult<T>> =>
+    new Promise((resolve, reject) => {
+      if (failure) throw failure;
+      rejectRecord = reject;
+      (hasDiscardedLine ? recordContext.run(failSource, () => iterator.next()) : iterator.next()).then(resolve, reject);
+    });
   return { [Symbol.asyncIterator]: () => ({ next: readRecord, return: () => iterator.return() }) };
 }
 

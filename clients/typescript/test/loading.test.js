@@ -186,6 +186,32 @@ test("discarded lines fail only the load that reads their interface, even if tha
   assert.equal(closedLines.emit, emit);
 });
 
+test("discarded lines fail a load whose stream of edges reads ahead", async () => {
+  const tenant = await createTenant();
+  const lines = createInterface({ input: Readable.from(["b\nc\n"]) });
+  async function* generateEdges() {
+    yield* parseEdges(createRows(100, String));
+    yield* parseEdges(lines);
+  }
+  await assert.rejects(tenant.load([], { edges: Readable.from(generateEdges()).filter(Boolean) }), /has discarded lines/);
+});
+
+test("known issue: a load misses the discarded lines behind a piped web stream", async () => {
+  const tenant = await createTenant();
+  const input = new Readable({ read() {} });
+  const lines = createInterface({ input });
+  async function* generateEdges() {
+    yield* parseEdges(createRows(100, String));
+    setImmediate(() => input.push(null));
+    yield* parseEdges(lines);
+  }
+  input.push("b\nc\n");
+  const edges = ReadableStream.from(generateEdges()).pipeThrough(new TransformStream());
+  const result = await tenant.load([], { edges }).catch((error) => error);
+  // A strict expected failure: the inner assertion is the correct behavior.
+  assert.throws(() => assert.ok(result instanceof LoadError || result.edgeCount === 102), assert.AssertionError);
+});
+
 test("a failed load closes its asynchronous source of edges", async () => {
   const edges = Readable.from([{ source: 1.5 }, { source: "a" }]);
   await assert.rejects((await createTenant()).load([], { edges }), /edge at index 0/);
