@@ -9,8 +9,9 @@ Copying them to `_overflow` was rejected, since `load` refuses an export with va
 
 **Test.** `test_rounded_integer_that_pandas_has_cast_back_is_an_error` failed before the fix.
 
-**Exports of `4e462dd`** lack that list, although its manual promises that rounded integers fail. If pandas wrote such a table, every column of integers now counts as listed, so an unedited export still opens.
-An exact column from pandas in which all large integers equal floats needs `--column-type`. `test_rounded_integer_in_an_export_of_an_earlier_release_is_an_error` failed before the fix.
+**Still open.** Exports of `4e462dd` lack that list, although its manual promises that rounded integers fail. An attempt took every column of integers for listed if pandas had written the table. It detected the rounding,
+but a model tester showed that it refused exact nanosecond times of whole seconds, which that release imports. Rounding 2⁶⁰ + 1 gives the same file as an exact 2⁶⁰, so no rule passes both cases, and the attempt was undone.
+`test_rounded_integer_in_an_export_of_an_earlier_release_is_an_error` is an expected failure, and `test_exact_values_in_an_export_of_an_earlier_release_are_accepted` guards the other case.
 
 The rounding of [only some cells](partly-rounded-export.md) and of [partition keys](rounded-partition-keys.md) needed further fixes.
 

@@ -11,5 +11,7 @@ Testing only the first count was rejected, since it would refuse added and repea
 **Tests.** `test_exact_batch_does_not_hide_a_rounded_one` failed before the fix, and the tester's script passes.
 
 **Limit.** Partial rounding is not visible in an export of `4e462dd`, or if removed or added rows offset one of the counts. The file then equals one with deliberate edits.
+Conversely, a model tester of this fix showed that one exact edit can change the counts as rounding does. The fix stays, since a refusal that names the flag is better than changed values.
+`test_added_row_does_not_hide_a_rounded_integer` and `test_large_integer_can_be_replaced_by_one_that_equals_a_float` are expected failures.
 
 **Cost.** An edit that replaces large integers can be refused, and then needs `--column-type`. The check reads the whole column. A reader can have stored rounded rows before its count is exceeded and the load fails.

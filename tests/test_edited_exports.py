@@ -111,28 +111,62 @@ def test_rounded_integer_that_pandas_has_cast_back_is_an_error(export, tenant):
     assert tenant.load(exact_frame[["_id", "hash"]][:2], id_field="_id").row_count == 2
 
 
-@pytest.mark.parametrize("name", ["hash", "digest"])
-def test_rounded_integer_in_an_export_of_an_earlier_release_is_an_error(export, tenant, name):
-    tenant.commit(Transaction().patch("a", {"hash": 2**60 + 1, "size": 2**60}))
+def write_released_export(export):
+    """Writes the export with only the metadata that the release of format 3 had."""
     export.write_file()
     table = pq.read_table(export.path)
     layout = json.loads(table.schema.metadata[b"lantern"])
-    del layout["large_integer_columns"], layout["boolean_columns"]
-    attributes = {"lantern": json.dumps(layout)}
-    table = table.replace_schema_metadata({**attributes, "PANDAS_ATTRS": json.dumps(attributes)})
-    pq.write_table(table, export.path)
-    assert export.import_file() == export.read_tenant()
-    assert tenant.load(table.select(["_id", "size"])[:2], id_field="_id").row_count == 2
-    exact_frame = pd.read_parquet(export.path, dtype_backend="pyarrow")[["_id", "hash"]][:2]
-    frame = pd.read_parquet(export.path).convert_dtypes()[["_id", "hash"]][:2].rename(columns={"hash": name})
+    keys = "header", "id_column", "edge_columns", "overflow_column", "field_columns"
+    attributes = {"lantern": json.dumps({key: layout[key] for key in keys})}
+    pq.write_table(table.replace_schema_metadata({**attributes, "PANDAS_ATTRS": json.dumps(attributes)}), export.path)
+
+
+def test_exact_values_in_an_export_of_an_earlier_release_are_accepted(export, tenant):
+    fields = {"created_ns": 1_790_000_000 * 10**9, "mass": 5.97e24}
+    tenant.commit(Transaction().patch("a", fields))
+    write_released_export(export)
+    frame = pd.read_parquet(export.path, dtype_backend="pyarrow")[["_id", *fields]][:1]
     frame.to_parquet(export.path)
-    with pytest.raises(ValueError, match=f'rounded.*"{name}=number"'):
+    assert export.import_rows() == {"a": fields}
+    assert tenant.load(frame, id_field="_id").row_count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the file equals that of exact values")
+@pytest.mark.parametrize("value", [2**60 + 1, 2**64 - 2**20 + 1])
+def test_rounded_integer_in_an_export_of_an_earlier_release_is_an_error(export, tenant, value):
+    tenant.commit(Transaction().patch("a", {"hash": value}))
+    write_released_export(export)
+    frame = pd.read_parquet(export.path)[["_id", "hash"]][:2]
+    (frame.convert_dtypes() if value < 2**63 else frame).to_parquet(export.path)
+    with pytest.raises(ValueError, match="rounded"):
         export.import_file()
-    for source in (frame, pq.read_table(export.path)):
-        with pytest.raises(LoadError, match="rounded"):
-            tenant.load(source, id_field="_id")
-    exact_frame.to_parquet(export.path)
-    assert export.import_rows()["a"] == {"hash": 2**60 + 1}
+
+
+def replace_hashes(export, tenant, hashes):
+    """Exports the hashes 2**60 + 1 and 2**60 + 3, and rewrites the file with a row for each of `hashes`."""
+    tenant.commit(Transaction().patch("a", {"hash": 2**60 + 1}).patch("b", {"hash": 2**60 + 3}))
+    export.write_file()
+    columns = {"_id": list("abc")[: len(hashes)], "hash": hashes}
+    pq.write_table(pa.table(columns, metadata=pq.read_schema(export.path).metadata), export.path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the added row offsets the count")
+def test_added_row_does_not_hide_a_rounded_integer(export, tenant):
+    replace_hashes(export, tenant, [2**60 + 1, int(float(2**60 + 3)), 2**60 + 5])
+    with pytest.raises(ValueError, match="rounded"):
+        export.import_file()
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="the edit changes the counts as rounding does")
+def test_large_integer_can_be_replaced_by_one_that_equals_a_float(export, tenant):
+    replace_hashes(export, tenant, [2**60 + 1, 2**61])
+    assert export.import_rows()["b"] == {"hash": 2**61}
+
+
+def test_skipped_partition_key_is_not_stored_as_null(export):
+    table, export.path = pq.read_table(export.path), export.path.with_name("partitions")
+    pq.write_to_dataset(table, export.path, partition_cols=["year"])
+    assert ["year" in fields for fields in export.import_rows("--column-type=year=skip").values()] == [False] * 3
 
 
 def test_large_integers_are_checked_across_the_parts_of_a_table(export, tenant):

@@ -134,9 +134,9 @@ fn plan_columns(
         overflow_column: find_unused_name(OVERFLOW_COLUMN),
         field_columns: BTreeMap::new(),
         boolean_columns: BTreeSet::new(),
-        large_integer_columns: Some(large_integer_counts.keys().cloned().collect()),
+        large_integer_columns: large_integer_counts.keys().cloned().collect(),
         large_integer_counts,
-        rounded_columns: Some(rounded_columns),
+        rounded_columns,
         header,
     };
     let fields = (std::iter::once(&layout.id_column)

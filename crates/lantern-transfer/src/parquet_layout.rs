@@ -41,13 +41,15 @@ pub(crate) struct ExportLayout {
     pub(crate) boolean_columns: BTreeSet<String>,
     /// Those of `field_columns` that have an integer which no float equals. Earlier releases did not
     /// record them.
-    pub(crate) large_integer_columns: Option<BTreeSet<String>>,
+    #[serde(default)]
+    pub(crate) large_integer_columns: BTreeSet<String>,
     /// The counts of each of `large_integer_columns`.
     #[serde(default)]
     pub(crate) large_integer_counts: BTreeMap<String, LargeIntegerCounts>,
     /// The columns of floats in which the export has rounded an integer. Earlier releases did not
     /// record them.
-    pub(crate) rounded_columns: Option<BTreeSet<String>>,
+    #[serde(default)]
+    pub(crate) rounded_columns: BTreeSet<String>,
 }
 
 /// The part of a column's type that a data frame loses: pandas writes JSON as plain strings, and
@@ -89,12 +91,6 @@ impl ExportLayout {
         if layout.field_columns.is_empty() {
             layout.record_field_columns(schema.fields());
         }
-        // Without that record, pandas may have rounded any column of integers.
-        if layout.large_integer_columns.is_none() && schema.metadata().contains_key("pandas") {
-            let columns = (layout.field_columns.iter())
-                .filter(|(_, content)| matches!(content, ColumnContent::Integers));
-            layout.large_integer_columns = Some(columns.map(|(name, _)| name.clone()).collect());
-        }
         Ok(Some(layout))
     }
 
@@ -107,12 +103,9 @@ impl ExportLayout {
             .filter(|column| *column.data_type() == DataType::Boolean)
             .map(|column| column.name().clone())
             .collect();
-        if let Some(names) = &mut self.large_integer_columns {
-            names.retain(|name| {
-                matches!(self.field_columns.get(name), Some(ColumnContent::Integers))
-            });
-            self.large_integer_counts.retain(|name, _| names.contains(name));
-        }
+        self.large_integer_columns
+            .retain(|name| matches!(self.field_columns.get(name), Some(ColumnContent::Integers)));
+        self.large_integer_counts.retain(|name, _| self.large_integer_columns.contains(name));
     }
 
     /// Describes the column `name` of `table`, if it is one of `large_integer_columns` or may be a renamed one.
@@ -121,7 +114,7 @@ impl ExportLayout {
         name: &str,
         table: &arrow_schema::Schema,
     ) -> Option<ExportedColumn> {
-        let mut old_names = self.large_integer_columns.iter().flatten().filter(|old_name| {
+        let mut old_names = self.large_integer_columns.iter().filter(|old_name| {
             *old_name == name
                 || !(self.field_columns.contains_key(name)
                     || table.column_with_name(old_name).is_some())
@@ -240,10 +233,7 @@ impl ExportLayout {
                 restore_integers(column.name(), value)
             }
             (Some(ColumnContent::Other), _, value)
-                if self
-                    .rounded_columns
-                    .as_ref()
-                    .is_none_or(|names| names.contains(column.name()))
+                if self.rounded_columns.contains(column.name())
                     && has_imprecise_float(&value)
                     && table.column_with_name(&self.overflow_column).is_none() =>
             {

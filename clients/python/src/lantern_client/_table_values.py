@@ -18,11 +18,7 @@ class RecordConverter:
     """Converts the records of one table. `types` has the Arrow type of each column, or `None`."""
 
     def __init__(
-        self,
-        types: Mapping[str, Any],
-        layout_text: str | bytes | None,
-        default_keys: Collection[str],
-        is_from_pandas: bool,
+        self, types: Mapping[str, Any], layout_text: str | bytes | None, default_keys: Collection[str]
     ) -> None:
         """`default_keys` are the key columns that the caller has not named."""
         layout = json.loads(layout_text or "{}")
@@ -36,16 +32,14 @@ class RecordConverter:
         # A column that the export did not write may be one of its missing columns under a new name.
         self._new_columns = types.keys() - self._exported_contents.keys() - key_columns
         self._missing_contents = {value for name, value in self._exported_contents.items() if name not in types}
-        # The columns of floats in which the export may have rounded an integer, under their present names.
-        other_columns = [name for name in types if self._exported_contents.get(name) == "other"]
-        self._rounded_columns = set(layout.get("rounded_columns", other_columns))
+        # The columns of floats in which the export has rounded an integer, under their present names.
+        self._rounded_columns = set(layout.get("rounded_columns", ()))
         if self._rounded_columns - types.keys():
             self._rounded_columns |= self._new_columns
         if self._overflow_column in types:
             self._rounded_columns.clear()
         # The columns that may have had an integer which no float equals. Earlier releases did not record them.
-        integer_columns = [name for name, content in self._exported_contents.items() if content == "integers"]
-        self.large_integer_columns = set(layout.get("large_integer_columns", integer_columns if is_from_pandas else ()))
+        self.large_integer_columns = set(layout.get("large_integer_columns", ()))
         # By column, how many integers from 2**53 on are `representable` and `unrepresentable` as floats.
         self._exported_counts: dict[str, Mapping[str, int]] = layout.get("large_integer_counts", {})
         self._counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
@@ -84,7 +78,7 @@ class RecordConverter:
                 return ValueError(
                     f"column {name!r} may hold rounded integers, in any row: {counts['representable']} of "
                     f"{counts.total()} beyond 2**53 equal a float; read the export with "
-                    'dtype_backend="pyarrow", or use `lantern import`'
+                    'dtype_backend="pyarrow", or use `lantern import` with --column-type if they are exact'
                 )
         return None
 

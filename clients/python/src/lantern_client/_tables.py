@@ -53,7 +53,7 @@ def _iterate_data_frame(
         frame = frame.reset_index(index_names)
     names = _check_column_names([str(name) for name in frame.columns])
     types = {name: getattr(dtype, "pyarrow_dtype", None) for name, dtype in zip(names, frame.dtypes, strict=True)}
-    converter = RecordConverter(types, frame.attrs.get(EXPORT_METADATA_KEY), default_keys, is_from_pandas=True)
+    converter = RecordConverter(types, frame.attrs.get(EXPORT_METADATA_KEY), default_keys)
     for name, (_, column) in zip(names, frame.items(), strict=True):
         converter.check_column(name, _iterate_present_cells(column))
         if isinstance(column.dtype, pandas.CategoricalDtype) or hasattr(types[name], "index_type"):
@@ -106,7 +106,7 @@ def _iterate_arrow_stream(
     attributes = json.loads(metadata.get(b"PANDAS_ATTRS", "{}"))
     layout_text = metadata.get(EXPORT_METADATA_KEY.encode()) or attributes.get(EXPORT_METADATA_KEY)
     types = dict(zip(names, reader.schema.types, strict=True))
-    converter = RecordConverter(types, layout_text, default_keys, is_from_pandas=b"pandas" in metadata)
+    converter = RecordConverter(types, layout_text, default_keys)
     is_table = isinstance(stream, pyarrow.Table)
     if is_table and (error := _find_rounding_error(stream, converter)):
         raise error

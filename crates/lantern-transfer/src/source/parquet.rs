@@ -283,6 +283,9 @@ pub(super) fn read_chunks(
             converter.partition_cells.extend(integer.map(|integer| (name.clone(), integer)));
         }
     }
+    converter
+        .null_partition_keys
+        .retain(|key| converter.column_types.get(key) != Some(&ColumnType::Skip));
     let converter = Arc::new(converter);
     let columns = metadata.parquet_schema().root_schema().get_fields();
     let column_indexes = (metadata.schema().fields().iter().enumerate())
