@@ -9,3 +9,6 @@
 **Cost.** The fixed limit on background reads in flight now applies to them. The effect on a fast link was not measured.
 
 **Test.** `restore_succeeds_over_a_link_on_which_concurrent_downloads_would_time_out` failed before the fix.
+
+**Still open.** A model tester of the operator's tools showed that `restore` and `verify` of objects of 16 MiB time out at 10 and 16 Mbit/s. By reading, further GETs start beside an overdue one, and the timeout ignores progress.
+No fix was built, for lack of time; reading such an object in small ranges is left to try. `restore_of_full_size_objects_succeeds_over_a_link_of_10_megabits` is an expected failure.
