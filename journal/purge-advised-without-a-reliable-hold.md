@@ -25,3 +25,6 @@ the backup and a later `backup`: 16 lost the tenant before the fix, and none aft
 
 **Changed tests.** `copy_of_an_ended_hold_can_be_held_again` and `copy_is_held_in_a_backup_without_an_id` now require the other advice, and the same restored rows. So does a copy of the tester's script for the first.
 `manifest_that_shares_objects_with_a_generation_has_snapshot_version_3` runs at write version 2, where a backup without generations still has version 2.
+
+**A model tester of this fix** found two faults. Step 1 with `--at` raised nothing, on the wrong assumption that `4e462dd` raises the manifests beside its generations: `hold_of_a_generation_raises_the_manifest_of_an_earlier_release`.
+And a restored source without a member list counted as upgraded, although `f51facf` can start on it: `backup_of_a_source_without_a_member_list_is_not_raised`.

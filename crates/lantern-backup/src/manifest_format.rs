@@ -54,7 +54,8 @@ impl Database {
     pub(crate) async fn select_manifest_format(&self) -> Result<ManifestFormat> {
         let write_version = self.read_write_version().await?;
         Ok(ManifestFormat {
-            raises_copies: write_version.is_none_or(|version| version >= GENERATIONS_WRITE_VERSION),
+            raises_copies: write_version
+                .is_some_and(|version| version >= GENERATIONS_WRITE_VERSION),
             raises_tombstones: write_version != Some(GENERATIONS_WRITE_VERSION),
         })
     }

@@ -458,12 +458,11 @@ async fn protect_held_copy(
     if !format.raises_copies {
         return Ok(Some(EARLIER_RELEASE_RISK));
     }
-    if reads_generation {
-        return Ok(None);
-    }
     let newest = backup.read_manifests(std::slice::from_ref(&copy.tenant)).await?;
     // Only a run that replaces the copy after this read is certain to see the hold.
-    if find_copy_position(&newest, &copy.tenant).ok() != Some(copy.checkpoint_position) {
+    if !reads_generation
+        && find_copy_position(&newest, &copy.tenant).ok() != Some(copy.checkpoint_position)
+    {
         return Ok(Some("a backup has replaced the copy, and deletes it if it has found no hold"));
     }
     // This writes nothing, and so needs no write access, after a run of this release.

@@ -179,3 +179,22 @@ async fn deletion_of_the_holds_is_advised_only_if_no_other_tenant_has_one() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn hold_of_a_generation_raises_the_manifest_of_an_earlier_release() {
+    let (tenant, backup) = create_generation().await;
+    lower_snapshot_version(&backup);
+    let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
+    tenant.hold_copy(&backup, &create_options(None, Some(time_ms))).await;
+    assert_eq!(read_snapshot_version(&backup), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_of_a_source_without_a_member_list_is_not_raised() {
+    let ((mut tenant, first_backup), backup) = (create_backup(0).await, MemoryBucket::default());
+    tenant.cluster.kill_node(0);
+    tenant.cluster.store = MemoryBucket::default();
+    tenant.restore_backup(&first_backup, &[]).await.unwrap();
+    tenant.write_backup(&backup).await.unwrap();
+    assert_eq!(read_snapshot_version(&backup), 2);
+}
