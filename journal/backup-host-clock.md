@@ -4,10 +4,13 @@
 
 **Cause.** Generations were dated, and they and holds expired, by that host's clock alone.
 
-**Fix.** The tools follow the [nodes' rule](../docs/history.md#wrong-clocks) with the store's `Date`: timestamps take the later clock, and expiry the earlier one. `versions.json` keeps the difference, and a time within it is refused.
+**Fix.** A run compares its clock with the `Date` of both stores. Expiry takes the earliest clock. `versions.json` keeps the range of their times, and a time within it is refused.
 A generation's exact time always selects it. Failing the run was rejected, since a wrong clock would then stop all backups. The object's modification time was rejected, since a copy of the backup changes it.
 
-**Limit.** Generations of earlier builds keep their times.
+The first fix dated the generation by the later clock, and asked only the backup's store. A model tester showed that a fast store then made `4e462dd` select an older generation, and that a host
+which also runs that store went unnoticed. So the record keeps the host's time.
+
+**Limit.** `4e462dd`, its generations, and a backup that has lost `versions.json` rely on the host's clock alone. Once a slow clock is corrected, the generations that its runs replaced expire early by the offset.
 
 **Cost.** One GET for a restore with `--at`. Two GETs and a PUT for a run whose clocks differ.
 

@@ -57,7 +57,7 @@ impl Database {
         self.runtime.get_unix_time().as_millis() as u64
     }
 
-    /// Returns the later time of this host's clock and the store's, for timestamps and deadlines.
+    /// Returns the later time of this host's clock and the store's, from which a deadline counts.
     pub(crate) fn get_max_time_ms(&self) -> u64 {
         self.bucket.get_unix_time().as_millis() as u64
     }

@@ -120,8 +120,17 @@ impl Database {
         self.raise_manifest_formats(&objects, source.select_manifest_format().await?).await?;
         let bytes = postcard::to_extend(&objects.0, Vec::new())?;
         let checksum = twox_hash::XxHash3_64::oneshot(&bytes);
-        let (min_time, max_time) = self.bucket.get_time_range().into_inner();
-        let mut generation = Generation { time_ms: max_time.as_millis() as u64, checksum };
+        let mut generation = Generation { time_ms: self.get_unix_time_ms(), checksum };
+        let (mut earlier_ms, mut later_ms) = (0, 0);
+        for database in [source, self] {
+            let (min_time, max_time) = database.bucket.get_time_range().into_inner();
+            if min_time < max_time {
+                earlier_ms =
+                    earlier_ms.max(generation.time_ms.saturating_sub(min_time.as_millis() as u64));
+                later_ms =
+                    later_ms.max((max_time.as_millis() as u64).saturating_sub(generation.time_ms));
+            }
+        }
         if let Some(min_time_ms) = min_time_ms
             && let Some(time_ms) = self.read_versions().await?.0.find_completion_time(&objects)
             && (min_time_ms..generation.time_ms).contains(&time_ms)
@@ -129,9 +138,10 @@ impl Database {
             generation.time_ms = time_ms;
         }
         self.bucket.create_unique(&generation.format_key(), bytes, PRIORITY).await?;
-        if min_time < max_time {
-            self.write_clock_skew(generation.time_ms, (max_time - min_time).as_millis() as u64)
-                .await?;
+        if (earlier_ms, later_ms) != (0, 0) {
+            let range_ms =
+                generation.time_ms.saturating_sub(earlier_ms)..generation.time_ms + later_ms;
+            self.write_time_range(generation.time_ms, range_ms).await?;
         }
         Ok(generation)
     }
@@ -142,20 +152,21 @@ impl Database {
         record: &BackupRecord,
         time_ms: u64,
     ) -> Result<Generation> {
-        let (generation, (versions, _)) =
-            (record.find_generation(time_ms)?, self.read_versions().await?);
-        let mut successors = record.generations.iter().rev().take_while(|next| *next != generation);
-        if time_ms != generation.time_ms
-            && let Some(next) = successors
-                .find(|next| next.time_ms - time_ms <= versions.get_clock_skew_ms(next.time_ms))
+        let (generations, (versions, _)) = (&record.generations, self.read_versions().await?);
+        if generations.iter().all(|old| old.time_ms != time_ms)
+            && let Some(index) =
+                generations.iter().position(|old| versions.is_time_ambiguous(old.time_ms, time_ms))
         {
+            let alternative = generations[..index].last().map(|previous| {
+                format!(", or --at {} for the one before", format_time_ms(previous.time_ms))
+            });
             bail!(
-                "a run may have ended before or after --at, because its host's clock differed from the store's; pass --at {} for that run, or --at {} for the last one that had certainly ended",
-                format_time_ms(next.time_ms),
-                format_time_ms(generation.time_ms)
+                "a run may have ended before or after --at, because its host's clock differed from a store's; pass --at {} for that run{}",
+                format_time_ms(generations[index].time_ms),
+                alternative.unwrap_or_default()
             );
         }
-        Ok(generation.clone())
+        record.find_generation(time_ms).cloned()
     }
 
     pub(crate) async fn read_generation(&self, generation: &Generation) -> Result<ManifestObjects> {

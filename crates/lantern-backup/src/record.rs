@@ -175,7 +175,7 @@ impl BackupRecord {
         record.checksum = has_checksum.then_some(0);
         record.has_holds = !has_checksum && source.has_holds().await?;
         record.nonce = target.runtime.random_u64();
-        record.start_time_ms = target.get_min_time_ms();
+        record.start_time_ms = target.get_min_time_ms().min(source.get_min_time_ms());
         let retention_ms = match options.retention {
             Some(retention) => retention.as_millis().try_into()?,
             None => record.retention_ms,
@@ -190,7 +190,7 @@ impl BackupRecord {
         }
         let unfiltered_record = record;
         let mut record = unfiltered_record.filter_generations(source, target).await?;
-        let record_time_ms = target.get_max_time_ms();
+        let record_time_ms = target.get_unix_time_ms();
         let mut etag = target.write_record(&record, etag.as_ref()).await?;
         if starts_retention {
             target.complete_versions(record_time_ms).await?;

@@ -3,7 +3,7 @@
 //! One object has the version of each manifest after the last run. An entry that lags or is missing
 //! detects less, but rejects no valid manifest.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,10 +23,10 @@ pub struct ManifestVersions {
     /// When `tenants` last changed.
     time_ms: u64,
     tenants: BTreeMap<TenantName, (u64, Position)>,
-    /// By how much the `time_ms` of a generation may be too late. It is not in the record, since
+    /// When each generation with a disputed `time_ms` may have ended. It is not in the record, since
     /// build `4e462dd` would refuse that.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    clock_skews_ms: BTreeMap<u64, u64>,
+    time_ranges_ms: BTreeMap<u64, Range<u64>>,
 }
 
 impl ManifestVersions {
@@ -39,8 +39,8 @@ impl ManifestVersions {
         self.tenants.contains_key(name)
     }
 
-    pub(crate) fn get_clock_skew_ms(&self, generation_time_ms: u64) -> u64 {
-        self.clock_skews_ms.get(&generation_time_ms).copied().unwrap_or(0)
+    pub(crate) fn is_time_ambiguous(&self, generation_time_ms: u64, time_ms: u64) -> bool {
+        self.time_ranges_ms.get(&generation_time_ms).is_some_and(|range| range.contains(&time_ms))
     }
 
     /// Returns the time since which `objects` have had their positions, if these versions cover them all.
@@ -113,17 +113,17 @@ impl Database {
         .await
     }
 
-    /// Stores the `skew_ms` of a new generation, and removes those of the expired ones.
-    pub(crate) async fn write_clock_skew(
+    /// Stores the `range_ms` of a new generation, and removes those of the expired ones.
+    pub(crate) async fn write_time_range(
         &self,
         generation_time_ms: u64,
-        skew_ms: u64,
+        range_ms: Range<u64>,
     ) -> Result<()> {
         let generations = self.read_record().await?.0.generations;
         self.edit_versions(|stored| {
-            let skews_ms = &mut stored.clock_skews_ms;
-            skews_ms.retain(|time_ms, _| generations.iter().any(|old| old.time_ms == *time_ms));
-            skews_ms.insert(generation_time_ms, skew_ms);
+            let ranges_ms = &mut stored.time_ranges_ms;
+            ranges_ms.retain(|time_ms, _| generations.iter().any(|old| old.time_ms == *time_ms));
+            ranges_ms.insert(generation_time_ms, range_ms.clone());
         })
         .await
     }

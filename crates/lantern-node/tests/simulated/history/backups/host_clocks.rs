@@ -13,15 +13,22 @@ use super::{TestTenant, generations::create_generation};
 use crate::harness::sleep_seconds;
 
 impl TestTenant {
-    /// Returns the correct time, 10 s after the run.
-    async fn write_backup_with_clock_offset(&self, backup: &MemoryBucket, offset_ms: i64) -> u64 {
+    /// Returns the correct time, 10 s after the run. With `shares_clock`, the backup's store has the offset too.
+    async fn write_backup_with_clock_offset(
+        &self,
+        backup: &MemoryBucket,
+        offset_ms: i64,
+        shares_clock: bool,
+    ) -> u64 {
         let get_time_ms = || self.cluster.runtime.get_unix_time().as_millis() as u64;
         let process = SimulatedProcess::new(self.cluster.runtime.random_u64());
         process
             .set_unix_time(Duration::from_millis(get_time_ms().saturating_add_signed(offset_ms)));
         let runtime = &process.get_runtime();
-        let [source, target] = &[&self.cluster.store, backup].map(|store| {
-            let store = store.clone().with_clock(&self.cluster.runtime, runtime);
+        let backup_runtime = if shares_clock { runtime } else { &self.cluster.runtime };
+        let stores = [(&self.cluster.store, &self.cluster.runtime), (backup, backup_runtime)];
+        let [source, target] = &stores.map(|(store, store_runtime)| {
+            let store = store.clone().with_clock(store_runtime, runtime);
             Database::new(store.open_bucket(runtime), runtime)
         });
         back_up_database(source, target, &Default::default(), &ProgressBar::hidden())
@@ -34,12 +41,18 @@ impl TestTenant {
 
 #[tokio::test(start_paused = true)]
 async fn time_selects_the_right_generation_or_is_refused_after_a_run_with_a_wrong_clock() {
-    for offset_ms in [-800_000, 800_000] {
+    for (offset_ms, shares_clock) in [(-800_000, false), (800_000, false), (-800_000, true)] {
         let (tenant, backup) = create_generation().await;
         let earlier_time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64 + 10_000;
         sleep_seconds(20).await;
         tenant.upsert_row("b", "x").await;
-        let later_time_ms = tenant.write_backup_with_clock_offset(&backup, offset_ms).await;
+        let later_time_ms =
+            tenant.write_backup_with_clock_offset(&backup, offset_ms, shares_clock).await;
+        // Build `4e462dd` reads only the record, so no store's clock may date it.
+        let generations =
+            lantern_backup::decode_generations(&backup.inspect_object("backup.json").unwrap())
+                .unwrap();
+        assert!(generations[1].time_ms < later_time_ms.saturating_add_signed(offset_ms));
         let time_ms = if offset_ms < 0 { earlier_time_ms } else { later_time_ms };
         let message = tenant.restore_generation(&backup, time_ms).await.unwrap_err();
         let choices = message.rsplit("--at ").map(|text| text.split(' ').next().unwrap());
@@ -56,7 +69,7 @@ async fn run_with_a_fast_clock_expires_no_generation_early() {
     let key = backup.inspect_keys("generations/").remove(0);
     sleep_seconds(10).await;
     for offset_ms in [0, 800_000] {
-        tenant.write_backup_with_clock_offset(&backup, offset_ms).await;
+        tenant.write_backup_with_clock_offset(&backup, offset_ms, false).await;
     }
     assert!(backup.inspect_object(&key).is_some());
 }
