@@ -17,7 +17,9 @@ use super::{
     Sequencer,
     append_gate::ExclusiveGuard,
     load_fence::BarrierCheck,
-    load_writes::{SupersededKeys, has_superseded_key, list_superseded_edge_ends},
+    load_writes::{
+        SupersededKeys, has_superseded_key, list_excluded_ids, list_superseded_edge_ends,
+    },
 };
 use crate::{error::Result, evaluation::has_filter};
 
@@ -66,8 +68,14 @@ impl Sequencer {
         let ids = list_superseded_edge_ends(request, &superseded_keys);
         let edges = read_edges(&view.snapshot, &ids).await?;
         let edge_operations = edges.as_ref().map(|(operations, _)| &operations[..]);
-        let edge_keys =
-            self.load_fence.lock().check_edges(ticket, request, edge_operations, runtime.now());
+        let excluded_ids = list_excluded_ids(request, &superseded_keys);
+        let edge_keys = self.load_fence.lock().check_edges(
+            ticket,
+            request,
+            edge_operations,
+            &excluded_ids,
+            runtime.now(),
+        );
         let edge_keys = edge_keys.inspect_err(refund_commit)?;
 
         let (operations, fields) = edges.unwrap_or_default();

@@ -11,7 +11,11 @@
 //! A deletion by filter cannot name the rows that are absent, so it first commits a barrier with its
 //! filter. That refuses even a starved commit, unless the filter matches none of its rows.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use lantern_api::{
     ApiError, CommitRequest, Epoch, ErrorCode, Operation, Outcome, Position, abbreviate_text,
@@ -21,7 +25,9 @@ use lantern_run::TenantSchema;
 use parking_lot::Mutex;
 
 use super::{
-    load_writes::{Barrier, LoadWrites, SupersededKeys, can_omit_keys, find_barrier_filter},
+    load_writes::{
+        Barrier, LoadWrites, SupersededKeys, can_omit_keys, find_barrier_filter, has_superseded_key,
+    },
     renewed_tickets::{RenewedTickets, Ticket},
 };
 
@@ -160,17 +166,31 @@ impl LoadFence {
     }
 
     /// Returns the keys of the `edges` that later loads have written since the admitted `ticket`.
-    /// Refuses `request` if those are unknown, or if `edges` is `None`.
+    /// Refuses `request` if those are unknown, or if `edges` is `None`. It also does if another edge ends at one
+    /// of `excluded_ids`: whether the replaced row matched the deletion's filter is unknown.
     pub fn check_edges(
         &mut self,
         ticket: &str,
         request: &CommitRequest,
         edges: Option<&[Operation]>,
+        excluded_ids: &BTreeSet<&str>,
         now: Duration,
     ) -> Result<SupersededKeys, ApiError> {
         let parsed_ticket = Ticket::parse_text(ticket).unwrap_or_default();
-        (edges.ok_or(self.last_used_number.max(parsed_ticket.number)))
-            .and_then(|edges| self.find_superseded_keys(parsed_ticket, edges))
+        let valid_number = self.last_used_number.max(parsed_ticket.number);
+        let has_excluded_end = |operation: &&Operation| {
+            matches!(operation, Operation::UpsertEdge(edge)
+                if excluded_ids.contains(&*edge.source) || excluded_ids.contains(&*edge.target))
+        };
+        (edges.ok_or(valid_number))
+            .and_then(|edges| {
+                let keys = self.find_superseded_keys(parsed_ticket, edges)?;
+                let is_decided = edges
+                    .iter()
+                    .filter(has_excluded_end)
+                    .all(|edge| has_superseded_key(edge, &keys));
+                is_decided.then_some(keys).ok_or(valid_number)
+            })
             .map_err(|number| {
                 self.refuse_commit(ticket, request, Epoch(parsed_ticket.epoch), number, now)
             })

@@ -194,16 +194,34 @@ pub(super) fn omit_keys(request: &CommitRequest, keys: &SupersededKeys) -> Optio
 }
 
 pub(super) fn has_superseded_key(operation: &Operation, keys: &SupersededKeys) -> bool {
-    list_keys(operation).iter().flatten().any(|key| keys.contains(key))
+    let own_keys = list_keys(operation).into_iter().flatten();
+    own_keys.chain(list_covering_deletions(operation)).any(|key| keys.contains(&key))
 }
 
-/// Returns the distinct row ids of `request` that `keys` has as the end of an edge.
+/// Returns the ids whose edges a `delete_where` of `request` keeps only because of [`omit_keys`].
+pub(super) fn list_excluded_ids<'a>(
+    request: &'a CommitRequest,
+    keys: &SupersededKeys,
+) -> BTreeSet<&'a str> {
+    let deletions = request.operations.iter().filter(|operation| {
+        matches!(operation, Operation::DeleteWhere(deletion) if deletion.edges != EdgeDeletion::None)
+    });
+    deletions
+        .filter_map(list_row_ids)
+        .flatten()
+        .filter(|id| keys.contains(&hash_key(&[id])))
+        .collect()
+}
+
+/// Returns the distinct row ids of `request` that `keys` has as the end of an edge, and [`list_excluded_ids`].
 pub(super) fn list_superseded_edge_ends<'a>(
     request: &'a CommitRequest,
     keys: &SupersededKeys,
 ) -> Vec<&'a str> {
     let ids = request.operations.iter().filter_map(list_row_ids).flatten();
-    Vec::from_iter(BTreeSet::from_iter(ids.filter(|id| keys.contains(&hash_edge_end(id)))))
+    let mut edge_ends = list_excluded_ids(request, keys);
+    edge_ends.extend(ids.filter(|id| keys.contains(&hash_edge_end(id))));
+    Vec::from_iter(edge_ends)
 }
 
 /// Returns the filter of a *barrier*: a `delete_where` of no ids, which announces a deletion by filter.
@@ -228,19 +246,38 @@ pub(super) fn list_keys(operation: &Operation) -> Option<Vec<u128>> {
     }
 }
 
+/// Returns the hashes of the ends of an upserted edge, or of the deletions of rows' edges.
 pub(super) fn list_written_edge_ends(operation: &Operation) -> Vec<u128> {
     match operation {
         Operation::UpsertEdge(edge) => {
             vec![hash_edge_end(&edge.source), hash_edge_end(&edge.target)]
         }
+        Operation::Delete(Delete { edges, .. })
+        | Operation::DeleteWhere(DeleteWhere { edges, .. })
+            if *edges != EdgeDeletion::None =>
+        {
+            let ids = list_row_ids(operation).into_iter().flatten();
+            ids.map(|id| hash_edge_deletion(id, *edges)).collect()
+        }
         _ => Vec::new(),
     }
 }
 
-/// Returns [`list_keys`] and [`list_deleted_edge_ends`].
+/// Returns the hashes of the deletions of rows that remove the edge of `operation`.
+fn list_covering_deletions(operation: &Operation) -> Vec<u128> {
+    let Operation::UpsertEdge(edge) = operation else { return Vec::new() };
+    vec![
+        hash_edge_deletion(&edge.source, EdgeDeletion::Out),
+        hash_edge_deletion(&edge.source, EdgeDeletion::All),
+        hash_edge_deletion(&edge.target, EdgeDeletion::All),
+    ]
+}
+
+/// Returns [`list_keys`], [`list_deleted_edge_ends`] and [`list_covering_deletions`].
 pub(super) fn list_overwritten_keys(operation: &Operation) -> Option<Vec<u128>> {
     let mut keys = list_keys(operation)?;
     keys.extend(list_deleted_edge_ends(operation)?);
+    keys.extend(list_covering_deletions(operation));
     Some(keys)
 }
 
@@ -280,6 +317,10 @@ fn list_filter_ids(filter: &Filter) -> Option<Vec<&str>> {
 
 fn hash_edge_end(id: &str) -> u128 {
     hash_key(&[id, ""])
+}
+
+fn hash_edge_deletion(id: &str, edges: EdgeDeletion) -> u128 {
+    hash_key(&[id, if edges == EdgeDeletion::All { "all" } else { "out" }])
 }
 
 /// The byte 0xFF does not occur in UTF-8.

@@ -174,3 +174,56 @@ async fn deletion_of_a_row_with_20_mb_of_edges_completes_beside_a_later_load() {
     assert_eq!(read_edges(&owner).await[0]["source"], "a");
     assert!(response.is_some(), "known issue: the deletion is refused");
 }
+
+#[tokio::test(start_paused = true)]
+async fn late_commit_restores_no_edge_that_a_later_load_has_deleted_with_its_row() {
+    let edges = [("a", "z"), ("y", "a"), ("y", "z")]
+        .map(|(source, target)| create_edge(source, target, json!({})));
+    for (deletion, is_admitted) in [
+        (json!([{"op": "delete", "id": "a"}]), true),
+        (json!([{"op": "delete", "id": "a", "edges": "out"}]), true),
+        (json!([{"op": "delete", "id": "a", "edges": "none"}]), true),
+        (json!([{"op": "delete_where", "filter": {"$id": {"$in": ["a"]}}}]), false),
+    ] {
+        let (owner, reference) = (Owner::create().await, Owner::create().await);
+        owner.commit(json!([upsert("a", json!({}))])).await;
+        let mut request = starve_commit(&owner, json!(edges)).await;
+        run_load(&owner, deletion.clone()).await;
+        assert_eq!(send_attempt(&owner, &mut request).await.is_some(), is_admitted, "{deletion}");
+        if is_admitted {
+            reference.commit(json!(edges)).await;
+            reference.commit(deletion.clone()).await;
+        }
+        assert_eq!(read_edges(&owner).await, read_edges(&reference).await, "{deletion}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_by_filter_omits_a_replaced_row_only_if_that_has_no_earlier_edge() {
+    for (source, target, is_admitted) in [("a", "z", false), ("z", "a", false), ("b", "z", true)] {
+        for later_edge in [None, Some(create_edge("a", "new", json!({})))] {
+            let owner = Owner::create().await;
+            let [row, other_row] = ["a", "b"].map(|id| upsert(id, json!({})));
+            owner.commit(json!([row, other_row, create_edge(source, target, json!({}))])).await;
+            let deletion = json!([{"op": "delete_where", "filter": {"$id": {"$in": ["a", "b"]}}}]);
+            let mut request = starve_commit(&owner, deletion).await;
+            run_load(&owner, later_edge.iter().chain([&row]).cloned().collect()).await;
+            assert_eq!(send_attempt(&owner, &mut request).await.is_some(), is_admitted);
+            assert!(send_attempt(&owner, &mut request).await.is_some());
+            let expected_count = usize::from(is_admitted && later_edge.is_some());
+            assert_eq!(read_edges(&owner).await.as_array().unwrap().len(), expected_count);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn deletion_by_filter_completes_while_a_later_load_rewrites_its_row_with_edges() {
+    let owner = Owner::create().await;
+    owner.commit(json!([upsert("a", json!({})), create_edge("a", "z", json!({}))])).await;
+    let deletion = json!([{"op": "delete_where", "filter": {"$id": {"$in": ["a"]}}}]);
+    let mut request = starve_commit(&owner, deletion).await;
+    run_load(&owner, json!([upsert("a", json!({}))])).await;
+    let response = send_attempt(&owner, &mut request).await;
+    assert!(response.is_some(), "known issue: the deletion is refused");
+}

@@ -1,0 +1,12 @@
+# A late commit brought back the edges of a deleted row
+
+**Found by** a model tester of the load fixes. A killed load's delayed commit arrived after a later ticket had deleted a row with its 100 edges. All of them existed again.
+
+**Cause.** The mirror image of [an earlier bug](renewed-ticket-missed-edges-and-barriers.md). The fence recorded only the row of a deletion, and an edge was compared only with other edges.
+
+**Fix.** A deletion also records that it removes the row's edges, and in which directions. That supersedes an earlier ticket's edge like any later write.
+After a `delete_where`, which may not have matched the row, the commit is refused instead.
+
+**Test.** `late_commit_restores_no_edge_that_a_later_load_has_deleted_with_its_row` failed before the fix.
+
+**Cost.** A deleted row takes two of the fence's keys instead of one, and an edge of a refused commit four.
