@@ -260,10 +260,18 @@ pub async fn restore_database(
         update.await?;
     }
     let mut has_hold_in_backup = false;
+    // The same command for another target must not end this hold. A claim's id changes in each run.
+    let backup_hold = Hold {
+        command_hash: format_hash(&(
+            &command_hash,
+            target_id.as_ref().filter(|_| claim.is_none()),
+        ))?,
+        ..hold.clone()
+    };
     if let Some(generation) = &generation {
         // A backup run reads the holds of its source, and those in its own prefix.
         if target_id != database_id {
-            match backup.update_pending_restores(|stored| stored.insert_hold(&hold)).await {
+            match backup.update_pending_restores(|stored| stored.insert_hold(&backup_hold)).await {
                 Ok(()) => has_hold_in_backup = true,
                 // A restore requires only read access to the backup.
                 Err(error) => progress.suspend(|| {
@@ -291,6 +299,11 @@ pub async fn restore_database(
                 }
                 Some(TenantPlan::Refused) => {
                     if let Some(generation) = &generation {
+                        ensure!(
+                            time_ms.is_some(),
+                            "the name is in use in the target; do not delete that tenant yet, because an adoption is replacing the backup's state. Repeat this command with --at {}",
+                            format_time_ms(generation.time_ms)
+                        );
                         ensure!(
                             *time_ms <= Some(start_time_ms.min(target.get_min_time_ms()).max(generation.time_ms)),
                             "the name is in use in the target; do not delete that tenant yet, because --at is in the future and may then select a later generation. Repeat this command with --at {}",
@@ -439,7 +452,7 @@ pub async fn restore_database(
     }
     if has_hold_in_backup {
         let update = backup.update_pending_restores(|stored| {
-            stored.finish_hold(&hold, &restored_names, &failed_names, false);
+            stored.finish_hold(&backup_hold, &restored_names, &failed_names, false);
         });
         update.await?;
     }

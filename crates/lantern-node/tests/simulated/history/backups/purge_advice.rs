@@ -198,3 +198,47 @@ async fn backup_of_a_source_without_a_member_list_is_not_raised() {
     tenant.write_backup(&backup).await.unwrap();
     assert_eq!(read_snapshot_version(&backup), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn same_restore_into_another_prefix_ends_no_hold() {
+    let ((source, backup), mut target) = (create_generation().await, TestTenant::start(0).await);
+    let time_ms = source.cluster.runtime.get_unix_time().as_millis() as u64;
+    let options = create_options(None, Some(time_ms));
+    sleep_seconds(60).await;
+    target.lose_bucket(&backup).await;
+    target.hold_copy(&backup, &options).await;
+    let mut scratch = source.with_name("tenant");
+    scratch.cluster.store = MemoryBucket::default();
+    scratch.restore_backup_with(&backup, &options).await.unwrap();
+    target.call_operation(Delete, json!({"purge": true})).await;
+    let backup_options = BackupOptions { retention: Some(Duration::ZERO), ..Default::default() };
+    source.write_backup_with(&backup, &backup_options).await.unwrap();
+    target.restore_backup_with(&backup, &options).await.unwrap();
+    assert_eq!(target.list_ids(json!({})).await, json!(["a"]));
+    source.write_backup(&backup).await.unwrap();
+    assert_eq!(backup.inspect_keys("generations/"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_1_during_an_adoption_names_the_time_of_its_generation() {
+    let (mut tenant, backup) = create_backup(0).await;
+    tenant.lose_bucket(&backup).await;
+    tenant.upsert_row("bad", "x").await;
+    let listing_lag = Duration::from_secs(30);
+    sleep_seconds(60).await;
+    let backup_options = BackupOptions { adopts_target: true, listing_lag, ..Default::default() };
+    let (result, options) =
+        tokio::join!(tenant.write_backup_with(&backup, &backup_options), async {
+            sleep_seconds(10).await;
+            let message = tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+            assert!(!message.contains("purge"), "{message}");
+            let time_ms = parse_time_ms("--at", message.rsplit_once("--at ").unwrap().1).unwrap();
+            let options = create_options(None, Some(time_ms));
+            tenant.hold_copy(&backup, &options).await;
+            options
+        });
+    result.unwrap();
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+}
