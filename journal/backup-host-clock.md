@@ -8,9 +8,10 @@
 A generation's exact time always selects it. Failing the run was rejected, since a wrong clock would then stop all backups. The object's modification time was rejected, since a copy of the backup changes it.
 
 The first fix dated the generation by the later clock, and asked only the backup's store. A model tester showed that a fast store then made `4e462dd` select an older generation, and that a host
-which also runs that store went unnoticed. So the record keeps the host's time.
+which also runs that store went unnoticed. So the record keeps the host's time. A generation expires by the end of its successor's range, and a held one is selected only up to its start, as that tester also showed it must.
 
-**Limit.** `4e462dd`, its generations, and a backup that has lost `versions.json` rely on the host's clock alone. Once a slow clock is corrected, the generations that its runs replaced expire early by the offset.
+**Limit.** `4e462dd`, its generations, and a backup that has lost `versions.json` rely on the host's clock alone.
+That build reads one time for each generation, and with two clocks either may be the wrong one. `time_selects_no_later_state_without_the_stored_clock_ranges` is an expected failure.
 
 **Cost.** One GET for a restore with `--at`. Two GETs and a PUT for a run whose clocks differ.
 

@@ -154,8 +154,9 @@ impl Database {
     ) -> Result<Generation> {
         let (generations, (versions, _)) = (&record.generations, self.read_versions().await?);
         if generations.iter().all(|old| old.time_ms != time_ms)
-            && let Some(index) =
-                generations.iter().position(|old| versions.is_time_ambiguous(old.time_ms, time_ms))
+            && let Some(index) = generations
+                .iter()
+                .position(|old| versions.get_time_range_ms(old.time_ms).contains(&time_ms))
         {
             let alternative = generations[..index].last().map(|previous| {
                 format!(", or --at {} for the one before", format_time_ms(previous.time_ms))

@@ -269,7 +269,19 @@ impl BackupRecord {
 
     /// Returns this record without the expired generations, except last copies and those with a hold.
     async fn filter_generations(&self, source: &Database, target: &Database) -> Result<Self> {
-        let (expired, unexpired) = self.generations.split_at(self.count_expired_generations());
+        let mut expired_count = self.count_expired_generations();
+        let versions = match expired_count {
+            0 => Default::default(),
+            _ => target.read_versions().await?.0,
+        };
+        if self.retention_ms > 0 {
+            let cutoff_ms = self.start_time_ms.saturating_sub(self.retention_ms);
+            let mut successors = self.generations.iter().take(expired_count + 1);
+            expired_count = successors
+                .rposition(|next| versions.get_time_range_ms(next.time_ms).end <= cutoff_ms)
+                .unwrap_or(0);
+        }
+        let (expired, unexpired) = self.generations.split_at(expired_count);
         let mut retained_ranges = self.retained_ranges.clone();
         retained_ranges.retain(|time_ms, _| unexpired.iter().any(|old| old.time_ms == *time_ms));
         let mut retained = target.filter_last_copies(expired.to_vec()).await?;
@@ -281,7 +293,9 @@ impl BackupRecord {
         let mut generations = Vec::new();
         for (index, old) in expired.iter().enumerate().filter(|(_, old)| retained.contains(old)) {
             let next = self.generations.get(index + 1);
-            let end_ms = next.map_or(self.start_time_ms, |next| next.time_ms.saturating_sub(1));
+            let end_ms = next.map_or(self.start_time_ms, |next| {
+                versions.get_time_range_ms(next.time_ms).start.saturating_sub(1)
+            });
             let end_ms = *self.retained_ranges.get(&old.time_ms).unwrap_or(&end_ms);
             retained_ranges.entry(old.time_ms).or_insert(end_ms.max(old.time_ms));
             generations.push(old.clone());

@@ -39,8 +39,12 @@ impl ManifestVersions {
         self.tenants.contains_key(name)
     }
 
-    pub(crate) fn is_time_ambiguous(&self, generation_time_ms: u64, time_ms: u64) -> bool {
-        self.time_ranges_ms.get(&generation_time_ms).is_some_and(|range| range.contains(&time_ms))
+    /// Returns the earliest and the latest time at which the run of a generation may have ended.
+    pub(crate) fn get_time_range_ms(&self, generation_time_ms: u64) -> Range<u64> {
+        self.time_ranges_ms
+            .get(&generation_time_ms)
+            .cloned()
+            .unwrap_or(generation_time_ms..generation_time_ms)
     }
 
     /// Returns the time since which `objects` have had their positions, if these versions cover them all.

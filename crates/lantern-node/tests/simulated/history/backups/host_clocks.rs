@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use indicatif::ProgressBar;
 use lantern_api::parse_time_ms;
-use lantern_backup::{Database, back_up_database};
+use lantern_backup::{BackupOptions, Database, back_up_database};
 use lantern_bucket::MemoryBucket;
 use lantern_runtime::SimulatedProcess;
 use serde_json::json;
 
-use super::{TestTenant, generations::create_generation};
+use super::{TestTenant, generations::create_generation, holds::create_options};
 use crate::harness::sleep_seconds;
 
 impl TestTenant {
@@ -64,12 +64,46 @@ async fn time_selects_the_right_generation_or_is_refused_after_a_run_with_a_wron
 }
 
 #[tokio::test(start_paused = true)]
-async fn run_with_a_fast_clock_expires_no_generation_early() {
-    let (tenant, backup) = create_generation().await;
-    let key = backup.inspect_keys("generations/").remove(0);
-    sleep_seconds(10).await;
-    for offset_ms in [0, 800_000] {
-        tenant.write_backup_with_clock_offset(&backup, offset_ms, false).await;
+async fn run_with_a_wrong_clock_expires_no_generation_early() {
+    for offsets_ms in [[0, 800_000], [-800_000, 0]] {
+        let (tenant, backup) = create_generation().await;
+        let key = backup.inspect_keys("generations/").remove(0);
+        sleep_seconds(10).await;
+        for offset_ms in offsets_ms {
+            tenant.write_backup_with_clock_offset(&backup, offset_ms, false).await;
+        }
+        assert!(backup.inspect_object(&key).is_some(), "{offsets_ms:?}");
     }
-    assert!(backup.inspect_object(&key).is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_generation_is_not_selected_after_its_successor_from_a_fast_clock() {
+    let (tenant, backup) = create_generation().await;
+    let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
+    tenant.hold_copy(&backup, &create_options(None, Some(time_ms))).await;
+    sleep_seconds(10).await;
+    let later_time_ms = tenant.write_backup_with_clock_offset(&backup, 800_000, false).await;
+    let options = BackupOptions { retention: Some(Duration::ZERO), ..Default::default() };
+    tenant.write_backup_with(&backup, &options).await.unwrap();
+    let message = tenant.restore_generation(&backup, later_time_ms).await.unwrap_err();
+    assert!(message.contains("no generation for --at"), "{message}");
+    assert_eq!(tenant.restore_generation(&backup, time_ms).await, Ok(json!(["a"])));
+}
+
+/// Build `4e462dd` neither reads nor writes `versions.json`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: only the host's clock dates the generation")]
+async fn time_selects_no_later_state_without_the_stored_clock_ranges() {
+    let (tenant, backup) = create_generation().await;
+    let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64 + 10_000;
+    sleep_seconds(20).await;
+    tenant.upsert_row("b", "x").await;
+    tenant.write_backup_with_clock_offset(&backup, -800_000, false).await;
+    backup.overwrite_object("versions.json", None);
+    let result = tenant.restore_generation(&backup, time_ms).await;
+    assert_ne!(
+        result,
+        Ok(json!(["a", "b"])),
+        "known issue: only the host's clock dates the generation"
+    );
 }
