@@ -72,3 +72,16 @@ async fn new_tenant_with_a_damaged_manifest_is_unfinished_until_its_deletion() {
     tenant.write_backup(&backup).await.unwrap();
     tenant.lose_bucket(&backup).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a stray name stays in the catalog")]
+async fn backup_succeeds_after_a_stray_manifest_is_deleted() {
+    let (tenant, backup) = create_backup(0).await;
+    let mut message = None;
+    for content in [tenant.cluster.store.inspect_object("tenants/tenant/manifest"), None] {
+        tenant.cluster.store.overwrite_object("tenants/saved/manifest", content);
+        message = tenant.write_backup(&backup).await.err();
+    }
+    assert!(message.as_ref().is_none_or(|text| text.contains("no such tenant")), "{message:?}");
+    assert_eq!(message, None, "known issue: a stray name stays in the catalog");
+}
