@@ -15,6 +15,8 @@ pub(crate) struct MergeSchedule {
     context: TenantContext,
     /// Whether the tenant is being released, which must not wait for a merge.
     is_closing: bool,
+    /// Whether this epoch has prepared a release while it still admitted commits.
+    is_release_prepared: bool,
     /// The record count with which the tenant was last found idle.
     idle_record_count: Option<u64>,
     /// Without `is_idle`, which is computed on use.
@@ -30,6 +32,7 @@ impl MergeSchedule {
         let mut schedule = Self {
             context: context.clone(),
             is_closing: false,
+            is_release_prepared: false,
             idle_record_count: None,
             conditions: TenantConditions { jitter, ..Default::default() },
             unmergeable_parts: BTreeSet::new(),
@@ -58,6 +61,11 @@ impl MergeSchedule {
     /// Undoes [`Self::defer_merges`].
     pub fn resume_merges(&mut self) {
         self.is_closing = false;
+    }
+
+    /// Makes [`Self::defer_merges`] apply at any run count for the rest of this epoch.
+    pub fn mark_release_prepared(&mut self) {
+        self.is_release_prepared = true;
     }
 
     /// The tenant counts as idle for as long as it has `record_count` records.
@@ -127,8 +135,10 @@ impl MergeSchedule {
         max_bytes: u64,
     ) -> Vec<PartId> {
         let (part_ids, sizes, other_live_bytes) = self.list_candidates(parts);
-        // A tenant that is never open for long still needs a bound on its runs.
-        if self.is_closing && sizes.len() < self.context.options.max_run_count / 4 {
+        // A tenant that is never open for long still needs a bound on its runs. If a release has a
+        // preparation, only that enforces the bound, because no commit waits for it.
+        let has_few_runs = sizes.len() < self.context.options.max_run_count / 4;
+        if self.is_closing && (has_few_runs || self.is_release_prepared) {
             return Vec::new();
         }
         let memory_parts = parts.iter().filter(|part| part.kind != PartKind::Stored);

@@ -82,6 +82,7 @@ impl Maintenance {
         let result = self.checkpointer.flush_memtable(&mut checkpoint).await;
         checkpoint.get_schedule().resume_merges();
         result?;
+        checkpoint.get_schedule().mark_release_prepared();
         if !checkpoint.is_published() {
             self.publish_checkpoint(&mut checkpoint).await?;
         }

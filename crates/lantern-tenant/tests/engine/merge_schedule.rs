@@ -87,3 +87,39 @@ async fn run_count_is_bounded_if_only_releases_write_checkpoints() {
         assert!(owner.tenant.get_statistics().run_count <= 16);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn prepared_release_of_a_tenant_with_25_runs_does_not_merge() {
+    let compaction = CompactionPolicy { max_run_bytes: 1, ..Default::default() };
+    let mut owner = Owner::create_with(TenantOptions { compaction, ..Default::default() }).await;
+    for index in 0..25 {
+        owner.commit(json!([upsert(&format!("row-{index}"), json!({}))])).await;
+        owner.tenant.checkpoint().await.unwrap();
+    }
+    owner.options = TenantOptions::default();
+    let source = owner.take_over().await;
+    source.tenant.prepare_release().await.unwrap();
+    source.commit(json!([upsert("last", json!({}))])).await;
+    assert_eq!(source.tenant.get_statistics().run_count, 25);
+    source.tenant.release().await.unwrap();
+
+    let target = source.take_over().await;
+    assert_eq!(target.tenant.get_statistics().run_count, 26);
+    target.commit(json!([upsert("next", json!({}))])).await;
+    target.tenant.checkpoint().await.unwrap();
+    assert_eq!(target.tenant.get_statistics().run_count, 1);
+    assert_eq!(target.count_rows(json!({})).await, 27);
+}
+
+#[tokio::test(start_paused = true)]
+async fn run_count_is_bounded_if_only_prepared_releases_write_checkpoints() {
+    let mut owner = Owner::create().await;
+    for revision in 0..40 {
+        owner.write_rows(2, revision).await;
+        owner.tenant.prepare_release().await.unwrap();
+        owner.commit(json!([upsert(&format!("row-{revision}"), json!({}))])).await;
+        owner.tenant.release().await.unwrap();
+        owner = owner.take_over().await;
+        assert!(owner.tenant.get_statistics().run_count <= 17);
+    }
+}
