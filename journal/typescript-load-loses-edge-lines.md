@@ -1,4 +1,4 @@
-# TypeScript's `load` lost the leading lines of a `readline` source in `edges`
+# Open: TypeScript's `load` loses the leading lines of a `readline` source in `edges`
 
 **Found** by a model tester of the client fixes. In two of four runs, `load` succeeded with fewer edges than the file had.
 
@@ -6,21 +6,20 @@
 
 **Failed attempt.** `load` requested the first record of an asynchronous `edges` at once, and failed if that source had ended without a record and without I/O. The test passed.
 But the released manual promises "rows, and then edges", and two kinds of correct program then lost edges without an error: a generator that filters an edge file by
-the ids that the rows' generator has seen, and one that takes a snapshot of collected edges. No start time suits both, so the change was withdrawn.
+the ids that the rows' generator has seen, and one that takes a snapshot of collected edges. The change was withdrawn.
 
-**Fix.** While a load with asynchronous `edges` runs, a wrapper of `emit` on `readline`'s prototype marks each interface that emits a line without a listener. If the code that
-produces the next edge then listens to such an interface, the load fails with the remedy. `AsyncLocalStorage` identifies that code, so other interfaces and other loads are unaffected.
+**Why no start time works.** A generator over `readline` must start before the event loop's next turn, and those generators must start after the last row. Both are
+opaque objects, and neither can be restarted. Only a patch of the prototype of `readline.Interface` could observe the discarded lines, and it would change Node.js for the whole process.
+Creating the interface inside the generator avoids the loss.
 
-Buffering the lines was rejected. `load` cannot know which interface is its source, and a buffer either grows without a bound or pauses an unrelated interface for good.
+**Second failed attempt.** That patch was built. During a load, a wrapper of `emit` marked each interface that emitted a line without a listener. The load failed if the code that produced
+the next edge, identified by `AsyncLocalStorage`, then listened to one. That refused the plain generator, but a model tester of the change found four faults, and it was undone.
 
-**Tests.** "a load fails if a readline interface in edges has discarded its leading lines" replaces the expected failure, with the same input. It requires the error instead of both edges.
-"discarded lines fail only the load that reads their interface, even if that has closed" covers two loads, and "an asynchronous source of edges starts after the last row" the order.
+| Source | Result with the patch |
+|---|---|
+| A stream that reads ahead | At first the load succeeded with 89 of 300 edges, which was repaired |
+| A piped web stream | Undetected, since it reads outside the load's context |
+| A generator that awaits something between creating and iterating its interface | Undetected: about 24,000 of 30,000 edges, as without the patch |
+| A correct reader that ignores a child process's banner | Refused. A further condition repaired that in a trial, but not the two cases above |
 
-**A regression.** A model tester of that fix passed a stream that reads ahead, and the load succeeded with 89 of 300 edges. The error went to a record that had already been returned, and closing
-the source looked like its end. The failure now belongs to the source, and rejects the pending read and every later one: "discarded lines fail a load whose stream of edges reads ahead".
-
-**Still open.** The same tester showed that this attempt fails behind `pipeThrough`, whose pipe reads the generator outside the load's context. Failing for a late listener in any context would fail correct
-loads beside unrelated interfaces. "known issue: a load misses the discarded lines behind a piped web stream" is an expected failure.
-
-**Cost.** Such a program fails after its rows are saved. A prototype of Node.js is wrapped during the load, and once any interface has discarded a line, promise hooks are on until such loads have ended.
-Lines that the program discards before it calls `load` are not seen.
+**Test.** "known issue: a load loses the leading lines of a readline interface in edges" is an expected failure. "an asynchronous source of edges starts after the last row" guards the other order.

@@ -124,9 +124,8 @@ export async function startSource<T>(records: Records, load: (records: Records) 
 
 async function* iterateBatches(
   rows: Records,
-  edges: Records,
   vectorFields: readonly string[],
-  { idField = "id" }: LoadOptions,
+  { edges = [], idField = "id" }: LoadOptions,
 ): AsyncGenerator<Batch> {
   let batch = new Batch();
   let yieldTime = performance.now() + YIELD_INTERVAL_MS;
@@ -167,12 +166,7 @@ function getRepeatCount(error: unknown): number {
 }
 
 /** @internal Batches that share a key never overlap in time, so the last record of a key wins. */
-export async function runLoad(
-  commits: LoadCommits,
-  rows: Records,
-  edges: Records,
-  options: LoadOptions,
-): Promise<LoadProgress> {
+export async function runLoad(commits: LoadCommits, rows: Records, options: LoadOptions): Promise<LoadProgress> {
   let { concurrency = DEFAULT_CONCURRENCY } = options;
   if (!(concurrency >= 1)) throw new RangeError(`concurrency is ${concurrency}; it must be at least 1`);
   const vectorFields = commits.generation.vector_fields ?? [];
@@ -193,7 +187,7 @@ export async function runLoad(
   };
   try {
     await commits.resolveFailedLoads();
-    for await (const batch of iterateBatches(rows, edges, vectorFields, options)) {
+    for await (const batch of iterateBatches(rows, vectorFields, options)) {
       while (window.length >= concurrency || window.some((sent) => batch.sharesKey(sent.batch))) await finishOldest();
       const commit = commits.commitTransaction(batch.transaction);
       // `finishOldest` reports the failure; until then it must not count as unhandled.

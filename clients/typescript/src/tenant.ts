@@ -2,7 +2,6 @@
 
 import { ChangeSender } from "./changes.js";
 import type { Client } from "./client.js";
-import { guardEdges } from "./discarded-lines.js";
 import { encodeJson, encodeQueryVector, rejectMissingRestrictions } from "./encoding.js";
 import { LoadCommits } from "./load-commits.js";
 import { type LoadOptions, type LoadProgress, type Records, runLoad, startSource } from "./loading.js";
@@ -144,14 +143,11 @@ export class Tenant {
 
   /** Upserts any number of rows in parallel commits. Throws `LoadError`. */
   async load(rows: Records, options: LoadOptions = {}): Promise<LoadProgress> {
-    const { edges = [] } = options;
-    return guardEdges(edges, (guardedEdges) =>
-      startSource(rows, async (startedRows) => {
-        const generation = await this.#sendCall<TenantGeneration>("GET", "/incarnation");
-        this.#session.incarnation = generation.incarnation;
-        return runLoad(new LoadCommits(this, this.#router.listUrls(), generation), startedRows, guardedEdges, options);
-      }),
-    );
+    return startSource(rows, async (startedRows) => {
+      const generation = await this.#sendCall<TenantGeneration>("GET", "/incarnation");
+      this.#session.incarnation = generation.incarnation;
+      return runLoad(new LoadCommits(this, this.#router.listUrls(), generation), startedRows, options);
+    });
   }
 
   /** Decides `requestId`: unless it has committed, it is aborted and can never commit. */
