@@ -18,6 +18,9 @@ cells instead. An earlier type of a cell fits its own file up to that line, fits
 
 **Still open.** That enumeration is exponential in a record's ambiguous cells, so it ends after the 127 smallest combinations. It fails `test_released_ids_survive_type_changes_of_eight_columns_in_shards`, an expected failure.
 
+A model tester of the enumeration showed that it also fails for a new first file, whose first record need not fit the earlier types: `test_released_ids_survive_a_new_first_shard_that_changes_a_type`.
+Dropping that condition was not tried. It would make far more cells ambiguous, and push more records over the limit.
+
 | Rejected without a trial | Why |
 |---|---|
 | Refuse a record above the limit | The leading records of any sparse shards with `NA` are above it, and nothing shows that an earlier release has imported them |

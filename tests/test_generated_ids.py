@@ -8,7 +8,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from commit_proxy import start_commit_proxy
 from lantern_client import Transaction
+from local_cluster import EXECUTABLE
 
 PAPERS_DIRECTORY = Path(__file__).parents[1] / "crates/lantern/tests/files/fixtures/papers"
 # The arguments of an import, and the ids that the release generated.
@@ -240,3 +242,31 @@ def test_released_ids_survive_type_changes_of_eight_columns_in_shards(run_comman
         (tmp_path / f"shards/{name}.csv").write_text(f"c0,c1,c2,c3,c4,c5,c6,c7\n1,1,1,1,1,1,1,1\n{record}\n")
     run_command("import", "shards", "--generate-ids")
     assert tenant.describe()["row_count"] == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier type must fit each file's first record")
+def test_released_ids_survive_a_new_first_shard_that_changes_a_type(run_command, tenant, tmp_path):
+    def run_with_new_shard(*arguments):
+        (tmp_path / "shards/0.csv").write_text("Body,zip,year,code\nx,01,1,1\n")
+        run_command(*arguments)
+
+    new_row_count = count_duplicates_of_shards(run_with_new_shard, tenant, tmp_path, {})
+    assert new_row_count == 1
+
+
+def test_no_further_id_is_looked_up_once_a_released_one_is_found(cluster, run_command, tenant, tmp_path):
+    # The id of a line of JSON equals the one that the release gave those values in CSV.
+    names, record_count = [f"c{index}" for index in range(7)], 400
+    (tmp_path / "a.csv").write_text("\n" + '{"name": "x"}\n' * record_count)
+    run_command("import", "a.csv", "--format=jsonl", "--generate-ids")
+    header, record = ",".join(["name", *names]) + "\n", "x" + ",NA" * 7 + "\n"
+    (tmp_path / "a.csv").write_text(header + record * record_count)
+    (tmp_path / "b.csv").write_text(header + record + record.replace("NA", "1"))
+    with start_commit_proxy(cluster.urls[0]) as proxy:
+        forward_request, paths = proxy.forward_request, []
+        proxy.forward_request = lambda *request: paths.append(request[1]) or forward_request(*request)
+        files = tmp_path / "a.csv", tmp_path / "b.csv"
+        command = [EXECUTABLE, "import", "--url", proxy.url, "--tenant", tenant.name, "--generate-ids", *files]
+        subprocess.run(command, check=True, env={"XDG_STATE_HOME": tmp_path})
+    assert tenant.describe()["row_count"] == record_count + 2
+    assert sum(path.endswith("/query") for path in paths) == len(files)

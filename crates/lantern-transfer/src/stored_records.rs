@@ -23,9 +23,26 @@ pub(crate) async fn reuse_legacy_ids(
     retries: &OverloadRetries,
     batch: &mut Batch,
 ) -> Result<()> {
-    let ids = Vec::from_iter(batch.legacy_ids.iter().map(|(_, id)| id.clone()));
-    let versions = (read_versions(tenant, retries, &ids, None).await)
-        .context("cannot look up the ids that an earlier release generated")?;
+    // The remaining ids of each record for which none has been found. The last is preferred.
+    let mut records = Vec::from_iter(batch.legacy_ids.chunk_by(|left, right| left.0 == right.0));
+    let mut versions = HashMap::new();
+    while !records.is_empty() {
+        let rank_count = (MAX_RESULT_COUNT / records.len()).max(1);
+        // Ids of one rank tend to be all stored or all missing, which `probe_versions` relies on.
+        let mut ids = Vec::new();
+        for rank in 0..rank_count {
+            ids.extend(records.iter().filter_map(|ids| Some(ids.iter().nth_back(rank)?.1.clone())));
+        }
+        versions.extend(
+            (read_versions(tenant, retries, &ids, None).await)
+                .context("cannot look up the ids that an earlier release generated")?,
+        );
+        records.retain_mut(|ids| {
+            let (remaining_ids, read_ids) = ids.split_at(ids.len().saturating_sub(rank_count));
+            *ids = remaining_ids;
+            !ids.is_empty() && !read_ids.iter().any(|(_, id)| versions.contains_key(id))
+        });
+    }
     batch.apply_legacy_ids(|id| versions.contains_key(id));
     Ok(())
 }
