@@ -9,7 +9,8 @@
 
 **Tests.** `test_load_refuses_a_partition_column_that_has_lost_its_type` and a new case of `test_renamed_column_of_objects_is_an_error_that_names_the_flag` failed before the fix.
 
-**Cost.** Categories that really are strings such as `true` or `1.5` need a cast to a plain column.
+**Cost.** Categories that really are all strings such as `true` or `1.5` need a cast to a plain column. At first one such category sufficed, which a model tester of the fix found:
+`test_load_accepts_categories_of_which_only_some_resemble_numbers`.
 
 **Two leads break no promise.** A copy of a JSON column beside the original is a new column of strings in pandas, and is stored as such, while the exported field keeps its values.
 With `--generate-ids`, the manual defines the header as the first row of full width, which a title above a single column is. Nothing tells it from a column's name; the import prints the columns, and `--header-line` selects another row.

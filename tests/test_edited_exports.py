@@ -368,6 +368,11 @@ def test_load_refuses_a_partition_column_that_has_lost_its_type(export, tenant, 
         assert tenant.query({"type": "get", "ids": ["a"]})["results"][0]["rows"][0]["fields"]["key"] == value
 
 
+def test_load_accepts_categories_of_which_only_some_resemble_numbers(export, tenant):
+    frame = pd.read_parquet(export.path)[["_id", "body"]][:2].assign(body=pd.Categorical(["1.10", "nightly"]))
+    assert tenant.load(frame, id_field="_id").row_count == 2
+
+
 def test_flags_override_the_schema_of_an_export(export):
     schema, _ = export.import_file("--text=body:german", "--vector=v:2:euclidean")
     assert (schema["text"]["body"]["language"], schema["vectors"]["v"]["metric"]) == ("german", "euclidean")

@@ -104,8 +104,12 @@ class RecordConverter:
     def check_categories(self, name: str, categories: Iterable[Any]) -> None:
         """pyarrow reads a partition key as categories of 32-bit integers or else of strings, whatever its type was."""
         content = self._exported_contents.get(name)
+        values = [value for value in categories if value is not None] if content in ("integers", "other") else []
+        # All keys of a partition had one type.
+        if not all(re.fullmatch(r"true|false|-?\d+(\.\d+)?(e[+-]?\d+)?", str(value)) for value in values):
+            return
         pattern = r"true|false|-?\d+[.e][\d.e+-]+" + (r"|-?\d+" if content == "integers" else "")
-        for value in categories if content in ("integers", "other") else ():
+        for value in values:
             if re.fullmatch(pattern, value) if isinstance(value, str) else (content, type(value)) == ("other", int):
                 raise ValueError(
                     f"categorical column {name!r} has {value!r}, so it may be a partition key that has lost its "
