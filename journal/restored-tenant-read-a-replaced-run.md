@@ -13,6 +13,9 @@ Storing the run with a row count of 0 was rejected: `compact` would not erase it
 **A failed attempt.** The empty part first kept the run's id, so cached neighbor hints found its rows without dead marks. The reference models passed, but 3 of 400 simulation seeds got `corruption`.
 `neighbor_hints_into_a_run_without_live_rows_are_ignored` covers that.
 
+**A regression.** A model tester of the fix found that merging a fully overwritten run dropped the word section, so the next prefix search read every row. A merge now tries to read that
+section's header: `merge_keeps_the_word_section_of_a_fully_overwritten_run`.
+
 **Cost.** While such a run exists, each query copies the list of parts.
 
 **Still open.** If the header or the request table is damaged, a merge of that run fails until its ids expire. Ids other than UUIDv7 never do, and a restore under such an id must look itself up there.

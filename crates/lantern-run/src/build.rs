@@ -218,7 +218,8 @@ async fn build_sections(
     let vector_fields = vector::train_quantizers(&context).await?;
     let create_builder = |field| vector::IndexBuilder::new(&context, field, vector_fields.len());
     let mut vector_builders: Vec<_> = vector_fields.iter().map(create_builder).collect();
-    let mut word_builder = words::SectionBuilder::new(&context, &options.word_paths).await?;
+    let mut word_builder =
+        words::SectionBuilder::new(&context, data_inputs, &options.word_paths).await?;
     let mut entry_sizes = Vec::new();
     summary.logical_size = rows::build_section(
         &context,

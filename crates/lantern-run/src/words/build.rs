@@ -6,10 +6,10 @@ use lantern_index::text::WordSegmentBuilder;
 use lantern_threshold::Threshold;
 
 use super::merge::{SegmentInput, merge_segments};
-use super::{StoredSegment, WordSection};
+use super::{StoredSegment, WordSection, has_stored_words};
 use crate::rows::StoredRow;
 use crate::text::TextReader;
-use crate::{BlockList, BuildContext, RunError, RunWriter, SectionId, TextField};
+use crate::{BlockList, BuildContext, BuildInput, RunError, RunWriter, SectionId, TextField};
 
 /// The size at which the builders of all fields write a segment: about 200,000 rows with 1 kB of text.
 const MAX_BUFFERED_BYTES: Threshold = Threshold::new(64 << 20, 256..=8192);
@@ -37,16 +37,27 @@ pub(crate) struct SectionBuilder<'a> {
 }
 
 impl<'a> SectionBuilder<'a> {
-    /// Indexes the text fields at `requested_paths`, and those whose words an input stores.
+    /// Indexes the text fields at `requested_paths`, and those whose words one of `data_inputs` stores.
+    /// Unlike those of `context`, these include the runs without live data.
     pub async fn new(
         context: &'a BuildContext<'a>,
+        data_inputs: &[BuildInput],
         requested_paths: &[String],
     ) -> Result<Self, RunError> {
         let (mut paths, mut fields) = (Vec::from_iter(requested_paths), Vec::new());
         for (path, field) in Vec::from_iter(context.schema.iterate_text_fields()) {
             let (mut stored_input_indexes, mut stored_inputs) = (Vec::new(), Vec::new());
             for (index, new_ordinals) in context.row_maps.iter().enumerate() {
-                let Some(run) = context.inputs[index].data.get_run() else { continue };
+                let Some(run) = context.inputs[index].data.get_run() else {
+                    // A dead run may be damaged. The next pattern query then requests the words again.
+                    if let Some(run) = data_inputs[index].data.get_run()
+                        && let Ok(true) =
+                            has_stored_words(run, field.id, context.read_options).await
+                    {
+                        paths.push(path);
+                    }
+                    continue;
+                };
                 let section =
                     run.get_section::<WordSection>(SectionId::Words, context.read_options).await?;
                 if let Some(segments) = section.fields.get(&field.id) {

@@ -122,3 +122,20 @@ async fn fuzzy_allows_an_edit_between_two_transposed_characters() {
         owner.tenant.checkpoint().await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn merge_keeps_the_word_section_of_a_fully_overwritten_run() {
+    let owner = Owner::create().await;
+    let create_row =
+        |index: u32| upsert(&index.to_string(), json!({"body": format!("word{index}")}));
+    owner.commit((0..5000).map(create_row).collect()).await;
+    owner.tenant.checkpoint().await.unwrap();
+    let min_run_bytes = owner.tenant.get_statistics().run_bytes + 10_000;
+    search_rows(&owner, "word99", &["prefix"]).await;
+    sleep_seconds(2).await;
+
+    let owner = owner.take_over().await;
+    owner.commit((0..5000).map(create_row).collect()).await;
+    owner.tenant.compact().await.unwrap();
+    assert!(owner.tenant.get_statistics().run_bytes > min_run_bytes);
+}
