@@ -11,7 +11,6 @@ use lantern_api::{ApiError, CommitRequest, Operation, UpsertEdge, parse_json};
 use lantern_run::{Direction, Edge, EdgeScan, RunError};
 use lantern_scheduler::{MemoryAccount, yield_if_due};
 use lantern_snapshot::Snapshot;
-use lantern_threshold::Threshold;
 
 use super::{
     Sequencer,
@@ -25,7 +24,7 @@ use crate::{error::Result, evaluation::has_filter};
 
 /// A deletion is refused if the rows with a later edge have more bytes of edges than this.
 const MAX_SCANNED_BYTES: usize = 16 << 20;
-const EDGE_PAGE_SIZE: Threshold = Threshold::new(1024, 1..=4);
+const EDGE_PAGE_SIZE: usize = 1024;
 const PREFETCH_CONCURRENCY: usize = 64;
 const DIRECTIONS: [Direction; 2] = [Direction::Outgoing, Direction::Incoming];
 
@@ -95,7 +94,7 @@ impl Sequencer {
 }
 
 fn create_scan(id: &str, direction: Direction) -> EdgeScan<'_> {
-    let limit = EDGE_PAGE_SIZE.get_value();
+    let limit = EDGE_PAGE_SIZE;
     EdgeScan { direction, node: Some(id), label: None, after: None, limit, includes_fields: false }
 }
 
@@ -118,8 +117,8 @@ async fn read_edges(
 ) -> Result<Option<(Vec<Operation>, Vec<Bytes>)>> {
     let (mut operations, mut fields, mut byte_count) = (Vec::new(), Vec::new(), 0);
     let mut reservation = MemoryAccount::get_current().record_bytes(0);
-    let limit = (MAX_SCANNED_BYTES / snapshot.get_max_edge_field_bytes().max(1))
-        .clamp(1, EDGE_PAGE_SIZE.get_value());
+    let limit =
+        (MAX_SCANNED_BYTES / snapshot.get_max_edge_field_bytes().max(1)).clamp(1, EDGE_PAGE_SIZE);
     for id in ids {
         for direction in DIRECTIONS {
             let mut last_edge: Option<Edge> = None;
