@@ -8,7 +8,7 @@ The next node served 8 rows with status 200, and `verify` exited 0. Two commits 
 **Fix.** It is also raised once it has lagged for 10 s.
 
 **Test.** `loss_of_the_last_segment_of_an_idle_stream_is_found` failed before the fix.
-`lone_commit_is_sent_at_once_and_an_idle_stream_sends_nothing` now requires exactly that one PUT, and then no request for an hour.
+`lone_commit_is_sent_at_once_and_an_idle_stream_sends_nothing` now requires exactly that one PUT, and then no request for an hour. `sparse_queries_on_a_quiet_node_keep_the_read_lease` also counts it.
 
 **Cost.** By the code, at most one more PUT every 10 s for a stream that stores fewer than 16 segments in that time, and none while it is idle. No commit waits for it.
 

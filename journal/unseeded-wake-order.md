@@ -9,4 +9,4 @@ The three node tests that build their own runtime now use `run_with_seed`. Their
 **Wrong guesses.** The real page cache behind the disk tier, and the iteration order of hash tables.
 
 **`congested_link_fails_no_commit_with_any_seed`** needed one failure among 300 seeds, of which about one in 400 fails, so about every second change of timing would have made it pass.
-After its first 60 seeds it now also tries 30 on a link of 90 kB/s instead of 100, where 6 of 12 seeds failed. It keeps every former seed and assertion, and ends at the first failure after those 60, as before.
+If all 300 pass, it now also tries 30 on a link of 90 kB/s instead of 100, where 6 of 12 seeds failed. At first those came after seed 60, and a model reviewer found that seeds 61 to 300 then never ran.

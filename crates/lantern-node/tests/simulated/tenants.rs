@@ -159,8 +159,11 @@ async fn sparse_queries_on_a_quiet_node_keep_the_read_lease() {
     }
     sleep_seconds(10).await;
     let put_count = cluster.get_metrics(0).bucket.requests.put;
-    sleep_seconds(30).await;
-    assert_eq!(cluster.get_metrics(0).bucket.requests.put, put_count);
+    // Only the end record follows the last renewal.
+    for seconds in [11, 30] {
+        sleep_seconds(seconds).await;
+        assert_eq!(cluster.get_metrics(0).bucket.requests.put, put_count + 1);
+    }
 }
 
 #[tokio::test(start_paused = true)]

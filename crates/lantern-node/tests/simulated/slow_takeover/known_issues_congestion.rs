@@ -9,7 +9,7 @@ use crate::harness::run_with_seed;
 #[should_panic(expected = "known issue: ")]
 fn congested_link_fails_no_commit_with_any_seed() {
     let mut failures = Vec::new();
-    let cases = [(1..=60, 100e3), (301..=330, 90e3), (61..=300, 100e3)]
+    let cases = [(1..=300, 100e3), (301..=330, 90e3)]
         .into_iter()
         .flat_map(|(seeds, rate)| seeds.map(move |seed| (seed, rate)));
     for (seed, link_bytes_per_second) in cases {
