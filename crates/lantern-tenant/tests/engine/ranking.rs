@@ -440,3 +440,21 @@ async fn boosted_search_is_full_although_capped_values_fill_the_best_10_000_rows
         assert!(rows.is_sorted_by(|left, right| left.1 >= right.1), "{rows:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn limit_per_excludes_capped_arrays_without_reading_their_rows() {
+    let owner = Owner::create().await;
+    let create_row =
+        |index: u32| upsert(&index.to_string(), json!({"body": "log", "tags": ["a", "b"]}));
+    owner.commit((0..5000).map(create_row).collect()).await;
+    let search = json!({
+        "type": "search",
+        "text": {"field": "body", "query": "log"},
+        "limit_per": {"field": "tags", "limit": 1},
+    });
+    let response = json!(owner.query(json!({"explain": true, "queries": [search]})).await.unwrap());
+    assert_eq!(response["results"][0]["rows"].as_array().unwrap().len(), 1);
+    let row_count = response["explain"]["counts"]["rows_read"].as_u64().unwrap();
+    assert!(row_count < 1000, "known issue: the search read {row_count} rows");
+}
