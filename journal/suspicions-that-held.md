@@ -28,5 +28,30 @@ A model developer went through the leads for which the first testers had no time
 | The estimate of the link counts failed uploads, and never falls | [Confirmed](failed-uploads-raised-the-tail-bound.md) in a simulated cluster |
 | Distributed MinIO, its limit on versions, and server-side encryption | Not tried |
 
-The manual's other caveats were read, not run. Those on the takeover bound are the README's stalls, apart from a node whose transfers hang only above 128 KiB, which was not tried.
+The manual's caveats on the takeover bound are the README's stalls, apart from a node whose transfers hang only above 128 KiB, which was not tried.
 The loss of the last unsealed segments cannot be repaired without a second copy, and a late request without the conditional headers cannot be told from a new one.
+
+## The manual's caveats
+
+A model tester of the operator's tools ran each once, on real processes of build `1367287`.
+
+| Caveat | Result |
+|---|---|
+| The loss of the last unsealed segments leaves no trace | [A loss](lost-segments-of-an-idle-stream.md), also after 15 idle seconds |
+| Nor does that of a new tenant's manifest | Not reproduced: `corruption` after 0 and 5 s |
+| Blind commits are acknowledged before a damaged tail is found | They are. Reads failed, and after the repair all 155 rows were there |
+| A crash loses `query_count` | It does; the other figures stayed |
+| A request id older than 24 hours stays unknown; a commit is resent across a deletion and an undelete | Each increment was applied once |
+| Base64 of a dropped vector field is stored as text | Only without the conditional headers |
+| Lagging listings hide a new tenant | From the list, `verify`, and a backup whose `--listing-lag` is below the real lag |
+| Another tool's copy needs stopped nodes | One copy across a checkpoint got `corruption`. Other interleavings were not tried |
+| Pages without `at_position` shift; cursors expire | As documented. A cursor was right at 585 s, and one had expired at 630 s |
+| A vector search's boost sees only 10,000 rows | It omitted the only recent row, which was the farthest of 12,000 |
+| A default retention applies only to new tenants | It does. `undelete` of the older one then misleadingly prints "outcome unknown" |
+| CSV skips totals and markers; NaN is missing in an export; pending declarations | No data record was lost in 8 files. The export warns, and `--vector` fails with its cause |
+| Old nodes match all rows for a null filter | Only `c840d98` and `f51facf` |
+| A missing key file keeps the keys; LangChain's `delete()` and clamped scores | As documented |
+| Patches that `f51facf` reverted stay so | Inconclusive: four shapes of patch did not trigger that bug |
+
+Not run: collisions of term hashes, an owner's clock that is 9% slow, retries of the 0.1 SDKs, retried maintenance on a recreated tenant, INT96 precision,
+deleted data in old copies and aborted outcomes, scores across an upgrade, and timing leaks.

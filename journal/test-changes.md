@@ -643,3 +643,15 @@ The model testers of those fixes read them, and wrote none.
 | The reference model's boost | It was wrong. It now has the product's formula, so only the new engine test checks that order |
 | `pin_call_does_not_run_again_after_an_owner_of_an_earlier_release` | As strict on the pins. The reply may be `request_expired` |
 | The tests of TypeScript's getters, the query quota, the row limit and a refused `--as` | As strict, or stricter |
+
+## Changes that came with the last fixes
+
+Model testers and a model developer read those that they had not written.
+
+| Test | Verdict |
+|---|---|
+| Twelve tests of holds, the format marker and the catalog; seven of reused names | As strict, or stricter |
+| `test_delete_with_a_filter_removes_documents_without_a_vector`; two edge cases of `overlap_with_a_deletion_is_refused` | They required a bug. Their replacements are as strict |
+| `lone_commit_is_sent_at_once_and_an_idle_stream_sends_nothing` | As strict, apart from exactly one PUT of the end record |
+| `congested_link_fails_no_commit_with_any_seed` | Weaker at first, and then [restored](unseeded-wake-order.md). It has 30 more seeds on a slower link, so a fix for only the faster link would go unnoticed |
+| The surge, and the eviction of a compaction's checkpoint | As strict, with a seeded wake order |
