@@ -9,6 +9,9 @@ And any two nodes outvoted a third, so two fast nodes of five would have discard
 
 **Tests.** `peers_that_a_fast_store_rejects_count_after_their_eviction` and the tester's script failed before the fix. `evicted_peer_whose_clock_jumped_back_delays_no_expiry` is the control.
 
+**Drift.** A model tester of this fix let the clock drift past 15 minutes, and lost the same data. The last samples were just under that limit when the rejections began, so the limit is now 14 minutes.
+`peer_that_a_drifting_store_rejects_counts_after_its_eviction` failed before that.
+
 **Cost.** If such peers were the wrong ones and never return to their addresses, expiry is late by their offset for up to 24 hours, and times can be refused.
 
 **Open.** After 24 hours, or after a restart of the fast node, no running member has a reading of a right clock. That is the case in which the store and all nodes share one.

@@ -19,6 +19,9 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_secs(2);
 const MIN_DISAGREEMENT_TIME: Duration = Duration::from_secs(5);
 /// S3 rejects the requests of a host whose clock differs from its own by more.
 const MAX_SIGNATURE_SKEW: Duration = Duration::from_secs(900);
+/// The store may already reject a peer that is this far behind, since a signature has whole seconds
+/// and ages in transit.
+const MIN_REJECTED_LAG: Duration = MAX_SIGNATURE_SKEW.saturating_sub(Duration::from_secs(60));
 /// A peer's time confirms or contradicts the store's clock for this long.
 const MAX_PEER_SAMPLE_AGE: Duration = Duration::from_secs(10);
 /// A peer that the store rejects is evicted and no longer probed, although its clock may be right.
@@ -62,7 +65,7 @@ struct PeerSample {
     first_probe_time: Duration,
     /// Whether the peer's clock agreed with the store's until it jumped, or most nodes have outvoted it.
     is_wrong: bool,
-    /// Whether `wall_time` was over [`MAX_SIGNATURE_SKEW`] behind the store's time, without `is_wrong`.
+    /// Whether `wall_time` was over [`MIN_REJECTED_LAG`] behind the store's time, without `is_wrong`.
     is_rejected: bool,
 }
 
@@ -75,7 +78,7 @@ impl PeerSample {
         self.is_recent(monotonic_time)
             || self.is_rejected
                 && monotonic_time <= self.monotonic_time + MAX_REJECTED_SAMPLE_AGE
-                && self.extrapolate_time(monotonic_time) + MAX_SIGNATURE_SKEW < store_time
+                && self.extrapolate_time(monotonic_time) + MIN_REJECTED_LAG < store_time
     }
 
     fn extrapolate_time(&self, monotonic_time: Duration) -> Duration {
@@ -216,7 +219,7 @@ impl StoreClock {
             is_within_skew(local_time, store_time) && 2 * agreeing_count > samples.len();
         let is_wrong = !is_within_skew(wall_time, store_time)
             && (has_jumped || is_outvoted || last.is_some_and(|last| last.is_wrong));
-        let is_rejected = !is_wrong && wall_time + MAX_SIGNATURE_SKEW < store_time;
+        let is_rejected = !is_wrong && wall_time + MIN_REJECTED_LAG < store_time;
         let first_probe_time = last
             .map_or(monotonic_time.saturating_sub(round_trip_time), |last| last.first_probe_time);
         let peer =

@@ -271,3 +271,14 @@ async fn evicted_peer_whose_clock_jumped_back_delays_no_expiry() {
     tokio::time::sleep(2 * MAX_PEER_SAMPLE_AGE).await;
     assert_eq!(clock.get_min_time(), store.get_unix_time());
 }
+
+#[tokio::test(start_paused = true)]
+async fn peer_that_a_drifting_store_rejects_counts_after_its_eviction() {
+    let (process, clock, store) = create_clock();
+    let offset = MAX_SIGNATURE_SKEW - Duration::from_millis(500);
+    process.set_unix_time(store.get_unix_time() + offset);
+    receive_response(&clock, &store, offset).await;
+    record_agreeing_majority(&clock, &store);
+    tokio::time::sleep(2 * MAX_PEER_SAMPLE_AGE).await;
+    assert_eq!(clock.get_min_time(), store.get_unix_time());
+}
