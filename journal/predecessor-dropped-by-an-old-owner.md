@@ -20,6 +20,9 @@ An upgraded node makes the same check before it forwards one to an old node. The
 **Changed tests.** `only_an_operators_purge_erases_a_predecessor_at_write_version_2` and `purge_from_a_node_of_version_2_is_refused_only_for_a_reused_name` required these requests to succeed.
 They now require the refusal, and keep their assertions about the data.
 
+**`null`.** A model tester of this fix erased the earlier tenant with `retention_seconds: null`. The forwarder checked its own `--retention`, and the old owner applied a shorter one. It now counts as 0:
+`default_retention_of_a_reused_name_is_not_forwarded_to_an_owner_of_version_2`.
+
 **Cost.** These requests fail throughout an upgrade from `f51facf`, also if no old node ever owns the tenant. An operator's purge works.
 Forwarding a purge or a retention to an old node reads the manifest once more.
 

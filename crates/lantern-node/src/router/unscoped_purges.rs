@@ -36,7 +36,8 @@ impl Router {
             && let Ok(SettingsUpdate { retention_seconds: Some(seconds), .. }) =
                 serde_json::from_slice(&request.body)
         {
-            seconds.unwrap_or(self.context.options.tenant.default_retention.as_secs())
+            // `null` selects the owner's default retention, which this node does not know.
+            seconds.unwrap_or(0)
         } else if erases_history(request) && !request.conditions.is_operator {
             0
         } else {
