@@ -27,4 +27,4 @@ They now require the refusal, and keep their assertions about the data.
 Forwarding a purge or a retention to an old node reads the manifest once more.
 
 **Open.** No fix is possible for a request that only earlier releases handle, since no code of this one runs before the objects are deleted.
-Expected failure: `predecessor_survives_a_purge_that_a_node_of_version_2_receives_and_executes`, in which an operator's purge stands for that of the old build.
+Expected failure: `predecessor_that_an_earlier_release_separated_survives_an_owner_of_version_2`. A first version sent an operator's purge; a model reviewer noted that no fix could pass that.

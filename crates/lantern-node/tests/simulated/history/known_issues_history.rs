@@ -12,15 +12,17 @@ use super::{
 };
 use crate::harness::sleep_seconds;
 
-/// Build `f51facf` executes every purge that it receives as this one does an operator's.
+/// Build `4e462dd` separates a predecessor at every write version, as this one does from 3 on.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an old owner purges the whole name")]
-async fn predecessor_survives_a_purge_that_a_node_of_version_2_receives_and_executes() {
-    let tenant = TestTenant::start_at_version(2).await;
+#[should_panic(expected = "known issue: an old owner drops a separated predecessor")]
+async fn predecessor_that_an_earlier_release_separated_survives_an_owner_of_version_2() {
+    let mut tenant = TestTenant::start_at_version(3).await;
     tenant.reuse_name().await;
-    assert!(tenant.send_as(true, Purge, json!({})).await["error"].is_null());
+    tenant.call_operation(Purge, json!({})).await;
+    tenant.assert_position_is_hidden(1).await;
+    tenant.restart_without_trailer(3).await;
     let ids = tenant.list_copied_ids(true, json!({"position": 1})).await;
-    assert_eq!(ids, json!([OLD_ID]), "known issue: an old owner purges the whole name");
+    assert_eq!(ids, json!([OLD_ID]), "known issue: an old owner drops a separated predecessor");
 }
 
 /// Build `f51facf` reports a state of version 2 whose history has an extended schema as damage.
