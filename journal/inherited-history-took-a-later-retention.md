@@ -16,5 +16,8 @@ and also runs when that version is reached.
 
 **Cost.** One more sweep in an upgrade, which opens once each tenant of `f51facf` that has a history and was ever deleted. Each earlier tenant takes a read of the index of roots, a GET and three PUTs, during which checkpoints wait.
 
-**Open.** `f51facf` overwrites the time of a deletion, so the retention counts from the recreation; any earlier guess could erase a restorable tenant. By the code, a predecessor that `4e462dd` has already separated keeps
+**Regression.** A model tester of this fix recreated a name 168 times, and the separation blocked its pins and deletion for 50 s. It now stores at most eight predecessors, of which the oldest
+keeps the remaining tenants for at least the shared retention: `separation_of_many_tenants_stores_few_predecessors_and_keeps_all`.
+
+**Open.** That tester also found that the sweep skips names without runs, and that a restart cancels it. There was no time for a fix. Expected failure: `inherited_history_is_erased_after_a_restart_at_write_version_3`. `f51facf` overwrites the time of a deletion, so the retention counts from the recreation; any earlier guess could erase a restorable tenant. By the code, a predecessor that `4e462dd` has already separated keeps
 that build's deadline. Expected failure: `retention_of_an_inherited_history_starts_at_its_deletion`.

@@ -19,6 +19,8 @@ use super::{
 use crate::{TenantContext, checkpoint_state::CheckpointState, scope::TenantScope};
 
 const PREDECESSOR_WRITE_VERSION: u8 = 3;
+/// Each predecessor of a separation takes four sequential requests, during which checkpoints wait.
+const MAX_SEPARATED_COUNT: usize = 8;
 
 /// The position and the Unix time in milliseconds at which a name was last created again.
 pub(super) type Recreation = (Position, u64);
@@ -189,9 +191,11 @@ impl CheckpointState {
         while let Some(mut inherited) = remainder.take() {
             let mut last = inherited.clone();
             match last.split_inherited(&reader).await {
-                Ok(earlier) => (inherited, remainder) = (last, earlier),
-                // Damage can hide earlier tenants, for which the shared retention then stands.
-                Err(RunError::NotFound { .. } | RunError::Corrupt { .. }) => {
+                Ok(earlier) if earlier.is_none() || histories.len() + 1 < MAX_SEPARATED_COUNT => {
+                    (inherited, remainder) = (last, earlier)
+                }
+                // The shared retention stands for the tenants beyond that count or hidden by damage.
+                Ok(_) | Err(RunError::NotFound { .. } | RunError::Corrupt { .. }) => {
                     inherited.retention_ms = inherited.retention_ms.max(history.retention_ms);
                 }
                 Err(error) => return Err(error),

@@ -333,3 +333,21 @@ async fn each_tenant_of_an_inherited_history_keeps_its_own_retention() {
         tenant.cluster.kill_node(0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn separation_of_many_tenants_stores_few_predecessors_and_keeps_all() {
+    let mut tenant = TestTenant::start_at_version(2).await;
+    tenant.call_operation(PutSchema, json!({})).await;
+    let mut states = Vec::new();
+    for id in (0..20).map(|index| format!("row-{index}")) {
+        states.push((tenant.upsert_row(&id, "text").await, id));
+        tenant.recreate().await;
+    }
+    tenant.restart_without_trailer(VersionRange::CURRENT.max).await;
+    sleep_seconds(RETENTION_SECONDS - 300).await;
+    let keys = tenant.cluster.store.inspect_keys("runs/live/");
+    assert_eq!(keys.iter().filter(|key| key.contains("-last")).count(), 8);
+    for (position, id) in states {
+        assert_eq!(tenant.list_copied_ids(true, json!({"position": position})).await, json!([id]));
+    }
+}

@@ -126,3 +126,19 @@ async fn retention_of_an_inherited_history_starts_at_its_deletion() {
     sleep_seconds(1900).await;
     assert!(!tenant.is_stored(OLD_ID), "known issue: an old owner drops the time of a deletion");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a restart cancels the sweep of an upgrade")]
+async fn inherited_history_is_erased_after_a_restart_at_write_version_3() {
+    let mut tenant = TestTenant::start_at_version(2).await;
+    tenant.reuse_name().await;
+    tenant.call_operation(PutSettings, json!({"retention_seconds": 864_000})).await;
+    tenant.restart_without_trailer(2).await;
+    sleep_seconds(5000).await;
+    tenant.restart_without_trailer(4).await;
+    // The write version rises after 600 s, and the sweep follows within 100 s.
+    sleep_seconds(630).await;
+    tenant.crash_node().await;
+    sleep_seconds(2000).await;
+    assert!(!tenant.is_stored(OLD_ID), "known issue: a restart cancels the sweep of an upgrade");
+}
