@@ -14,7 +14,7 @@ The record writes these again after the deletion. The result is that of a deleti
 | Make the later load wait for one retry | It would wait for a timeout whenever the deletion's process has died |
 
 **Tests.** `deletion_completes_while_a_later_load_writes_edges_of_its_row` failed before. `starved_deletion_has_the_result_of_preceding_the_later_load_of_edges` compares rows and edges with a tenant that got the commits in that order.
-It replaces the three edge cases of `overlap_with_a_deletion_is_refused`, two of which required this bug.
+It replaces the three edge cases of `overlap_with_a_deletion_is_refused`, two of which required this bug. So did the test that is now `test_deletion_completes_while_other_loads_keep_adding_edges_of_its_row`.
 
 **Cost.** Other commits wait while those edges are read; the first page of each row is downloaded before. The change feed shows the kept edges twice.
 

@@ -412,13 +412,15 @@ def test_deletion_completes_although_other_loads_overtake_it(cluster, tenant, ar
     assert [edge["target"] for edge in edges["edges"]] == ["old"] * keeps_edge + ["d"]
 
 
-def test_deletion_fails_while_other_loads_keep_adding_edges_of_its_row(cluster, tenant):
+def test_deletion_completes_while_other_loads_keep_adding_edges_of_its_row(cluster, tenant):
     def run_other_load():
         return tenant.load([], edges=[{"source": "a", "label": "cites", "target": "d"}])
 
-    with open_overtaken_store(cluster, tenant, run_other_load) as store, pytest.raises(RefusedError, match="ticket"):
+    with open_overtaken_store(cluster, tenant, run_other_load) as store:
         store.delete(["a"])
-    assert tenant.describe()["row_count"] == 2
+    rows, edges = tenant.query({"type": "scan"}, {"type": "edges"}, linearizable=True)["results"]
+    assert [row["id"] for row in rows["rows"]] == ["b"]
+    assert [edge["target"] for edge in edges["edges"]] == ["d"]
 
 
 def test_delete_with_a_filter_removes_documents_without_a_vector(tenant):
