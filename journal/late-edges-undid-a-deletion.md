@@ -10,3 +10,4 @@ After a `delete_where`, which may not have matched the row, the commit is refuse
 **Test.** `late_commit_restores_no_edge_that_a_later_load_has_deleted_with_its_row` failed before the fix.
 
 **Cost.** A deleted row takes two of the fence's keys instead of one, and an edge of a refused commit four.
+A load fails if such a `delete_where` overtakes each of 32 uploads: `load_of_edges_completes_while_deletions_by_filter_name_their_rows` is an expected failure.

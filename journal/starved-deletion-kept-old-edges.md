@@ -4,10 +4,12 @@
 
 **Cause.** The fence excluded the rewritten id from the filter, and with it the deletion of its edges.
 
-**Fix.** The commit is refused if such a row has an edge that no later load has written. Its renewed ticket then follows that load, and the filter judges the new row.
-Deleting those edges anyway was rejected: the replaced row is gone, and may not have matched.
+**Fix.** The filter judges the new row, and if that matches, the record deletes its earlier edges. A `delete_where` among other operations is refused instead, since the added deletions would follow those.
+Deleting the edges of every named row was rejected, since the filter may not match it.
 
-**Test.** `deletion_by_filter_omits_a_replaced_row_only_if_that_has_no_earlier_edge` failed before the fix.
+**Failed attempt.** The first fix always refused the commit. That starved the deletion in `test_deletion_completes_although_other_loads_overtake_it`.
 
-**Cost.** Other commits wait while the edges of the rewritten rows are read. If that load rewrites such a row during each of 32 uploads, the deletion fails:
-`deletion_by_filter_completes_while_a_later_load_rewrites_its_row_with_edges` is an expected failure.
+**Tests.** `deletion_by_filter_removes_the_earlier_edges_of_a_replaced_row_that_matches`, and `deletion_by_filter_among_other_operations_is_refused_for_a_replaced_row_with_edges`.
+The test above required the old edge to stay, and now requires its deletion.
+
+**Cost.** Other commits wait while the edges of the rewritten rows are read, and the filter is evaluated on those rows.

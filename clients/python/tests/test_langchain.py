@@ -407,9 +407,7 @@ def test_deletion_completes_although_other_loads_overtake_it(cluster, tenant, ar
         store.delete(**arguments)
     rows, edges = tenant.query({"type": "scan"}, {"type": "edges"}, linearizable=True)["results"]
     assert [row["id"] for row in rows["rows"]] == ["a"] * writes_row
-    # The filter never matches a row that a later load has replaced.
-    keeps_edge = writes_row and "filter" in arguments
-    assert [edge["target"] for edge in edges["edges"]] == ["old"] * keeps_edge + ["d"]
+    assert [edge["target"] for edge in edges["edges"]] == ["d"]
 
 
 def test_deletion_completes_while_other_loads_keep_adding_edges_of_its_row(cluster, tenant):

@@ -354,7 +354,7 @@ impl Sequencer {
                 (exclusive_guard, omitted_keys) = (Some(edges.guard), edges.superseded_keys);
                 reduced_request = omit_keys(request, &omitted_keys);
                 extended_request = reduced_request.clone().map(|mut request: CommitRequest| {
-                    request.operations.extend(edges.upserts);
+                    request.operations.extend(edges.operations);
                     Box::new(request)
                 });
             }

@@ -3,11 +3,15 @@
 //! The deletion takes effect as if it had preceded those loads. It removes all edges of its rows, so
 //! its record then writes the later edges again, with their present fields.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use lantern_api::{ApiError, CommitRequest, Operation, UpsertEdge, parse_json};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use lantern_api::{
+    ApiError, CommitRequest, Condition, DeleteWhere, Filter, ID_FIELD, Operation, UpsertEdge,
+    parse_json,
+};
+use lantern_query::find_matching_rows;
 use lantern_run::{Direction, Edge, EdgeScan, RunError};
 use lantern_scheduler::{MemoryAccount, yield_if_due};
 use lantern_snapshot::Snapshot;
@@ -17,7 +21,8 @@ use super::{
     append_gate::ExclusiveGuard,
     load_fence::BarrierCheck,
     load_writes::{
-        SupersededKeys, has_superseded_key, list_excluded_ids, list_superseded_edge_ends,
+        SupersededKeys, create_edge_deletions, has_superseded_key, list_excluded_ids,
+        list_superseded_edge_ends,
     },
 };
 use crate::{error::Result, evaluation::has_filter};
@@ -33,7 +38,7 @@ pub(super) struct LaterEdges<'a> {
     pub guard: ExclusiveGuard<'a>,
     pub superseded_keys: SupersededKeys,
     /// These must follow the operations of the commit.
-    pub upserts: Vec<Operation>,
+    pub operations: Vec<Operation>,
 }
 
 impl Sequencer {
@@ -67,7 +72,15 @@ impl Sequencer {
         let ids = list_superseded_edge_ends(request, &superseded_keys);
         let edges = read_edges(&view.snapshot, &ids).await?;
         let edge_operations = edges.as_ref().map(|(operations, _)| &operations[..]);
-        let excluded_ids = list_excluded_ids(request, &superseded_keys);
+        let mut excluded_ids = list_excluded_ids(request, &superseded_keys);
+        let mut later_operations = Vec::new();
+        if let [Operation::DeleteWhere(deletion)] = &request.operations[..]
+            && !excluded_ids.is_empty()
+            && edge_operations.is_some_and(|operations| !operations.is_empty())
+        {
+            let ids = std::mem::take(&mut excluded_ids);
+            later_operations = delete_edges_of_matches(&view.snapshot, deletion, ids).await?;
+        }
         let edge_keys = self.load_fence.lock().check_edges(
             ticket,
             request,
@@ -78,19 +91,34 @@ impl Sequencer {
         let edge_keys = edge_keys.inspect_err(refund_commit)?;
 
         let (operations, fields) = edges.unwrap_or_default();
-        let mut upserts = Vec::new();
         for (operation, fields) in operations.into_iter().zip(fields) {
             if has_superseded_key(&operation, &edge_keys)
                 && let Operation::UpsertEdge(edge) = operation
             {
                 let fields = parse_json(&fields)
                     .map_err(|_| RunError::InvalidArgument("edge fields are not a JSON object"))?;
-                upserts.push(UpsertEdge { fields, ..edge }.into());
+                later_operations.push(UpsertEdge { fields, ..edge }.into());
             }
             yield_if_due().await;
         }
-        Ok(LaterEdges { guard, superseded_keys, upserts })
+        Ok(LaterEdges { guard, superseded_keys, operations: later_operations })
     }
+}
+
+/// Returns the operations that delete the edges of those of `ids` that `deletion` matches. Later loads
+/// have replaced these rows, so the filter judges their present fields.
+async fn delete_edges_of_matches(
+    snapshot: &Snapshot,
+    deletion: &DeleteWhere,
+    ids: BTreeSet<&str>,
+) -> Result<Vec<Operation>> {
+    let condition = Condition::In(ids.into_iter().map(Into::into).collect());
+    let filter = Filter::And(vec![
+        Filter::Field { path: ID_FIELD.into(), condition },
+        deletion.filter.clone(),
+    ]);
+    let matches = find_matching_rows(snapshot, &filter, usize::MAX).boxed().await?;
+    Ok(matches.iter().flat_map(|id| create_edge_deletions(id, deletion.edges)).collect())
 }
 
 fn create_scan(id: &str, direction: Direction) -> EdgeScan<'_> {

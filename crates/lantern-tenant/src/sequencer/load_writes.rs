@@ -167,16 +167,7 @@ pub(super) fn omit_keys(request: &CommitRequest, keys: &SupersededKeys) -> Optio
             }
             // The later write has kept the edges of the row.
             Operation::Delete(Delete { id, edges }) => {
-                if *edges != EdgeDeletion::None {
-                    operations.push(
-                        DeleteEdges { source: Some(id.clone()), ..Default::default() }.into(),
-                    );
-                }
-                if *edges == EdgeDeletion::All {
-                    operations.push(
-                        DeleteEdges { target: Some(id.clone()), ..Default::default() }.into(),
-                    );
-                }
+                operations.extend(create_edge_deletions(id, *edges));
             }
             Operation::DeleteWhere(deletion) => {
                 let ids = (list_row_ids(operation).into_iter().flatten())
@@ -191,6 +182,17 @@ pub(super) fn omit_keys(request: &CommitRequest, keys: &SupersededKeys) -> Optio
         }
     }
     Some(CommitRequest { request_id: request.request_id.clone(), operations, ..Default::default() })
+}
+
+/// Returns the operations that delete the `edges` of the row `id`, and keep the row.
+pub(super) fn create_edge_deletions(id: &str, edges: EdgeDeletion) -> Vec<Operation> {
+    let outgoing = DeleteEdges { source: Some(id.into()), ..Default::default() }.into();
+    let incoming = DeleteEdges { target: Some(id.into()), ..Default::default() }.into();
+    match edges {
+        EdgeDeletion::All => vec![outgoing, incoming],
+        EdgeDeletion::Out => vec![outgoing],
+        EdgeDeletion::None => Vec::new(),
+    }
 }
 
 pub(super) fn has_superseded_key(operation: &Operation, keys: &SupersededKeys) -> bool {

@@ -199,31 +199,43 @@ async fn late_commit_restores_no_edge_that_a_later_load_has_deleted_with_its_row
 }
 
 #[tokio::test(start_paused = true)]
-async fn deletion_by_filter_omits_a_replaced_row_only_if_that_has_no_earlier_edge() {
-    for (source, target, is_admitted) in [("a", "z", false), ("z", "a", false), ("b", "z", true)] {
-        for later_edge in [None, Some(create_edge("a", "new", json!({})))] {
-            let owner = Owner::create().await;
-            let [row, other_row] = ["a", "b"].map(|id| upsert(id, json!({})));
-            owner.commit(json!([row, other_row, create_edge(source, target, json!({}))])).await;
-            let deletion = json!([{"op": "delete_where", "filter": {"$id": {"$in": ["a", "b"]}}}]);
-            let mut request = starve_commit(&owner, deletion).await;
-            run_load(&owner, later_edge.iter().chain([&row]).cloned().collect()).await;
-            assert_eq!(send_attempt(&owner, &mut request).await.is_some(), is_admitted);
-            assert!(send_attempt(&owner, &mut request).await.is_some());
-            let expected_count = usize::from(is_admitted && later_edge.is_some());
-            assert_eq!(read_edges(&owner).await.as_array().unwrap().len(), expected_count);
-        }
+async fn deletion_by_filter_removes_the_earlier_edges_of_a_replaced_row_that_matches() {
+    for (year, has_later_edge) in [(1, false), (1, true), (2, false), (2, true)] {
+        let owner = Owner::create().await;
+        let [outgoing, incoming, later_edge] = [("a", "z"), ("z", "a"), ("a", "new")]
+            .map(|(source, target)| create_edge(source, target, json!({})));
+        owner.commit(json!([upsert("a", json!({"year": year})), outgoing, incoming])).await;
+        let filter = json!({"$and": [{"$id": {"$in": ["a"]}}, {"year": 1}]});
+        let deletion = json!([{"op": "delete_where", "filter": filter}]);
+        let mut request = starve_commit(&owner, deletion).await;
+        let mut operations = vec![upsert("a", json!({"year": year}))];
+        operations.extend(has_later_edge.then_some(later_edge));
+        run_load(&owner, json!(operations)).await;
+        assert!(send_attempt(&owner, &mut request).await.is_some());
+        let expected_count = usize::from(has_later_edge) + if year == 1 { 0 } else { 2 };
+        assert_eq!(read_edges(&owner).await.as_array().unwrap().len(), expected_count);
+        assert_eq!(owner.count_rows(json!({})).await, 1);
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
-async fn deletion_by_filter_completes_while_a_later_load_rewrites_its_row_with_edges() {
+async fn deletion_by_filter_among_other_operations_is_refused_for_a_replaced_row_with_edges() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("a", json!({})), create_edge("a", "z", json!({}))])).await;
-    let deletion = json!([{"op": "delete_where", "filter": {"$id": {"$in": ["a"]}}}]);
-    let mut request = starve_commit(&owner, deletion).await;
+    let deletion = json!({"op": "delete_where", "filter": {"$id": {"$in": ["a"]}}});
+    let mut request = starve_commit(&owner, json!([deletion, upsert("b", json!({}))])).await;
     run_load(&owner, json!([upsert("a", json!({}))])).await;
+    assert!(send_attempt(&owner, &mut request).await.is_none());
+    assert!(send_attempt(&owner, &mut request).await.is_some());
+    assert_eq!(read_edges(&owner).await, json!([]));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn load_of_edges_completes_while_deletions_by_filter_name_their_rows() {
+    let owner = Owner::create().await;
+    let mut request = starve_commit(&owner, json!([create_edge("a", "z", json!({}))])).await;
+    run_load(&owner, json!([{"op": "delete_where", "filter": {"$id": {"$in": ["a"]}}}])).await;
     let response = send_attempt(&owner, &mut request).await;
-    assert!(response.is_some(), "known issue: the deletion is refused");
+    assert!(response.is_some(), "known issue: the commit is refused");
 }
