@@ -11,3 +11,6 @@ After a `delete_where`, which may not have matched the row, the commit is refuse
 
 **Cost.** A deleted row takes two of the fence's keys instead of one, and an edge of a refused commit four.
 A load fails if such a `delete_where` overtakes each of 32 uploads: `load_of_edges_completes_while_deletions_by_filter_name_their_rows` is an expected failure.
+
+**A regression.** A model tester of the fix ran two loads of edges at 20 Mbit/s beside an import of other ids. They saved one commit in 50 s instead of 50, since 11 refused commits now filled the table of unwritten keys.
+Its limit is four times higher, and takes up to 36 MB: `refused_commits_of_two_loads_of_edges_keep_their_unwritten_keys`.

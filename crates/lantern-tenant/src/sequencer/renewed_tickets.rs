@@ -15,8 +15,8 @@ use super::load_writes::{
 
 /// About a million keys. Beyond this, the oldest renewed tickets expire, except for unwritten keys.
 const MAX_RECORDED_BYTES: usize = 8 << 20;
-/// About 9 MB.
-const MAX_UNWRITTEN_KEY_COUNT: usize = 400_000;
+/// About 36 MB, or 40 commits of 10,000 edges with four keys each.
+const MAX_UNWRITTEN_KEY_COUNT: usize = 1_600_000;
 
 /// The epoch and the number of a load's first ticket.
 pub(super) type LoadId = (u64, u64);
@@ -202,4 +202,25 @@ fn list_conflict_keys(operations: &[Operation]) -> Option<HashMap<u64, u128>> {
         keys.extend(list_overwritten_keys(operation)?.into_iter().map(|key| (key as u64, key)));
     }
     Some(keys)
+}
+
+#[cfg(test)]
+mod tests {
+    use lantern_api::UpsertEdge;
+
+    use super::*;
+
+    #[test]
+    fn refused_commits_of_two_loads_of_edges_keep_their_unwritten_keys() {
+        let mut tickets = RenewedTickets::default();
+        let create_commit = |commit_index: usize| {
+            Vec::from_iter((0..10_000).map(|index| {
+                let [source, target] = ["s", "t"].map(|end| format!("{end}{commit_index}-{index}"));
+                Operation::from(UpsertEdge { source, target, ..Default::default() })
+            }))
+        };
+        (0..32).for_each(|commit_index| tickets.record_refusal(&create_commit(commit_index)));
+        let mut keys = list_conflict_keys(&create_commit(0)).unwrap().into_keys();
+        assert!(keys.all(|key| tickets.unwritten_keys.contains_key(&key)));
+    }
 }
