@@ -216,7 +216,7 @@ async fn back_up_tenants(
             }
         }
     }
-    backup.target.update_versions(versions, backup.target.get_unix_time_ms()).await?;
+    backup.target.update_versions(versions, backup.target.get_max_time_ms()).await?;
     let successes = results.iter().filter(|(_, result)| result.is_ok());
     backup.target.mark_finished(successes.map(|(name, _)| name.clone()).collect()).await?;
     Ok(results)

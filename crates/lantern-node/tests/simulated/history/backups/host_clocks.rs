@@ -9,7 +9,11 @@ use lantern_bucket::MemoryBucket;
 use lantern_runtime::SimulatedProcess;
 use serde_json::json;
 
-use super::{TestTenant, generations::create_generation, holds::create_options};
+use super::{
+    TestTenant,
+    generations::create_generation,
+    holds::{create_backup, create_options},
+};
 use crate::harness::sleep_seconds;
 
 impl TestTenant {
@@ -106,4 +110,19 @@ async fn time_selects_no_later_state_without_the_stored_clock_ranges() {
         Ok(json!(["a", "b"])),
         "known issue: only the host's clock dates the generation"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_generation_is_not_dated_by_the_slow_clock_of_the_run_before_it() {
+    let (tenant, backup) = create_backup(0).await;
+    sleep_seconds(1000).await;
+    let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
+    sleep_seconds(10).await;
+    tenant.upsert_row("b", "x").await;
+    let later_time_ms = tenant.write_backup_with_clock_offset(&backup, -800_000, false).await;
+    let options =
+        BackupOptions { retention: Some(Duration::from_secs(3600)), ..Default::default() };
+    tenant.write_backup_with(&backup, &options).await.unwrap();
+    assert!(tenant.restore_generation(&backup, time_ms).await.is_err());
+    assert_eq!(tenant.restore_generation(&backup, later_time_ms).await, Ok(json!(["a", "b"])));
 }

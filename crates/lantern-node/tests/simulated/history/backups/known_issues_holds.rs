@@ -1,15 +1,19 @@
 //! The open bugs of holds.
 
+use std::time::Duration;
+
 use lantern_api::TenantOperation::Delete;
-use lantern_backup::RestoreOptions;
+use lantern_backup::{BackupOptions, RestoreOptions};
 use lantern_bucket::MemoryBucket;
 use serde_json::json;
 
 use super::{
     TestTenant,
+    generations::create_generation,
     held_copies::decode_version_3_record,
     holds::{create_backup, create_options},
 };
+use crate::harness::sleep_seconds;
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a hold outlives its restore")]
@@ -54,4 +58,27 @@ async fn record_is_not_damaged_during_a_hold_at_write_version_3() {
     tenant.hold_copy(&backup, &create_options(None, None)).await;
     let record = decode_version_3_record(&backup);
     assert!(record.is_some(), "known issue: build 4e462dd reports the record as damaged");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a hold outlives an adoption")]
+async fn step_3_after_an_adoption_ends_the_hold_of_step_1() {
+    let (mut tenant, backup) = create_generation().await;
+    let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
+    let options = create_options(None, Some(time_ms));
+    tenant.lose_bucket(&backup).await;
+    sleep_seconds(60).await;
+    tenant.hold_copy(&backup, &options).await;
+    let backup_options = BackupOptions {
+        adopts_target: true,
+        retention: Some(Duration::ZERO),
+        listing_lag: Duration::from_secs(30),
+        ..Default::default()
+    };
+    tenant.write_backup_with(&backup, &backup_options).await.unwrap();
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.restore_backup_with(&backup, &options).await.unwrap();
+    tenant.write_backup(&backup).await.unwrap();
+    let keys = backup.inspect_keys("generations/");
+    assert!(keys.is_empty(), "known issue: a hold outlives an adoption");
 }
