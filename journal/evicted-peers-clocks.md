@@ -15,3 +15,4 @@ And any two nodes outvoted a third, so two fast nodes of five would have discard
 **Cost.** If such peers were the wrong ones and never return to their addresses, expiry is late by their offset for up to 24 hours, and times can be refused.
 
 **Open.** After 24 hours, or after a restart of the fast node, no running member has a reading of a right clock. That is the case in which the store and all nodes share one.
+A model tester also found that a slow peer which leaves keeps its vote, now from 14 minutes on: `slow_peer_that_the_store_accepts_loses_its_vote_when_it_leaves` is an expected failure.

@@ -8,3 +8,5 @@
 so accepting an older one could let a late copy undo a deletion. Both are worse than an error that a new call avoids.
 
 **Test.** `creation_succeeds_if_the_deleted_tenant_expires_after_its_lookup` is an expected failure.
+
+On `942bb28`, 5 of 6,000 new seeds failed with that message after the erasure of a damaged tenant. The trace of one, 9100306, shows the same race.

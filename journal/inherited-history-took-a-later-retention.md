@@ -21,3 +21,4 @@ keeps the remaining tenants for at least the shared retention: `separation_of_ma
 
 **Open.** That tester also found that the sweep skips names without runs, and that a restart cancels it. There was no time for a fix. Expected failure: `inherited_history_is_erased_after_a_restart_at_write_version_3`. `f51facf` overwrites the time of a deletion, so the retention counts from the recreation; any earlier guess could erase a restorable tenant. By the code, a predecessor that `4e462dd` has already separated keeps
 that build's deadline. Expected failure: `retention_of_an_inherited_history_starts_at_its_deletion`.
+The tenants beyond eight have the expected failure `oldest_of_ten_earlier_tenants_is_erased_after_its_own_retention`.

@@ -14,3 +14,4 @@ The first version compacted at once, and failed `retry_joins_an_operation_that_o
 
 **Open.** The root of the restore names the old runs, so the deadline starts again with the new compaction. A compaction by an earlier release is not recorded.
 Expected failure: `late_restore_does_not_delay_the_erasure_of_a_compacted_row`.
+A model tester of the fix found two more faults, which have no fix or test. A backup drops the flag with the trailer. At 16 Mbit/s, the compaction times out and is retried every 30 s without a limit.

@@ -13,3 +13,7 @@ Deleting the edges of every named row was rejected, since the filter may not mat
 The test above required the old edge to stay, and now requires its deletion.
 
 **Cost.** Other commits wait while the edges of the rewritten rows are read, and the filter is evaluated on those rows.
+
+**An open regression.** A model tester of this fix named a row that matched only after the later load. It stays and loses its earlier edges, whereas the two serial orders keep both or neither.
+The old bug needed no such change, and refusing starves ordinary deletions, so the fix stays. Applying it only after that load's barrier is left to try.
+Expected failure: `starved_deletion_keeps_or_removes_a_newly_matching_row_together_with_its_edges`.

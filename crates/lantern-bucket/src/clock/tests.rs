@@ -282,3 +282,13 @@ async fn peer_that_a_drifting_store_rejects_counts_after_its_eviction() {
     tokio::time::sleep(2 * MAX_PEER_SAMPLE_AGE).await;
     assert_eq!(clock.get_min_time(), store.get_unix_time());
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn slow_peer_that_the_store_accepts_loses_its_vote_when_it_leaves() {
+    let (_, clock, store) = create_clock();
+    receive_response(&clock, &store, Duration::ZERO).await;
+    clock.record_peer_time("1", store.get_unix_time() - Duration::from_secs(870), Duration::ZERO);
+    tokio::time::sleep(2 * MAX_PEER_SAMPLE_AGE).await;
+    assert_eq!(clock.get_min_time(), store.get_unix_time(), "known issue: the peer still votes");
+}

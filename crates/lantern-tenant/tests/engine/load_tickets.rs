@@ -239,3 +239,17 @@ async fn load_of_edges_completes_while_deletions_by_filter_name_their_rows() {
     let response = send_attempt(&owner, &mut request).await;
     assert!(response.is_some(), "known issue: the commit is refused");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn starved_deletion_keeps_or_removes_a_newly_matching_row_together_with_its_edges() {
+    let owner = Owner::create().await;
+    owner.commit(json!([upsert("a", json!({"year": 2})), create_edge("a", "z", json!({}))])).await;
+    let filter = json!({"$and": [{"$id": {"$in": ["a"]}}, {"year": 1}]});
+    let mut request =
+        starve_commit(&owner, json!([{"op": "delete_where", "filter": filter}])).await;
+    run_load(&owner, json!([upsert("a", json!({"year": 1}))])).await;
+    send_attempt(&owner, &mut request).await;
+    let edge_count = read_edges(&owner).await.as_array().unwrap().len() as u64;
+    assert_eq!(owner.count_rows(json!({})).await, edge_count, "known issue: only the edge is gone");
+}

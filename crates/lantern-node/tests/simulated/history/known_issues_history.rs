@@ -142,3 +142,22 @@ async fn inherited_history_is_erased_after_a_restart_at_write_version_3() {
     sleep_seconds(2000).await;
     assert!(!tenant.is_stored(OLD_ID), "known issue: a restart cancels the sweep of an upgrade");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the oldest tenants take the present retention")]
+async fn oldest_of_ten_earlier_tenants_is_erased_after_its_own_retention() {
+    let mut tenant = TestTenant::start_at_version(2).await;
+    tenant.reuse_name().await;
+    for index in 0..9 {
+        tenant.upsert_row(&format!("row-{index}"), "text").await;
+        tenant.call_operation(Delete, json!({})).await;
+        tenant.call_operation(PutSchema, json!({})).await;
+    }
+    tenant.call_operation(PutSettings, json!({"retention_seconds": 864_000})).await;
+    tenant.restart_without_trailer(4).await;
+    sleep_seconds(7000).await;
+    assert!(
+        !tenant.is_stored(OLD_ID),
+        "known issue: the oldest tenants take the present retention"
+    );
+}

@@ -1,0 +1,37 @@
+//! The open bugs of large commits.
+
+use std::time::Duration;
+
+use lantern_api::TenantOperation::Commit;
+use lantern_bucket::{FaultProfile, simulated::Connectivity};
+use lantern_node::Layout;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::harness::{TestCluster, create_options};
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the commit took")]
+async fn large_commit_finishes_soon_after_its_responses_were_lost() {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    cluster.create_tenant(0, "lab").await;
+    cluster.store.set_profile(FaultProfile::STANDARD);
+    let (client, runtime) = (cluster.get_node(0).store, &cluster.runtime);
+    for index in 0..8 {
+        let create_upsert = |id: usize| {
+            let text =
+                String::from_iter((0..20_000).map(|_| format!("{:x}", runtime.random_u128())));
+            json!({"op": "upsert", "id": id.to_string(), "fields": {"note": text}})
+        };
+        let operations = Vec::from_iter((0..4).map(create_upsert));
+        let commit = json!({"request_id": index.to_string(), "operations": operations});
+        let start_time = runtime.now();
+        client.set_connectivity(Connectivity::ResponsesLost);
+        tokio::join!(cluster.send_request(0, "lab", Commit, &commit), async {
+            sleep(Duration::from_millis(1500)).await;
+            client.set_connectivity(Connectivity::Connected);
+        });
+        let duration = runtime.now() - start_time;
+        assert!(duration < Duration::from_secs(10), "known issue: the commit took {duration:?}");
+    }
+}
