@@ -655,3 +655,5 @@ Model testers and a model developer read those that they had not written.
 | `lone_commit_is_sent_at_once_and_an_idle_stream_sends_nothing` | As strict, apart from exactly one PUT of the end record |
 | `congested_link_fails_no_commit_with_any_seed` | Weaker at first, and then [restored](unseeded-wake-order.md). It has 30 more seeds on a slower link, so a fix for only the faster link would go unnoticed |
 | The surge, and the eviction of a compaction's checkpoint | As strict, with a seeded wake order |
+| `sparse_queries_on_a_quiet_node_keep_the_read_lease` | As strict, apart from that PUT |
+| Two LangChain tests of overtaken deletions | They required a refusal and a kept edge, and are now stricter about the data. The reviewer wrote a test for the limit of refusals, which one of them had covered |

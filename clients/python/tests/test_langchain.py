@@ -471,3 +471,15 @@ def test_ids_of_none_keep_those_of_the_documents(tenant):
 def test_metadata_or_id_of_a_wrong_type_is_an_error(tenant, arguments):
     with pytest.raises(TypeError, match=next(iter(arguments))):
         LanternVectorStore(tenant, TableEmbeddings()).add_texts(["log"], **arguments)
+
+
+def test_deletion_fails_at_the_refusal_limit(cluster, tenant, monkeypatch):
+    # The owner admits the commit after 4 refusals.
+    monkeypatch.setattr("lantern_client._load_commits.MAX_REFUSAL_COUNT", 2)
+
+    def run_other_load():
+        return tenant.load([], edges=[{"source": "a", "label": "cites", "target": "d"}])
+
+    with open_overtaken_store(cluster, tenant, run_other_load) as store, pytest.raises(RefusedError, match="ticket"):
+        store.delete(["a"])
+    assert tenant.describe()["row_count"] == 2
