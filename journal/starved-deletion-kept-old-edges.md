@@ -17,3 +17,4 @@ The test above required the old edge to stay, and now requires its deletion.
 **An open regression.** A model tester of this fix named a row that matched only after the later load. It stays and loses its earlier edges, whereas the two serial orders keep both or neither.
 The old bug needed no such change, and refusing starves ordinary deletions, so the fix stays. Applying it only after that load's barrier is left to try.
 Expected failure: `starved_deletion_keeps_or_removes_a_newly_matching_row_together_with_its_edges`.
+Another tester's checker found that old edges can also stay if the later load deletes the row with `edges` set to `out` or `none`. One of five such histories matched neither serial order; it was not traced.
