@@ -78,7 +78,10 @@ fn get_fixture_path(name: &str) -> PathBuf {
 fn load_fixture(name: &str) -> MemoryBucket {
     let (store, root) = (MemoryBucket::default(), get_fixture_path(name));
     load_objects(&store, &root, &root);
-    if let Some(member_list) = store.inspect_object("cluster/members") {
+    // A backup stores a marker under the key of the member list.
+    if let Some(member_list) = store.inspect_object("cluster/members")
+        && store.inspect_object("backup").is_none()
+    {
         lantern_cluster::check_member_list(&member_list).unwrap();
     }
     store
@@ -100,7 +103,7 @@ async fn open_fixture(name: &str) -> Node {
 
 #[tokio::test(start_paused = true)]
 async fn released_buckets_are_readable_before_and_after_compaction() {
-    for fixture in ["0.1", "format-2", "format-3"] {
+    for fixture in ["0.1", "format-2", "format-3", "format-4"] {
         let node = open_fixture(fixture).await;
         check_library(&node).await;
         let reply = send_request(&node, "library", TenantOperation::Compact, json!({})).await;
@@ -155,7 +158,7 @@ async fn check_archive(node: &Node) {
 
 #[tokio::test(start_paused = true)]
 async fn released_large_layouts_are_readable_before_and_after_compaction() {
-    for fixture in ["0.1-archive", "format-2-archive", "format-3-archive"] {
+    for fixture in ["0.1-archive", "format-2-archive", "format-3-archive", "format-4-archive"] {
         let node = open_fixture(fixture).await;
         check_archive(&node).await;
         let reply = send_request(&node, "archive", TenantOperation::Compact, json!({})).await;
@@ -166,7 +169,7 @@ async fn released_large_layouts_are_readable_before_and_after_compaction() {
 
 #[tokio::test(start_paused = true)]
 async fn released_runs_accept_a_bulk_patch() {
-    for fixture in ["0.1-archive", "format-2-archive", "format-3-archive"] {
+    for fixture in ["0.1-archive", "format-2-archive", "format-3-archive", "format-4-archive"] {
         let node = open_fixture(fixture).await;
         let send = async |operation, body| send_request(&node, "archive", operation, body).await;
         let patch = json!({"op": "patch_where", "filter": {"is_even": true}, "set": {"n": 1}});
@@ -292,13 +295,16 @@ async fn text_fields_of_version_0_1_keep_their_analyzer() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rows_that_format_3_could_not_parse_are_readable_and_writable() {
-    let node = open_fixture("format-3-reserved-keys").await;
+async fn rows_with_the_reserved_key_are_readable_and_writable() {
+    let key = "$serde_json::private::RawValue";
     let text = Value::from("[".repeat(67) + &"]".repeat(67));
-    for (tenant, expected) in [
-        ("reserved-key", json!({"$serde_json::private::RawValue": "text", "a": 1})),
-        ("reserved-depth", (0..60).fold(text, |value, _| json!([value]))),
+    for (format, tenant, expected) in [
+        (3, "reserved-key", json!({key: "text", "a": 1})),
+        (3, "reserved-depth", (0..60).fold(text, |value, _| json!([value]))),
+        (4, "reserved-key", json!({key: "text", "a": 1})),
+        (4, "reserved-depth", json!({key: "[".repeat(127) + &"]".repeat(127)})),
     ] {
+        let node = open_fixture(&format!("format-{format}-reserved-keys")).await;
         let send = async |operation, body| {
             let reply = send_request(&node, tenant, operation, body).await;
             assert!(reply["error"].is_null(), "{tenant}: {reply}");

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use crate::{find_chunks, get_fixture_path, load_fixture, open_fixture, send_request, start_node};
 
 /// Where their replies are equal, they share the file of the first.
-const FORMATS: [&str; 2] = ["format-2", "format-3"];
+const FORMATS: [&str; 3] = ["format-2", "format-3", "format-4"];
 
 /// Removes the keys that later releases have added to a reply. The fields of a row stay whole.
 fn remove_new_keys(actual: &mut Value, expected: &Value) {
@@ -156,13 +156,20 @@ async fn backup_of_format_2_is_continued_only_by_its_own_database() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn pending_and_activated_fields_of_format_3_are_readable() {
-    let node = &open_fixture("format-3-indexing").await;
-    check_replies(node, "format-3-indexing.jsonl").await;
-    let operations = json!([{"op": "delete", "id": "chunk:2"}]);
-    send_request(node, "indexed", Commit, json!({"request_id": "new", "operations": operations}))
+async fn pending_and_activated_fields_of_releases_are_readable() {
+    for format in &FORMATS[1..] {
+        let node = &open_fixture(&format!("{format}-indexing")).await;
+        check_replies(node, &format!("{format}-indexing.jsonl")).await;
+        let operations = json!([{"op": "delete", "id": "chunk:2"}]);
+        send_request(
+            node,
+            "indexed",
+            Commit,
+            json!({"request_id": "new", "operations": operations}),
+        )
         .await;
-    tokio::time::sleep(Duration::from_secs(60)).await;
-    let search = json!({"type": "search", "text": {"field": "title", "query": "Haus"}});
-    assert_eq!(find_chunks(node, "indexed", None, search).await, [0, 1, 3, 4, 5]);
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        let search = json!({"type": "search", "text": {"field": "title", "query": "Haus"}});
+        assert_eq!(find_chunks(node, "indexed", None, search).await, [0, 1, 3, 4, 5]);
+    }
 }
