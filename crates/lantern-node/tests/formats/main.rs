@@ -3,6 +3,7 @@
 //! A fixture is never regenerated. A new format adds one beside it, with the example
 //! `write_format_fixture`; `docs/testing.md` has the commands.
 
+mod backup_generations;
 mod recorded;
 
 use std::{
