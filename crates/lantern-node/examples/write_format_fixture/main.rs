@@ -1,9 +1,10 @@
 //! Writes a small bucket as files, for `tests/formats`.
 //!
-//! Usage: `write_format_fixture NAME OUTPUT_DIRECTORY`, where `NAME` is `library`, `archive`, `times`,
+//! Usage: `write_format_fixture NAME OUTPUT_DIRECTORY`, where `NAME` is `library`, `archive`, `times`, `time-ranges`,
 //! `overlays`, `lazy-overlays`, `packs`, `history`, `backup`, `indexing` or `reserved-keys`.
 
 mod recorded;
+mod time_ranges;
 
 use std::{fs, path::PathBuf, time::Duration};
 
@@ -184,6 +185,7 @@ async fn main() -> std::io::Result<()> {
         "library" => write_library(&store).await,
         "archive" => write_archive(&store).await,
         "times" => write_times(&store).await,
+        "time-ranges" => time_ranges::write_fixture(&store).await,
         _ => {
             let exchanges = recorded::write_fixture(name.trim_start_matches("lazy-"), &store).await;
             let lines = String::from_iter(exchanges.iter().map(|exchange| format!("{exchange}\n")));

@@ -5,6 +5,7 @@
 
 mod backup_generations;
 mod recorded;
+mod time_ranges;
 
 use std::{
     fs,
