@@ -31,6 +31,7 @@ mod settings;
 mod stored_filter;
 mod tenant;
 mod vector;
+mod write_version;
 
 pub use cluster::*;
 pub use commit::*;
@@ -53,6 +54,7 @@ pub use search_options::*;
 pub use settings::*;
 pub use tenant::*;
 pub use vector::*;
+pub use write_version::*;
 
 /// The top-level fields of a row or an edge. Keys iterate in sorted order.
 pub type Fields = serde_json::Map<String, serde_json::Value>;

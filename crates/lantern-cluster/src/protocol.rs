@@ -13,6 +13,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use lantern_api::RELEASE_0_4_WRITE_VERSION;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Cluster, TransportError};
@@ -28,7 +29,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// The versions of this release. The messages of Lantern 0.1 start with 0 or 1.
-    pub const CURRENT: Self = Self { min: 2, max: 4 };
+    pub const CURRENT: Self = Self { min: 2, max: RELEASE_0_4_WRITE_VERSION };
 
     pub(crate) fn contains(self, version: u8) -> bool {
         (self.min..=self.max).contains(&version)
