@@ -75,6 +75,7 @@ impl Bucket {
     }
 
     /// Reads a whole object; `None` means that the key does not exist.
+    #[lantern_runtime::boxed_future]
     pub async fn get(&self, key: &str, priority: Priority) -> Result<Option<Object>, BucketError> {
         let demand = Demand::new(RequestKind::Get, priority, None);
         let start_attempt = || async {
@@ -90,6 +91,7 @@ impl Bucket {
 
     /// Like [`Self::get`], but the scheduler knows the size, and so limits concurrent reads of large
     /// objects to what the link carries. An object of another size is still returned whole.
+    #[lantern_runtime::boxed_future]
     pub async fn get_with_size(
         &self,
         key: &str,
@@ -105,6 +107,7 @@ impl Bucket {
     }
 
     /// Reads a non-empty `range` of an object. The result is shorter if the object ends earlier.
+    #[lantern_runtime::boxed_future]
     pub async fn get_range(
         &self,
         key: &str,
@@ -116,6 +119,7 @@ impl Bucket {
     }
 
     /// Makes exactly one attempt of [`Self::get_range`].
+    #[lantern_runtime::boxed_future]
     pub async fn try_get_range(
         &self,
         key: &str,
@@ -127,6 +131,7 @@ impl Bucket {
     }
 
     /// Reads one page of a listing. Listings lag, so safety must never depend on one.
+    #[lantern_runtime::boxed_future]
     pub async fn list_page(
         &self,
         request: &ListRequest,
@@ -157,6 +162,7 @@ impl Bucket {
     }
 
     /// Deletes any number of keys in bulk. On success, every key has been deleted once.
+    #[lantern_runtime::boxed_future]
     pub async fn delete_many(
         &self,
         keys: &[String],

@@ -65,9 +65,8 @@ impl Bucket {
         payload: impl Into<Payload>,
         priority: Priority,
     ) -> Result<CreateOutcome, BucketError> {
-        let payload = payload.into();
-        let demand = describe_put(&payload, priority);
-        self.run_with_retries(key, demand, || self.send_create(key, &payload)).await
+        let (outcome, _) = self.create_with_retries(key, payload.into(), priority).await?;
+        Ok(outcome)
     }
 
     /// Stores an object under a key that nobody else writes, so an existing object is ours.
@@ -88,13 +87,26 @@ impl Bucket {
         payload: impl Into<Payload>,
         priority: Priority,
     ) -> Result<u32, BucketError> {
-        let (payload, attempt_count) = (payload.into(), AtomicU32::new(0));
+        let (_, attempt_count) = self.create_with_retries(key, payload.into(), priority).await?;
+        Ok(attempt_count)
+    }
+
+    /// Returns the outcome and the number of attempts.
+    #[lantern_runtime::boxed_future]
+    async fn create_with_retries(
+        &self,
+        key: &str,
+        payload: Payload,
+        priority: Priority,
+    ) -> Result<(CreateOutcome, u32), BucketError> {
+        let attempt_count = AtomicU32::new(0);
         let start_attempt = || {
             attempt_count.fetch_add(1, Relaxed);
             self.send_create(key, &payload)
         };
-        self.run_with_retries(key, describe_put(&payload, priority), start_attempt).await?;
-        Ok(attempt_count.into_inner())
+        let outcome =
+            self.run_with_retries(key, describe_put(&payload, priority), start_attempt).await?;
+        Ok((outcome, attempt_count.into_inner()))
     }
 
     /// Replaces the version `expected` of an object, or creates the object if that is `None`.
@@ -105,6 +117,7 @@ impl Bucket {
     /// An error, or dropping the future, leaves the outcome open: an attempt may still take effect.
     /// Calling again with the same arguments resolves it, but the caller must then treat
     /// [`CasOutcome::Lost`] as [`CasOutcome::Unknown`].
+    #[lantern_runtime::boxed_future]
     pub async fn compare_and_swap(
         &self,
         key: &str,

@@ -20,6 +20,7 @@ const DOWNLOAD_CONCURRENCY: usize = 8;
 impl Bucket {
     /// Copies the immutable object at the first key of each pair to the second, which no other
     /// content may ever have. Returns the source keys that are missing.
+    #[lantern_runtime::boxed_future]
     pub async fn copy_objects(
         &self,
         key_pairs: Vec<(String, String)>,
@@ -73,6 +74,7 @@ impl Bucket {
     }
 
     /// Sends a HEAD. `None` may also be the 404 of a gateway; see [`Self::contains_key`].
+    #[lantern_runtime::boxed_future]
     pub async fn get_metadata(
         &self,
         key: &str,

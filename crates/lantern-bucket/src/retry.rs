@@ -85,6 +85,7 @@ impl Bucket {
     }
 
     /// Waits for a permit for as long as the queue advances.
+    #[lantern_runtime::boxed_future]
     async fn acquire_permit_unless_stalled(&self, demand: Demand) -> Result<Permit, BackendError> {
         let mut acquisition = pin!(self.acquire_permit(demand));
         loop {

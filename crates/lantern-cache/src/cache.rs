@@ -209,6 +209,7 @@ impl Cache {
     }
 
     /// Downloads the parts of an object that are not cached yet and have no home on another node.
+    #[lantern_runtime::boxed_future]
     pub async fn prefetch_object(
         &self,
         object: &ObjectHandle,
@@ -228,6 +229,7 @@ impl Cache {
     }
 
     /// Downloads the parts of `range` that are not cached yet.
+    #[lantern_runtime::boxed_future]
     pub async fn prefetch_range(
         &self,
         object: &ObjectHandle,

@@ -95,6 +95,7 @@ impl Log {
     /// Seals `stream` and returns the tenants with batches in its tail, each with their bytes.
     /// Recoveries share this seal and these reads. A listed tenant may have moved on since.
     /// `estimated_end` only says where to look first.
+    #[lantern_runtime::boxed_future]
     pub async fn seal_stream(
         &self,
         stream: StreamId,
@@ -108,6 +109,7 @@ impl Log {
 
     /// Seals `id` if it is not sealed yet, raises its trim over the covered segments and deletes
     /// them. Repeat it until it returns [`Collection::Finished`].
+    #[lantern_runtime::boxed_future]
     pub async fn collect_stream(&self, id: StreamId) -> Result<Collection, LogError> {
         let result = self.trim_covered_segments(id).await;
         if let Err(LogError::Corruption { .. }) = result {
@@ -116,6 +118,7 @@ impl Log {
         result
     }
 
+    #[lantern_runtime::boxed_future]
     async fn trim_covered_segments(&self, id: StreamId) -> Result<Collection, LogError> {
         let (store, stream) = (&self.0.store, self.0.tails.get_stream(id));
         let end = stream.seal_with_listing(Slot(0)).await?.slot;

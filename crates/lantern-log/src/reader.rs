@@ -50,6 +50,7 @@ impl LogReader {
     /// # Panics
     ///
     /// If no manifest that was given to [`Self::new`] refers to stream `id`.
+    #[lantern_runtime::boxed_future]
     pub async fn find_stream_end(&self, id: StreamId) -> Result<Slot, LogError> {
         let (search, stream) = (&self.ends[&id], self.log.0.tails.get_stream(id));
         stream.record_min_end(search.min_end);
@@ -58,6 +59,7 @@ impl LogReader {
 
     /// Returns the consecutive records after the checkpoint of `manifest`, which was given to
     /// [`Self::new`]. It reads no blob.
+    #[lantern_runtime::boxed_future]
     pub async fn read_records(
         &self,
         manifest: &Manifest,

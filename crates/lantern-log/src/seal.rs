@@ -215,6 +215,7 @@ impl SealedStream {
         }
     }
 
+    #[lantern_runtime::boxed_future]
     async fn find_verified_end(&self, mode: SearchMode) -> Result<StreamEnd, LogError> {
         let (trim, mut version) =
             futures::try_join!(self.find_search_start(mode), self.store.read_end_record(self.id))?;

@@ -119,6 +119,7 @@ impl Store {
     }
 
     /// Replaces `current` with `next`, and resends the same bytes until the outcome is final.
+    #[lantern_runtime::boxed_future]
     pub(crate) async fn write_manifest(
         &self,
         current: Option<&StoredManifest>,

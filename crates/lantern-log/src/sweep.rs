@@ -24,6 +24,7 @@ impl Log {
     /// Deletes the listed slots and packs below the trim, and with `end` also the slots after that
     /// seal and every pack. The trim must have been seen at `end` after the seal was. Fails without
     /// a deletion if a stored object contradicts `end`.
+    #[lantern_runtime::boxed_future]
     pub(crate) async fn sweep_stream(
         &self,
         id: StreamId,

@@ -61,6 +61,7 @@ pub struct Recovered {
 impl Log {
     /// Creates a tenant and opens it on `stream`. `tombstone` is what [`Log::read_manifest`]
     /// returned; epochs and positions continue from it.
+    #[lantern_runtime::boxed_future]
     pub async fn create_tenant(
         &self,
         tenant: &TenantName,
@@ -100,6 +101,7 @@ impl Log {
     /// A released tenant has nothing to fence or replay: its claim and recovery make no request,
     /// and its open is the only write. Run all three steps in a task that is not cancelled; a
     /// tenant whose open wins unobserved needs a takeover that seals our own stream.
+    #[lantern_runtime::boxed_future]
     pub async fn claim(&self, manifest: StoredManifest) -> Result<Claim, LogError> {
         if manifest.state == ManifestState::Deleted {
             let reason = "a deleted tenant cannot be claimed".to_owned();
@@ -157,6 +159,7 @@ impl Claim {
     }
 
     /// Like [`Self::recover`], but may defer the records that are still missing when the lease ends.
+    #[lantern_runtime::boxed_future]
     pub async fn recover_or_defer(self) -> Result<Recovered, LogError> {
         let mut recovered = Recovered::new(self.duplicate_claim());
         let mut recovery = Box::pin(self.duplicate_claim().recover());
@@ -292,6 +295,7 @@ impl Recovered {
     /// Waits out the old read lease and binds the new epoch to `stream`. The caller should
     /// checkpoint the recovered records soon, because they pin the old stream. It also fails with
     /// `Superseded` if the old stream has just lost its seal, so that the takeover starts again.
+    #[lantern_runtime::boxed_future]
     pub async fn open(self, stream: &Stream) -> Result<TenantLog, LogError> {
         let Claim { log, manifest, epoch, .. } = &self.claim;
         log.0.store.record_binding(&manifest.tenant, create_binding(stream, *epoch)?).await?;

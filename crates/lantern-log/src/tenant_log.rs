@@ -310,6 +310,7 @@ impl TenantLog {
         self.get_writer().log.0.runtime.spawn(write).await
     }
 
+    #[lantern_runtime::boxed_future]
     async fn write_manifest(
         self,
         state: ManifestState,

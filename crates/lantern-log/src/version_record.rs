@@ -74,6 +74,7 @@ pub async fn is_reverted_manifest(
 
 /// Call before `manifest`, which has just been read or written, is used. Fails with `Corruption` if
 /// it is reverted. Without `is_new`, it makes no request on a store that enforces `If-Match`.
+#[lantern_runtime::boxed_future]
 pub(crate) async fn confirm_manifest(
     bucket: &Bucket,
     manifest: &Manifest,

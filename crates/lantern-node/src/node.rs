@@ -51,6 +51,7 @@ pub(crate) struct NodeParts {
 impl Node {
     /// Probes the bucket's conditional writes, joins the cluster and starts the background tasks.
     /// Peers send messages as soon as the node has joined, so bind the listener first.
+    #[lantern_runtime::boxed_future]
     pub async fn start(
         options: NodeOptions,
         runtime: Runtime,
@@ -193,6 +194,7 @@ impl Node {
 
     /// Hands every tenant over and leaves the cluster, within 25 s. The node goes on forwarding
     /// requests during and after the drain, so keep serving until this returns.
+    #[lantern_runtime::boxed_future]
     pub async fn drain(&self) {
         self.0.placement.drain().await;
     }
@@ -210,6 +212,7 @@ impl Node {
 
     /// Answers a message that another node has sent through its
     /// [`PeerTransport`](crate::PeerTransport).
+    #[lantern_runtime::boxed_future]
     pub async fn handle_peer_message(&self, message: Bytes) -> Bytes {
         let (envelope, header, body) = match self.0.context.cluster.receive_message(&message).await
         {

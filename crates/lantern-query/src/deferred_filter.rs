@@ -83,6 +83,7 @@ impl<'a> DeferredFilter<'a> {
         query.find_hits(execution, &rows.parts, limit, hit_use).await
     }
 
+    #[lantern_runtime::boxed_future]
     async fn select_matches<'b>(
         &self,
         execution: &'b Execution<'_>,

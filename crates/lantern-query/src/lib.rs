@@ -63,6 +63,7 @@ pub struct QueryContext<'a> {
 /// Runs the queries of a validated `request` on `snapshot`. The caller applies its timeout.
 ///
 /// If the request has a cursor, `snapshot` must be the one at [`get_cursor_position`].
+#[lantern_runtime::boxed_future]
 pub async fn execute_request(
     snapshot: &Snapshot,
     request: &QueryRequest,
@@ -77,6 +78,7 @@ pub async fn execute_request(
 
 /// Returns the ids of the rows that match `filter` in ascending order, or `limit_exceeded` if there
 /// are more than `max_rows`.
+#[lantern_runtime::boxed_future]
 pub async fn find_matching_rows(
     snapshot: &Snapshot,
     filter: &Filter,
@@ -97,6 +99,7 @@ pub async fn find_matching_rows(
 }
 
 /// Returns the number of rows that match `filter`.
+#[lantern_runtime::boxed_future]
 pub async fn count_matching_rows(snapshot: &Snapshot, filter: &Filter) -> Result<u64, ApiError> {
     let snapshot = &prepare_snapshot(snapshot).await?;
     let execution = Execution::for_filter(snapshot).await?;

@@ -132,6 +132,7 @@ pub struct BuildOutput {
 /// Full objects are uploaded while the rest is being built, so memory is bounded by the ordinal
 /// maps and a few objects. After an error or a cancellation, objects that start with the
 /// destination's key may exist; nothing references them.
+#[lantern_runtime::boxed_future]
 pub async fn build_run(
     store: &RunStore,
     schema: &TenantSchema,

@@ -27,6 +27,7 @@ impl<'a> IdBatch<'a> {
 
 impl PartData {
     /// Returns (index in `ids`, ordinal) for each id that this part holds, dead or live.
+    #[lantern_runtime::boxed_future]
     pub async fn find_ordinals(
         &self,
         ids: &IdBatch<'_>,
@@ -54,6 +55,7 @@ impl PartData {
     }
 
     /// Returns the id of each row in `ordinals`, which may be in any order.
+    #[lantern_runtime::boxed_future]
     pub async fn get_ids(
         &self,
         ordinals: &[u32],

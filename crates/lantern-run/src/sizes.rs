@@ -72,6 +72,7 @@ impl Section for EntrySizes {
 
 impl PartData {
     /// Returns the logical size of the rows outside `dead_rows`, after their patches.
+    #[lantern_runtime::boxed_future]
     pub async fn measure_live_rows(
         &self,
         dead_rows: &FixedBitSet,
@@ -212,6 +213,7 @@ impl Run {
     }
 
     /// Returns what the overlay adds to the size of the rows outside `dead_rows`.
+    #[lantern_runtime::boxed_future]
     pub async fn measure_patches(
         &self,
         dead_rows: &FixedBitSet,

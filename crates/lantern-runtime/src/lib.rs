@@ -14,6 +14,14 @@ mod task;
 
 use std::{future::Future, sync::Arc, time::Duration};
 
+/// Makes an `async fn` return a `Pin<Box<dyn Future + Send>>`, at the cost of one allocation a call.
+///
+/// The compiler otherwise generates a future's state machine again in each crate that awaits it,
+/// and its drop glue in each code generation unit, including those of all futures that it awaits.
+/// Use this attribute on a large non-generic function whose work takes far longer than an allocation.
+/// `journal/build-time.md` has the measurements.
+pub use async_recursion::async_recursion as boxed_future;
+use futures::future::BoxFuture;
 pub use real::ThreadPools;
 pub use simulated::SimulatedProcess;
 pub use task::{AbortOnDrop, Task, yield_to_woken_task};
@@ -156,6 +164,11 @@ impl Runtime {
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
+        self.spawn_boxed(pool, Box::pin(future))
+    }
+
+    /// Takes a boxed future, so that Tokio's task code is compiled once for each output type `T`.
+    fn spawn_boxed<T: Send + 'static>(&self, pool: Pool, future: BoxFuture<'static, T>) -> Task<T> {
         Task::new(match &self.0 {
             Backend::Real(handles) => handles.get_handle(pool).spawn(future),
             Backend::Simulated(process) => process.spawn(future),
@@ -169,6 +182,7 @@ impl Runtime {
     ) -> T {
         match &self.0 {
             Backend::Real(handles) => {
+                let function: Box<dyn FnOnce() -> T + Send> = Box::new(function);
                 Task::new(handles.get_handle(Pool::Io).spawn_blocking(function)).await
             }
             Backend::Simulated(_) => function(),

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use tokio::{
@@ -184,17 +184,13 @@ impl SimulatedProcess {
         self.0.lock().generator.next_u64()
     }
 
-    pub(crate) fn spawn<F>(&self, future: F) -> JoinHandle<F::Output>
-    where
-        F: Future<Output: Send + 'static> + Send + 'static,
-    {
+    pub(crate) fn spawn<T: Send + 'static>(&self, future: BoxFuture<'static, T>) -> JoinHandle<T> {
         let task_id = {
             let mut state = self.0.lock();
             state.next_task_id += 1;
             state.next_task_id
         };
         let registration = TaskRegistration { process: self.clone(), task_id };
-        let future = Box::pin(future);
         let handle = tokio::spawn(async move {
             let process = &registration.process;
             let mut future = pin!(AssertUnwindSafe(future).catch_unwind());

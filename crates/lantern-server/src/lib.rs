@@ -95,6 +95,7 @@ pub struct Server {
 
 impl Server {
     /// Binds the listen address, joins the cluster and starts to serve.
+    #[lantern_runtime::boxed_future]
     pub async fn start(
         options: ServerOptions,
         runtime: Runtime,

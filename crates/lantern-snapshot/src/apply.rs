@@ -29,6 +29,7 @@ impl Snapshot {
     ///
     /// This reads the key tables of all runs in one batch, so many changes at once cost much less
     /// than one at a time. It reads no rows and no edges.
+    #[lantern_runtime::boxed_future]
     pub async fn apply(&self, changes: &[Change]) -> Result<Self, RunError> {
         if changes.is_empty() {
             return Ok(self.clone());

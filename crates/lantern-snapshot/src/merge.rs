@@ -74,6 +74,7 @@ impl Snapshot {
 
     /// Builds one run from what is live in the distinct parts `part_ids`. This takes CPU time in
     /// proportion to their size, so do not call it on the I/O pool.
+    #[lantern_runtime::boxed_future]
     pub async fn merge_parts(
         &self,
         part_ids: &[PartId],

@@ -181,6 +181,7 @@ impl Part {
     }
 
     /// Resolves the pending edge deletions, which may read the part's edge tables.
+    #[lantern_runtime::boxed_future]
     pub(crate) async fn resolve_dead_edges(
         &self,
         options: ReadOptions,

@@ -163,6 +163,7 @@ impl Snapshot {
     ///
     /// This resolves the pending edge deletions. Large marks are uploaded to `marks_key`, which
     /// must never have been used.
+    #[lantern_runtime::boxed_future]
     pub async fn encode_state(
         &self,
         marks_key: &str,
@@ -271,6 +272,7 @@ pub fn rename_state_objects(
 
 /// Reads every object that the checkpoint `state` references from the bucket, and returns one
 /// error for each that is missing, unreadable or damaged.
+#[lantern_runtime::boxed_future]
 pub async fn verify_state(bucket: &Bucket, state: &[u8]) -> Vec<RunError> {
     verify_new_objects(bucket, state, &mut BTreeSet::new()).await
 }

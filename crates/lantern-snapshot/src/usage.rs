@@ -31,6 +31,7 @@ impl Snapshot {
 
     /// Resolves the pending edge deletions and loads the sizes of dead entries, which may read the
     /// bucket at any `precision`.
+    #[lantern_runtime::boxed_future]
     pub async fn measure_usage_with(
         &self,
         precision: SizePrecision,

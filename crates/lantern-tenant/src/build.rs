@@ -10,6 +10,7 @@ use crate::{
     scope::TenantScope, view::View,
 };
 
+#[lantern_runtime::boxed_future]
 pub(crate) async fn merge_parts(
     scope: &TenantScope,
     view: &View,

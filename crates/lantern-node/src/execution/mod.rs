@@ -232,6 +232,7 @@ impl Executor {
             .abort_on_drop()
     }
 
+    #[lantern_runtime::boxed_future]
     async fn execute_operation(
         &self,
         open: &Arc<OpenTenant>,

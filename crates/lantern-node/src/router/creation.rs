@@ -28,6 +28,7 @@ pub(super) enum CreationPlan {
 impl Router {
     /// Writes the objects of the tenant that `request` creates. `NotOwner` means that its manifest
     /// has changed meanwhile.
+    #[lantern_runtime::boxed_future]
     pub(super) async fn plan_creation(
         &self,
         request: &NodeRequest,

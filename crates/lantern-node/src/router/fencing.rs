@@ -25,6 +25,7 @@ const MAX_LOOKUP_COUNT: u32 = 3;
 
 impl Router {
     /// Executes a request here or on the tenant's owner. It always ends with a reply.
+    #[lantern_runtime::boxed_future]
     pub async fn handle_request(&self, request: NodeRequest) -> NodeReply {
         let arrival_time = self.context.runtime.now();
         if request.conditions.incarnation.is_none() {

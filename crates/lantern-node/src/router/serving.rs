@@ -201,6 +201,7 @@ impl Router {
         }
     }
 
+    #[lantern_runtime::boxed_future]
     async fn serve_absent_tenant(
         &self,
         request: &NodeRequest,

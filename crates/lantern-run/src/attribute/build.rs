@@ -25,6 +25,7 @@ use crate::{
 const MAX_BATCH_KEY_BYTES: Threshold = Threshold::new(8 << 20, 128..=4096);
 
 /// Writes the section's blocks and returns its header.
+#[lantern_runtime::boxed_future]
 pub(crate) async fn build_section(
     context: &BuildContext<'_>,
     writer: &mut RunWriter,

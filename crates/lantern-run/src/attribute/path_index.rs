@@ -75,6 +75,7 @@ impl<'a> PathIndex<'a> {
 
     /// Opens an index of all rows of `part`, or returns `None` if its keys cannot answer for `path`.
     /// Unless `compares_instants` is set, it may index timestamps as plain strings.
+    #[lantern_runtime::boxed_future]
     pub(super) async fn open_complete(
         part: &'a PartData,
         schema: &TenantSchema,
@@ -142,6 +143,7 @@ impl<'a> PathIndex<'a> {
     }
 
     /// Returns the rows that have a value in one of the sorted, disjoint `value_ranges`.
+    #[lantern_runtime::boxed_future]
     pub async fn find_rows(&self, value_ranges: &[KeyRange]) -> Result<FixedBitSet, RunError> {
         let _reservation =
             reserve_memory(value_ranges.len() * (RANGE_BYTES + 2 * self.path.len()))?;

@@ -14,6 +14,7 @@ const CONCURRENT_READS: usize = 4;
 
 /// Reads every byte of a run from the bucket, bypassing the cache, and returns one error for each
 /// object that is missing, unreadable or different from what was written.
+#[lantern_runtime::boxed_future]
 pub async fn verify_run(bucket: &Bucket, reference: &RunReference) -> Vec<RunError> {
     let mut checks = Vec::new();
     for (key, descriptor) in reference.get_object_keys().zip(&reference.objects) {

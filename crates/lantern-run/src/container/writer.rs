@@ -174,6 +174,7 @@ impl RunWriter {
     }
 
     /// Makes one object of the buffered blocks of `kinds`, if there are any.
+    #[lantern_runtime::boxed_future]
     async fn finish_object(&mut self, kinds: &[BlockKind]) -> Result<(), RunError> {
         let mut buffers = <[ObjectBuffer; 2]>::default();
         for &kind in kinds {

@@ -66,6 +66,7 @@ pub(crate) fn encode_tables(edges: &[&Edge]) -> [Bytes; 2] {
 /// Writes the live edges of `inputs` in one direction and records them in `maps` and `summary`.
 /// The outgoing direction comes first, because it assigns the new edge numbers. It returns their part
 /// of the size section.
+#[lantern_runtime::boxed_future]
 pub(crate) async fn merge_edges(
     inputs: &[BuildInput],
     direction: Direction,

@@ -40,6 +40,7 @@ impl EdgeListBatch {
 
 impl PartData {
     /// Returns (index in `batch`, entry ordinals) for each list that has entries, dead or live.
+    #[lantern_runtime::boxed_future]
     pub async fn find_edge_lists(
         &self,
         direction: Direction,

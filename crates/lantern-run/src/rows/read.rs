@@ -23,6 +23,7 @@ const MAX_PREFETCHED_BLOCK_COUNT: usize = 16;
 impl PartData {
     /// Returns each row in `ordinals`, which may be in any order, without its dropped fields.
     /// The rows have at least their vectors of `vector_fields`, which take no further read.
+    #[lantern_runtime::boxed_future]
     pub async fn get_rows(
         &self,
         schema: &TenantSchema,

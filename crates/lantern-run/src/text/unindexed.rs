@@ -95,6 +95,7 @@ impl<'a> UnindexedRuns<'a> {
     }
 
     /// Keeps the terms from `first_term` to `min_last_term`, and as many more as fit.
+    #[lantern_runtime::boxed_future]
     async fn run_pass(&mut self, first_term: Term, min_last_term: Term) -> Result<(), RunError> {
         let (context, mut kept_bytes) = (self.context, 0);
         let min_last_term =

@@ -125,6 +125,7 @@ impl TenantContext {
     /// Copies the state that `request` selects from `source`. Returns the checkpoint state that
     /// replaces `tombstone`. Rows keep their versions, so the position of `tombstone` must be at
     /// least that of `source`. Run it within [`Self::run_with_reminders`].
+    #[lantern_runtime::boxed_future]
     pub async fn encode_copied_state(
         &self,
         source: &CopySource,

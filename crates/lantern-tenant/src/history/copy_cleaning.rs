@@ -83,6 +83,7 @@ impl Engine {
     }
 
     /// Returns once the manifest names no run with dead data of the copy's source.
+    #[lantern_runtime::boxed_future]
     pub async fn clean_copy(&self) -> Result<()> {
         if self.find_cleaning_view().is_none() {
             return Ok(());

@@ -263,6 +263,7 @@ impl History {
     }
 
     /// Thinning never removes a root without a `replay_cost`.
+    #[lantern_runtime::boxed_future]
     pub async fn add_root(
         &mut self,
         scope: &TenantScope,

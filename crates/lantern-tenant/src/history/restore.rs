@@ -94,6 +94,7 @@ impl PreparedRestore {
     }
 
     /// Returns the state that follows `state` and its `tail`, which end at `last_position`.
+    #[lantern_runtime::boxed_future]
     async fn build_state(
         self,
         scope: &TenantScope,
@@ -253,6 +254,7 @@ pub(super) async fn find_earlier_restore(
 }
 
 impl Engine {
+    #[lantern_runtime::boxed_future]
     pub async fn prepare_restore(
         &self,
         request: RestoreRequest,
@@ -354,6 +356,7 @@ impl TenantContext {
     }
 
     /// Returns the checkpoint state with which `request` creates the tenant of `tombstone` again.
+    #[lantern_runtime::boxed_future]
     pub async fn encode_undeleted_state(
         &self,
         tombstone: &Manifest,

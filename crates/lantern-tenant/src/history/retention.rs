@@ -168,6 +168,7 @@ impl Retention {
         .await
     }
 
+    #[lantern_runtime::boxed_future]
     pub async fn read_changes(&self, request: ChangesRequest) -> Result<Bytes> {
         let read = async {
             self.get_timeline_after(request.after).await?.read_changes(self, request).await

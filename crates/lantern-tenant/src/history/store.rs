@@ -75,6 +75,7 @@ pub(super) async fn write_value_object(
     write_object(scope, key, encode_value(value, OBJECT_PREFIX.to_vec())).await
 }
 
+#[lantern_runtime::boxed_future]
 async fn write_object(
     scope: &TenantScope,
     key: String,
@@ -117,6 +118,7 @@ impl ValueReader {
         Self { cache, ..Self::from_scope(scope, Priority::Query) }
     }
 
+    #[lantern_runtime::boxed_future]
     async fn read_payload(&self, key: &str, size: u64) -> Result<Bytes, RunError> {
         if let Some(cache) = &self.cache {
             let range = BlockRange { offset: 0, length: size as u32 };

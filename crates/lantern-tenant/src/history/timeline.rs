@@ -204,6 +204,7 @@ impl<'a> Timeline<'a> {
 
     /// Returns the schema, rows and edges at `position`. Its memory parts have no request ids.
     /// They stay reserved until the current request ends.
+    #[lantern_runtime::boxed_future]
     pub async fn load_view(&self, position: Position) -> Result<View> {
         let root = self.find_root(position).await?;
         let read_root = async { Ok(self.reader.read_value::<bytes::Bytes>(&root.value).await?) };

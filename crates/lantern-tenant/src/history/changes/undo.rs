@@ -73,6 +73,7 @@ pub(super) fn count_edge_bytes(edge: &Edge) -> usize {
 impl Timeline<'_> {
     /// Returns the effects of the restore at `position` from `cursor` on, and the schema there.
     /// Without a `cursor`, it fails unless one page has them all.
+    #[lantern_runtime::boxed_future]
     pub(super) async fn describe_restore(
         &self,
         retention: &Retention,
