@@ -36,9 +36,6 @@ const MAX_HOLDER_COUNT: usize = 256;
 const MIN_ENDED_PIN_COUNT: usize = 64;
 const REPEATABLE_CALL_COUNT: usize = MAX_HOLDER_COUNT;
 const UUID_LENGTH: usize = 36;
-/// The first write version in which every owner keeps the manifest's list of calls. Before it, a
-/// removal also becomes a request id, which earlier releases keep.
-const PIN_CALL_WRITE_VERSION: u8 = 4;
 
 /// Returns the hash and the time of an `id` that ends with a UUIDv7, as those of the SDKs do.
 fn parse_single_use_id(id: &str) -> Option<(u64, u64)> {
@@ -364,16 +361,7 @@ impl Pins {
         {
             return Ok(self.log.take_barrier().await?);
         }
-        self.publish_pins(&mut checkpoint, pins, call, Position(0)).await?;
-        drop(checkpoint);
-        if let Some(call) = call.filter(|call| !call.is_repeatable)
-            && (1..PIN_CALL_WRITE_VERSION).contains(&self.scope.get_context().get_write_version())
-            && let Err(error) = self.sequencer.reserve_id(&format_request_id(call.hash)).await
-        {
-            // The removal has taken effect, and the manifest lists it.
-            self.scope.report_failure("PinCallId", &error);
-        }
-        Ok(())
+        self.publish_pins(&mut checkpoint, pins, call, Position(0)).await
     }
 
     pub async fn list_snapshots(&self) -> Result<SnapshotList> {

@@ -6,7 +6,7 @@
 //!         | 0x02 schema                                    postcard; written by 0.1
 //!         | 0x03 schema                                    postcard
 //!         | 0x04 unix_time_ms:u64 record                   while the tenant has a retention
-//!         | 0x05 unix_time_ms:u64 resolutions:bytes record the same for a commit; a JSON array
+//!         | 0x05 unix_time_ms:u64 resolutions:bytes record a JSON array; written by 0.2
 //!         | 0x06 schema                                    postcard, in its extended encoding
 //!         | 0x07 unix_time_ms:u64 resolutions:bytes preconditions:bytes record    JSON arrays
 //!         | 0x08 schema                                    postcard, with analyzer version 4
@@ -56,12 +56,6 @@ const CONDITIONAL_RECORD: u8 = 7;
 const ANALYZER_4_SCHEMA_RECORD: u8 = 8;
 const TIME_RANGE_RECORD: u8 = 9;
 const MAX_RECORD_TYPE: u8 = TIME_RANGE_RECORD;
-/// The first write version in which every node reads a [`RESOLVED_RECORD`].
-const RESOLUTIONS_WRITE_VERSION: u8 = 3;
-/// The same for a [`CONDITIONAL_RECORD`].
-const PRECONDITIONS_WRITE_VERSION: u8 = 4;
-/// The same for a [`TIME_RANGE_RECORD`].
-pub(crate) const TIME_RANGE_WRITE_VERSION: u8 = 4;
 /// A timestamp counts as wrong if it is further ahead of a clock.
 pub(crate) const MAX_TIMESTAMP_SKEW_MS: u64 = 2000;
 /// The type and the time of a record that has a timestamp.
@@ -139,7 +133,7 @@ pub(crate) struct RecordWriter {
     /// An unclosed JSON array of [`lantern_api::Resolution`].
     resolutions: Option<Vec<u8>>,
     /// A JSON array. Written only with `resolutions`.
-    preconditions: Option<Vec<u8>>,
+    preconditions: Vec<u8>,
 }
 
 impl RecordWriter {
@@ -153,17 +147,15 @@ impl RecordWriter {
             output,
             operation_count: 0,
             resolutions: None,
-            preconditions: None,
+            preconditions: Vec::new(),
         }
     }
 
-    /// Makes the record of a commit keep its resolutions and `preconditions`, as far as
-    /// `write_version` allows. It then needs [`add_timestamp`].
-    pub fn enable_resolutions(&mut self, preconditions: &[Precondition], write_version: u8) {
-        self.resolutions = (write_version >= RESOLUTIONS_WRITE_VERSION).then(|| b"[".to_vec());
-        if write_version >= PRECONDITIONS_WRITE_VERSION {
-            write_json(self.preconditions.get_or_insert_default(), &preconditions);
-        }
+    /// Makes the record of a commit keep its resolutions and `preconditions`. It then needs
+    /// [`add_timestamp`].
+    pub fn enable_resolutions(&mut self, preconditions: &[Precondition]) {
+        self.resolutions = Some(b"[".to_vec());
+        write_json(&mut self.preconditions, &preconditions);
     }
 
     pub fn get_operation_count(&self) -> usize {
@@ -171,7 +163,7 @@ impl RecordWriter {
     }
 
     pub fn get_resolution_bytes(&self) -> usize {
-        self.resolutions.iter().chain(&self.preconditions).map(Vec::len).sum()
+        self.resolutions.as_ref().map_or(0, Vec::len) + self.preconditions.len()
     }
 
     /// Records that `operation` has written the effects since [`Self::get_operation_count`] was
@@ -274,18 +266,10 @@ impl RecordWriter {
         }
         self.output.push(END_OF_LIST);
         outcome.encode(&mut self.output);
-        let mut prefix = Vec::new();
-        if let Some(mut resolutions) = self.resolutions {
+        let prefix = self.resolutions.map_or_else(Vec::new, |mut resolutions| {
             resolutions.push(b']');
-            prefix.push(if self.preconditions.is_some() {
-                CONDITIONAL_RECORD
-            } else {
-                RESOLVED_RECORD
-            });
-            prefix.resize(TIMESTAMP_END_OFFSET, 0);
-            write_bytes(&mut prefix, &resolutions);
-            self.preconditions.iter().for_each(|json| write_bytes(&mut prefix, json));
-        }
+            encode_conditional_prefix(&resolutions, &self.preconditions)
+        });
         // The record stays in memory until a checkpoint, so it must have no spare capacity.
         [prefix, self.output].concat().into()
     }
@@ -315,24 +299,23 @@ pub(crate) fn encode_schema_record(schema: &TenantSchema) -> Bytes {
     record.expect("postcard can encode a schema").into()
 }
 
-/// Wraps an extended schema in the record of a commit with empty arrays, if `write_version` has one.
-/// It then needs [`add_timestamp`]. A reader of format 2 checks only the outer type for a newer
-/// format, and reports an unknown type inside a [`TIMESTAMPED_RECORD`] as corruption.
-pub(crate) fn wrap_extended_schema(record: Bytes, write_version: u8) -> Bytes {
-    if !matches!(record[..], [EXTENDED_SCHEMA_RECORD | ANALYZER_4_SCHEMA_RECORD, ..])
-        || write_version < RESOLUTIONS_WRITE_VERSION
-    {
+/// Returns what precedes the inner record of a [`CONDITIONAL_RECORD`], with a time of 0.
+fn encode_conditional_prefix(resolutions: &[u8], preconditions: &[u8]) -> Vec<u8> {
+    let mut prefix = vec![CONDITIONAL_RECORD];
+    prefix.resize(TIMESTAMP_END_OFFSET, 0);
+    write_bytes(&mut prefix, resolutions);
+    write_bytes(&mut prefix, preconditions);
+    prefix
+}
+
+/// Wraps an extended schema in a [`CONDITIONAL_RECORD`] with empty arrays, which then needs
+/// [`add_timestamp`]. Only the outer type serves as the version of a record, and the type
+/// [`TIMESTAMPED_RECORD`] is older than extended schemas.
+pub(crate) fn wrap_extended_schema(record: Bytes) -> Bytes {
+    if !matches!(record[..], [EXTENDED_SCHEMA_RECORD | ANALYZER_4_SCHEMA_RECORD, ..]) {
         return record;
     }
-    let has_preconditions = write_version >= PRECONDITIONS_WRITE_VERSION;
-    let mut output = vec![if has_preconditions { CONDITIONAL_RECORD } else { RESOLVED_RECORD }];
-    output.resize(TIMESTAMP_END_OFFSET, 0);
-    write_bytes(&mut output, b"[]");
-    if has_preconditions {
-        write_bytes(&mut output, b"[]");
-    }
-    output.extend_from_slice(&record);
-    output.into()
+    [&encode_conditional_prefix(b"[]", b"[]"), &record[..]].concat().into()
 }
 
 pub(crate) fn add_timestamp(record: &[u8], time_ms: u64) -> Bytes {
@@ -343,16 +326,10 @@ pub(crate) fn add_timestamp(record: &[u8], time_ms: u64) -> Bytes {
     [&[record_type][..], &time_ms.to_le_bytes(), rest].concat().into()
 }
 
-/// Like [`add_timestamp`]. If the true time may be as early as `min_time_ms`, the record keeps that
-/// too, as far as `write_version` allows.
-pub(crate) fn add_time_range(
-    record: &[u8],
-    min_time_ms: u64,
-    time_ms: u64,
-    write_version: u8,
-) -> Bytes {
+/// Like [`add_timestamp`]. If the true time may be as early as `min_time_ms`, the record keeps that too.
+pub(crate) fn add_time_range(record: &[u8], min_time_ms: u64, time_ms: u64) -> Bytes {
     let record = add_timestamp(record, time_ms);
-    if time_ms <= min_time_ms + MAX_TIMESTAMP_SKEW_MS || write_version < TIME_RANGE_WRITE_VERSION {
+    if time_ms <= min_time_ms + MAX_TIMESTAMP_SKEW_MS {
         return record;
     }
     [&[TIME_RANGE_RECORD][..], &time_ms.to_le_bytes(), &min_time_ms.to_le_bytes(), &record]

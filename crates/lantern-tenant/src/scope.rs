@@ -79,10 +79,6 @@ impl TenantScope {
 
     /// Returns the earliest and the latest possible Unix time. The latter is [`Self::get_unix_time_ms`].
     pub fn get_time_range_ms(&self) -> [u64; 2] {
-        // A record without a range must choose one clock, and a node's is more often wrong.
-        if self.get_context().get_write_version() < crate::record::TIME_RANGE_WRITE_VERSION {
-            return [self.get_store_time_ms(); 2];
-        }
         let range = self.get_context().store.cache.get_bucket().get_time_range();
         [range.start(), range.end()].map(|time| time.as_millis() as u64)
     }

@@ -535,8 +535,7 @@ impl Sequencer {
             compute_fingerprint(complete_request, |name| reads.schema.vectors.contains_key(name));
         let mut writer = RecordWriter::new(&request.request_id, &fingerprint);
         if reads.schema.get_retention_ms() > 0 {
-            let write_version = self.scope.get_context().get_write_version();
-            writer.enable_resolutions(&request.preconditions, write_version);
+            writer.enable_resolutions(&request.preconditions);
         }
         let planner = PatchPlanner::new(self.scope.get_options(), is_after_checkpoint);
         let outcome = match evaluate_request(request, planner, reads, &mut writer).await {
@@ -643,9 +642,8 @@ impl Sequencer {
         if state.get_schema().get_retention_ms() > 0 {
             let [min_time_ms, max_time_ms] = self.scope.get_time_range_ms();
             let time_ms = state.get_unarchived_records().advance_time(max_time_ms);
-            let write_version = self.scope.get_context().get_write_version();
-            record = wrap_extended_schema(record, write_version);
-            record = add_time_range(&record, min_time_ms, time_ms, write_version);
+            record = wrap_extended_schema(record);
+            record = add_time_range(&record, min_time_ms, time_ms);
         }
         let (size, budget) = (
             measure_record(&record, state.get_schema()),

@@ -204,9 +204,9 @@ async fn member_of_version_1_that_resumes_reads_of_its_eviction_and_disturbs_no_
     summary.assert_no_errors(1.0);
 }
 
-/// The highest version of each stored format that every node of protocol version 2 reads. A later
-/// version may be written only once [`lantern_cluster::Cluster::get_write_version`] is above 2.
-const FORMATS_OF_WRITE_VERSION_2: [(&str, u8); 13] = [
+/// The highest version of each stored format that every node of protocol version 4 reads. A later
+/// version may be written only once [`lantern_cluster::Cluster::get_write_version`] is above 4.
+const FORMATS_OF_WRITE_VERSION_4: [(&str, u8); 13] = [
     ("LHST", 1),
     ("LMRK", 2),
     ("LNBL", 1),
@@ -217,9 +217,9 @@ const FORMATS_OF_WRITE_VERSION_2: [(&str, u8); 13] = [
     ("LNSL", 1),
     ("LNTR", 1),
     ("LRUN", 2),
-    ("checkpoint state", 2),
-    ("log record", 4),
-    ("snapshot state", 2),
+    ("checkpoint state", 3),
+    ("log record", 7),
+    ("snapshot state", 4),
 ];
 
 /// Returns the magic and the version of an object, and the versions of the formats inside it.
@@ -249,8 +249,9 @@ fn list_format_versions(key: &str, object: &Bytes) -> Vec<(String, u8)> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_newer_format_is_stored_while_the_write_version_is_2() {
-    let mut options = create_options_of_version_2();
+async fn no_newer_format_is_stored_while_the_write_version_is_4() {
+    let mut options = create_options(Layout::Shared);
+    options.cluster.versions.max = 4;
     options.log.pack_slot_count = 2;
     options.tenant.min_bulk_patch_row_count = 1;
     options.tenant.default_retention = std::time::Duration::from_secs(3600);
@@ -294,6 +295,6 @@ async fn no_newer_format_is_stored_while_the_write_version_is_2() {
     record_versions();
     assert_eq!(
         max_versions,
-        FORMATS_OF_WRITE_VERSION_2.map(|(format, version)| (format.into(), version)).into()
+        FORMATS_OF_WRITE_VERSION_4.map(|(format, version)| (format.into(), version)).into()
     );
 }

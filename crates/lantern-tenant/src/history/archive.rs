@@ -38,7 +38,7 @@ impl Restoration {
         let record = postcard::to_extend(self, vec![RESTORATION_RECORD]);
         let record = record.expect("postcard can encode a position");
         let [min_time_ms, _] = scope.get_time_range_ms();
-        add_time_range(&record, min_time_ms, time_ms, scope.get_context().get_write_version())
+        add_time_range(&record, min_time_ms, time_ms)
     }
 
     pub fn decode_record(record: &[u8]) -> Option<Self> {

@@ -11,14 +11,7 @@ use lantern_snapshot::MergeOutput;
 use super::Maintenance;
 use crate::error::Result;
 
-/// The first write version whose checkpoints have field sizes.
-const FIELD_SIZES_WRITE_VERSION: u8 = 4;
-
 impl Maintenance {
-    pub fn may_store_field_sizes(&self) -> bool {
-        self.scope.get_context().get_write_version() >= FIELD_SIZES_WRITE_VERSION
-    }
-
     /// Returns when the manifest has all field sizes that have been measured in its runs. Dropping
     /// the future does not cancel the write.
     pub async fn store_field_sizes(self: &Arc<Self>) -> Result<()> {

@@ -177,7 +177,7 @@ impl Sequencer {
     ) -> Result<()> {
         let quota = self.find_quota_to_check(&self.head.lock_state(), request, record);
         let Some(quota) = quota else { return Ok(()) };
-        if has_bulk_patch(record) && self.maintenance.may_store_field_sizes() {
+        if has_bulk_patch(record) {
             let growth = self.measure_growth(record.clone(), quota, Class::Commit).await?;
             if !growth.is_some_and(|growth| growth.exceeds_quota(quota))
                 && self.replica.get_view().snapshot.has_unstored_field_sizes()
@@ -206,7 +206,6 @@ impl Sequencer {
         }
         if self.has_new_patches.load(Relaxed)
             && self.may_exceed_percentage(state, MEASUREMENT_START_PERCENT)
-            && self.maintenance.may_store_field_sizes()
         {
             self.has_new_patches.store(false, Relaxed);
             self.measurement_job.start_or_repeat(self, |sequencer| async move {

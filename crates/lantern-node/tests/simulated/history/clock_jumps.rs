@@ -216,12 +216,3 @@ async fn time_selects_no_later_commit_with_a_slow_store_clock() {
     let ids = list_past_ids(600).await;
     assert_eq!(ids, json!(["a"]), "a slow store clock makes a time select a later state");
 }
-
-#[tokio::test(start_paused = true)]
-async fn time_is_exact_after_a_clock_jump_at_write_version_3() {
-    let tenant = TestTenant::start_at_version(3).await;
-    tenant.call_operation(PutSchema, json!({})).await;
-    let [_, time] = tenant.commit_around_clock_jump(600, "text").await;
-    sleep_seconds(660).await;
-    assert_eq!(tenant.list_ids(json!({"at_time": time})).await, json!(["a", "b", "c"]));
-}

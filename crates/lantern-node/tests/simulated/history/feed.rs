@@ -95,23 +95,11 @@ async fn change_has_its_request_id_and_the_operations_that_were_resolved() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn records_have_no_resolutions_before_write_version_3() {
-    let mut options = create_options(Layout::Shared);
-    options.cluster.versions = VersionRange { min: 2, max: 2 };
-    let tenant = TestTenant { cluster: TestCluster::start(1, options).await, name: "tenant" };
-    tenant.call_operation(PutSchema, json!({})).await;
-    tenant.call_operation(PutSettings, json!({"retention_seconds": 60})).await;
-    let position = tenant.commit_operations([json!({"op": "delete", "id": "a"})]).await;
-    let change = read_change(&tenant, position).await;
-    assert_eq!((&change["operations"][0]["id"], change.get("resolutions")), (&json!("a"), None));
-}
-
-#[tokio::test(start_paused = true)]
-async fn changes_have_their_preconditions_from_write_version_4() {
+async fn changes_have_their_preconditions_at_each_write_version() {
     let preconditions = json!([{"id": "a", "version": null}, {"position": 1}]);
-    for (max, expected) in [(3, Value::Null), (4, preconditions.clone())] {
+    for max in [4, VersionRange::CURRENT.max] {
         let mut options = create_options(Layout::Shared);
-        options.cluster.versions = VersionRange { min: 2, max };
+        options.cluster.versions.max = max;
         let tenant = TestTenant { cluster: TestCluster::start(1, options).await, name: "tenant" };
         tenant.call_operation(PutSchema, json!({})).await;
         tenant.call_operation(PutSettings, json!({"retention_seconds": 60})).await;
@@ -121,7 +109,7 @@ async fn changes_have_their_preconditions_from_write_version_4() {
         tenant.call_operation(Commit, commit).await;
         for _ in 0..2 {
             let change = read_change(&tenant, 2).await;
-            assert_eq!(change["preconditions"], expected);
+            assert_eq!(change["preconditions"], preconditions);
             assert_eq!(change["resolutions"][0]["operation"], operations[0]);
             tenant.crash_node().await;
             tenant.call_operation(Checkpoint, json!({})).await;
@@ -325,9 +313,8 @@ async fn restore_between_two_attempts_of_a_purge_gives_the_feed_a_resume_positio
 #[tokio::test(start_paused = true)]
 async fn timestamped_extended_schema_has_an_outer_type_above_format_2_and_the_same_change() {
     let mut changes = Vec::new();
-    for (write_version, expected_type, suffix) in
-        [(3, 5, &b"\x02[]\x06"[..]), (4, 7, b"\x02[]\x02[]\x08")]
-    {
+    let (expected_type, suffix) = (7, b"\x02[]\x02[]\x08");
+    for write_version in [4, VersionRange::CURRENT.max] {
         let tenant = TestTenant::start_at_version(write_version).await;
         tenant.call_operation(PutSchema, json!({})).await;
         let position = tenant.upsert_row("row", "text").await;

@@ -1,12 +1,11 @@
 //! Promises of the history that do not hold. Each test is expected to fail at its last assertion.
 
-use lantern_api::{RequestConditions, TenantOperation::*};
+use lantern_api::TenantOperation::*;
 use lantern_log::{format::decode_manifest, get_manifest_key};
 use serde_json::json;
 
 use super::{
     TestTenant,
-    old_pin_owners::count_pins_after_late_removal,
     reused_names::OLD_ID,
     wrong_clocks::{is_history_kept_after_shared_jump, is_later_commit_selected_with_slow_peers},
 };
@@ -44,17 +43,6 @@ async fn state_of_write_version_3_is_a_newer_format_for_format_2() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a record of write version 3 has the store's time")]
-async fn history_of_write_version_3_survives_a_slow_store_clock() {
-    let mut tenant = TestTenant::start_at_version(3).await;
-    tenant.call_operation(PutSchema, json!({})).await;
-    tenant.call_operation(PutSettings, json!({"retention_seconds": 300})).await;
-    let position = tenant.run_with_slow_store_clock(600, TestTenant::upsert_two_rows).await;
-    let ids = tenant.list_ids(json!({"at_position": position})).await;
-    assert_eq!(ids, json!(["a"]), "known issue: a record of write version 3 has the store's time");
-}
-
-#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: all clocks are ahead")]
 async fn history_survives_a_fast_clock_that_the_store_shares_with_all_nodes() {
     assert!(is_history_kept_after_shared_jump(1, 600).await, "known issue: all clocks are ahead");
@@ -86,30 +74,6 @@ async fn time_after_a_purge_on_a_fast_clock_has_not_expired() {
     assert_eq!(list_ids(0).await, json!(["a"]));
     let ids = list_ids(300).await;
     assert_ne!(ids, "snapshot_expired", "known issue: the first root has the time of a fast clock");
-}
-
-/// Build `f51facf` ignores the key of a call that it executes.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an old owner records no pin call")]
-async fn pin_call_that_an_earlier_release_has_executed_does_not_run_again() {
-    let pin_count = count_pins_after_late_removal(None).await;
-    assert_eq!(pin_count, 1, "known issue: an old owner records no pin call");
-}
-
-/// An earlier release continues the cursor of another owner only at the same position.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the removal of a pin takes a position")]
-async fn pin_removal_during_an_upgrade_takes_no_position() {
-    let tenant = TestTenant::start_at_version(3).await;
-    tenant.call_operation(PutSchema, json!({})).await;
-    let expected = tenant.upsert_row("a", "text").await;
-    let conditions =
-        RequestConditions { idempotency_key: Some("key".into()), ..Default::default() };
-    let (removal, body) = (DeletePin { id: "nightly".into() }, json!({}));
-    let reply = tenant.cluster.send_conditional_request(0, tenant.name, removal, &body, conditions);
-    assert_eq!(reply.await.unwrap().status, 200);
-    let position = tenant.call_operation(Describe, json!({})).await["position"].take();
-    assert_eq!(position, expected, "known issue: the removal of a pin takes a position");
 }
 
 #[tokio::test(start_paused = true)]

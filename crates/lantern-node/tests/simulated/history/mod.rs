@@ -19,7 +19,6 @@ mod known_issues_leftovers;
 mod late_blobs;
 mod leaks;
 mod long_requests;
-mod old_pin_owners;
 mod present_times;
 mod purged_pins;
 mod refused_deletions;
@@ -28,6 +27,7 @@ mod restored_runs;
 mod restores;
 mod reused_names;
 mod schema_races;
+mod upgrades;
 mod values;
 mod wrong_clocks;
 
