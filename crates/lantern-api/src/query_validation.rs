@@ -1,12 +1,14 @@
 //! The rules of a query request that do not depend on the tenant's state.
 
+use serde_json::Value;
+
 use crate::{
     ApiError, Condition, Filter, ID_FIELD, NodeSet, Query, QueryRequest, SearchQuery,
     TraversalStep, VERSION_FIELD, Validate, abbreviate_text, check_each, check_id, check_limit,
     check_operand, is_valid_path,
     limits::{
-        MAX_HOP_COUNT, MAX_MATCH_BYTES, MAX_PATH_BYTES, MAX_QUERY_COUNT, MAX_RESULT_COUNT,
-        MAX_TEXT_QUERY_BYTES, MAX_TIMEOUT_MS, MAX_VALUE_FILTER_OPERATOR_COUNT,
+        MAX_HOP_COUNT, MAX_ID_BYTES, MAX_MATCH_BYTES, MAX_PATH_BYTES, MAX_QUERY_COUNT,
+        MAX_RESULT_COUNT, MAX_TEXT_QUERY_BYTES, MAX_TIMEOUT_MS, MAX_VALUE_FILTER_OPERATOR_COUNT,
     },
 };
 
@@ -198,6 +200,9 @@ pub(crate) fn check_filter(filter: &Filter, earlier_queries: &[Query]) -> Result
         }
         Filter::Not(negated) => check_filter(negated, earlier_queries),
         Filter::Field { path, condition } => check_condition(path, condition),
+        Filter::TextMatch { path, .. } if path == ID_FIELD || path == VERSION_FIELD => {
+            Err(ApiError::invalid_request(format!("$match takes a text field, not {path}")))
+        }
         Filter::TextMatch { path, query } => {
             check_path_length("filter", path)?;
             check_limit("the size in bytes of $match", query.len(), MAX_MATCH_BYTES)
@@ -212,9 +217,47 @@ pub(crate) fn check_filter(filter: &Filter, earlier_queries: &[Query]) -> Result
 
 fn check_condition(path: &str, condition: &Condition) -> Result<(), ApiError> {
     check_path_length("filter", path)?;
-    let Condition::In(values) = condition else { return Ok(()) };
-    (values.iter().try_for_each(|value| check_operand(path, value)))
-        .map_err(|message| ApiError::invalid_request(abbreviate_text(&message)))
+    let result = match (path, condition) {
+        (ID_FIELD | VERSION_FIELD, _) => check_system_condition(path, condition),
+        (_, Condition::In(values)) => {
+            values.iter().try_for_each(|value| check_operand(path, value))
+        }
+        _ => Ok(()),
+    };
+    result.map_err(|message| ApiError::invalid_request(abbreviate_text(&message)))
+}
+
+/// Rejects an operand that the system field `path` can never match. Its negation would match every
+/// row, so that a deletion by `{"$id": {"$nin": [1]}}` would include the row "1".
+///
+/// The parser accepts such operands, because the change feed has the filters of earlier releases.
+fn check_system_condition(path: &str, condition: &Condition) -> Result<(), String> {
+    let check_value = |operand: &Value| match (path, operand) {
+        (ID_FIELD, Value::String(id)) if id.len() <= MAX_ID_BYTES => Ok(()),
+        (ID_FIELD, _) => Err(format!(
+            "$id is a string of at most {MAX_ID_BYTES} bytes, so it never equals {operand}"
+        )),
+        _ if operand.as_f64().is_some_and(|number| number >= 0.0 && number.fract() == 0.0) => {
+            Ok(())
+        }
+        _ => Err(format!("$version is an unsigned integer, so it never equals {operand}")),
+    };
+    match (path, condition) {
+        (_, Condition::Equal(operand)) => check_value(operand),
+        (_, Condition::In(operands)) => operands.iter().try_for_each(check_value),
+        (_, Condition::Exists)
+        | (ID_FIELD, Condition::Prefix(_) | Condition::Compare(_, Value::String(_)))
+        | (VERSION_FIELD, Condition::Compare(_, Value::Number(_))) => Ok(()),
+        (ID_FIELD, Condition::Compare(_, bound)) => {
+            Err(format!("$id is a string, so it cannot be compared with {bound}"))
+        }
+        (_, Condition::Compare(_, bound)) => {
+            Err(format!("$version is a number, so it cannot be compared with {bound}"))
+        }
+        (_, Condition::Prefix(prefix)) => {
+            Err(format!("$version is a number, so it never has the prefix {prefix:?}"))
+        }
+    }
 }
 
 /// Checks the filter in `key`, which applies to an array element or an edge instead of a row.

@@ -98,6 +98,77 @@ fn normal_form_of_a_misplaced_operator_is_deserialized() {
     assert_eq!(Value::from(Filter::try_from(filter.clone()).unwrap()), filter);
 }
 
+/// Parses a request with `filter` at each location that takes a filter on rows.
+fn parse_at_each_location(filter: &Value) -> Vec<Result<(), ApiError>> {
+    let steps = json!([{"filter": filter}]);
+    let queries = [
+        json!({"type": "scan", "filter": filter}),
+        json!({"type": "count", "filter": {"$or": [{"n": 1}, {"$not": filter}]}}),
+        json!({"type": "search", "text": {"field": "t", "query": "q"}, "filter": filter}),
+        json!({"type": "traverse", "start": "a", "steps": steps}),
+        json!({"type": "scan", "filter": {"$reachable": {"start": "a", "steps": steps}}}),
+    ];
+    let operations = [
+        json!({"op": "delete_where", "filter": filter}),
+        json!({"op": "patch_where", "filter": filter, "set": {"n": 1}}),
+    ];
+    let request = json!({"filter": filter, "queries": []}).to_string();
+    (queries.into_iter().map(|query| parse_query(query).map(drop)))
+        .chain(operations.map(|operation| parse_commit(operation).map(drop)))
+        .chain([parse_request::<QueryRequest>(request.as_bytes()).map(drop)])
+        .collect()
+}
+
+#[test]
+fn operand_that_no_id_or_version_can_match_is_rejected() {
+    for (filter, fragment) in [
+        (json!({"$id": 7}), "never equals 7"),
+        (json!({"$id": {"$eq": null}}), "never equals null"),
+        (json!({"$id": {"$ne": ["a"]}}), r#"never equals ["a"]"#),
+        (json!({"$id": {"$in": ["a", true]}}), "never equals true"),
+        (json!({"$id": {"$nin": [0, 1, 2]}}), "never equals 0"),
+        (json!({"$id": {"$nin": [{"id": "a"}]}}), r#"never equals {"id":"a"}"#),
+        (json!({"$id": {"$ne": "x".repeat(limits::MAX_ID_BYTES + 1)}}), "never equals \"xxx"),
+        (json!({"$id": {"$not": {"$lt": 5}}}), "compared with 5"),
+        (json!({"$id": {"$gte": false}}), "compared with false"),
+        (json!({"$id": {"$match": "a"}}), "not $id"),
+        (json!({"$id": {"$elemMatch": {"$eq": "a"}}}), "cannot use $id"),
+        (json!({"$version": "7"}), r#"never equals "7""#),
+        (json!({"$version": {"$ne": null}}), "never equals null"),
+        (json!({"$version": {"$in": [1, 1.5]}}), "never equals 1.5"),
+        (json!({"$version": {"$nin": [-1]}}), "never equals -1"),
+        (json!({"$version": {"$gt": "7"}}), r#"compared with "7""#),
+        (json!({"$version": {"$lte": true}}), "compared with true"),
+        (json!({"$version": {"$prefix": "7"}}), r#"prefix "7""#),
+        (json!({"$version": {"$match": "7"}}), "not $version"),
+        (json!({"$version": {"$elemMatch": {"$eq": 7}}}), "cannot use $version"),
+    ] {
+        for result in parse_at_each_location(&filter) {
+            assert_error(result, ErrorCode::InvalidRequest, fragment);
+        }
+    }
+}
+
+#[test]
+fn operand_that_an_id_or_version_can_match_is_accepted() {
+    let longest_id = "x".repeat(limits::MAX_ID_BYTES);
+    for filter in [
+        json!({"$id": {"$in": [], "$nin": ["", "7", longest_id], "$exists": true}}),
+        json!({"$id": {"$prefix": "a", "$lt": format!("{longest_id}x")}}),
+        json!({"$version": {"$in": [0, 7.0, u64::MAX], "$gt": -1, "$lt": 7.5, "$exists": false}}),
+    ] {
+        parse_at_each_location(&filter).into_iter().for_each(Result::unwrap);
+    }
+}
+
+#[test]
+fn edge_filter_has_no_system_field() {
+    for name in ["$id", "$version", "$source", "$label", "$target"] {
+        let query = json!({"type": "edges", "edge_filter": {name: {"$nin": [1]}}});
+        assert_error(parse_query(query), ErrorCode::InvalidRequest, name);
+    }
+}
+
 #[test]
 fn null_is_rejected_where_an_absent_key_matches_everything() {
     let code = ErrorCode::InvalidRequest;
@@ -144,7 +215,7 @@ fn only_id_and_version_are_field_names_with_a_dollar_sign() {
         let (text, limit_per) =
             (json!({"field": "t", "query": "q"}), json!({"field": name, "limit": 1}));
         [
-            json!({"type": "scan", "filter": {name: 1}}),
+            json!({"type": "scan", "filter": {name: {"$exists": true}}}),
             json!({"type": "scan", "order_by": {"field": name}}),
             json!({"type": "count", "group_by": name}),
             json!({"type": "search", "text": text, "limit_per": limit_per}),

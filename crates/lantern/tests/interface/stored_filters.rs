@@ -33,6 +33,8 @@ fn filter_of_a_resolution_is_parsed_unchanged() {
         {"tags": {"$elemMatch": {"$gt": 1, "$not": {"$in": [2]}, "name": {"$exists": false}}}},
         {"body": {"$match": "log", "$eq": {"$not": 1}}},
         {"$reachable": {"start": ["a"], "steps": [step]}},
+        // Releases up to 0.3.0 accepted these operands.
+        {"$id": {"$nin": [0, 1], "$gt": 2}, "$version": {"$ne": "3", "$prefix": "4"}},
     ]});
     for operation in [
         json!({"op": "delete_where", "filter": filter}),

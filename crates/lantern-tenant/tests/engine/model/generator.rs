@@ -1,5 +1,6 @@
 //! Random requests over small domains of ids, values and words, so that they collide often.
 
+use lantern_api::limits::MAX_ID_BYTES;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -11,6 +12,15 @@ const WORDS: [&str; 10] =
     ["fox", "foxes", "owl", "the", "elm", "running", "Run", "向量", "检索", "of"];
 /// The fields that schema changes declare and drop. `note` and `extra` start undeclared.
 const DROPPED_FIELDS: [&str; 8] = ["n", "tags", "o", "o.k", "note", "extra", "title", "point"];
+
+/// Gives `operand` the type of the system field `path`, since any other is an invalid request.
+fn cast_operand(path: &str, operand: Value) -> Value {
+    match path {
+        "$id" if operand.as_str().is_none_or(|id| id.len() > MAX_ID_BYTES) => "absent".into(),
+        "$version" if !operand.is_u64() => operand.to_string().len().into(),
+        _ => operand,
+    }
+}
 
 pub struct Generator {
     rng: StdRng,
@@ -208,6 +218,14 @@ impl Generator {
                 }
                 4..9 if is_ordered => (self.choose(&["$gt", "$gte", "$lt", "$lte"]), operand),
                 _ => (self.choose(&["$eq", "$ne"]), operand),
+            };
+            let (operator, operand) = match (path, operator, operand) {
+                (_, "$exists", operand) => (operator, operand),
+                (_, "$in" | "$nin", Value::Array(values)) => {
+                    (operator, values.into_iter().map(|value| cast_operand(path, value)).collect())
+                }
+                ("$version", "$prefix", operand) => ("$eq", cast_operand(path, operand)),
+                (_, _, operand) => (operator, cast_operand(path, operand)),
             };
             operators.insert(operator.to_owned(), operand);
         }
