@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import shutil
 import subprocess
+from pathlib import Path
 
 import pandas as pd
 import pyarrow as pa
@@ -17,6 +19,12 @@ ROWS = {
     "a": {"score": 1.5, "scores": [0.5], "year": 2024, "page": {"box": [1, None]}, "mixed": "1", "v": [0.5, 1]},
     "b": {"score": 2, "scores": [1, 2.5], "year": None, "counts": [1, None], "mixed": 1, "id": 7, "body": "[1]"},
     "c": {"score": None, "flag": True},
+}
+FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
+RELEASED_ROWS = {
+    "a": {"hash": 2**60 + 1, "hashes": [2**53 + 1, None], "checksum": 2**64 - 2**20 + 1, "mass": 5.97e24},
+    "b": {"hash": 2**60 + 3, "created_ns": 1_790_000_000 * 10**9},
+    "c": {"id": 7},
 }
 
 
@@ -81,86 +89,107 @@ def test_filled_cleared_and_dropped_cells_stay_so(export):
     assert rows["c"] == {"year": 1999, "flag": True}
 
 
-def test_integer_that_pandas_has_rounded_is_an_error(export, tenant):
+@pytest.mark.parametrize("value", [2**53, 2**53 + 1, -(2**63) + 1, 2**64 - 1, [2**60 + 1, None, 1]], ids=str)
+@pytest.mark.parametrize("name", ["hash", "digest"])
+def test_large_integer_survives_pandas(export, tenant, value, name):
+    tenant.commit(Transaction().patch("a", {"hash": value}))
+    export.write_file()
+    frame = pd.read_parquet(export.path).convert_dtypes()[["_id", "hash"]][:2].rename(columns={"hash": name})
+    frame.to_parquet(export.path)
+    assert json.dumps(export.import_rows()["a"]) == json.dumps({name: value})
+    for source in (frame, pq.read_table(export.path), pq.read_table(export.path).to_reader(max_chunksize=1)):
+        tenant.commit(Transaction().delete("a"))
+        tenant.load(source, id_field="_id")
+        [row] = tenant.query({"type": "get", "ids": ["a"]})["results"][0]["rows"]
+        assert json.dumps(row["fields"]) == json.dumps({name: value})
+
+
+@pytest.mark.parametrize(
+    ("values", "expected_type"),
+    [
+        ([1, 2**53 - 1], pa.int64()),
+        ([1, 2**53, -1], pa.decimal128(20, 0)),
+        ([1, 1e17], pa.float64()),
+        ([0.5, 2**53 + 1], pa.json_()),
+        ([2**63 + 1, 0.5], pa.json_()),
+        ([[0.5, -(2**53) - 1]], pa.json_()),
+    ],
+    ids=str,
+)
+def test_column_holds_large_integers_without_the_overflow_column(export, tenant, values, expected_type):
+    for row_id, value in zip("abc", values, strict=False):
+        tenant.commit(Transaction().patch(row_id, {"hash": value}))
+    export.write_file()
+    assert pq.read_table(export.path)["hash"].type == expected_type
+    assert export.import_file() == export.read_tenant()
+    rows = export.import_rows("--column-type=_overflow=skip")
+    assert [fields["hash"] for fields in rows.values() if "hash" in fields] == values
+
+
+@pytest.mark.parametrize("name", ["hash", "digest"])
+@pytest.mark.parametrize("wrap_value", [float, lambda number: [float(number)], lambda number: {"n": [float(number)]}])
+def test_large_integer_that_was_converted_to_a_float_is_an_error(export, tenant, name, wrap_value):
     tenant.commit(Transaction().patch("a", {"hash": 2**53 + 1}))
     export.write_file()
-    exact_frame = pd.read_parquet(export.path, dtype_backend="pyarrow")
-    pd.read_parquet(export.path).to_parquet(export.path)
-    with pytest.raises(ValueError, match=r'row 1: column "hash".*dtype_backend="pyarrow"'):
-        export.import_file()
-    exact_frame.to_parquet(export.path)
-    assert export.import_file() == export.read_tenant()
-
-
-def test_rounded_integer_that_pandas_has_cast_back_is_an_error(export, tenant):
-    tenant.commit(Transaction().patch("a", {"hash": 2**60 + 1}).patch("b", {"hash": 2**60}))
-    export.write_file()
-    exact_frame = pd.read_parquet(export.path, dtype_backend="pyarrow")
-    frame = pd.read_parquet(export.path).convert_dtypes()
-    for name in ("hash", "digest"):
-        frame = frame.rename(columns={"hash": name})
-        frame.to_parquet(export.path)
-        with pytest.raises(ValueError, match=f'rounded.*"{name}=number"'):
-            export.import_file()
-        for table in (frame[["_id", name]], pq.read_table(export.path, columns=["_id", name])):
-            with pytest.raises(LoadError, match="rounded"):
-                tenant.load(table[:2], id_field="_id")
-    assert export.import_rows("--column-type=digest=number")["b"]["digest"] == 2**60
-    exact_frame.to_parquet(export.path)
-    assert export.import_file() == export.read_tenant()
-    assert tenant.load(exact_frame[["_id", "hash"]][:2], id_field="_id").row_count == 2
-
-
-def write_released_export(export):
-    """Writes the export with only the metadata that the release of format 3 had."""
-    export.write_file()
-    table = pq.read_table(export.path)
-    layout = json.loads(table.schema.metadata[b"lantern"])
-    keys = "header", "id_column", "edge_columns", "overflow_column", "field_columns"
-    attributes = {"lantern": json.dumps({key: layout[key] for key in keys})}
-    pq.write_table(table.replace_schema_metadata({**attributes, "PANDAS_ATTRS": json.dumps(attributes)}), export.path)
-
-
-def test_exact_values_in_an_export_of_an_earlier_release_are_accepted(export, tenant):
-    fields = {"created_ns": 1_790_000_000 * 10**9, "mass": 5.97e24}
-    tenant.commit(Transaction().patch("a", fields))
-    write_released_export(export)
-    frame = pd.read_parquet(export.path, dtype_backend="pyarrow")[["_id", *fields]][:1]
+    frame = pd.read_parquet(export.path)[["_id", "hash"]][:1]
+    frame = frame.assign(hash=frame["hash"].map(wrap_value)).rename(columns={"hash": name})
     frame.to_parquet(export.path)
-    assert export.import_rows() == {"a": fields}
-    assert tenant.load(frame, id_field="_id").row_count == 1
+    assert_refused_as_rounded(export, tenant, name)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the file equals that of exact values")
-@pytest.mark.parametrize("value", [2**60 + 1, 2**64 - 2**20 + 1])
-def test_rounded_integer_in_an_export_of_an_earlier_release_is_an_error(export, tenant, value):
-    tenant.commit(Transaction().patch("a", {"hash": value}))
-    write_released_export(export)
-    frame = pd.read_parquet(export.path)[["_id", "hash"]][:2]
-    (frame.convert_dtypes() if value < 2**63 else frame).to_parquet(export.path)
-    with pytest.raises(ValueError, match="rounded"):
+def assert_refused_as_rounded(export, tenant, name):
+    with pytest.raises(ValueError, match=rf'row \d: column "{name}".*rounded.*"{name}=number"'):
         export.import_file()
+    table = pq.read_table(export.path)
+    for source in (pd.read_parquet(export.path), table, table.to_reader(max_chunksize=1)):
+        with pytest.raises(LoadError, match=f"'{name}'.*rounded"):
+            tenant.load(source, id_field="_id")
+    assert name in export.import_rows(f"--column-type={name}=number")["a"]
 
 
-def replace_hashes(export, tenant, hashes):
-    """Exports the hashes 2**60 + 1 and 2**60 + 3, and rewrites the file with a row for each of `hashes`."""
+@pytest.fixture(params=["0.2.0", "0.3.0"])
+def released_export(request, cluster, tenant, tmp_path):
+    """A copy of the file that a release exported from `RELEASED_ROWS`."""
+    tenant.put_schema()
+    path = shutil.copy(FIXTURE_DIRECTORY / f"export-{request.param}.parquet", tmp_path / "export.parquet")
+    return Export(cluster.urls[0], tenant.name, path)
+
+
+def test_exact_values_in_an_export_of_an_earlier_release_are_accepted(released_export, tenant):
+    assert json.dumps(released_export.import_rows()) == json.dumps(RELEASED_ROWS, sort_keys=True)
+    table = pq.read_table(released_export.path, columns=["_id", "hash", "created_ns"])
+    assert tenant.load(table, id_field="_id").row_count == 3
+    frame = pd.read_parquet(released_export.path, dtype_backend="pyarrow")[["_id", "hash", "mass"]]
+    frame.to_parquet(released_export.path)
+    assert released_export.import_rows()["a"] == {"hash": 2**60 + 1, "mass": 5.97e24}
+    assert tenant.load(frame, id_field="_id").row_count == 3
+
+
+@pytest.mark.parametrize("converts_types", [False, True])
+@pytest.mark.parametrize("is_renamed", [False, True])
+@pytest.mark.parametrize("column", ["hash", "hashes", "checksum"])
+def test_rounded_integer_in_an_export_of_an_earlier_release_is_an_error(
+    released_export, tenant, column, is_renamed, converts_types
+):
+    name = "digest" if is_renamed else column
+    frame = pd.read_parquet(released_export.path)[["_id", column]].rename(columns={column: name})
+    (frame.convert_dtypes() if converts_types else frame).to_parquet(released_export.path)
+    assert_refused_as_rounded(released_export, tenant, name)
+
+
+def test_added_row_does_not_hide_a_rounded_integer(released_export, tenant):
+    frame = pd.read_parquet(released_export.path)[["_id"]]
+    frame.assign(hash=[2**60 + 1, int(float(2**60 + 3)), 2**60 + 5]).to_parquet(released_export.path)
+    assert_refused_as_rounded(released_export, tenant, "hash")
+
+
+def test_large_integer_can_be_replaced_by_one_that_equals_a_float(export, tenant):
     tenant.commit(Transaction().patch("a", {"hash": 2**60 + 1}).patch("b", {"hash": 2**60 + 3}))
     export.write_file()
-    columns = {"_id": list("abc")[: len(hashes)], "hash": hashes}
-    pq.write_table(pa.table(columns, metadata=pq.read_schema(export.path).metadata), export.path)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the added row offsets the count")
-def test_added_row_does_not_hide_a_rounded_integer(export, tenant):
-    replace_hashes(export, tenant, [2**60 + 1, int(float(2**60 + 3)), 2**60 + 5])
-    with pytest.raises(ValueError, match="rounded"):
-        export.import_file()
-
-
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="the edit changes the counts as rounding does")
-def test_large_integer_can_be_replaced_by_one_that_equals_a_float(export, tenant):
-    replace_hashes(export, tenant, [2**60 + 1, 2**61])
+    frame = pd.read_parquet(export.path)[["_id"]][:2].assign(hash=[2**60 + 1, 2**61])
+    frame.to_parquet(export.path)
     assert export.import_rows()["b"] == {"hash": 2**61}
+    assert tenant.load(frame, id_field="_id").row_count == 2
 
 
 def test_skipped_partition_key_is_not_stored_as_null(export):
@@ -169,10 +198,9 @@ def test_skipped_partition_key_is_not_stored_as_null(export):
     assert ["year" in fields for fields in export.import_rows("--column-type=year=skip").values()] == [False] * 3
 
 
-def test_large_integers_are_checked_across_the_parts_of_a_table(export, tenant):
+def test_large_integers_are_imported_from_the_parts_of_a_table(export, tenant):
     tenant.commit(Transaction().patch("a", {"hash": 2**60}).patch("b", {"hash": 2**60 + 1}))
     export.write_file()
-    rounded_frame = pd.read_parquet(export.path).convert_dtypes()
     table, export.path = pq.read_table(export.path), export.path.with_name("parts")
     export.path.mkdir()
     pq.write_table(table[:1], export.path / "0.parquet")
@@ -180,14 +208,10 @@ def test_large_integers_are_checked_across_the_parts_of_a_table(export, tenant):
     assert export.import_file() == export.read_tenant()
     chunked_table = pa.concat_tables([table[:1], table[1:2]]).select(["_id", "hash"])
     assert tenant.load(chunked_table, id_field="_id").row_count == 2
-    rounded_frame.to_parquet(export.path / "2.parquet")
-    with pytest.raises(ValueError, match=r"2\.parquet.*rounded"):
-        export.import_file()
 
 
-def test_exact_part_from_pandas_does_not_hide_a_rounded_one(export, tenant):
-    tenant.commit(Transaction().patch("a", {"hash": 2**60 + 1}))
-    export.write_file()
+def test_exact_part_from_pandas_does_not_hide_a_rounded_one(released_export):
+    export = released_export
     frame = pd.read_parquet(export.path, dtype_backend="pyarrow")[:1].copy()
     export.path = export.path.with_name("parts")
     export.path.mkdir()
@@ -198,37 +222,22 @@ def test_exact_part_from_pandas_does_not_hide_a_rounded_one(export, tenant):
         export.import_file()
 
 
-@pytest.mark.parametrize("wrap_value", [int, lambda integer: [integer]], ids=["integer", "list"])
-def test_exact_batch_does_not_hide_a_rounded_one(export, tenant, wrap_value):
-    hashes = [wrap_value(2**60 + 1), wrap_value(2**60 + 3)]
-    tenant.commit(Transaction().patch("a", {"hash": hashes[0]}).patch("b", {"hash": hashes[1]}))
-    export.write_file()
-    metadata = pq.read_schema(export.path).metadata
-    table = pa.table({"_id": ["a", "b", "c"], "hash": [*hashes, wrap_value(2**60)]}, metadata=metadata)
-    pq.write_table(table[1:], export.path)
-    with pytest.raises(ValueError, match=r'rounded.*"hash=number"'):
-        export.import_file()
-    for source in (table[1:], table[1:].to_reader(max_chunksize=1), pd.read_parquet(export.path)):
-        with pytest.raises(LoadError, match="rounded"):
-            tenant.load(source, id_field="_id")
-    # Beside all exported integers, the same row is an addition.
-    pq.write_table(table, export.path)
-    assert len(export.import_rows()) == tenant.load(table, id_field="_id").row_count == 3
-
-
 @pytest.mark.parametrize("converts_types", [False, True])
-def test_rounded_partition_key_is_an_error(export, tenant, converts_types):
-    tenant.commit(Transaction().patch("a", {"owner": 2**60 + 1}))
-    export.write_file()
-    frame, export.path = pd.read_parquet(export.path), export.path.with_name("partitions")
-    (frame.convert_dtypes() if converts_types else frame).to_parquet(export.path, partition_cols=["owner"])
-    with pytest.raises(ValueError, match=r"rounded.*owner=number"):
-        export.import_file("--column-type=mixed=json")
+def test_rounded_partition_key_is_an_error(released_export, converts_types):
+    export = released_export
+    frame, export.path = pd.read_parquet(export.path)[["_id", "hash"]], export.path.with_name("partitions")
+    (frame.convert_dtypes() if converts_types else frame).to_parquet(export.path, partition_cols=["hash"])
+    with pytest.raises(ValueError, match=r"rounded.*hash=number"):
+        export.import_file()
 
 
 @pytest.mark.parametrize(
     ("owner", "name", "options"),
-    [(10**12, "owner", {}), *((2**60, name, {"dtype_backend": "pyarrow"}) for name in ("owner", "id"))],
+    [
+        (10**12, "owner", {}),
+        (2**60, "owner", {}),
+        *((2**60, name, {"dtype_backend": "pyarrow"}) for name in ("owner", "id")),
+    ],
 )
 def test_exact_integers_are_imported_from_partitions(export, tenant, owner, name, options):
     tenant.commit(Transaction().patch("a", {"owner": owner}).patch("b", {"owner": owner + 1}))
@@ -238,22 +247,9 @@ def test_exact_integers_are_imported_from_partitions(export, tenant, owner, name
     assert export.import_file("--column-type=mixed=json") == export.read_tenant()
 
 
-@pytest.mark.parametrize("checksum", [2**63 + 1, [0.5, -(2**53) - 1]])
-def test_integer_that_only_the_dropped_overflow_column_held_is_an_error(export, tenant, checksum):
-    tenant.commit(Transaction().patch("a", {"checksum": checksum, "energy": 1e17}))
-    export.write_file()
-    assert export.import_file() == export.read_tenant()
-    with pytest.raises(ValueError, match=r'"_overflow".*"checksum=number"'):
-        export.import_file("--column-type=_overflow=skip")
-    frame = pd.read_parquet(export.path, dtype_backend="pyarrow")[["_id", "checksum", "energy"]][:1]
-    frame.to_parquet(export.path)
-    with pytest.raises(ValueError, match=r'"_overflow".*"checksum=number"'):
-        export.import_file()
-    for name in ("checksum", "digest"):
-        with pytest.raises(LoadError, match="rounded"):
-            tenant.load(frame.rename(columns={"checksum": name}), id_field="_id")
-    assert export.import_rows("--column-type=checksum=number")["a"]["energy"] == 1e17
-    assert tenant.load(frame[["_id", "energy"]], id_field="_id").row_count == 1
+def test_integer_that_only_the_skipped_overflow_column_held_is_an_error(released_export):
+    with pytest.raises(ValueError, match=r'rounded.*"checksum=number"'):
+        released_export.import_file("--column-type=_overflow=skip")
 
 
 def test_reader_of_an_exact_export_is_loaded(export, tenant):
@@ -263,17 +259,12 @@ def test_reader_of_an_exact_export_is_loaded(export, tenant):
     assert tenant.load(reader, id_field="_id").row_count == 2
 
 
-@pytest.mark.parametrize("exact_index", [2, 4, None])
-def test_reader_is_judged_by_all_its_batches(export, tenant, monkeypatch, exact_index):
+def test_reader_stores_no_rounded_integer_before_an_exact_one(released_export, tenant, monkeypatch):
     monkeypatch.setattr("lantern_client._loading.MAX_OPERATION_COUNT", 1)
-    tenant.commit(Transaction().patch("a", {"hash": 2**60 + 1}))
-    export.write_file()
-    hashes = [0, *(2**60 + (index == exact_index) for index in range(1, 5))]
-    table = pa.table({"key": list("01234"), "hash": hashes}, metadata=pq.read_schema(export.path).metadata)
-    with pytest.raises(LoadError, match="rounded") if exact_index is None else contextlib.nullcontext():
-        tenant.load(table.to_reader(max_chunksize=1), id_field="key")
-    rows = tenant.query({"type": "get", "ids": list("01234")})["results"][0]["rows"]
-    assert [row["fields"]["hash"] for row in rows] == (hashes[:1] if exact_index is None else hashes)
+    pd.read_parquet(released_export.path)[["_id"]].assign(hash=[0, 2**60, 2**60 + 1]).to_parquet(released_export.path)
+    with pytest.raises(LoadError, match="rounded"):
+        tenant.load(pq.read_table(released_export.path).to_reader(max_chunksize=1), id_field="_id")
+    assert [row["fields"] for row in tenant.query({"type": "scan"})["results"][0]["rows"]] == [{"hash": 0}]
 
 
 def test_export_without_its_metadata_is_an_error_that_names_the_flags(export):
@@ -292,18 +283,6 @@ def test_renamed_column_of_objects_is_an_error_that_names_the_flag(export, types
     with pytest.raises(ValueError, match=r'"page".*"location=json"'):
         export.import_file()
     assert export.import_rows("--column-type=location=json")["a"]["location"] == ROWS["a"]["page"]
-
-
-@pytest.mark.parametrize(
-    ("value", "options"), [(2**53 + 1, {}), ([2**53 + 1, None], {}), (2**63 + 1, {"dtype_backend": "pyarrow"})]
-)
-def test_rounded_integer_in_a_renamed_column_is_an_error(export, tenant, value, options):
-    tenant.commit(Transaction().patch("a", {"hash": value}))
-    export.write_file()
-    pd.read_parquet(export.path, **options).rename(columns={"hash": "digest"}).to_parquet(export.path)
-    with pytest.raises(ValueError, match=r'row 1: column "digest".*"hash".*"digest=number"'):
-        export.import_file()
-    assert "digest" in export.import_rows("--column-type=digest=number")["a"]
 
 
 def test_integer_beyond_64_bits_in_an_edited_json_cell_is_an_error(export):

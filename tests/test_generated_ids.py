@@ -114,29 +114,45 @@ def test_records_that_spell_a_missing_cell_differently_are_separate_rows(run_com
     assert tenant.describe()["row_count"] == 4
 
 
-def test_released_id_survives_an_appended_record_that_changes_a_column_type(run_command, tenant, tmp_path):
+def assert_refused_as_retyped(run_command, tenant, *arguments):
+    """Also follows the error's advice, after which the import must succeed."""
+    rows = run_command("export").splitlines()[1:-1]
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        run_command("import", "--generate-ids", *arguments)
+    assert "line 2: a release up to 0.2.0 stored this record" in failure.value.stderr
+    assert run_command("export").splitlines()[1:-1] == rows
+    tenant.commit(Transaction().delete_where({"$id": {"$exists": True}}))
+    run_command("import", "--generate-ids", *arguments)
+
+
+def test_appended_record_that_changes_the_type_of_a_released_import_is_refused(run_command, tenant, tmp_path):
     tenant.put_schema()
     tenant.load([{"id": "f1b7cb8a4d82730064ccb64619405581"}])
     (tmp_path / "log.csv").write_text("name,zip\na,10000\n")
     run_command("import", "log.csv", "--generate-ids")
     assert tenant.describe()["row_count"] == 1
     (tmp_path / "log.csv").write_text("name,zip\na,10000\nb,01234\n")
-    run_command("import", "log.csv", "--generate-ids")
-    if tenant.describe()["row_count"] != 2:
-        pytest.fail("the first record is stored twice")
+    assert_refused_as_retyped(run_command, tenant, "log.csv")
+
+
+def test_equal_first_record_of_another_file_is_not_refused(run_command, tenant, tmp_path):
+    tenant.put_schema()
+    tenant.load([{"id": "f1b7cb8a4d82730064ccb64619405581", "name": "a", "zip": 10000}])
+    (tmp_path / "other.csv").write_text("name,zip\na,10000\nb,01234\n")
+    run_command("import", "other.csv", "--generate-ids")
+    assert tenant.describe()["row_count"] == 3
 
 
 @pytest.mark.parametrize(
     "released_ids",
     [["6697858c7e542076f77ad86892e52278"], ["47953f8756defde0c8761f822fbb6322", "33b0a830dfe855cf485d7326eb37fd2c"]],
 )
-def test_released_ids_of_each_prefix_of_a_file_are_kept(run_command, tenant, tmp_path, released_ids):
+def test_released_import_of_each_prefix_of_a_file_is_detected(run_command, tenant, tmp_path, released_ids):
     tenant.put_schema()
     tenant.load({"id": row_id} for row_id in released_ids)
     records = "a,10000,NA,2026-01-02\nb,10001,5,2026-01-03\nc,01234,NA,2026-01-04\n"
     (tmp_path / "log.csv").write_text("name,zip,score,day\n" + records)
-    run_command("import", "log.csv", "--generate-ids")
-    assert tenant.describe()["row_count"] == 3
+    assert_refused_as_retyped(run_command, tenant, "log.csv")
 
 
 @pytest.mark.parametrize(("path", "flag"), [("notes.csv", "--text=body"), ("points.parquet", "--vector=point:2")])
@@ -187,7 +203,7 @@ def write_shards(directory, appended_records):
         )
 
 
-def count_duplicates_of_shards(run_command, tenant, tmp_path, appended_records):
+def store_released_ids_of_shards(tenant):
     tenant.put_schema()
     released_ids = [
         "1275c4dff0316944dd9ce0b8345b4212",
@@ -196,21 +212,25 @@ def count_duplicates_of_shards(run_command, tenant, tmp_path, appended_records):
         "f8f242deeeb4f484734a424b28f30053",
     ]
     tenant.load({"id": row_id} for row_id in released_ids)
-    write_shards(tmp_path / "shards", appended_records)
+
+
+def test_released_ids_of_shards_survive_records_that_change_no_type(run_command, tenant, tmp_path):
+    store_released_ids_of_shards(tenant)
+    write_shards(tmp_path / "shards", {"b": "x,2,2,2\n"})
     run_command("import", "shards", "--generate-ids", "--text=body")
-    return tenant.describe()["row_count"] - len(released_ids) - len(appended_records)
+    assert tenant.describe()["row_count"] == 5
 
 
-@pytest.mark.parametrize("name", ["a", "b", "c"])
-def test_released_ids_survive_a_type_change_in_one_shard(run_command, tenant, tmp_path, name):
-    assert count_duplicates_of_shards(run_command, tenant, tmp_path, {name: "x,01,1,1\n"}) == 0
+@pytest.mark.parametrize(
+    "appended_records", [*({name: "x,01,1,1\n"} for name in "abc"), {"a": "x,01,1,1\n", "b": "x,1,01,1\n"}]
+)
+def test_type_change_in_released_shards_is_refused(run_command, tenant, tmp_path, appended_records):
+    store_released_ids_of_shards(tenant)
+    write_shards(tmp_path / "shards", appended_records)
+    assert_refused_as_retyped(run_command, tenant, "shards", "--text=body")
 
 
-def test_released_ids_survive_type_changes_in_two_shards(run_command, tenant, tmp_path):
-    assert count_duplicates_of_shards(run_command, tenant, tmp_path, {"a": "x,01,1,1\n", "b": "x,1,01,1\n"}) == 0
-
-
-def test_released_ids_survive_the_first_values_of_columns_in_shards(run_command, tenant, tmp_path):
+def test_first_values_of_columns_in_released_shards_are_refused(run_command, tenant, tmp_path):
     tenant.put_schema()
     released_ids = [
         "2423e8b717d4f3cff6269710cf74b0d3",
@@ -221,13 +241,10 @@ def test_released_ids_survive_the_first_values_of_columns_in_shards(run_command,
     (tmp_path / "shards").mkdir()
     for name, appended_record in {"a": "5,NA\n", "b": "6,true\n", "c": "7,false\n"}.items():
         (tmp_path / f"shards/{name}.csv").write_text("x,y\nNA,NA\n" + appended_record)
-    for _ in range(2):
-        run_command("import", "shards", "--generate-ids")
-        assert tenant.describe()["row_count"] == 6
+    assert_refused_as_retyped(run_command, tenant, "shards")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="at most 127 combinations of a record are looked up")
-def test_released_ids_survive_type_changes_of_eight_columns_in_shards(run_command, tenant, tmp_path):
+def test_type_changes_of_eight_columns_in_released_shards_are_refused(run_command, tenant, tmp_path):
     tenant.put_schema()
     released_ids = [
         "0a81727407a4a2b657defb51f83c5608",
@@ -240,25 +257,20 @@ def test_released_ids_survive_type_changes_of_eight_columns_in_shards(run_comman
     # The release has imported the last of these records too.
     for name, record in {"a": "A,A,A,A,1,1,1,1", "b": "1,1,1,1,A,A,A,1", "c": "1,1,1,1,1,1,1,A"}.items():
         (tmp_path / f"shards/{name}.csv").write_text(f"c0,c1,c2,c3,c4,c5,c6,c7\n1,1,1,1,1,1,1,1\n{record}\n")
-    run_command("import", "shards", "--generate-ids")
-    assert tenant.describe()["row_count"] == 6
+    assert_refused_as_retyped(run_command, tenant, "shards")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier type must fit each file's first record")
-def test_released_ids_survive_a_new_first_shard_that_changes_a_type(run_command, tenant, tmp_path):
-    def run_with_new_shard(*arguments):
-        (tmp_path / "shards/0.csv").write_text("Body,zip,year,code\nx,01,1,1\n")
-        run_command(*arguments)
-
-    new_row_count = count_duplicates_of_shards(run_with_new_shard, tenant, tmp_path, {})
-    assert new_row_count == 1
+def test_new_first_shard_that_changes_a_type_of_released_shards_is_refused(run_command, tenant, tmp_path):
+    store_released_ids_of_shards(tenant)
+    write_shards(tmp_path / "shards", {})
+    (tmp_path / "shards/0.csv").write_text("Body,zip,year,code\nx,01,1,1\n")
+    assert_refused_as_retyped(run_command, tenant, "shards", "--text=body")
 
 
-def test_no_further_id_is_looked_up_once_a_released_one_is_found(cluster, run_command, tenant, tmp_path):
-    # The id of a line of JSON equals the one that the release gave those values in CSV.
+def test_ambiguous_cells_need_one_lookup_for_each_batch_and_one_for_the_files(cluster, tenant, tmp_path):
+    tenant.put_schema()
+    tenant.load([{"id": "other"}])
     names, record_count = [f"c{index}" for index in range(7)], 400
-    (tmp_path / "a.csv").write_text("\n" + '{"name": "x"}\n' * record_count)
-    run_command("import", "a.csv", "--format=jsonl", "--generate-ids")
     header, record = ",".join(["name", *names]) + "\n", "x" + ",NA" * 7 + "\n"
     (tmp_path / "a.csv").write_text(header + record * record_count)
     (tmp_path / "b.csv").write_text(header + record + record.replace("NA", "1"))
@@ -268,5 +280,5 @@ def test_no_further_id_is_looked_up_once_a_released_one_is_found(cluster, run_co
         files = tmp_path / "a.csv", tmp_path / "b.csv"
         command = [EXECUTABLE, "import", "--url", proxy.url, "--tenant", tenant.name, "--generate-ids", *files]
         subprocess.run(command, check=True, env={"XDG_STATE_HOME": tmp_path})
-    assert tenant.describe()["row_count"] == record_count + 2
-    assert sum(path.endswith("/query") for path in paths) == len(files)
+    assert tenant.describe()["row_count"] == record_count + 3
+    assert sum(path.endswith("/query") for path in paths) == len(files) + 1

@@ -318,10 +318,9 @@ def test_import_names_the_stored_row_that_blocks_its_vector_field(run_command, t
     run_command("import", "rows.jsonl", "--vector", "v:2")
 
 
-@pytest.mark.parametrize("value", [{"groups": ["staff"]}, 1850000000000000001])
-def test_load_refuses_a_renamed_column_that_has_lost_its_type(run_command, tenant, tmp_path, value):
+def test_load_refuses_a_renamed_column_that_has_lost_its_type(run_command, tenant, tmp_path):
     tenant.put_schema()
-    tenant.load([{"id": "a", "old": value}, {"id": "b"}])
+    tenant.load([{"id": "a", "old": {"groups": ["staff"]}}, {"id": "b"}])
     run_command("export", "export.parquet")
     frame = pd.read_parquet(tmp_path / "export.parquet")
     with pytest.raises(LoadError, match="of a renamed column"):

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from lantern_client import AbortedError, LoadError, Transaction
+from lantern_client import AbortedError, Transaction
 from local_cluster import run_lantern
 
 READERS = [pq.read_table, pd.read_parquet, lambda path: pd.read_parquet(path, dtype_backend="pyarrow")]
@@ -67,14 +67,11 @@ def test_load_of_an_export_keeps_objects_and_integers(tenant, export_rows, read_
     assert json.dumps(read_fields(tenant), sort_keys=True) == json.dumps(rows)
 
 
-@pytest.mark.parametrize(
-    ("read_table", "integer", "expected_message"),
-    [(pq.read_table, 2**63 + 1, "lantern import"), (pd.read_parquet, 2**53 + 1, "'hash'.*dtype_backend")],
-)
-def test_load_of_an_export_rounds_no_integer(tenant, export_rows, read_table, integer, expected_message):
-    table = read_table(export_rows({"hash": integer}, {}))
-    with pytest.raises(LoadError, match=expected_message):
-        tenant.load(table)
+@pytest.mark.parametrize("read_table", READERS)
+@pytest.mark.parametrize("integer", [2**53 + 1, 2**63 + 1])
+def test_load_of_an_export_rounds_no_integer(tenant, export_rows, read_table, integer):
+    tenant.load(read_table(export_rows({"hash": integer}, {})))
+    assert read_fields(tenant) == [{"hash": integer}, {}]
 
 
 def test_load_parses_json_inside_structs_lists_and_maps(tenant):

@@ -24,8 +24,7 @@ use serde_json::Value;
 use crate::{
     batch::EDGE_KEYS,
     export::ExportHeader,
-    large_integers::LargeIntegerCounts,
-    parquet_layout::{ExportLayout, OVERFLOW_COLUMN, has_unrepresentable_integer},
+    parquet_layout::{ExportLayout, LARGE_INTEGER_TYPE, OVERFLOW_COLUMN, is_large_integer},
 };
 
 /// Fields beyond this count are written to the overflow column.
@@ -95,30 +94,18 @@ fn plan_columns(
                 .map(|name| (name.clone(), Some(DataType::new_list(DataType::Float32, true)))),
         )
         .collect();
-    let (mut has_edges, mut rounded_columns) = (false, BTreeSet::new());
-    let mut large_integer_counts = BTreeMap::<_, LargeIntegerCounts>::new();
+    let mut has_edges = false;
     for operation in operations {
         let (keys, fields) = split_operation(operation?.0)?;
         has_edges |= keys.len() == EDGE_KEYS.len();
         for (name, value) in fields.into_iter().filter(|(name, _)| !vectors.contains_key(name)) {
             if column_types.len() < MAX_COLUMN_COUNT || column_types.contains_key(&name) {
-                let mut counts = LargeIntegerCounts::default();
-                counts.add_value(&value);
-                if counts != LargeIntegerCounts::default() {
-                    *large_integer_counts.entry(name.clone()).or_default() += counts;
-                }
-                if has_unrepresentable_integer(&value) {
-                    rounded_columns.insert(name.clone());
-                }
                 let column_type = column_types.entry(name).or_insert(Some(DataType::Null));
                 *column_type =
                     column_type.take().and_then(|data_type| widen_type(data_type, &value));
             }
         }
     }
-    large_integer_counts.retain(|_, counts| counts.unrepresentable > 0);
-    let float_types = [Some(DataType::Float64), Some(DataType::new_list(DataType::Float64, true))];
-    rounded_columns.retain(|name| float_types.contains(&column_types[name]));
 
     // SQL engines ignore the letter case of column names.
     let find_unused_name = |name: &str| {
@@ -134,9 +121,9 @@ fn plan_columns(
         overflow_column: find_unused_name(OVERFLOW_COLUMN),
         field_columns: BTreeMap::new(),
         boolean_columns: BTreeSet::new(),
-        large_integer_columns: large_integer_counts.keys().cloned().collect(),
-        large_integer_counts,
-        rounded_columns,
+        large_integer_columns: Some(BTreeSet::new()),
+        rounded_columns: Some(BTreeSet::new()),
+        is_rewritten: false,
         header,
     };
     let fields = (std::iter::once(&layout.id_column)
@@ -164,8 +151,14 @@ fn widen_type(data_type: DataType, value: &Value) -> Option<DataType> {
         (data_type, Value::Null) => Some(data_type),
         (Null | Boolean, Value::Bool(_)) => Some(Boolean),
         (Null | Utf8, Value::String(_)) => Some(Utf8),
+        (Null | Int64 | LARGE_INTEGER_TYPE, Value::Number(number)) if is_large_integer(number) => {
+            Some(LARGE_INTEGER_TYPE)
+        }
+        (LARGE_INTEGER_TYPE, Value::Number(number)) if number.is_i64() => Some(LARGE_INTEGER_TYPE),
         (Null | Int64, Value::Number(number)) if number.is_i64() => Some(Int64),
-        (Null | Int64 | Float64, Value::Number(_)) => Some(Float64),
+        (Null | Int64 | Float64, Value::Number(number)) if !is_large_integer(number) => {
+            Some(Float64)
+        }
         // Readers limit the depth of a schema to less than that of a JSON value.
         (_, Value::Array(elements)) if elements.iter().any(Value::is_array) => None,
         (Null, Value::Array(elements)) => widen_list(Null, elements),

@@ -23,7 +23,7 @@ use crate::{
     overload::OverloadRetries,
     resumption::{BatchRequest, ImportIdentity, RESTART_ADVICE},
     source::{Dataset, list_files, read_export_schema},
-    stored_records::reuse_legacy_ids,
+    stored_records::{check_legacy_types, reuse_legacy_ids},
 };
 
 const PROGRESS_STEP_COUNT: f64 = 10_000.0;
@@ -107,9 +107,11 @@ async fn prepare_import(
         arguments.read_schema(&merge_schemas(default_schema, exported_schema.clone()))?;
     let required_schema = merge_schemas(exported_schema, declared_schema.clone());
     let schema = merge_schemas(existing_schema.clone(), required_schema.clone());
-    let has_stored_rows = description.as_ref().is_some_and(|description| description.row_count > 0);
-    let dataset = Dataset::scan_files(files, arguments, schema, has_stored_rows)?;
+    let dataset = Dataset::scan_files(files, arguments, schema)?;
     check_declared_fields(&dataset, &declared_schema, &existing_schema)?;
+    if description.as_ref().is_some_and(|description| description.row_count > 0) {
+        check_legacy_types(tenant, &dataset).await?;
+    }
     match description {
         Some(description) if dataset.schema == existing_schema => Ok((dataset, description)),
         _ => Ok((dataset, tenant.put_schema(&required_schema).await?)),

@@ -3,23 +3,29 @@
 //! Each field has a column. What a typed column cannot hold exactly, such as an explicit null or
 //! an integer among floats, is also in a JSON object in the overflow column. Users edit the typed
 //! columns, so an entry of that object applies only while its cell is as it was written.
+//!
+//! pandas reads an int64 column with a null as floats, which rounds integers from 2^53 on. It keeps
+//! decimals, so a field with such an integer has a decimal column, or a JSON column if it also has
+//! floats. Releases up to 0.3.0 wrote int64 and double columns instead. Rounding cannot be told
+//! from an edit in those, so every number that can be its result is refused.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow_schema::{DataType, Field};
 use lantern_api::{Fields, Operation, Upsert, UpsertEdge};
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::{Number, Value, json};
 
-use crate::{
-    export::ExportHeader,
-    large_integers::{ExportedColumn, LargeIntegerCounts},
-    source::parse_exact_json,
-};
+use crate::{export::ExportHeader, source::parse_exact_json};
 
 /// The name of the overflow column, before underscores are prepended to make it unique.
 pub(crate) const OVERFLOW_COLUMN: &str = "_overflow";
+/// The type of an integer column with a large integer. It holds every `i64` and `u64`.
+pub(crate) const LARGE_INTEGER_TYPE: DataType = DataType::Decimal128(20, 0);
+/// From this magnitude on, several integers are rounded to one float.
+const MIN_LARGE_INTEGER: u128 = 1 << f64::MANTISSA_DIGITS;
 /// The key of the layout in the file's metadata.
 const METADATA_KEY: &str = "lantern";
 /// pandas keeps only this key of a file's metadata, as the JSON object `DataFrame.attrs`.
@@ -39,17 +45,14 @@ pub(crate) struct ExportLayout {
     /// Those of `field_columns` that have the type boolean.
     #[serde(default)]
     pub(crate) boolean_columns: BTreeSet<String>,
-    /// Those of `field_columns` that have an integer which no float equals. Earlier releases did not
-    /// record them.
-    #[serde(default)]
-    pub(crate) large_integer_columns: BTreeSet<String>,
-    /// The counts of each of `large_integer_columns`.
-    #[serde(default)]
-    pub(crate) large_integer_counts: BTreeMap<String, LargeIntegerCounts>,
-    /// The columns of floats in which the export has rounded an integer. Earlier releases did not
-    /// record them.
-    #[serde(default)]
-    pub(crate) rounded_columns: BTreeSet<String>,
+    /// The int64 columns with an integer that no float equals. Only release 0.3.0 lists any. The
+    /// releases before it did not record them, so `None` stands for all.
+    pub(crate) large_integer_columns: Option<BTreeSet<String>>,
+    /// The same for the double columns, whose exact integers are in the overflow column.
+    pub(crate) rounded_columns: Option<BTreeSet<String>>,
+    /// Whether another program than `lantern export` has written the file.
+    #[serde(skip)]
+    pub(crate) is_rewritten: bool,
 }
 
 /// The part of a column's type that a data frame loses: pandas writes JSON as plain strings, and
@@ -66,7 +69,7 @@ impl From<&Field> for ColumnContent {
     fn from(field: &Field) -> Self {
         match field.data_type() {
             _ if field.extension_type_name() == Some("arrow.json") => Self::Json,
-            DataType::Int64 => Self::Integers,
+            DataType::Int64 | &LARGE_INTEGER_TYPE => Self::Integers,
             DataType::List(element) => element.as_ref().into(),
             _ => Self::Other,
         }
@@ -80,7 +83,8 @@ impl ExportLayout {
         Ok([(METADATA_KEY.into(), text), (PANDAS_METADATA_KEY.into(), attributes)].into())
     }
 
-    pub(crate) fn read_from_schema(schema: &arrow_schema::Schema) -> Result<Option<Self>> {
+    pub(crate) fn read_from_metadata(metadata: &ArrowReaderMetadata) -> Result<Option<Self>> {
+        let schema = metadata.schema();
         let text = schema.metadata().get(METADATA_KEY).cloned().or_else(|| {
             let attributes: Value = schema.metadata().get(PANDAS_METADATA_KEY)?.parse().ok()?;
             attributes[METADATA_KEY].as_str().map(str::to_owned)
@@ -91,6 +95,8 @@ impl ExportLayout {
         if layout.field_columns.is_empty() {
             layout.record_field_columns(schema.fields());
         }
+        let writer = metadata.metadata().file_metadata().created_by();
+        layout.is_rewritten = !writer.is_some_and(|writer| writer.starts_with("parquet-rs"));
         Ok(Some(layout))
     }
 
@@ -103,27 +109,6 @@ impl ExportLayout {
             .filter(|column| *column.data_type() == DataType::Boolean)
             .map(|column| column.name().clone())
             .collect();
-        self.large_integer_columns
-            .retain(|name| matches!(self.field_columns.get(name), Some(ColumnContent::Integers)));
-        self.large_integer_counts.retain(|name, _| self.large_integer_columns.contains(name));
-    }
-
-    /// Describes the column `name` of `table`, if it is one of `large_integer_columns` or may be a renamed one.
-    pub(crate) fn find_large_integer_column(
-        &self,
-        name: &str,
-        table: &arrow_schema::Schema,
-    ) -> Option<ExportedColumn> {
-        let mut old_names = self.large_integer_columns.iter().filter(|old_name| {
-            *old_name == name
-                || !(self.field_columns.contains_key(name)
-                    || table.column_with_name(old_name).is_some())
-        });
-        let counts = self.large_integer_counts.get(old_names.next()?).copied();
-        Some(ExportedColumn {
-            name: name.into(),
-            counts: counts.filter(|_| old_names.next().is_none()),
-        })
     }
 
     pub(crate) fn is_reserved_column(&self, name: &String) -> bool {
@@ -205,16 +190,11 @@ impl ExportLayout {
         text: &str,
         table: &arrow_schema::Schema,
     ) -> Result<Option<Value>> {
+        let Ok(number) = text.parse::<Number>() else { return Ok(None) };
+        let value = Value::Number(number);
+        self.check_rounding(name, &value, table).with_context(|| format!("partition {name:?}"))?;
         let has_integers = matches!(self.field_columns.get(name), Some(ColumnContent::Integers));
-        let (Err(_), Ok(float)) = (text.parse::<i128>(), text.parse::<f64>()) else {
-            return Ok(None);
-        };
-        if !has_integers && self.find_large_integer_column(name, table).is_none() {
-            return Ok(None);
-        }
-        let value =
-            restore_integers(name, float.into()).with_context(|| format!("partition {name:?}"))?;
-        Ok(Some(value).filter(|value| has_integers && value.is_i64()))
+        Ok((has_integers && value.is_f64()).then(|| restore_integers(value)).filter(Value::is_i64))
     }
 
     /// Gives `value`, a cell of `column` in `table`, the type that the export wrote.
@@ -224,41 +204,57 @@ impl ExportLayout {
         value: Value,
         table: &arrow_schema::Schema,
     ) -> Result<Value> {
+        if !matches!(column.into(), ColumnContent::Json) {
+            self.check_rounding(column.name(), &value, table)?;
+        }
         match (self.field_columns.get(column.name()), column.into(), value) {
             (Some(ColumnContent::Json), ColumnContent::Other, Value::String(text)) => {
                 parse_exact_json(&text)
                     .context("the export wrote JSON to this column, but the cell is not valid")
             }
             (Some(ColumnContent::Integers), ColumnContent::Other, value) => {
-                restore_integers(column.name(), value)
-            }
-            (Some(ColumnContent::Other), _, value)
-                if self.rounded_columns.contains(column.name())
-                    && has_imprecise_float(&value)
-                    && table.column_with_name(&self.overflow_column).is_none() =>
-            {
-                bail!(
-                    "the cell may be a rounded integer, whose exact value the export wrote to the \
-                     column {:?}; keep that column, or pass --column-type \"{}=number\"",
-                    self.overflow_column,
-                    column.name()
-                )
-            }
-            // A renamed column has neither its recorded type nor its entries in the overflow column.
-            (None, ColumnContent::Other, value) if has_imprecise_float(&value) => {
-                let is_missing = |name: &&String| table.column_with_name(name).is_none();
-                let Some(old_name) = self.field_columns.keys().find(is_missing) else {
-                    return Ok(value);
-                };
-                bail!(
-                    "the cell may hold a rounded integer of a renamed column, such as {old_name:?}; \
-                     keep the exported name, write the column as integers, or pass --column-type \
-                     \"{}=number\"",
-                    column.name()
-                )
+                Ok(restore_integers(value))
             }
             (.., value) => Ok(value),
         }
+    }
+
+    /// Fails if `value`, a cell of the column `name` of `table`, may have a rounded integer.
+    fn check_rounding(
+        &self,
+        name: &str,
+        value: &Value,
+        table: &arrow_schema::Schema,
+    ) -> Result<()> {
+        let Some(number) = find_possibly_rounded_number(value) else { return Ok(()) };
+        let has_column = |name: &str| table.column_with_name(name).is_some();
+        // A column that the export did not write may be any missing column under a new name.
+        let is_new_column = !self.field_columns.contains_key(name);
+        let exported_columns = self.field_columns.iter().filter(|(exported_name, _)| {
+            *exported_name == name || (is_new_column && !has_column(exported_name))
+        });
+        for (exported_name, content) in exported_columns {
+            let is_listed = |names: &Option<BTreeSet<String>>| {
+                names.as_ref().is_none_or(|names| names.contains(exported_name))
+            };
+            let may_be_rounded = match content {
+                ColumnContent::Json => false,
+                ColumnContent::Integers => {
+                    number.is_f64() || (self.is_rewritten && is_listed(&self.large_integer_columns))
+                }
+                ColumnContent::Other => {
+                    is_listed(&self.rounded_columns)
+                        && (is_new_column || !has_column(&self.overflow_column))
+                }
+            };
+            ensure!(
+                !may_be_rounded,
+                "{number} may be a rounded integer of the exported column {exported_name:?}; export \
+                 again with this release and do not convert that column to floats, or pass \
+                 --column-type \"{name}=number\" if its values are exact"
+            );
+        }
+        Ok(())
     }
 
     /// Converts the non-null cells of a row of `table` to the operation that it was written from.
@@ -309,19 +305,8 @@ impl ExportLayout {
     }
 }
 
-pub(crate) fn is_rounded_by_float(integer: i64) -> bool {
-    integer as f64 as i128 != i128::from(integer)
-}
-
-/// Returns whether `value` has a signed or unsigned integer that no float equals.
-pub(crate) fn has_unrepresentable_integer(value: &Value) -> bool {
-    match value {
-        Value::Array(elements) => elements.iter().any(has_unrepresentable_integer),
-        Value::Number(number) => {
-            number.as_i128().is_some_and(|integer| integer as f64 as i128 != integer)
-        }
-        _ => false,
-    }
+pub(crate) fn is_large_integer(number: &Number) -> bool {
+    number.as_i128().is_some_and(|integer| integer.unsigned_abs() >= MIN_LARGE_INTEGER)
 }
 
 fn is_equal_as_float(cell: &Value, value: &Value) -> bool {
@@ -335,31 +320,28 @@ fn is_equal_as_float(cell: &Value, value: &Value) -> bool {
     }
 }
 
-/// Returns whether `value` has a float to which several integers are rounded.
-fn has_imprecise_float(value: &Value) -> bool {
-    match value {
-        Value::Array(elements) => elements.iter().any(has_imprecise_float),
-        _ => {
-            value.is_f64()
-                && value
-                    .as_f64()
-                    .is_some_and(|float| float.abs() >= (1u64 << f64::MANTISSA_DIGITS) as f64)
-        }
-    }
+/// Finds a number in the cell `value` that rounding a large 64-bit integer to a float can produce.
+fn find_possibly_rounded_number(value: &Value) -> Option<&Number> {
+    let number = match value {
+        Value::Array(elements) => return elements.iter().find_map(find_possibly_rounded_number),
+        Value::Object(members) => return members.values().find_map(find_possibly_rounded_number),
+        scalar => scalar.as_number()?,
+    };
+    let rounded_integer = number.as_f64()? as i128;
+    let equals_float = number.as_i128().is_none_or(|integer| integer == rounded_integer);
+    let is_large = (MIN_LARGE_INTEGER..=1 << 64).contains(&rounded_integer.unsigned_abs());
+    (equals_float && is_large).then_some(number)
 }
 
-fn restore_integers(name: &str, value: Value) -> Result<Value> {
+/// Converts the floats in the cell `value` that stand for exactly one integer.
+fn restore_integers(value: Value) -> Value {
     if let Value::Array(elements) = value {
-        return elements.into_iter().map(|element| restore_integers(name, element)).collect();
+        return elements.into_iter().map(restore_integers).collect();
     }
-    let Some(float) = value.as_f64().filter(|float| value.is_f64() && float.fract() == 0.0) else {
-        return Ok(value);
-    };
-    ensure!(
-        !has_imprecise_float(&value),
-        "the export wrote integers to this column, but the cell is the float {float}, which may be \
-         rounded; read the export with dtype_backend=\"pyarrow\" in pandas, or pass --column-type \
-         \"{name}=number\""
-    );
-    Ok((float as i64).into())
+    match value.as_f64() {
+        Some(float) if float.fract() == 0.0 && float.abs() < MIN_LARGE_INTEGER as f64 => {
+            (float as i64).into()
+        }
+        _ => value,
+    }
 }

@@ -276,7 +276,7 @@ async fn find_removal(state: &ImportState, mut tenant: TenantClient) -> Result<O
 
 fn scan_with_schema(dataset: &Dataset, schema: &Schema) -> Result<Dataset> {
     let arguments = dataset.arguments.clone();
-    Dataset::scan_files(list_files(&arguments)?, arguments, schema.clone(), false)
+    Dataset::scan_files(list_files(&arguments)?, arguments, schema.clone())
 }
 
 /// Hashes the valid records up to the end of the input, or up to an error of its reader.

@@ -8,14 +8,52 @@ use std::{
     iter::repeat_n,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use lantern_api::{
     CommitRequest, EdgesQuery, ErrorCode, GetQuery, NodeSet, Operation, Position, Precondition,
     QueryRequest, UpsertEdge, limits::MAX_RESULT_COUNT,
 };
 use lantern_client::{Error, TenantClient, generate_request_id};
 
-use crate::{batch::Batch, overload::OverloadRetries, source::MAX_CHUNK_RECORD_COUNT};
+use crate::{
+    batch::Batch,
+    overload::OverloadRetries,
+    source::{Dataset, MAX_CHUNK_RECORD_COUNT},
+};
+
+const LEGACY_LOOKUP_ERROR: &str = "cannot look up the ids that an earlier release generated";
+/// The first records of this many files have fewer ids than one query can read.
+const FILES_PER_LOOKUP: usize = 32;
+
+/// Fails if an earlier release has imported a CSV file of `dataset` under other column types.
+pub(crate) async fn check_legacy_types(tenant: &TenantClient, dataset: &Dataset) -> Result<()> {
+    let retries = OverloadRetries::default();
+    for files in Vec::from_iter(dataset.files.iter().enumerate()).chunks(FILES_PER_LOOKUP) {
+        let records: Vec<_> = (files.iter())
+            .filter_map(|(index, file)| Some((file, dataset.generate_first_record_ids(*index)?)))
+            .collect();
+        let ids = records
+            .iter()
+            .flat_map(|(_, record)| record.legacy_ids.iter().chain(&record.retyped_ids));
+        let versions = (read_versions(tenant, &retries, &Vec::from_iter(ids.cloned()), None).await)
+            .context(LEGACY_LOOKUP_ERROR)?;
+        for (file, record) in &records {
+            if !record.legacy_ids.iter().any(|id| versions.contains_key(id))
+                && let Some(id) = record.retyped_ids.iter().find(|id| versions.contains_key(*id))
+            {
+                bail!(
+                    "{}: {}: a release up to 0.2.0 stored this record as the row {id:?}, with an id \
+                     that depends on column types which have changed since, so this import would \
+                     store the records twice; delete the rows of that import first, or import into a \
+                     new tenant",
+                    file.name,
+                    record.location
+                );
+            }
+        }
+    }
+    Ok(())
+}
 
 /// Makes `batch` overwrite the rows that an earlier release has imported from its records.
 pub(crate) async fn reuse_legacy_ids(
@@ -23,26 +61,12 @@ pub(crate) async fn reuse_legacy_ids(
     retries: &OverloadRetries,
     batch: &mut Batch,
 ) -> Result<()> {
-    // The remaining ids of each record for which none has been found. The last is preferred.
-    let mut records = Vec::from_iter(batch.legacy_ids.chunk_by(|left, right| left.0 == right.0));
-    let mut versions = HashMap::new();
-    while !records.is_empty() {
-        let rank_count = (MAX_RESULT_COUNT / records.len()).max(1);
-        // Ids of one rank tend to be all stored or all missing, which `probe_versions` relies on.
-        let mut ids = Vec::new();
-        for rank in 0..rank_count {
-            ids.extend(records.iter().filter_map(|ids| Some(ids.iter().nth_back(rank)?.1.clone())));
-        }
-        versions.extend(
-            (read_versions(tenant, retries, &ids, None).await)
-                .context("cannot look up the ids that an earlier release generated")?,
-        );
-        records.retain_mut(|ids| {
-            let (remaining_ids, read_ids) = ids.split_at(ids.len().saturating_sub(rank_count));
-            *ids = remaining_ids;
-            !ids.is_empty() && !read_ids.iter().any(|(_, id)| versions.contains_key(id))
-        });
-    }
+    let records = batch.legacy_ids.chunk_by(|left, right| left.0 == right.0);
+    let mut ranked_ids = Vec::from_iter(records.flat_map(|ids| ids.iter().rev().enumerate()));
+    // Ids of one rank tend to be all stored or all missing, which `probe_versions` relies on.
+    ranked_ids.sort_by_key(|(rank, _)| *rank);
+    let ids = Vec::from_iter(ranked_ids.into_iter().map(|(_, (_, id))| id.clone()));
+    let versions = read_versions(tenant, retries, &ids, None).await.context(LEGACY_LOOKUP_ERROR)?;
     batch.apply_legacy_ids(|id| versions.contains_key(id));
     Ok(())
 }

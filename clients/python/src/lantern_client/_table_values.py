@@ -3,7 +3,7 @@
 import json
 import math
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
@@ -18,7 +18,11 @@ class RecordConverter:
     """Converts the records of one table. `types` has the Arrow type of each column, or `None`."""
 
     def __init__(
-        self, types: Mapping[str, Any], layout_text: str | bytes | None, default_keys: Collection[str]
+        self,
+        types: Mapping[str, Any],
+        layout_text: str | bytes | None,
+        default_keys: Collection[str],
+        is_from_pandas: bool,
     ) -> None:
         """`default_keys` are the key columns that the caller has not named."""
         layout = json.loads(layout_text or "{}")
@@ -32,21 +36,21 @@ class RecordConverter:
         # A column that the export did not write may be one of its missing columns under a new name.
         self._new_columns = types.keys() - self._exported_contents.keys() - key_columns
         self._missing_contents = {value for name, value in self._exported_contents.items() if name not in types}
-        # The columns of floats in which the export has rounded an integer, under their present names.
-        self._rounded_columns = set(layout.get("rounded_columns", ()))
-        if self._rounded_columns - types.keys():
-            self._rounded_columns |= self._new_columns
-        if self._overflow_column in types:
-            self._rounded_columns.clear()
-        # The columns that may have had an integer which no float equals. Earlier releases did not record them.
-        self.large_integer_columns = set(layout.get("large_integer_columns", ()))
-        # By column, how many integers from 2**53 on are `representable` and `unrepresentable` as floats.
-        self._exported_counts: dict[str, Mapping[str, int]] = layout.get("large_integer_counts", {})
-        self._counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        if missing_names := self.large_integer_columns - types.keys():
-            if len(missing_names) == 1 and (counts := self._exported_counts.get(missing_names.pop())):
-                self._exported_counts.update(dict.fromkeys(self._new_columns, counts))
-            self.large_integer_columns = (self.large_integer_columns & types.keys()) | self._new_columns
+        # By column, the types of number that may be rounded integers. `lantern import` has the same rules.
+        self._rounded_types: defaultdict[str, tuple[type, ...]] = defaultdict(tuple)
+        for name, content in self._exported_contents.items():
+            # These lists name the columns with large integers that are not decimals. Before 0.3.0, any may have some.
+            if content == "integers":
+                may_be_cast_back = is_from_pandas and name in layout.get("large_integer_columns", [name])
+                number_types = (float, int) if may_be_cast_back else (float,)
+            elif content == "other" and name in layout.get("rounded_columns", [name]):
+                if name in types and self._overflow_column in types:
+                    continue
+                number_types = (float, int)
+            else:
+                continue
+            for present_name in [name] if name in types else self._new_columns:
+                self._rounded_types[present_name] += number_types
         if not layout and (names := [name for name in types if re.fullmatch("_+overflow", name)]):
             raise ValueError(
                 f"column {names[0]!r} shows that this is an export, but the metadata with its column types is "
@@ -56,31 +60,6 @@ class RecordConverter:
             if column in types and column != (key := column.lstrip("_")) and key in default_keys:
                 remedy = f"pass id_field={column!r}" if key == "id" else "use `lantern import`"
                 raise ValueError(f"this export has a field {key!r}, so its key column is {column!r}; {remedy}")
-
-    def count_large_integers(self, name: str, cells: Iterable[Any]) -> None:
-        """Adds the integers in `cells` of one of `large_integer_columns` to those that `find_rounding_error` judges."""
-        counts = self._counts[name]
-        for cell in cells:
-            if isinstance(cell, list | np.ndarray):
-                self.count_large_integers(name, cell)
-            elif isinstance(cell, int | np.integer) and abs(integer := int(cell)) >= 2**53:
-                counts["representable" if float(integer) == integer else "unrepresentable"] += 1
-
-    def find_rounding_error(self) -> ValueError | None:
-        """Returns an error if pandas may have rounded counted integers, and cast them back."""
-        for name, counts in sorted(self._counts.items()):
-            # Removing rows raises neither count, and adding rows lowers neither.
-            exported_counts = self._exported_counts.get(name, counts)
-            if (counts["representable"] and not counts["unrepresentable"]) or (
-                counts["representable"] > exported_counts["representable"]
-                and counts["unrepresentable"] < exported_counts["unrepresentable"]
-            ):
-                return ValueError(
-                    f"column {name!r} may hold rounded integers, in any row: {counts['representable']} of "
-                    f"{counts.total()} beyond 2**53 equal a float; read the export with "
-                    'dtype_backend="pyarrow", or use `lantern import` with --column-type if they are exact'
-                )
-        return None
 
     def check_column(self, name: str, cells: Iterable[Any]) -> None:
         """Raises `ValueError` if the strings among the non-missing `cells` may be JSON text or decoded values."""
@@ -133,28 +112,16 @@ class RecordConverter:
                 return _parse_json_members(self._json_types[name], cell)
             if content == "json" and isinstance(cell, str):
                 return json.loads(cell)
-            if name in self._rounded_columns and _has_imprecise_float(cell):
+            if name in self._rounded_types:
+                _reject_rounded_integers(cell, self._rounded_types[name])
+            if "json" in self._missing_contents and name in self._new_columns and _is_json_text(cell):
                 raise ValueError(
-                    "the cell may be a rounded integer, whose exact value the export wrote to the column "
-                    f"{self._overflow_column!r}; keep that column, and use `lantern import`"
+                    "the cell may be JSON text of a renamed column of the export; read the export with "
+                    'dtype_backend="pyarrow", or decode its JSON columns and call DataFrame.attrs.clear()'
                 )
-            if self._missing_contents and name in self._new_columns:
-                self._check_renamed_cell(cell)
             return _restore_integers(cell) if content == "integers" else cell
         except ValueError as error:
             raise ValueError(f"column {name!r}: {error}") from error
-
-    def _check_renamed_cell(self, cell: Any) -> None:
-        if "json" in self._missing_contents and _is_json_text(cell):
-            cause = "JSON text"
-        elif "integers" in self._missing_contents and _has_imprecise_float(cell):
-            cause = "a rounded integer"
-        else:
-            return
-        raise ValueError(
-            f"the cell may be {cause} of a renamed column of the export; read the export with "
-            'dtype_backend="pyarrow", or decode its JSON columns and call DataFrame.attrs.clear()'
-        )
 
 
 def _is_json_text(value: Any) -> bool:
@@ -167,13 +134,23 @@ def _is_json_text(value: Any) -> bool:
     return True
 
 
-def _has_imprecise_float(value: Any) -> bool:
-    if isinstance(value, list):
-        return any(map(_has_imprecise_float, value))
-    return isinstance(value, float) and abs(value) >= 2**53
+def _reject_rounded_integers(value: Any, number_types: tuple[type, ...]) -> None:
+    """Raises an error for a number of `number_types` that rounding a large 64-bit integer to a float can produce."""
+    if isinstance(value, np.ndarray | np.generic):
+        value = value.tolist()
+    if isinstance(value, list | tuple | dict):
+        for member in value.values() if isinstance(value, dict) else value:
+            _reject_rounded_integers(member, number_types)
+    elif type(value) in number_types and 2**53 <= abs(value) <= 2**64 and float(value) == value:
+        raise ValueError(
+            f"{value} may be a rounded integer; export again with this release and do not convert the column to "
+            "floats, or use `lantern import` with --column-type if its values are exact"
+        )
 
 
 def _parse_json_members(arrow_type: Any, value: Any) -> Any:
+    if hasattr(arrow_type, "index_type") or hasattr(arrow_type, "run_end_type"):
+        return _parse_json_members(arrow_type.value_type, value)
     if isinstance(value, str) and getattr(arrow_type, "extension_name", None) == JSON_EXTENSION_NAME:
         return json.loads(value)
     arrow_type = getattr(arrow_type, "storage_type", arrow_type)
@@ -194,8 +171,6 @@ def _restore_integers(value: Any) -> Any:
         return [_restore_integers(element) for element in value]
     if not isinstance(value, float):
         return value
-    if abs(value) >= 2**53:
-        raise ValueError(f'the float {value} may be a rounded integer; read the export with dtype_backend="pyarrow"')
     if math.isnan(value):
         return None
-    return int(value) if value.is_integer() else value
+    return int(value) if value.is_integer() and abs(value) < 2**53 else value

@@ -3,7 +3,6 @@
 import importlib
 import json
 import sys
-import tempfile
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, Protocol
 
@@ -53,15 +52,14 @@ def _iterate_data_frame(
         frame = frame.reset_index(index_names)
     names = _check_column_names([str(name) for name in frame.columns])
     types = {name: getattr(dtype, "pyarrow_dtype", None) for name, dtype in zip(names, frame.dtypes, strict=True)}
-    converter = RecordConverter(types, frame.attrs.get(EXPORT_METADATA_KEY), default_keys)
+    converter = RecordConverter(types, frame.attrs.get(EXPORT_METADATA_KEY), default_keys, is_from_pandas=True)
     for name, (_, column) in zip(names, frame.items(), strict=True):
         converter.check_column(name, _iterate_present_cells(column))
         if isinstance(column.dtype, pandas.CategoricalDtype) or hasattr(types[name], "index_type"):
             converter.check_categories(name, _iterate_present_cells(column))
-        if name in converter.large_integer_columns:
-            converter.count_large_integers(name, _iterate_present_cells(column))
-    if error := converter.find_rounding_error():
-        raise error
+        if types[name] is not None:
+            pyarrow = importlib.import_module("pyarrow")
+            _check_arrow_column(pyarrow, pyarrow.field(name, types[name]), pyarrow.array(column))
     for cells in frame.itertuples(index=False, name=None):
         record = {
             name: cell.tolist() if is_float_vector(cell) and name not in vector_fields else cell
@@ -101,50 +99,23 @@ def _iterate_arrow_stream(
     reader = pyarrow.RecordBatchReader.from_stream(stream)
     names = _check_column_names(reader.schema.names)
     _reject_range_index(reader.schema)
-    _reject_periods(reader.schema)
     metadata = reader.schema.metadata or {}
     attributes = json.loads(metadata.get(b"PANDAS_ATTRS", "{}"))
     layout_text = metadata.get(EXPORT_METADATA_KEY.encode()) or attributes.get(EXPORT_METADATA_KEY)
     types = dict(zip(names, reader.schema.types, strict=True))
-    converter = RecordConverter(types, layout_text, default_keys)
-    is_table = isinstance(stream, pyarrow.Table)
-    if is_table and (error := _find_rounding_error(stream, converter)):
-        raise error
-    for batch in reader if is_table else _iterate_checked_batches(pyarrow, reader, converter):
+    is_from_pandas = b"pandas" in metadata or EXPORT_METADATA_KEY.encode() not in metadata
+    converter = RecordConverter(types, layout_text, default_keys, is_from_pandas)
+    for batch in reader:
         for name in names:
+            _check_arrow_column(pyarrow, reader.schema.field(name), batch[name])
             if isinstance(batch[name], pyarrow.DictionaryArray):
                 converter.check_categories(name, (value.as_py() for value in batch[name].dictionary))
         for offset in range(0, len(batch), SLICE_ROW_COUNT):
             rows = batch.slice(offset, SLICE_ROW_COUNT)
-            columns = [_read_arrow_column(name, rows[name], name in vector_fields) for name in names]
+            columns = [_read_arrow_column(rows[name], name in vector_fields) for name in names]
             for cells in zip(*columns, strict=True):
                 record = {name: cell for name, cell in zip(names, cells, strict=True) if cell is not None}
                 yield converter.convert_record(record)
-
-
-def _find_rounding_error(table: Any, converter: RecordConverter) -> ValueError | None:
-    """Judges an Arrow table or batch together with those that `converter` has counted before."""
-    for name in converter.large_integer_columns:
-        if "int64" in str(table[name].type):
-            for offset in range(0, len(table), SLICE_ROW_COUNT):
-                converter.count_large_integers(name, table[name].slice(offset, SLICE_ROW_COUNT).to_pylist())
-    return converter.find_rounding_error()
-
-
-def _iterate_checked_batches(pyarrow: Any, reader: Any, converter: RecordConverter) -> Iterator[Any]:
-    """Batches that may have rounded integers wait in a temporary file, until a later one shows that they are exact."""
-    for batch in reader:
-        if error := _find_rounding_error(batch, converter):
-            with tempfile.TemporaryFile() as file:
-                with pyarrow.ipc.new_stream(file, reader.schema) as writer:
-                    while error:
-                        writer.write_batch(batch)
-                        if (batch := next(reader, None)) is None:
-                            raise error
-                        error = _find_rounding_error(batch, converter)
-                file.seek(0)
-                yield from pyarrow.ipc.open_stream(file)
-        yield batch
 
 
 def _reject_range_index(schema: Any) -> None:
@@ -157,19 +128,45 @@ def _reject_range_index(schema: Any) -> None:
             )
 
 
-def _reject_periods(schema: Any) -> None:
-    """Arrow holds a period of pandas as an ordinal. Its type may be only in the metadata."""
-    for field in schema:
-        if "pandas.period" in f"{field.type}{field.metadata}":
-            raise ValueError(f"column {field.name!r} has periods, which are not supported; cast it to text")
+def _check_arrow_column(pyarrow: Any, field: Any, column: Any) -> None:
+    """Raises an error if the conversion to Python objects would change a value, at any depth of `column`."""
+    nested_fields = list(_iterate_nested_fields(field))
+    # Arrow holds a period of pandas as an ordinal. Its type may be only in the metadata.
+    if any("pandas.period" in f"{nested.type}{nested.metadata}" for nested in nested_fields):
+        raise ValueError(f"column {field.name!r} has periods, which are not supported; cast it to text")
+    has_nanosecond_type = any(nested.type == pyarrow.time64("ns") for nested in nested_fields)
+    if has_nanosecond_type and any(_has_nanoseconds(pyarrow, cell) for cell in column):
+        raise ValueError(f"column {field.name!r} has times with nanoseconds; cast it to text")
 
 
-def _read_arrow_column(name: str, column: Any, is_vector_field: bool) -> Any:
-    if str(column.type) == "time64[ns]":
-        try:
-            column = column.cast("time64[us]")
-        except ValueError as error:
-            raise ValueError(f"column {name!r} has times with nanoseconds; cast it to text") from error
+def _iterate_nested_fields(field: Any) -> Iterator[Any]:
+    """Yields the Arrow `field` and the fields inside it. Extension types and dictionaries are also yielded decoded."""
+    yield field
+    if hasattr(field.type, "storage_type"):
+        yield from _iterate_nested_fields(field.with_type(field.type.storage_type))
+    elif hasattr(field.type, "index_type"):
+        yield from _iterate_nested_fields(field.with_type(field.type.value_type))
+    for index in range(field.type.num_fields):
+        yield from _iterate_nested_fields(field.type.field(index))
+
+
+def _has_nanoseconds(pyarrow: Any, scalar: Any) -> bool:
+    """Returns whether the Arrow `scalar` contains a time that `datetime.time` would truncate."""
+    if not (isinstance(scalar, pyarrow.Scalar) and scalar.is_valid):
+        return False
+    if isinstance(scalar, pyarrow.Time64Scalar):
+        return bool(scalar.type.unit == "ns" and scalar.value % 1000)
+    if isinstance(scalar, pyarrow.StructScalar):
+        members = [scalar[index] for index in range(len(scalar))]
+    elif isinstance(scalar, pyarrow.ListScalar):
+        members = scalar.values
+    else:
+        # The scalar of a dictionary, an extension type, a run or a union wraps another.
+        members = [getattr(scalar, "value", None)]
+    return any(_has_nanoseconds(pyarrow, member) for member in members)
+
+
+def _read_arrow_column(column: Any, is_vector_field: bool) -> Any:
     if is_vector_field and hasattr(column, "value_lengths"):
         return [cell.values.to_numpy(zero_copy_only=False) if cell.is_valid else None for cell in column]
     return column.to_pylist(maps_as_pydicts="strict")

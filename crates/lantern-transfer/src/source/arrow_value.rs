@@ -56,7 +56,12 @@ impl ColumnConverter<'_> {
         for (field, column) in array.as_struct().fields().iter().zip(array.as_struct().columns()) {
             let value = self.convert_value(field, column, index)?;
             if !value.is_null() {
-                fields.insert(field.name().clone(), value);
+                let name = field.name();
+                let previous_value = fields.insert(name.clone(), value);
+                ensure!(
+                    previous_value.is_none(),
+                    "a struct has the member {name:?} twice; rename one"
+                );
             }
         }
         Ok(fields.into())

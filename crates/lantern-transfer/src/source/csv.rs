@@ -1,46 +1,38 @@
 //! Delimited text. A first pass over all files gives each column one type.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use lantern_api::{Fields, Schema};
 use serde_json::Value;
 
 use super::{
-    ChunkBuilder, ChunkSink, ColumnType, ColumnTypes, InputFile, LegacyReadings, Location,
-    PreviousValues, Record, decode_utf8,
+    Chunk, ChunkBuilder, ChunkSink, ColumnType, ColumnTypes, InputFile, LegacyReadings, Location,
+    Record, decode_utf8,
     dialect::Dialect,
-    inference::{TableInference, TypeChange},
-    prefix_types::{PrefixInference, PrefixTypes},
+    inference::TableInference,
     tokenizer::{Cell, Row},
 };
 use crate::{ImportArguments, batch::EDGE_KEYS};
 
 /// The dialect and the column names of one file.
 pub(super) struct CsvTable {
-    file_index: usize,
     dialect: Dialect,
     column_names: Vec<String>,
     /// With `--generate-ids`, the columns as this file alone gives them.
     id_columns: Vec<(String, ColumnType)>,
     /// With `--generate-ids`, the names that releases up to format 3 gave the columns.
     legacy_names: Vec<String>,
-    /// Empty unless `scan_file` got `needs_prefix_types` and found a record.
-    pub(super) prefix_types: PrefixTypes,
+    first_row: Option<Row>,
 }
 
 impl CsvTable {
     /// Passes all cells of `file` to both inferences. Returns `None` for an empty file.
     pub(super) fn scan_file(
         file: &InputFile,
-        file_index: usize,
         arguments: &ImportArguments,
         inference: &mut TableInference,
         legacy_inference: &mut TableInference,
-        needs_prefix_types: bool,
     ) -> Result<Option<Self>> {
         let Some(mut dialect) = Dialect::detect_in_file(file, arguments)? else { return Ok(None) };
         let has_column = |name| dialect.header.has_cell(name);
@@ -75,21 +67,12 @@ impl CsvTable {
 
         let is_valid =
             |row: &Row| row.fits_columns(column_indexes.len()) && !row.has_text_after_quote;
-        let (mut prefix_inference, delimiter) = (None, dialect.delimiter);
+        let mut first_row = None;
         let mut observe_row = |row: &Row| {
             if is_valid(row) {
-                if needs_prefix_types {
-                    prefix_inference
-                        .get_or_insert_with(|| {
-                            PrefixInference::new(legacy_inference, &legacy_names, delimiter)
-                        })
-                        .observe_row(row);
-                }
+                first_row.get_or_insert_with(|| row.clone());
                 for (index, cell) in legacy_indexes.iter().zip(row.iterate_cells()) {
                     legacy_inference.observe_cell(*index, cell, &file.name, row.line);
-                }
-                if arguments.generate_ids {
-                    legacy_inference.record_type_changes((file_index, row.line));
                 }
                 for (index, cell) in column_indexes.iter().zip(row.iterate_cells()) {
                     inference.observe_cell(*index, cell, &file.name, row.line);
@@ -135,11 +118,37 @@ impl CsvTable {
             for (index, cell) in legacy_indexes.iter().zip(row.iterate_cells()) {
                 legacy_inference.observe_cell(*index, cell, &file.name, row.line);
             }
-            legacy_inference.record_type_changes((file_index, row.line));
         }
         let id_columns = id_inference.map(TableInference::resolve_id_types).unwrap_or_default();
-        let prefix_types = prefix_inference.map(|inference| inference.types).unwrap_or_default();
-        Ok(Some(Self { file_index, dialect, column_names, id_columns, legacy_names, prefix_types }))
+        Ok(Some(Self { dialect, column_names, id_columns, legacy_names, first_row }))
+    }
+
+    fn create_parser(
+        &self,
+        column_types: &ColumnTypes,
+        legacy_types: &ColumnTypes,
+    ) -> impl Fn(Row) -> Result<Record> + Clone + Send + use<> {
+        let columns: Arc<[(String, ColumnType)]> =
+            self.column_names.iter().map(|name| (name.clone(), column_types[name])).collect();
+        let id_columns: Arc<[(String, ColumnType)]> = self.id_columns.as_slice().into();
+        let legacy_columns: Arc<[(String, ColumnType)]> =
+            self.legacy_names.iter().map(|name| (name.clone(), legacy_types[name])).collect();
+        let legacy_columns = (legacy_columns != columns).then_some(legacy_columns);
+        move |row| parse_row(&columns, &id_columns, legacy_columns.as_deref(), &row)
+    }
+
+    /// Returns a chunk with only the first record, and the legacy name and the text of its cells.
+    pub(super) fn read_first_record(
+        &self,
+        column_types: &ColumnTypes,
+        legacy_types: &ColumnTypes,
+    ) -> Option<(Chunk, Vec<(&str, &str)>)> {
+        let row = self.first_row.as_ref()?;
+        let cells = (self.legacy_names.iter().zip(row.iterate_cells()))
+            .filter_map(|(name, cell)| Some((name.as_str(), str::from_utf8(cell.bytes).ok()?)));
+        let record = self.create_parser(column_types, legacy_types)(row.clone());
+        let records = vec![(Location::Line(row.line), record)];
+        Some((Chunk { progress: 0.0, parse_records: Box::new(|| records) }, cells.collect()))
     }
 
     pub(super) fn read_chunks(
@@ -147,27 +156,11 @@ impl CsvTable {
         file: &InputFile,
         column_types: &ColumnTypes,
         legacy_types: &ColumnTypes,
-        type_changes: Arc<[TypeChange]>,
         sink: ChunkSink,
     ) -> Result<()> {
-        let columns: Arc<[(String, ColumnType)]> =
-            self.column_names.iter().map(|name| (name.clone(), column_types[name])).collect();
-        let id_columns: Arc<[(String, ColumnType)]> = self.id_columns.as_slice().into();
-        let legacy_columns: Arc<[(String, ColumnType)]> =
-            self.legacy_names.iter().map(|name| (name.clone(), legacy_types[name])).collect();
-        let legacy_columns = (legacy_columns != columns).then_some(legacy_columns);
         let (input, handle) = file.open_text()?;
-        let (file_index, prefix_types) = (self.file_index, Arc::new(self.prefix_types.clone()));
-        let cell_indexes = Arc::new(HashMap::from_iter(self.legacy_names.iter().cloned().zip(0..)));
-        let mut chunks = ChunkBuilder::new(handle, sink, move |row| {
-            let mut record = parse_row(&columns, &id_columns, legacy_columns.as_deref(), &row)?;
-            if let Record::Converted { legacy_readings, .. } = &mut record {
-                legacy_readings.previous_values =
-                    parse_previous_values(&type_changes, &cell_indexes, file_index, &row);
-                legacy_readings.possible_values = prefix_types.parse_values(&row);
-            }
-            Ok(record)
-        });
+        let mut chunks =
+            ChunkBuilder::new(handle, sink, self.create_parser(column_types, legacy_types));
         self.dialect.visit_rows(input, |row| {
             chunks.push_record(
                 Location::Line(row.line),
@@ -248,7 +241,6 @@ fn parse_row(
             legacy_readings: LegacyReadings {
                 fields: legacy_columns.and_then(|columns| parse_fields(columns, row).ok()),
                 default_fields: Some(parse_default_fields(id_columns, row)?),
-                ..Default::default()
             },
         },
     })
@@ -263,32 +255,6 @@ fn parse_fields(columns: &[(String, ColumnType)], row: &Row) -> Result<Fields> {
         }
     }
     Ok(fields)
-}
-
-/// Returns [`LegacyReadings::previous_values`] for the changes that may be newer than `row`.
-fn parse_previous_values(
-    type_changes: &[TypeChange],
-    cell_indexes: &HashMap<String, usize>,
-    file_index: usize,
-    row: &Row,
-) -> Vec<Vec<PreviousValues>> {
-    let cells = Vec::from_iter(row.iterate_cells());
-    let parse_value = |(name, column_type): &(String, ColumnType)| {
-        let cell = cells.get(*cell_indexes.get(name)?).filter(|cell| !cell.bytes.is_empty())?;
-        Some((name.clone(), column_type.parse_cell(name, str::from_utf8(cell.bytes).ok()?).ok()?))
-    };
-    let parse_values = |TypeChange { location, previous_types }: &TypeChange| {
-        // Most columns with `NA` leave the type string in the first file, so that would multiply the lookups.
-        let types = previous_types.iter().filter(|(_, column_type)| {
-            *location > (file_index, row.line)
-                || (location.0 < file_index && *column_type != ColumnType::String)
-        });
-        Some(Vec::from_iter(types.filter_map(parse_value))).filter(|values| !values.is_empty())
-    };
-    (type_changes.chunk_by(|left, right| left.location.0 == right.location.0).rev())
-        .map(|changes| Vec::from_iter(changes.iter().rev().filter_map(parse_values)))
-        .filter(|values| !values.is_empty())
-        .collect()
 }
 
 /// Nests the text of the cells under the empty name, which no column has, so that the id of one

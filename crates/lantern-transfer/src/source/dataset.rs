@@ -13,13 +13,13 @@ use super::{
     Chunk, ChunkSink, ColumnType, ColumnTypes, InputFile, Record,
     csv::CsvTable,
     generated_ids::IdGenerator,
-    inference::{TableInference, TypeChange},
+    inference::TableInference,
     jsonl, parquet,
-    prefix_types::retain_earlier_types,
+    retyped_ids::{FirstRecordIds, list_retyped_readings},
 };
 use crate::{
     ImportArguments, batch::EDGE_KEYS, export::EXPORT_FORMAT_VERSION, file_type::Format,
-    large_integers::RoundingCheck, parquet_layout::ExportLayout,
+    parquet_layout::ExportLayout,
 };
 
 pub(crate) struct Dataset {
@@ -34,8 +34,6 @@ pub(crate) struct Dataset {
     column_types: ColumnTypes,
     /// With `--generate-ids`, the types that releases up to format 3 chose.
     legacy_types: ColumnTypes,
-    /// Gives `legacy_types` for each prefix of the input.
-    type_changes: Arc<[TypeChange]>,
 }
 
 /// Returns the schema in `file`, if `lantern export` wrote it.
@@ -43,7 +41,7 @@ pub(crate) fn read_export_schema(file: &InputFile) -> Result<Option<Schema>> {
     let header = match file.format {
         Format::Csv => None,
         Format::Jsonl => jsonl::read_export_header(file)?,
-        Format::Parquet => ExportLayout::read_from_schema(parquet::read_metadata(file)?.schema())?
+        Format::Parquet => ExportLayout::read_from_metadata(&parquet::read_metadata(file)?)?
             .map(|layout| layout.header),
     };
     let Some(header) = header else { return Ok(None) };
@@ -52,39 +50,26 @@ pub(crate) fn read_export_schema(file: &InputFile) -> Result<Option<Schema>> {
 }
 
 impl Dataset {
-    /// Infers the column types, which takes a pass over each CSV file. `has_stored_rows` says
-    /// whether a legacy id can be in use.
+    /// Infers the column types, which takes a pass over each CSV file.
     pub(crate) fn scan_files(
         files: Vec<InputFile>,
         arguments: ImportArguments,
         schema: Schema,
-        has_stored_rows: bool,
     ) -> Result<Self> {
-        // For a single file, `type_changes` gives every earlier combination of types.
-        let needs_prefix_types = arguments.generate_ids
-            && has_stored_rows
-            && files.iter().filter(|file| file.format == Format::Csv).count() > 1;
         let mut inference = TableInference::new(&schema, &arguments.column_type);
         let mut legacy_inference =
             TableInference::with_legacy_rules(&schema, &arguments.column_type);
         let (mut tables, mut column_names) = (Vec::new(), BTreeSet::new());
-        let mut rounding_check = RoundingCheck::default();
-        for (index, file) in files.iter().enumerate() {
+        for file in &files {
             let table = match file.format {
                 Format::Jsonl => Ok(None),
-                Format::Csv => CsvTable::scan_file(
-                    file,
-                    index,
-                    &arguments,
-                    &mut inference,
-                    &mut legacy_inference,
-                    needs_prefix_types,
-                ),
-                Format::Parquet => parquet::check_columns(file, &arguments, &mut rounding_check)
-                    .map(|names| {
-                        column_names.extend(names);
-                        None
-                    }),
+                Format::Csv => {
+                    CsvTable::scan_file(file, &arguments, &mut inference, &mut legacy_inference)
+                }
+                Format::Parquet => parquet::check_columns(file, &arguments).map(|names| {
+                    column_names.extend(names);
+                    None
+                }),
             };
             tables.push(table.context(file.name.clone())?);
             for (key, value) in &file.partitions {
@@ -96,7 +81,6 @@ impl Dataset {
                 legacy_inference.observe_partition(key, value, &[], &file.name);
             }
         }
-        rounding_check.check_tables()?;
         let column_types = inference.resolve_types()?;
         column_names.extend(column_types.keys().cloned());
         if let Some((name, _)) =
@@ -115,20 +99,9 @@ impl Dataset {
         }
         let files = files.into_iter().map(Arc::new).collect();
         let id_generator = IdGenerator::default();
-        let type_changes = std::mem::take(&mut legacy_inference.type_changes).into();
         let legacy_types = legacy_inference.resolve_id_types().into_iter().collect();
-        let prefix_types = tables.iter_mut().flatten().map(|table| &mut table.prefix_types);
-        retain_earlier_types(prefix_types.collect(), &legacy_types);
-        let mut dataset = Self {
-            arguments,
-            schema,
-            files,
-            id_generator,
-            tables,
-            column_types,
-            legacy_types,
-            type_changes,
-        };
+        let mut dataset =
+            Self { arguments, schema, files, id_generator, tables, column_types, legacy_types };
         if dataset.arguments.generate_ids {
             dataset.id_generator = dataset.create_id_generator()?;
         }
@@ -157,6 +130,27 @@ impl Dataset {
             })?;
         }
         Ok(generator)
+    }
+
+    /// Returns `None` unless the file at `index` is CSV whose first record needs a generated id.
+    pub(crate) fn generate_first_record_ids(&self, index: usize) -> Option<FirstRecordIds> {
+        let (file, table) = (&self.files[index], self.tables[index].as_ref()?);
+        let (chunk, mut cells) = table.read_first_record(&self.column_types, &self.legacy_types)?;
+        cells.extend(file.partitions.iter().map(|(name, text)| (name.as_str(), text.as_str())));
+        // `read_chunks` reports an invalid partition or record.
+        let chunk = add_fields(chunk, self.parse_partitions(file).ok()?, &self.arguments);
+        let (location, record) = (chunk.parse_records)().pop()?;
+        let Ok(Record::Converted { fields, legacy_readings, .. }) = record else { return None };
+        let generate_id = |fields: &Fields| self.id_generator.generate_id(file, location, fields);
+        let legacy_fields = legacy_readings.fields.as_ref().unwrap_or(&fields);
+        (!fields.contains_key(&self.arguments.id_key)).then(|| FirstRecordIds {
+            location,
+            legacy_ids: legacy_readings.generate_ids(&fields, generate_id),
+            retyped_ids: list_retyped_readings(legacy_fields, &cells)
+                .iter()
+                .map(generate_id)
+                .collect(),
+        })
     }
 
     /// Passes each chunk and its file to `sink`, in order; an error stops the reader.
@@ -202,13 +196,9 @@ impl Dataset {
                     });
                 parquet::read_chunks(file, &self.arguments, &self.schema, cells.collect(), sink)
             }
-            (Format::Csv, Some(table)) => table.read_chunks(
-                file,
-                &self.column_types,
-                &self.legacy_types,
-                self.type_changes.clone(),
-                sink,
-            ),
+            (Format::Csv, Some(table)) => {
+                table.read_chunks(file, &self.column_types, &self.legacy_types, sink)
+            }
             (Format::Csv, None) => Ok(()),
         }
     }

@@ -21,7 +21,7 @@ use super::{
 };
 
 /// In order of preference.
-const INFERRED_TYPES: [ColumnType; 10] = [
+pub(super) const INFERRED_TYPES: [ColumnType; 10] = [
     Boolean,
     Number,
     DecimalComma,
@@ -44,14 +44,6 @@ pub(super) struct TableInference {
     columns: Vec<ColumnInference>,
     /// Unless some cell is unquoted, quotes do not tell strings from numbers.
     has_unquoted_cell: bool,
-    pub(super) type_changes: Vec<TypeChange>,
-}
-
-/// A row that has changed the types of columns with earlier cells.
-pub(super) struct TypeChange {
-    /// The index of its file, and its line.
-    pub(super) location: (usize, u64),
-    pub(super) previous_types: Vec<(String, ColumnType)>,
 }
 
 impl TableInference {
@@ -66,7 +58,6 @@ impl TableInference {
             column_indexes: BTreeMap::new(),
             columns: Vec::new(),
             has_unquoted_cell: false,
-            type_changes: Vec::new(),
         }
     }
 
@@ -78,40 +69,6 @@ impl TableInference {
             overrides.iter().map(|(name, known_type)| (name.clone(), known_type.to_legacy_type())),
         );
         inference
-    }
-
-    /// Returns an inference without cells, in which the same columns have known types.
-    pub(super) fn copy_rules(&self) -> Self {
-        let known_types = (self.column_indexes.iter())
-            .filter_map(|(name, index)| Some((name.clone(), self.columns[*index].known_type?)))
-            .collect();
-        Self {
-            known_types,
-            inferred_types: self.inferred_types,
-            ..Self::new(&Schema::default(), &[])
-        }
-    }
-
-    /// Returns whether [`Self::with_legacy_rules`] chooses `column_type` if `other_type` fits too.
-    pub(super) fn is_legacy_type_preferred(
-        column_type: ColumnType,
-        other_type: ColumnType,
-    ) -> bool {
-        (INFERRED_TYPES.into_iter().map(ColumnType::to_legacy_type))
-            .take_while(|candidate| *candidate != other_type)
-            .any(|candidate| candidate == column_type)
-    }
-
-    /// Returns the inferred types that fit the column `index`, and `String` if it has no value yet.
-    pub(super) fn list_possible_types(&self, index: usize) -> impl Iterator<Item = ColumnType> {
-        let column = &self.columns[index];
-        let has_quoted_string = self.has_unquoted_cell && column.has_optional_quotes;
-        (column.candidates.iter().copied())
-            .filter(move |candidate| {
-                !(has_quoted_string && matches!(candidate, Boolean | Number | DecimalComma))
-            })
-            .chain((column.value_count == 0).then_some(ColumnType::String))
-            .filter(|_| column.known_type.is_none())
     }
 
     /// Returns the field name and the index of the column `name`. `key_names` and the columns of
@@ -148,7 +105,6 @@ impl TableInference {
 
     pub(super) fn observe_cell(&mut self, index: usize, cell: Cell, file_name: &str, line: u64) {
         self.has_unquoted_cell |= !cell.is_quoted && !cell.bytes.is_empty();
-        self.columns[index].has_nonempty_cell |= !cell.bytes.is_empty();
         if self.columns[index].known_type.is_none() {
             self.columns[index].observe_cell(cell, file_name, line);
         }
@@ -176,24 +132,6 @@ impl TableInference {
         names.into_iter().map(|(name, index)| (name, resolve_type(index))).collect()
     }
 
-    /// Follows the cells of the row at `location`.
-    pub(super) fn record_type_changes(&mut self, location: (usize, u64)) {
-        let mut previous_types = Vec::new();
-        for (name, index) in &self.column_indexes {
-            let column = &mut self.columns[*index];
-            let id_type = column.resolve_id_type(self.has_unquoted_cell);
-            if column.has_nonempty_cell
-                && let Some(previous_type) = column.recorded_type.replace(id_type)
-                && previous_type != id_type
-            {
-                previous_types.push((name.clone(), previous_type));
-            }
-        }
-        if !previous_types.is_empty() {
-            self.type_changes.push(TypeChange { location, previous_types });
-        }
-    }
-
     pub(super) fn resolve_types(self) -> Result<ColumnTypes> {
         let (mut column_types, mut errors) = (ColumnTypes::new(), Vec::new());
         for (name, index) in self.column_indexes {
@@ -215,9 +153,6 @@ impl TableInference {
 #[derive(Default)]
 struct ColumnInference {
     known_type: Option<ColumnType>,
-    /// The type at the last [`TableInference::record_type_changes`].
-    recorded_type: Option<ColumnType>,
-    has_nonempty_cell: bool,
     candidates: Vec<ColumnType>,
     /// Once no candidate is left: the types that fit all cells without number formats, such as `$5`.
     formatted_candidates: Vec<ColumnType>,

@@ -20,11 +20,11 @@ mod literal;
 mod number;
 mod numeric_codes;
 mod parquet;
-mod prefix_types;
 mod range_index;
+mod retyped_ids;
 mod tokenizer;
 
-use std::{borrow::Cow, fmt, fs::File, io::Seek};
+use std::{fmt, fs::File, io::Seek};
 
 use anyhow::Result;
 pub(crate) use column_type::ColumnType;
@@ -34,13 +34,10 @@ pub(crate) use files::{InputFile, list_files};
 pub(crate) use json_text::parse_exact_json;
 use lantern_api::{Fields, Operation};
 pub(crate) use literal::parse_vector;
-use serde_json::Value;
 pub(crate) use tokenizer::Quoting;
 
 const MAX_CHUNK_BYTES: usize = 1 << 20;
 pub(crate) const MAX_CHUNK_RECORD_COUNT: usize = 4000;
-/// Bounds the lookups for the `possible_values` of one record. It covers any change of 7 cells.
-const MAX_COMBINATION_COUNT: usize = 127;
 
 /// Where a record is in its file, counted from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -80,76 +77,20 @@ pub(crate) struct LegacyReadings {
     pub(crate) fields: Option<Fields>,
     /// Without `--column-type` and other files, if that may differ from the id fields.
     pub(crate) default_fields: Option<Fields>,
-    /// For each file, and each of its rows that has changed column types, from the last.
-    previous_values: Vec<Vec<PreviousValues>>,
-    /// The values that cells may have had in any combination, if several files have grown. Those
-    /// of one cell are adjacent.
-    possible_values: PreviousValues,
 }
-
-/// The values of a record's cells before a change of their columns' types.
-type PreviousValues = Vec<(String, Option<Value>)>;
 
 impl LegacyReadings {
     /// Returns the id of each reading, in ascending order of preference.
     pub(crate) fn generate_ids(
-        mut self,
+        &self,
         converted_fields: &Fields,
         generate_id: impl Fn(&Fields) -> String,
     ) -> Vec<String> {
         let fields = self.fields.as_ref().unwrap_or(converted_fields);
-        let mut ids = vec![generate_id(fields)];
-        ids.extend(self.default_fields.as_ref().map(&generate_id));
-        // Either the input has grown at its end, or one file has.
-        let files = &self.previous_values[..];
-        for grown_files in [files].into_iter().chain(files.chunks(1).filter(|_| files.len() > 1)) {
-            let mut fields = Cow::Borrowed(fields);
-            for values in grown_files.iter().flatten() {
-                replace_values(fields.to_mut(), values);
-                ids.push(generate_id(&fields));
-            }
-        }
-        self.possible_values.retain(|(name, value)| fields.get(name) != value.as_ref());
-        for indexes in list_combinations(&self.possible_values) {
-            let mut fields = fields.clone();
-            replace_values(&mut fields, indexes.iter().map(|index| &self.possible_values[*index]));
-            let id = generate_id(&fields);
-            if !ids.contains(&id) {
-                ids.push(id);
-            }
-        }
-        ids.reverse();
+        let mut ids = Vec::from_iter(self.default_fields.iter().chain([fields]).map(generate_id));
         ids.dedup();
         ids
     }
-}
-
-fn replace_values<'a>(
-    fields: &mut Fields,
-    values: impl IntoIterator<Item = &'a (String, Option<Value>)>,
-) {
-    for (name, value) in values {
-        match value {
-            Some(value) => fields.insert(name.clone(), value.clone()),
-            None => fields.remove(name),
-        };
-    }
-}
-
-/// Returns the smallest non-empty sets of indexes into `values` that name no cell twice.
-fn list_combinations(values: &PreviousValues) -> Vec<Vec<usize>> {
-    let mut combinations = Vec::from_iter((0..values.len()).map(|index| vec![index]));
-    let mut extended_count = 0;
-    while extended_count < combinations.len() && combinations.len() < MAX_COMBINATION_COUNT {
-        let indexes = combinations[extended_count].clone();
-        let last_index = indexes[indexes.len() - 1];
-        let next_indexes =
-            (last_index..values.len()).filter(|index| values[*index].0 != values[last_index].0);
-        combinations.extend(next_indexes.map(|index| [&indexes[..], &[index]].concat()));
-        extended_count += 1;
-    }
-    combinations.truncate(MAX_COMBINATION_COUNT);
-    combinations
 }
 
 pub(crate) type ParsedRecords = Vec<(Location, Result<Record>)>;

@@ -1,17 +1,9 @@
 //! Parquet files. A null is a missing field.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs::File,
-    sync::Arc,
-};
+use std::{collections::BTreeSet, fs::File, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use arrow_array::{
-    Array, RecordBatch,
-    cast::AsArray,
-    types::{Float32Type, Int64Type},
-};
+use arrow_array::{Array, RecordBatch, cast::AsArray, types::Float32Type};
 use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
 use lantern_api::{Fields, Schema, VectorEncoding, encode_vector};
 use parquet::{
@@ -32,7 +24,6 @@ use super::{
 };
 use crate::{
     ImportArguments,
-    large_integers::{LargeIntegerCounts, RoundingCheck},
     parquet_layout::{ExportLayout, OVERFLOW_COLUMN},
 };
 
@@ -111,11 +102,10 @@ fn widen_int96_field(
 pub(super) fn check_columns(
     file: &InputFile,
     arguments: &ImportArguments,
-    rounding_check: &mut RoundingCheck,
 ) -> Result<BTreeSet<String>> {
     let (metadata, mut names) = (read_metadata(file)?, BTreeSet::new());
     let columns = metadata.parquet_schema().root_schema().get_fields();
-    let layout = ExportLayout::read_from_schema(metadata.schema())?;
+    let layout = ExportLayout::read_from_metadata(&metadata)?;
     for (index, (field, column)) in metadata.schema().fields().iter().zip(columns).enumerate() {
         let name = field.name();
         ensure!(names.insert(name.clone()), "the file has the column {name:?} twice");
@@ -128,13 +118,6 @@ pub(super) fn check_columns(
         let has_type = arguments.column_type.iter().any(|(other, _)| other == name);
         if let Some(layout) = layout.as_ref().filter(|_| !has_type) {
             layout.check_renamed_column(field, metadata.schema())?;
-            if let Some(column) = layout.find_large_integer_column(name, metadata.schema()) {
-                let mut entries = BTreeMap::from_iter(metadata.schema().metadata().clone());
-                // pandas may have rounded each of its files separately.
-                entries.entry("pandas".to_owned()).and_modify(|value| value.clone_from(&file.name));
-                let counts = count_large_integers(file, &metadata, index)?;
-                rounding_check.add_counts(column, entries, &file.name, counts);
-            }
             ensure!(
                 !(layout.is_untyped_json(field) && may_be_decoded(file, &metadata, index)?),
                 "column {name:?} was exported as JSON text, but no cell is an object, an array or a \
@@ -157,15 +140,6 @@ pub(super) fn check_columns(
         let has_type = arguments.column_type.iter().any(|(other, _)| other == name);
         let Some(layout) = layout.as_ref().filter(|_| !has_type) else { continue };
         layout.restore_partition(name, text, metadata.schema())?;
-        if let Some(column) = layout.find_large_integer_column(name, metadata.schema())
-            && let Ok(integer) = text.parse()
-        {
-            let mut counts = LargeIntegerCounts::default();
-            (0..metadata.metadata().file_metadata().num_rows())
-                .for_each(|_| counts.add_integer(integer));
-            // A file has only one key, so all files are one part.
-            rounding_check.add_counts(column, BTreeMap::new(), &file.name, counts);
-        }
     }
     if let Some(index) = RangeIndex::read_from_metadata(&metadata) {
         let row_count = metadata.metadata().file_metadata().num_rows() as u64;
@@ -200,52 +174,30 @@ fn may_be_decoded(
     Ok(has_string)
 }
 
-/// Counts those in a column of integers, or of lists of integers.
-fn count_large_integers(
-    file: &InputFile,
-    metadata: &ArrowReaderMetadata,
-    column_index: usize,
-) -> Result<LargeIntegerCounts> {
-    let mut counts = LargeIntegerCounts::default();
-    let (mut data_type, mut list_depth) = (metadata.schema().field(column_index).data_type(), 0);
-    while let DataType::List(element) | DataType::LargeList(element) = data_type {
-        (data_type, list_depth) = (element.data_type(), list_depth + 1);
-    }
-    if !data_type.is_integer() {
-        return Ok(counts);
-    }
-    let projection = ProjectionMask::roots(metadata.parquet_schema(), [column_index]);
-    let input = File::open(&file.path)?;
-    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(input, metadata.clone());
-    for batch in builder.with_projection(projection).with_batch_size(READ_ROW_COUNT).build()? {
-        let elements = (0..list_depth).fold(batch?.column(0).clone(), |lists, _| {
-            (lists.as_list_opt::<i32>().map(|lists| lists.values()))
-                .unwrap_or_else(|| lists.as_list::<i64>().values())
-                .clone()
-        });
-        let integers = arrow_cast::cast(&elements, &DataType::Int64)?;
-        for integer in integers.as_primitive::<Int64Type>().iter().flatten() {
-            counts.add_integer(integer);
-        }
-    }
-    Ok(counts)
+fn is_supported(field: &Field, column: &parquet::schema::types::Type) -> bool {
+    !(list_nested_fields(field).into_iter().any(is_interval) || has_variant(column))
 }
 
-fn is_supported(field: &Field, column: &parquet::schema::types::Type) -> bool {
-    !(has_interval(field) || has_variant(column))
+/// Returns `field` and the fields inside it, at any depth.
+fn list_nested_fields(field: &Field) -> Vec<&Field> {
+    use DataType::{FixedSizeList, LargeList, LargeListView, List, ListView, Map, Struct};
+    let children = match field.data_type() {
+        Struct(children) => &children[..],
+        List(child)
+        | LargeList(child)
+        | ListView(child)
+        | LargeListView(child)
+        | FixedSizeList(child, _)
+        | Map(child, _) => std::slice::from_ref(child),
+        _ => &[],
+    };
+    [field].into_iter().chain(children.iter().flat_map(|child| list_nested_fields(child))).collect()
 }
 
 /// The reader drops the months of an interval, and a period of pandas is stored as an ordinal.
-fn has_interval(field: &Field) -> bool {
-    match field.data_type() {
-        DataType::Interval(_) => true,
-        DataType::Struct(fields) => fields.iter().any(|field| has_interval(field)),
-        DataType::List(field)
-        | DataType::LargeList(field)
-        | DataType::FixedSizeList(field, _)
-        | DataType::Map(field, _) => has_interval(field),
-        _ => field.extension_type_name() == Some("pandas.period"),
-    }
+fn is_interval(field: &Field) -> bool {
+    matches!(field.data_type(), DataType::Interval(_))
+        || field.extension_type_name() == Some("pandas.period")
 }
 
 fn has_variant(column: &parquet::schema::types::Type) -> bool {
@@ -265,7 +217,7 @@ pub(super) fn read_chunks(
     let vector_types = schema.vectors.keys().map(|name| (name.clone(), ColumnType::Vector));
     let mut converter = RowConverter {
         column_types: vector_types.chain(arguments.column_type.iter().cloned()).collect(),
-        layout: ExportLayout::read_from_schema(metadata.schema())?,
+        layout: ExportLayout::read_from_metadata(&metadata)?,
         generates_ids: arguments.generate_ids,
         id_key: arguments.id_key.clone(),
         edge_needs_label_cell: arguments.generate_ids

@@ -1,0 +1,69 @@
+//! Detects CSV files that a release up to 0.2.0 has imported under other column types.
+//!
+//! A legacy id hashes the values of a record under the types that were inferred then, which nothing
+//! recorded. If the input has changed a type since, the import finds no legacy id and would store
+//! every record again. To refuse that, it computes the ids that the first record of each file has
+//! under other types. An id has 128 bits, so a stored row with one of them is that record, and a
+//! refusal is never wrong. The check misses a file whose first row was deleted, or whose first
+//! record has no cell in a changed column.
+
+use std::collections::VecDeque;
+
+use lantern_api::Fields;
+use serde_json::Value;
+
+use super::{ColumnType, Location, column_type::is_missing_value, inference::INFERRED_TYPES};
+
+/// Bounds the lookups for one file. It covers all combinations of 8 cells with two values each.
+const MAX_READING_COUNT: usize = 255;
+
+/// The ids that a release up to 0.2.0 may have given the first record of a file.
+pub(crate) struct FirstRecordIds {
+    pub(crate) location: Location,
+    /// The import overwrites a row that has one of these ids.
+    pub(crate) legacy_ids: Vec<String>,
+    /// The ids under other column types.
+    pub(crate) retyped_ids: Vec<String>,
+}
+
+/// Returns copies of `fields` in which some of `cells`, given by name and text, have another type.
+/// Those with the fewest changes come first.
+pub(super) fn list_retyped_readings(fields: &Fields, cells: &[(&str, &str)]) -> Vec<Fields> {
+    let other_values = Vec::from_iter(
+        cells.iter().map(|(name, text)| list_other_values(name, text, fields.get(*name))),
+    );
+    // Each entry has a reading, and the index of the first cell that may still be changed in it.
+    let (mut queue, mut readings) = (VecDeque::from([(fields.clone(), 0)]), Vec::new());
+    while let Some((fields, start_index)) = queue.pop_front() {
+        for (index, (name, _)) in cells.iter().enumerate().skip(start_index) {
+            for value in &other_values[index] {
+                let mut reading = fields.clone();
+                match value {
+                    Some(value) => reading.insert((*name).to_owned(), value.clone()),
+                    None => reading.remove(*name),
+                };
+                readings.push(reading.clone());
+                if readings.len() == MAX_READING_COUNT {
+                    return readings;
+                }
+                queue.push_back((reading, index + 1));
+            }
+        }
+    }
+    readings
+}
+
+/// Returns the distinct values of `text` under the inferred types, except `present_value`.
+fn list_other_values(name: &str, text: &str, present_value: Option<&Value>) -> Vec<Option<Value>> {
+    let types = INFERRED_TYPES.map(ColumnType::to_legacy_type).into_iter().filter(|column_type| {
+        is_missing_value(text.trim()) || column_type.infer_value(text.trim()).is_some()
+    });
+    let mut values = Vec::new();
+    for column_type in types.chain([ColumnType::String]) {
+        let Ok(value) = column_type.parse_cell(name, text) else { continue };
+        if value.as_ref() != present_value && !values.contains(&value) {
+            values.push(value);
+        }
+    }
+    values
+}
