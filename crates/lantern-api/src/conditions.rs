@@ -30,14 +30,13 @@ pub struct RequestConditions {
     pub clock_echoes: Option<Vec<ClockEcho>>,
     /// Whether the sender has `admin` on all tenants, so that a copy or a purge also reaches the
     /// deleted tenants that had this name. The server sets it from the token, never from a header.
-    #[serde(skip)]
+    #[serde(default, with = "crate::tagged_only")]
     pub is_operator: bool,
-    /// Identifies a call that changes a pin. Nodes of protocol version 2 do not forward it.
-    #[serde(skip)]
+    /// Identifies a call that changes a pin.
+    #[serde(default, with = "crate::tagged_only")]
     pub idempotency_key: Option<String>,
-    /// A copy reads only the source that this epoch created. Zero matches no tenant. Nodes before
-    /// protocol version 4 ignore it.
-    #[serde(skip)]
+    /// A copy reads only the source that this epoch created. Zero matches no tenant.
+    #[serde(default, with = "crate::tagged_only")]
     pub source_incarnation: Option<Epoch>,
 }
 

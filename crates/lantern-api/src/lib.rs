@@ -29,6 +29,7 @@ mod schema;
 mod search_options;
 mod settings;
 mod stored_filter;
+pub mod tagged_only;
 mod tenant;
 mod vector;
 mod write_version;

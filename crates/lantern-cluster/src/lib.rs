@@ -22,6 +22,7 @@ mod cluster;
 mod identity;
 mod join_requests;
 mod lease;
+mod legacy;
 mod member_list;
 mod membership;
 mod memory_network;
@@ -51,6 +52,6 @@ pub use planner::{
     ChangeReason, MIN_OVERLOAD_UTILIZATION, NodeLoad, Planner, RoleChange, TenantLoad,
 };
 pub use probe::PeerReport;
-pub use protocol::{Channel, Envelope, VersionRange};
+pub use protocol::{Channel, Envelope, PeerMessage, VersionRange};
 pub use transport::{PeerTransport, TransportError, select_connection};
 pub use view::{ClusterView, Health, MemberView};

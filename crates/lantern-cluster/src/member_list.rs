@@ -4,15 +4,17 @@ use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
 use lantern_api::NewerFormat;
+use lantern_encoding::Encoding;
 use serde::{Deserialize, Serialize};
 
-use crate::VersionRange;
+use crate::{VersionRange, legacy::decode_member_list_v1};
 
 /// The bucket key of the member list.
 pub const MEMBER_LIST_KEY: &str = "cluster/members";
 
 const MAGIC: &[u8; 4] = b"LNML";
-const FORMAT_VERSION: u8 = 2;
+const POSITIONAL_FORMAT_VERSION: u8 = 2;
+const TAGGED_FORMAT_VERSION: u8 = 3;
 
 /// Identifies one run of a node process. A restart at the same address gets a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -67,28 +69,6 @@ pub(crate) struct MemberList {
     pub evicted_nodes: Vec<NodeId>,
     /// The protocol version that all members support and write. It never falls.
     pub write_version: u8,
-}
-
-/// The fields of format version 1, which stands for write version 1 and records no versions.
-type FieldsV1 = (u64, u64, Vec<(Peer, Option<String>, Option<u64>)>, Vec<String>, Vec<NodeId>);
-
-impl From<FieldsV1> for MemberList {
-    fn from((version, nonce, members, orphaned_streams, evicted_nodes): FieldsV1) -> Self {
-        let versions = VersionRange { min: 1, max: 1 };
-        let members = (members.into_iter())
-            .map(|(peer, stream, challenge)| Member { peer, stream, challenge, versions })
-            .collect();
-        Self { version, nonce, members, orphaned_streams, evicted_nodes, write_version: 1 }
-    }
-}
-
-impl From<MemberList> for FieldsV1 {
-    fn from(list: MemberList) -> Self {
-        let members = (list.members.into_iter())
-            .map(|member| (member.peer, member.stream, member.challenge))
-            .collect();
-        (list.version, list.nonce, members, list.orphaned_streams, list.evicted_nodes)
-    }
 }
 
 /// Why a stored member list cannot be decoded.
@@ -174,12 +154,16 @@ impl MemberList {
 
     /// Returns the magic, the format version, the fields and a CRC-32C of all three.
     pub fn encode(&self) -> Bytes {
-        let create_header = |version| [MAGIC.as_slice(), &[version]].concat();
-        let content = match self.write_version {
-            1 => postcard::to_extend(&FieldsV1::from(self.clone()), create_header(1)),
-            _ => postcard::to_extend(self, create_header(FORMAT_VERSION)),
+        let encoding = Encoding::from_write_version(self.write_version);
+        let format_version = match encoding {
+            Encoding::Positional => POSITIONAL_FORMAT_VERSION,
+            Encoding::Tagged => TAGGED_FORMAT_VERSION,
         };
-        let mut bytes = content.expect("a Vec accepts every write");
+        let header = [MAGIC.as_slice(), &[format_version]].concat();
+        let mut bytes = match self.write_version {
+            1 => crate::legacy::encode_member_list_v1(self),
+            _ => encoding.encode_value(&header, self, &[]),
+        };
         bytes.extend(compute_checksum(&bytes));
         bytes.into()
     }
@@ -195,10 +179,11 @@ impl MemberList {
             .ok_or(MemberListError::Corrupt)?;
         let list = match version {
             0 => return Err(MemberListError::Corrupt),
-            1 => postcard::from_bytes::<FieldsV1>(fields).map(Self::from),
-            FORMAT_VERSION => postcard::from_bytes(fields),
+            1 => decode_member_list_v1(fields),
+            POSITIONAL_FORMAT_VERSION => Encoding::Positional.decode_value(fields),
+            TAGGED_FORMAT_VERSION => Encoding::Tagged.decode_value(fields),
             _ => {
-                let (version, max_version) = (version.into(), FORMAT_VERSION.into());
+                let (version, max_version) = (version.into(), TAGGED_FORMAT_VERSION.into());
                 return Err(NewerFormat { format: "member list", version, max_version }.into());
             }
         };
@@ -247,7 +232,7 @@ mod tests {
         fn encoding_round_trips_and_detects_any_changed_byte(
             peers in prop::collection::vec((any::<u64>(), ".{0,20}"), 0..5),
             version: u64,
-            write_version in 1..4u8,
+            write_version in 1..=5u8,
             index: prop::sample::Index,
             mask in 1..=u8::MAX,
         ) {

@@ -1,21 +1,29 @@
 //! The roles that nodes have for each tenant, and the updates that bring them to every node.
 
-use std::collections::BTreeMap;
+use std::{
+    borrow::Cow,
+    collections::BTreeMap,
+    hash::{BuildHasher, BuildHasherDefault},
+};
 
 use lantern_api::TenantName;
+use lantern_encoding::Encoding;
 use serde::{Deserialize, Serialize};
-use twox_hash::XxHash3_64;
+use twox_hash::{XxHash3_64, XxHash64};
 
-use crate::Peer;
+use crate::{
+    Peer,
+    legacy::{decode_plan_v1, encode_plan_v1},
+};
 
 /// The key of the stored plan. It is a hint: a missing, outdated or damaged one costs only downloads.
 pub const PLAN_KEY: &str = "cluster/plan";
 
 /// The magic and the format version.
-const PLAN_PREFIX: &[u8] = b"LNPL\x01";
+const PLAN_PREFIX: &[u8] = b"LNPL\x02";
 
 /// The hash of a node's address. Roles belong to it, because a disk cache outlives its process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HostId(pub u64);
 
 impl From<&Peer> for HostId {
@@ -25,7 +33,7 @@ impl From<&Peer> for HostId {
 }
 
 /// The hosts that serve or cache one tenant.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Assignment {
     /// The host that last reported the tenant as open. Only the manifest decides who owns it.
     pub owner: HostId,
@@ -84,7 +92,8 @@ impl Assignment {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
     assignments: BTreeMap<TenantName, Assignment>,
-    /// Identifies the content. It is 0 for the empty plan.
+    /// Identifies the content, and is 0 for the empty plan. Another build may compute another value
+    /// for the same content, which costs one complete [`PlanUpdate`].
     checksum: u64,
 }
 
@@ -97,25 +106,39 @@ pub struct PlanUpdate {
     changes: Vec<(TenantName, Option<Assignment>)>,
 }
 
+#[derive(Serialize, Deserialize)]
+struct StoredPlan<'a> {
+    nonce: u64,
+    assignments: Cow<'a, BTreeMap<TenantName, Assignment>>,
+}
+
 impl Plan {
     pub(crate) fn new(assignments: BTreeMap<TenantName, Assignment>) -> Self {
-        let encoded =
-            postcard::to_extend(&assignments, Vec::new()).expect("a Vec accepts every write");
-        let checksum = if assignments.is_empty() { 0 } else { XxHash3_64::oneshot(&encoded) };
-        Self { assignments, checksum }
+        let hash = BuildHasherDefault::<XxHash64>::default().hash_one(&assignments);
+        Self { checksum: if assignments.is_empty() { 0 } else { hash }, assignments }
     }
 
-    /// Returns the stored form, which `nonce` makes unique.
-    pub fn encode(&self, nonce: u64) -> Vec<u8> {
-        postcard::to_extend(&(nonce, self.checksum, &self.assignments), PLAN_PREFIX.to_vec())
-            .expect("a Vec accepts every write")
+    /// Returns the stored form for `write_version`, which `nonce` makes unique.
+    pub fn encode(&self, nonce: u64, write_version: u8) -> Vec<u8> {
+        if Encoding::from_write_version(write_version) == Encoding::Positional {
+            return encode_plan_v1(&self.assignments, nonce);
+        }
+        let stored = StoredPlan { nonce, assignments: Cow::Borrowed(&self.assignments) };
+        let mut bytes = Encoding::Tagged.encode_value(PLAN_PREFIX, &stored, &[]);
+        bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+        bytes
     }
 
-    /// Returns `None` if `bytes` are damaged or have another format version.
+    /// Returns `None` if `bytes` are damaged or have a newer format version.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (_nonce, checksum, assignments): (u64, u64, _) =
-            postcard::from_bytes(bytes.strip_prefix(PLAN_PREFIX)?).ok()?;
-        Some(Self::new(assignments)).filter(|plan| plan.checksum == checksum)
+        let (content, checksum) = bytes.split_last_chunk()?;
+        match content.strip_prefix(PLAN_PREFIX) {
+            Some(fields) if *checksum == crc_fast::crc32_iscsi(content).to_le_bytes() => {
+                let stored: StoredPlan = Encoding::Tagged.decode_value(fields).ok()?;
+                Some(Self::new(stored.assignments.into_owned()))
+            }
+            _ => decode_plan_v1(bytes).map(Self::new),
+        }
     }
 
     pub fn get_checksum(&self) -> u64 {

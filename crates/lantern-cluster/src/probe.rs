@@ -10,7 +10,8 @@ use tokio::{
 };
 
 use crate::{
-    Channel, Cluster, Envelope, NodeId, Peer, TransferTest, TransportError, partition::Outage,
+    Channel, Cluster, Envelope, NodeId, Peer, PeerMessage, TransferTest, TransportError,
+    partition::Outage,
 };
 
 /// A connection that is reset this many times in a row counts as unreachable.
@@ -62,6 +63,8 @@ pub(crate) enum ClusterMessage {
     ProbeSender(Peer),
 }
 
+impl PeerMessage for ClusterMessage {}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ProbeMessage {
     sender: NodeId,
@@ -69,7 +72,7 @@ pub(crate) struct ProbeMessage {
     list_version: u64,
     /// In a reply, the stored form of the member list if the prober's is older. A node without the
     /// bucket needs it.
-    list: Option<Vec<u8>>,
+    list: Option<Bytes>,
 }
 
 impl Cluster {
@@ -119,7 +122,7 @@ impl Cluster {
             sender: self.0.local.id,
             report: self.create_local_report(&state),
             list_version: state.list.version,
-            list: (receiver_list_version < state.list.version).then(|| state.list.encode().into()),
+            list: (receiver_list_version < state.list.version).then(|| state.list.encode()),
         }
     }
 

@@ -1,24 +1,32 @@
 //! The framing and the versions of all messages between nodes.
 //!
 //! ```text
-//! message     = version:u8 channel:u8 postcard(header) body
-//! unsupported = 0xff min_version:u8 max_version:u8
+//! message     = version:u8 channel:u8 header_length:u32le header body
+//! unsupported = 0xff min_version:u8 max_version:u8 reason
 //! ```
 //!
-//! The first byte and the `unsupported` reply never change. A node sends in the cluster's **write
-//! version**, which the member list records, and replies in the version of the request. A release
-//! that changes a message or a stored format raises [`VersionRange::CURRENT`]'s `max`, and uses the
-//! change only once [`Cluster::get_write_version`] has reached that value.
+//! A node sends in the cluster's **write version**, which the member list records, and replies in
+//! the version of the request. The header has the tagged encoding, so fields and messages can be
+//! added without a new version, by the rules in [`lantern_encoding`]. In version 4, the header has
+//! the positional encoding and no length. The body is never parsed or copied by the decoder.
+//!
+//! The first byte and the `unsupported` reply never change. Its `reason` is the decoder's error for
+//! a tagged header of a supported version, and is empty otherwise.
 
 use std::fmt;
 
 use bytes::Bytes;
-use lantern_api::RELEASE_0_4_WRITE_VERSION;
+use lantern_api::{RELEASE_0_4_WRITE_VERSION, abbreviate_text};
+use lantern_encoding::{Encoding, MalformedValue};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Cluster, TransportError};
 
 const UNSUPPORTED_TAG: u8 = u8::MAX;
+
+/// The size of the version and the channel, and the offset of a tagged header after its length.
+const ENVELOPE_BYTES: usize = 2;
+const HEADER_OFFSET: usize = ENVELOPE_BYTES + size_of::<u32>();
 
 /// The protocol versions that a node can send and receive, both included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,20 +69,56 @@ pub struct Envelope {
 }
 
 impl Envelope {
+    pub fn get_encoding(self) -> Encoding {
+        Encoding::from_write_version(self.version)
+    }
+
     pub fn encode_message(self, header: &impl Serialize, body: &[u8]) -> Bytes {
-        // The header of a reader's update has all its records, so the buffer must not grow by doubling.
-        let header = &(self, header);
-        let size = postcard::serialize_with_flavor(header, postcard::ser_flavors::Size::default());
-        let bytes = Vec::with_capacity(size.unwrap_or(0) + body.len());
-        let mut bytes = postcard::to_io(header, bytes).expect("a Vec accepts every write");
-        bytes.extend_from_slice(body);
+        let prefix: [u8; HEADER_OFFSET] = [self.version, self.channel as u8, 0, 0, 0, 0];
+        if self.get_encoding() == Encoding::Positional {
+            return Encoding::Positional
+                .encode_value(&prefix[..ENVELOPE_BYTES], header, body)
+                .into();
+        }
+        let mut bytes = Encoding::Tagged.encode_value(&prefix, header, body);
+        let header_length = (bytes.len() - HEADER_OFFSET - body.len()) as u32;
+        bytes[ENVELOPE_BYTES..HEADER_OFFSET].copy_from_slice(&header_length.to_le_bytes());
         bytes.into()
     }
 
-    /// Returns the header and the body, or `None` if `message` is malformed or has another envelope.
-    pub fn decode_message<T: DeserializeOwned>(self, message: &Bytes) -> Option<(T, Bytes)> {
-        let ((envelope, header), body) = postcard::take_from_bytes::<(Self, T)>(message).ok()?;
-        (envelope == self).then(|| (header, message.slice_ref(body)))
+    /// Returns the header and the body of `message`, which must have this envelope.
+    pub fn decode_message<T: DeserializeOwned>(
+        self,
+        message: &Bytes,
+    ) -> Result<(T, Bytes), MalformedValue> {
+        let content = (message.strip_prefix(&[self.version, self.channel as u8]))
+            .ok_or_else(|| MalformedValue(format!("the message does not start with {self:?}")))?;
+        let (header, body) = match self.get_encoding() {
+            Encoding::Positional => postcard::take_from_bytes(content)?,
+            Encoding::Tagged => {
+                let (header, body) = (content.split_first_chunk())
+                    .and_then(|(length, rest)| {
+                        rest.split_at_checked(u32::from_le_bytes(*length) as usize)
+                    })
+                    .ok_or_else(|| MalformedValue("the header is truncated".into()))?;
+                (Encoding::Tagged.decode_value(header)?, body)
+            }
+        };
+        Ok((header, message.slice_ref(body)))
+    }
+}
+
+/// The header of a request. A type overrides the methods if an older version has another layout.
+pub trait PeerMessage: Serialize + DeserializeOwned {
+    fn encode_request(&self, envelope: Envelope, body: &[u8]) -> Bytes {
+        envelope.encode_message(self, body)
+    }
+
+    fn decode_request(
+        envelope: Envelope,
+        message: &Bytes,
+    ) -> Result<(Self, Bytes), MalformedValue> {
+        envelope.decode_message(message)
     }
 }
 
@@ -89,25 +133,29 @@ impl Cluster {
         &self,
         address: &str,
         channel: Channel,
-        header: &impl Serialize,
+        header: &impl PeerMessage,
         body: &[u8],
     ) -> Result<(T, Bytes), TransportError> {
         let envelope = Envelope { version: self.get_write_version(), channel };
-        let reply = self.0.transport.send(address, envelope.encode_message(header, body)).await?;
-        if let [UNSUPPORTED_TAG, min, max] = *reply {
-            let (version, supported) = (envelope.version, VersionRange { min, max });
-            return Err(TransportError::Unsupported {
+        let reply = self.0.transport.send(address, header.encode_request(envelope, body)).await?;
+        match *reply {
+            [UNSUPPORTED_TAG, min, max] => Err(TransportError::Unsupported {
                 address: address.into(),
-                version,
-                supported,
-            });
+                version: envelope.version,
+                supported: VersionRange { min, max },
+            }),
+            [UNSUPPORTED_TAG, _, _, ref reason @ ..] => Err(TransportError::UnsupportedMessage {
+                address: address.into(),
+                reason: String::from_utf8_lossy(reason).into(),
+            }),
+            _ => envelope.decode_message(&reply).map_err(|error| {
+                TransportError::Unknown(format!("{address} sent a malformed reply: {error}"))
+            }),
         }
-        (envelope.decode_message(&reply))
-            .ok_or_else(|| TransportError::Unknown(format!("{address} sent a malformed reply")))
     }
 
     /// Decodes a message for the node. One of [`Channel::Cluster`] is answered here: `Err` is its reply.
-    pub async fn receive_message<T: DeserializeOwned>(
+    pub async fn receive_message<T: PeerMessage>(
         &self,
         message: &Bytes,
     ) -> Result<(Envelope, T, Bytes), Bytes> {
@@ -115,15 +163,19 @@ impl Cluster {
             self.0.eviction_notice_request.notify_waiters();
         }
         let versions = self.0.options.versions;
-        let create_refusal = || Bytes::from(vec![UNSUPPORTED_TAG, versions.min, versions.max]);
+        let refusal = [UNSUPPORTED_TAG, versions.min, versions.max];
         let envelope = (postcard::from_bytes::<Envelope>(message).ok())
             .filter(|envelope| versions.contains(envelope.version))
-            .ok_or_else(create_refusal)?;
+            .ok_or_else(|| Bytes::copy_from_slice(&refusal))?;
+        let encode_refusal = |MalformedValue(reason)| match envelope.get_encoding() {
+            Encoding::Positional => Bytes::copy_from_slice(&refusal),
+            Encoding::Tagged => [&refusal, abbreviate_text(&reason).as_bytes()].concat().into(),
+        };
         if envelope.channel == Channel::Cluster {
-            let (header, _) = envelope.decode_message(message).ok_or_else(create_refusal)?;
+            let (header, _) = envelope.decode_message(message).map_err(encode_refusal)?;
             return Err(Box::pin(self.handle_message(envelope, header)).await);
         }
-        let (header, body) = envelope.decode_message(message).ok_or_else(create_refusal)?;
+        let (header, body) = T::decode_request(envelope, message).map_err(encode_refusal)?;
         Ok((envelope, header, body))
     }
 }

@@ -40,6 +40,9 @@ pub enum TransportError {
         "{address} cannot decode a message of protocol version {version}; it supports {supported}"
     )]
     Unsupported { address: String, version: u8, supported: VersionRange },
+    /// The peer supports the protocol version but not this message, and has not processed it.
+    #[error("{address} does not support this message, and may need an upgrade: {reason}")]
+    UnsupportedMessage { address: String, reason: String },
     /// The peer had no memory for the message or, if it `is_processed`, this node none for the reply.
     #[error("{reason}")]
     MemoryRefused { reason: String, is_processed: bool },

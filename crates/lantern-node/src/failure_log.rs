@@ -82,8 +82,7 @@ impl MemberEvents {
 pub(crate) struct FailureRecords {
     failures: VecDeque<FailureRecord>,
     takeovers: VecDeque<TakeoverRecord>,
-    /// A report has these in its supplement.
-    #[serde(skip)]
+    #[serde(default, with = "lantern_api::tagged_only")]
     pub stops: VecDeque<StoppedNode>,
 }
 

@@ -1,16 +1,17 @@
 //! The messages between nodes, apart from probes: a header and an unparsed body.
 //!
-//! After a release, a change of their encoding needs a new [`lantern_cluster::VersionRange`].
+//! [`lantern_encoding`] has the rules for adding a field or a message.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{ClockSample, Epoch, RequestConditions, TenantName, TenantOperation};
-use lantern_cluster::{Envelope, NodeId, NodeLoad, Peer};
+use lantern_cluster::{Envelope, NodeId, NodeLoad, Peer, PeerMessage};
+use lantern_encoding::{Encoding, MalformedValue};
 use lantern_tenant::{FeedUpdate, ReadPosition};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeReply, homes::BlockRequest};
+use crate::{NodeReply, homes::BlockRequest, legacy};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -18,62 +19,47 @@ pub(crate) enum Message {
     Serve(ForwardedRequest),
     /// Warm the cache for a move, with the checkpoint state in the body.
     /// The reply is a [`MoveReadiness`].
-    PrepareMove {
-        tenant: TenantName,
-        has_queries: bool,
-        max_wait: Duration,
-    },
+    PrepareMove { tenant: TenantName, has_queries: bool, max_wait: Duration },
     /// Open a tenant that the sender has just released. The reply says whether it is open.
-    FinishMove {
-        tenant: TenantName,
-    },
+    FinishMove { tenant: TenantName },
     /// The reply is a [`NodeReport`](crate::status::NodeReport).
     GetStatus,
     /// Stop a tenant whose manifest is damaged. The reply says whether it is no longer served.
-    StopDamagedTenant {
-        tenant: TenantName,
-    },
+    StopDamagedTenant { tenant: TenantName },
     /// The sender has recreated a tenant, so the incarnation that routers have cached is outdated.
-    RecordIncarnation {
-        tenant: TenantName,
-        incarnation: Epoch,
-    },
-    /// These two indexes carried plans of process ids. A node that sends them gets `Unsupported`.
-    UnusedIndex6(Uninhabited),
-    UnusedIndex7(Uninhabited),
+    RecordIncarnation { tenant: TenantName, incarnation: Epoch },
     /// The reply is an optional [`ReaderStatus`](lantern_tenant::ReaderStatus).
-    UpdateReplica {
-        tenant: TenantName,
-        update: FeedUpdate,
-    },
+    UpdateReplica { tenant: TenantName, update: FeedUpdate },
     /// Run the query in the body. The reply is `Ok(())` and the response, or a
     /// [`ReaderRefusal`](lantern_tenant::ReaderRefusal).
-    QueryReplica {
-        tenant: TenantName,
-        position: ReadPosition,
-        timeout: Duration,
-    },
+    QueryReplica { tenant: TenantName, position: ReadPosition, timeout: Duration },
     /// Names tenants and the checkpoint states that the sender has. The reply is [`CheckpointStates`].
-    GetCheckpoints {
-        checksums: Vec<(TenantName, Option<u64>)>,
-    },
+    GetCheckpoints { checksums: Vec<(TenantName, Option<u64>)> },
     /// The reply says for each request whether it is a hit. Its body has the blocks of the hits.
-    ReadBlocks {
-        tenant: TenantName,
-        requests: Vec<BlockRequest>,
-    },
+    ReadBlocks { tenant: TenantName, requests: Vec<BlockRequest> },
     /// The reply is an optional [`LoadReport`].
     GetLoad,
     /// Adopt the [`PlanUpdate`](lantern_cluster::PlanUpdate) in the body.
-    UpdatePlan {
-        planner: NodeId,
-    },
-    /// Like `Serve`, with the [`RequestConditions`] that it skips. The receiver must support version 3.
-    ServeExtended {
-        header: ForwardedRequest,
-        is_operator: bool,
-        idempotency_key: Option<String>,
-    },
+    UpdatePlan { planner: NodeId },
+}
+
+impl PeerMessage for Message {
+    fn encode_request(&self, envelope: Envelope, body: &[u8]) -> Bytes {
+        match envelope.get_encoding() {
+            Encoding::Positional => legacy::encode_request(envelope, self, body),
+            Encoding::Tagged => envelope.encode_message(self, body),
+        }
+    }
+
+    fn decode_request(
+        envelope: Envelope,
+        message: &Bytes,
+    ) -> Result<(Self, Bytes), MalformedValue> {
+        match envelope.get_encoding() {
+            Encoding::Positional => legacy::decode_request(envelope, message),
+            Encoding::Tagged => envelope.decode_message(message),
+        }
+    }
 }
 
 /// A [`NodeRequest`](crate::NodeRequest) without its body.
@@ -85,9 +71,6 @@ pub(crate) struct ForwardedRequest {
     pub trace_id: u128,
     pub routing: RoutingContext,
 }
-
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Uninhabited {}
 
 /// The named tenants that are open and queried, each with its state if that has changed.
 pub(crate) type CheckpointStates = Vec<(TenantName, Option<Bytes>)>;
@@ -218,6 +201,7 @@ mod tests {
             trace_id: u128,
             index: prop::sample::Index,
             byte: u8,
+            version in 4..=5u8,
         ) {
             let header = Message::Serve(ForwardedRequest {
                 tenant: TenantName::new("tenant").unwrap(),
@@ -226,9 +210,9 @@ mod tests {
                 trace_id,
                 routing: RoutingContext { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None), request_age: Duration::from_millis(3) },
             });
-            let envelope = Envelope { version: 2, channel: Channel::Node };
-            let message = envelope.encode_message(&header, &body);
-            prop_assert_eq!(envelope.decode_message(&message), Some((header, Bytes::from(body.clone()))));
+            let envelope = Envelope { version, channel: Channel::Node };
+            let message = header.encode_request(envelope, &body);
+            prop_assert_eq!(Message::decode_request(envelope, &message), Ok((header, Bytes::from(body.clone()))));
 
             let attempt = AttemptResult::Reply(NodeReply { status: 200, body: body.into(), owner: None, clock: None });
             let (decoded, reply_body) = envelope.decode_message::<AttemptResult>(&attempt.encode(envelope)).unwrap();
@@ -236,7 +220,7 @@ mod tests {
 
             let mut mutated = message.to_vec();
             mutated[index.index(message.len())] = byte;
-            if let Some((_, body)) = envelope.decode_message::<Message>(&mutated.into()) {
+            if let Ok((_, body)) = Message::decode_request(envelope, &mutated.into()) {
                 prop_assert!(body.len() < message.len());
             }
         }

@@ -22,7 +22,7 @@ use crate::{
     failure_store::run_failure_store,
     homes::{HomeClient, HomeServer},
     memory::MemoryLimit,
-    message::{AttemptResult, Message},
+    message::Message,
     ownership::Ownership,
     placement::Placement,
     replica_server::ReplicaServer,
@@ -221,14 +221,6 @@ impl Node {
         };
         match header {
             Message::Serve(header) => {
-                if let Err(error) = self.0.router.refuse_unscoped_purge(&header, &body).await {
-                    return AttemptResult::Reply(error.into()).encode(envelope);
-                }
-                self.0.router.serve_forwarded_request(header, body).await.encode(envelope)
-            }
-            Message::ServeExtended { mut header, is_operator, idempotency_key } => {
-                header.conditions.is_operator = is_operator;
-                header.conditions.idempotency_key = idempotency_key;
                 self.0.router.serve_forwarded_request(header, body).await.encode(envelope)
             }
             Message::PrepareMove { tenant, has_queries, max_wait } => {
@@ -248,7 +240,7 @@ impl Node {
             }
             Message::UpdatePlan { planner } => {
                 self.call_placement(envelope, move |placement| {
-                    placement.update_plan(planner, &body)
+                    placement.update_plan(planner, envelope.get_encoding(), &body)
                 })
                 .await
             }

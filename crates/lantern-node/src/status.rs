@@ -16,6 +16,7 @@ use lantern_api::{
     TenantOperation, TenantStatus, UnavailableTenant,
 };
 use lantern_cluster::{Envelope, Health, MemberView};
+use lantern_encoding::Encoding;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -23,9 +24,10 @@ use self::verdict::{ReporterState, compute_verdict};
 use crate::{
     Node,
     failure_log::{FailureRecords, MIN_BUCKET_STALL},
+    legacy,
     message::Message,
     ownership::OpenTenant,
-    traffic::{QuotaCounts, RequestTimer, TrafficCounts},
+    traffic::{RequestTimer, TrafficCounts},
 };
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -41,31 +43,20 @@ pub(crate) struct NodeReport {
     details: NodeDetails,
     busiest_tenants: Vec<TenantStatus>,
     unavailable_tenants: Vec<UnavailableTenant>,
-    failures: FailureRecords,
-    traffic: TrafficCounts,
-    #[serde(skip)]
-    bucket_error_percent: Option<u64>,
+    pub failures: FailureRecords,
+    pub traffic: TrafficCounts,
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub bucket_error_percent: Option<u64>,
 }
-
-/// The fields that a report of protocol version 2 lacks. They are the body of the reply, which a
-/// node of that version ignores or leaves empty.
-type Supplement = (VecDeque<StoppedNode>, QuotaCounts, Option<u64>);
 
 impl NodeReport {
     pub fn encode_reply(&self, envelope: Envelope) -> Bytes {
-        let supplement: Supplement = (
-            self.failures.stops.clone(),
-            self.traffic.quota_counts.clone(),
-            self.bucket_error_percent,
-        );
-        let body = postcard::to_stdvec(&supplement).expect("a Vec accepts every write");
-        envelope.encode_message(self, &body)
-    }
-
-    fn attach_supplement(mut self, body: &[u8]) -> Self {
-        (self.failures.stops, self.traffic.quota_counts, self.bucket_error_percent) =
-            postcard::from_bytes::<Supplement>(body).unwrap_or_default();
-        self
+        match envelope.get_encoding() {
+            Encoding::Positional => {
+                envelope.encode_message(self, &legacy::encode_report_body(self))
+            }
+            Encoding::Tagged => envelope.encode_message(self, &[]),
+        }
     }
 }
 
@@ -147,8 +138,9 @@ impl Node {
             return Some(self.create_report());
         }
         let call = self.0.context.call_peer(&member.peer, &Message::GetStatus, &[]);
-        let (report, body) = timeout(REPORT_TIMEOUT, call).await.ok()?.ok()?;
-        Some(NodeReport::attach_supplement(report, &body))
+        let (mut report, body) = timeout(REPORT_TIMEOUT, call).await.ok()?.ok()?;
+        legacy::apply_report_body(&mut report, &body);
+        Some(report)
     }
 
     pub(crate) fn create_report(&self) -> NodeReport {

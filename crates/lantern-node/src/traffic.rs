@@ -85,8 +85,7 @@ fn get_rate(count: u64) -> f64 {
 pub(crate) struct TrafficCounts {
     commits: RequestCounts,
     queries: RequestCounts,
-    /// A report has these in its supplement.
-    #[serde(skip)]
+    #[serde(default, with = "lantern_api::tagged_only")]
     pub quota_counts: QuotaCounts,
 }
 

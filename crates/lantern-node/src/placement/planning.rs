@@ -10,6 +10,7 @@ use lantern_cluster::{
     ChangeReason, ClusterView, Health, NodeId, NodeLoad, Peer, Plan, PlanUpdate, Planner,
     RoleChange, TenantLoad,
 };
+use lantern_encoding::Encoding;
 use lantern_runtime::Pool;
 use tokio::time::{sleep, timeout};
 
@@ -88,7 +89,10 @@ impl Placement {
         self.context.cluster.set_plan(plan.clone());
         let local = self.context.get_local();
         receivers.retain(|(peer, checksum)| *peer != local && *checksum != plan.get_checksum());
-        let encode_update = |base: &Plan| encode_body(&plan.create_update(base));
+        // If the write version rises before a call, its receiver ignores the update.
+        let encoding = Encoding::from_write_version(self.context.cluster.get_write_version());
+        let encode_update =
+            |base: &Plan| encoding.encode_value(&[], &plan.create_update(base), &[]);
         let (changes, complete_plan) = (OnceLock::new(), OnceLock::new());
         let message = Message::UpdatePlan { planner: local.id };
         let calls = receivers.iter().map(|(peer, checksum)| {
@@ -117,10 +121,10 @@ impl Placement {
     }
 
     /// Adopts the [`PlanUpdate`] in `body`, if `planner` is the planning node in this node's view.
-    pub fn update_plan(self: &Arc<Self>, planner: NodeId, body: &[u8]) {
+    pub fn update_plan(self: &Arc<Self>, planner: NodeId, encoding: Encoding, body: &[u8]) {
         let view = self.context.cluster.get_view();
         if view.choose_planner().is_some_and(|peer| peer.id == planner)
-            && let Ok(update) = postcard::from_bytes::<PlanUpdate>(body)
+            && let Ok(update) = encoding.decode_value::<PlanUpdate>(body)
             && let Some(plan) = view.plan.apply_update(update)
         {
             self.context.cluster.set_plan(Arc::new(plan));
@@ -171,8 +175,4 @@ impl Placement {
             is_movable: self.is_movable(open),
         }
     }
-}
-
-fn encode_body(update: &PlanUpdate) -> Vec<u8> {
-    postcard::to_extend(update, Vec::new()).expect("a Vec accepts every write")
 }

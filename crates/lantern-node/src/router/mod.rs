@@ -7,7 +7,6 @@
 //! join a long attempt there.
 
 mod absent_tenants;
-mod copy_conditions;
 mod creation;
 mod detached;
 mod fencing;
@@ -15,7 +14,6 @@ mod forwarding;
 mod pauses;
 mod routing;
 mod serving;
-mod unscoped_purges;
 
 use std::{
     sync::{Arc, Weak},

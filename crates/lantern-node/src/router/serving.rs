@@ -10,7 +10,6 @@ use lantern_log::StoredManifest;
 use lantern_tenant::TenantError;
 use tokio::time::timeout;
 
-use super::copy_conditions::decode_forwarded_body;
 use super::{
     Router,
     absent_tenants::{answer_absent_tenant, create_json_reply},
@@ -38,10 +37,9 @@ impl Router {
     /// Makes the attempt that another node has sent.
     pub async fn serve_forwarded_request(
         &self,
-        mut header: ForwardedRequest,
+        header: ForwardedRequest,
         body: Bytes,
     ) -> AttemptResult {
-        let body = decode_forwarded_body(&mut header, body);
         let ForwardedRequest { tenant, operation, conditions, trace_id, routing } = header;
         let request = NodeRequest { tenant, operation, body, conditions, trace_id };
         match self.admission.reserve_request(&request.tenant, request.body.len()) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lantern_api::TenantOperation;
-use lantern_cluster::{Channel, Envelope, VersionRange};
+use lantern_cluster::{Channel, Envelope};
 use lantern_node::{Layout, NodeOptions};
 use serde_json::json;
 use tempfile::TempDir;
@@ -136,9 +136,9 @@ async fn target_of_a_move_reports_a_tenant_that_does_not_fit_its_cache_as_cold()
         let state = lantern_log::format::decode_manifest(&"tenant0".parse().unwrap(), &manifest)
             .unwrap()
             .checkpoint_state;
-        // The variant `PrepareMove`, with `tenant`, `has_queries` and `max_wait`.
+        // The variant `PrepareMove` of version 4, with `tenant`, `has_queries` and `max_wait`.
         let header = (1u8, "tenant0", true, Duration::from_secs(30));
-        let envelope = Envelope { version: VersionRange::CURRENT.max, channel: Channel::Node };
+        let envelope = Envelope { version: 4, channel: Channel::Node };
         let TestNode { node, process, .. } = cluster.get_node(1);
         let message = envelope.encode_message(&header, &state);
         let reply =

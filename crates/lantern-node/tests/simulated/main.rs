@@ -31,6 +31,7 @@ mod slow_link;
 mod slow_takeover;
 mod status;
 mod status_after_faults;
+mod tagged_fields;
 mod tail_bound;
 mod tenants;
 mod traffic;

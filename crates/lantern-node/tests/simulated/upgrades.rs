@@ -125,11 +125,11 @@ async fn node_that_was_paused_during_an_upgrade_refuses_requests_and_changes_not
 #[tokio::test(start_paused = true)]
 async fn member_list_of_a_newer_format_fails_running_and_starting_nodes() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
-    store_member_list(&cluster, 3, &[]);
+    store_member_list(&cluster, 4, &[]);
     sleep_seconds(3).await;
     assert!(!cluster.get_node(0).node.is_ready());
     let error = get_start_error(&cluster, [2, 2]).await;
-    assert!(error.contains("member list format 3 needs a newer Lantern"), "{error}");
+    assert!(error.contains("member list format 4 needs a newer Lantern"), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

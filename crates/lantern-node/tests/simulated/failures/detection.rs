@@ -61,7 +61,7 @@ async fn old_timeouts_do_not_delay_a_takeover() {
         let listener = member.clone();
         network.add_listener(&address, runtime, move |message| {
             let listener = listener.clone();
-            async move { listener.receive_message::<()>(&message).await.unwrap_err() }
+            async move { listener.receive_message::<NoNodeMessage>(&message).await.unwrap_err() }
         });
         (member, store, bucket)
     };
@@ -84,3 +84,9 @@ async fn old_timeouts_do_not_delay_a_takeover() {
         assert_eq!(witness.get_view().get_health(owner.get_local().id), Health::Failed);
     });
 }
+
+/// The messages of a member that answers only probes.
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
+enum NoNodeMessage {}
+
+impl lantern_cluster::PeerMessage for NoNodeMessage {}

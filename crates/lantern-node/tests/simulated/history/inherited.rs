@@ -226,16 +226,6 @@ async fn purge_at_write_version_2_is_accepted_once_the_earlier_tenant_has_expire
     assert!(tenant.send_as(false, Purge, json!({})).await["error"].is_null());
 }
 
-#[tokio::test(start_paused = true)]
-async fn default_retention_of_a_reused_name_is_not_forwarded_to_an_owner_of_version_2() {
-    let mut tenant = TestTenant::start_at_version(2).await;
-    tenant.reuse_name().await;
-    tenant.cluster.options.cluster.versions = VersionRange::CURRENT;
-    tenant.cluster.start_nodes([1]).await;
-    let reply = tenant.send_as(false, PutSettings, json!({"retention_seconds": null})).await;
-    assert_eq!(reply["error"]["code"], "unavailable", "{reply}");
-}
-
 /// Readers of state version 2 cannot decode every schema that a history embeds, and nodes of write
 /// version 3 read no later state.
 #[tokio::test(start_paused = true)]

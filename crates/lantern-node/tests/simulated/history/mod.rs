@@ -11,7 +11,6 @@ mod deletions;
 mod erasure;
 mod failed_copies;
 mod feed;
-mod forwarded_purges;
 mod indexing;
 mod inherited;
 mod known_issues_history;

@@ -1,0 +1,77 @@
+//! The positional formats of the member list and the plan, which write versions 1 to 4 use.
+
+use std::collections::BTreeMap;
+
+use lantern_api::TenantName;
+use lantern_encoding::{Encoding, MalformedValue};
+use twox_hash::XxHash3_64;
+
+use crate::{
+    Assignment, VersionRange,
+    member_list::{Member, MemberList},
+};
+
+/// The magic and the format version of a plan that release 0.3 reads.
+const PLAN_V1_PREFIX: &[u8] = b"LNPL\x01";
+
+/// Decodes the fields of format version 1, which stands for write version 1 and records no versions.
+pub(crate) fn decode_member_list_v1(fields: &[u8]) -> Result<MemberList, MalformedValue> {
+    let (version, nonce, members, orphaned_streams, evicted_nodes): (_, _, Vec<_>, _, _) =
+        Encoding::Positional.decode_value(fields)?;
+    let versions = VersionRange { min: 1, max: 1 };
+    let members = (members.into_iter())
+        .map(|(peer, stream, challenge)| Member { peer, stream, challenge, versions })
+        .collect();
+    Ok(MemberList { version, nonce, members, orphaned_streams, evicted_nodes, write_version: 1 })
+}
+
+/// Only the eviction notices for nodes of release 0.1 have this format.
+pub(crate) fn encode_member_list_v1(list: &MemberList) -> Vec<u8> {
+    let members =
+        list.members.iter().map(|member| (&member.peer, &member.stream, member.challenge));
+    let members = Vec::from_iter(members);
+    let fields = (list.version, list.nonce, members, &list.orphaned_streams, &list.evicted_nodes);
+    Encoding::Positional.encode_value(b"LNML\x01", &fields, &[])
+}
+
+fn compute_plan_v1_checksum(assignments: &BTreeMap<TenantName, Assignment>) -> u64 {
+    match assignments.is_empty() {
+        true => 0,
+        false => XxHash3_64::oneshot(&Encoding::Positional.encode_value(&[], assignments, &[])),
+    }
+}
+
+pub(crate) fn encode_plan_v1(
+    assignments: &BTreeMap<TenantName, Assignment>,
+    nonce: u64,
+) -> Vec<u8> {
+    let fields = (nonce, compute_plan_v1_checksum(assignments), assignments);
+    Encoding::Positional.encode_value(PLAN_V1_PREFIX, &fields, &[])
+}
+
+pub(crate) fn decode_plan_v1(bytes: &[u8]) -> Option<BTreeMap<TenantName, Assignment>> {
+    let (_nonce, checksum, assignments): (u64, u64, _) =
+        Encoding::Positional.decode_value(bytes.strip_prefix(PLAN_V1_PREFIX)?).ok()?;
+    (compute_plan_v1_checksum(&assignments) == checksum).then_some(assignments)
+}
+
+#[cfg(test)]
+mod tests {
+    use lantern_encoding::samples::{check_samples, check_samples_with};
+
+    use super::*;
+    use crate::{PlanUpdate, probe::ClusterMessage};
+
+    #[test]
+    fn released_encodings_are_unchanged() {
+        let samples = include_str!("encoding_samples.json");
+        check_samples::<MemberList>(samples, "MemberList");
+        check_samples::<ClusterMessage>(samples, "ClusterMessage");
+        check_samples::<PlanUpdate>(samples, "PlanUpdate");
+        check_samples_with(samples, "Plan", |assignments| {
+            let bytes = encode_plan_v1(assignments, 9);
+            assert_eq!(decode_plan_v1(&bytes).as_ref(), Some(assignments));
+            bytes
+        });
+    }
+}
