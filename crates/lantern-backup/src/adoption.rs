@@ -14,10 +14,7 @@ use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::BucketError;
 use lantern_log::{LogError, Manifest, ManifestState, StoredManifest};
 
-use crate::{
-    Database, Generation, TENANT_CONCURRENCY,
-    manifest_format::{ManifestFormat, raise_manifest_format},
-};
+use crate::{Database, Generation, TENANT_CONCURRENCY, database::list_object_keys};
 
 /// Returns a tombstone at position 0, above which the source may have any state of `name`.
 pub(crate) fn create_empty_tombstone(name: &TenantName) -> Manifest {
@@ -36,8 +33,8 @@ pub(crate) fn create_empty_tombstone(name: &TenantName) -> Manifest {
     }
 }
 
-/// Returns whether `manifest`, of a backup, only hides a tenant of a replaced database.
-pub(crate) fn is_empty_tombstone(manifest: &Manifest) -> bool {
+/// Returns whether `manifest`, of a backup, only hides a stray name or a tenant of a replaced database.
+pub fn is_empty_tombstone(manifest: &Manifest) -> bool {
     (manifest.state, manifest.incarnation, manifest.checkpoint_position)
         == (ManifestState::Deleted, Epoch(0), Position(0))
 }
@@ -48,11 +45,10 @@ pub fn is_unfinished_tombstone(manifest: &Manifest) -> bool {
     is_empty_tombstone(manifest) && manifest.epoch == Epoch(0)
 }
 
-/// Returns what identifies the state of `manifest`, also after a rewrite that raised its format.
-fn get_content(manifest: &Manifest) -> (ManifestState, Position, Bytes) {
-    let manifest =
-        raise_manifest_format(manifest.clone()).unwrap_or_else(|_damage| manifest.clone());
-    (manifest.state, manifest.checkpoint_position, manifest.checkpoint_state)
+/// Returns what identifies the state of `manifest`. It has the random object keys instead of the
+/// encoded state, which Lantern 0.3.0 may have rewritten in another version.
+fn get_content(manifest: &Manifest) -> (ManifestState, Position, Epoch, Option<BTreeSet<String>>) {
+    (manifest.state, manifest.checkpoint_position, manifest.epoch, list_object_keys(manifest).ok())
 }
 
 impl Database {
@@ -62,7 +58,6 @@ impl Database {
         &self,
         names: BTreeSet<TenantName>,
         generation: &Generation,
-        format: ManifestFormat,
     ) -> Result<()> {
         let (replaced, mut resets) = (self.read_generation(generation).await?, Vec::new());
         for name in names {
@@ -82,19 +77,15 @@ impl Database {
                 resets.push((name, current));
             }
         }
-        self.write_empty_tombstones(resets, format).await
+        self.write_empty_tombstones(resets).await
     }
 
     /// Resets the tenants that an abandoned adoption has written since `generation`, which the next
     /// adoption would otherwise take for its own copies.
-    pub(crate) async fn reset_adopted_tenants(
-        &self,
-        generation: &Generation,
-        format: ManifestFormat,
-    ) -> Result<()> {
+    pub(crate) async fn reset_adopted_tenants(&self, generation: &Generation) -> Result<()> {
         let (replaced, mut resets) = (self.read_generation(generation).await?, Vec::new());
         let manifests = self.read_manifests(&[]).await?;
-        for manifest in manifests.0.keys().flat_map(|name| manifests.decode_manifest(name)) {
+        for manifest in manifests.iterate_manifests() {
             let name = &manifest.tenant;
             if !replaced
                 .decode_manifest(name)
@@ -103,17 +94,16 @@ impl Database {
                 resets.push((name.clone(), self.log.read_manifest(name).await?));
             }
         }
-        self.write_empty_tombstones(resets, format).await
+        self.write_empty_tombstones(resets).await
     }
 
     async fn write_empty_tombstones(
         &self,
         resets: Vec<(TenantName, Option<StoredManifest>)>,
-        format: ManifestFormat,
     ) -> Result<()> {
         self.mark_unfinished(resets.iter().map(|(name, _)| name.clone()).collect()).await?;
         let writes = stream::iter(resets).map(async |(name, old)| {
-            self.write_raised_manifest(old.as_ref(), create_empty_tombstone(&name), format).await?;
+            self.log.write_backup_manifest(old.as_ref(), create_empty_tombstone(&name)).await?;
             anyhow::Ok(())
         });
         writes.buffer_unordered(TENANT_CONCURRENCY).try_collect().await

@@ -4,6 +4,7 @@
 //! tried again with its newer manifest, for which only the newer objects are missing.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     fmt,
     time::Duration,
@@ -26,14 +27,15 @@ use crate::{
     Database, ManifestVersions, TENANT_CONCURRENCY, TransferSummary,
     adoption::{create_empty_tombstone, is_empty_tombstone, is_unfinished_tombstone},
     database::{PRIORITY, list_failed_tenants, list_object_keys},
+    generations::GENERATION_PREFIX,
     keys::{format_backup_key, format_source_key},
-    manifest_format::{ManifestFormat, needs_snapshot_version},
     record::{ADOPTION_ADVICE, BackupRecord, EMPTY_SOURCE_MESSAGE},
     tail::Tails,
 };
 
 const MAX_ATTEMPT_COUNT: usize = 10;
 const RUN_PREFIX: &str = "runs/";
+const STRAY_NAME_MESSAGE: &str = "no run has copied this name, and the source no longer has it, so it is dropped from the backup; unless it came from a stray object, the source has lost that tenant";
 
 /// The source has neither a manifest nor objects of a name.
 #[derive(Debug)]
@@ -58,8 +60,10 @@ struct TenantBackup {
     is_written: bool,
     /// Whether the backup had lost an object of `old_manifest`.
     has_lost_objects: bool,
-    /// Whether the name may be one that only a database which an adoption replaced has had.
-    may_be_foreign: bool,
+    /// Whether the source may lack the name, which then gets an empty tombstone in the backup.
+    may_be_absent: bool,
+    /// Whether an earlier run has listed the name without copying it, and the source lists it no more.
+    is_stray: bool,
 }
 
 /// The parameters of [`back_up_database`].
@@ -71,7 +75,7 @@ pub struct BackupOptions {
     pub listing_lag: Duration,
     /// Whether a backup of another database becomes that of the source.
     pub adopts_target: bool,
-    /// How long a replaced generation is kept. `None` leaves that as it is.
+    /// How long a replaced generation is kept. `None` keeps the last value, or a day at first.
     pub retention: Option<Duration>,
 }
 
@@ -80,7 +84,6 @@ struct Backup<'a> {
     target: &'a Database,
     record: BackupRecord,
     record_etag: Etag,
-    manifest_format: ManifestFormat,
     adopts_target: bool,
     /// Whether the names come from listings. One from `--tenant` may be mistyped.
     lists_tenants: bool,
@@ -88,6 +91,10 @@ struct Backup<'a> {
     listed_keys: BTreeSet<String>,
     /// The objects of the generations. While one is unreadable, it may need any object.
     retained_keys: Result<BTreeSet<String>>,
+    /// The names that no earlier run has finished.
+    unfinished_names: BTreeSet<TenantName>,
+    /// The objects that this run adds to the deletion queue at its end.
+    unused_keys: RefCell<BTreeSet<String>>,
 }
 
 /// Copies tenants from `source` to the backup `target`. Each is at one position, which includes
@@ -99,13 +106,20 @@ pub async fn back_up_database(
     progress: &ProgressBar,
 ) -> Result<TransferSummary> {
     let listing_deadline = tokio::time::sleep(options.listing_lag);
-    let (record, record_etag) = BackupRecord::start_run(source, target, options).await?;
+    let (mut record, record_etag) = BackupRecord::start_run(source, target, options).await?;
+    let (listed_keys, mut unused_keys) =
+        futures::try_join!(target.list_keys(RUN_PREFIX), target.list_keys(GENERATION_PREFIX))?;
+    record.deletions.remove_deleted_keys(&(&listed_keys | &unused_keys), record.start_time_ms);
+    for generation in &record.generations {
+        unused_keys.remove(&generation.format_key());
+    }
     let mut backup = Backup {
-        listed_keys: target.list_keys(RUN_PREFIX).await?,
+        listed_keys,
         retained_keys: target.list_retained_keys(&record.generations).await?,
-        adopts_target: options.adopts_target || record.is_adopting(),
+        unfinished_names: target.read_unfinished_tenants().await?,
+        unused_keys: unused_keys.into(),
+        adopts_target: options.adopts_target || record.is_adopting,
         lists_tenants: options.tenants.is_empty(),
-        manifest_format: source.select_manifest_format().await?,
         source,
         target,
         record,
@@ -135,32 +149,19 @@ pub async fn back_up_database(
     }
     let failed_names = list_failed_tenants(&results);
     let summary = target.summarize_results(results, start_bytes);
-    if backup.record.is_adopting() {
-        if let Err(error) = &summary
-            && !source_names.is_subset(&failed_names)
-        {
-            let time =
-                backup.finish_partial_adoption(failed_names).await.context(error.to_string())?;
-            bail!(
-                "{error}\nthe others are adopted; the replaced database's copy is at --at {time}"
-            );
+    if let (true, Err(error)) = (backup.record.is_adopting, &summary) {
+        if source_names.is_subset(&failed_names) {
+            return summary;
         }
-        let (summary, has_retention) = (summary?, backup.record.retention_ms > 0);
-        backup.record.finish_run(source, target, &backup.record_etag).await?;
-        if !has_retention {
-            // The next run deletes the replaced database's generation and objects.
-            Box::pin(back_up_database(source, target, &BackupOptions::default(), progress)).await?;
-        }
-        return Ok(summary);
+        let time = backup.finish_partial_adoption(failed_names).await.context(error.to_string())?;
+        bail!("{error}\nthe others are adopted; the replaced database's copy is at --at {time}");
     }
     // A tenant that has failed stays at its old state, and must not cost the others a generation.
-    let completion = backup.record.finish_run(source, target, &backup.record_etag).await;
+    let completion = backup.finish_run().await;
     let summary = summary.and_then(|summary| completion.map(|()| summary))?;
-    for (database, name) in [(source, "source"), (target, "backup")] {
-        database.read_pending_restores().await.map_err(|error| {
-            anyhow!("in the {name}: {error:#}\nthe tenants are copied, but no run deletes what it may hold")
-        })?;
-    }
+    source.read_pending_restores().await.map_err(|error| {
+        anyhow!("in the source: {error:#}\nthe tenants are copied, but no run can copy a deletion")
+    })?;
     backup.retained_keys.map(|_| summary).map_err(|damage| {
         anyhow!("{damage:#}\nthe tenants are copied, but no run deletes objects until that generation is put back or has expired")
     })
@@ -202,7 +203,7 @@ async fn back_up_tenants(
     backup.target.extend_catalog(catalog_names).await?;
     // A later adoption finds these names in the catalog, and its writes fail those of this run.
     backup.verify_target_id().await?;
-    let mut versions = ManifestVersions::default();
+    let (mut versions, mut finished_names) = (ManifestVersions::default(), Vec::new());
     // The tenants of one shared stream go together, so that it is read once and alone in memory.
     for mut group in groups.into_values() {
         for attempt_count in 1..=MAX_ATTEMPT_COUNT {
@@ -211,14 +212,21 @@ async fn back_up_tenants(
             for tenant in group.extract_if(.., |tenant| tenant.attempt.is_ok() || is_last) {
                 if let (Ok(_), Some(manifest)) = (&tenant.attempt, &tenant.old_manifest) {
                     versions.insert_manifest(manifest);
+                    finished_names.push(tenant.name.clone());
                 }
-                results.push((tenant.name, tenant.attempt.map(|_| tenant.is_written)));
+                let result = tenant.attempt.and_then(|(manifest, _)| {
+                    ensure!(
+                        !(tenant.is_stray && is_empty_tombstone(&manifest)),
+                        STRAY_NAME_MESSAGE
+                    );
+                    Ok(tenant.is_written)
+                });
+                results.push((tenant.name, result));
             }
         }
     }
     backup.target.update_versions(versions, backup.target.get_max_time_ms()).await?;
-    let successes = results.iter().filter(|(_, result)| result.is_ok());
-    backup.target.mark_finished(successes.map(|(name, _)| name.clone()).collect()).await?;
+    backup.target.mark_finished(finished_names).await?;
     Ok(results)
 }
 
@@ -271,27 +279,50 @@ impl Backup<'_> {
 
     /// Completes an adoption without `failed_names`. Returns the time of the replaced generation.
     async fn finish_partial_adoption(
-        mut self,
+        &mut self,
         failed_names: BTreeSet<TenantName>,
     ) -> Result<String> {
-        let generation =
-            self.record.generations.last().context("the adoption has no generation")?;
-        let time = format_time_ms(generation.time_ms);
         self.verify_source_id().await?;
-        ensure!(self.is_newest_run().await?, "a later run has continued the adoption");
-        self.target.reset_tenants(failed_names, generation, self.manifest_format).await?;
-        self.record.retained_ranges.insert(generation.time_ms, generation.time_ms);
-        self.record.finish_run(self.source, self.target, &self.record_etag).await?;
-        Ok(time)
+        ensure!(
+            self.target.read_record().await?.0.nonce == self.record.nonce,
+            "a later run has continued the adoption"
+        );
+        let generation =
+            self.record.generations.last_mut().context("the adoption has no generation")?;
+        self.target.reset_tenants(failed_names, generation).await?;
+        generation.max_selection_time_ms = Some(generation.time_ms);
+        let time = format_time_ms(generation.time_ms);
+        self.finish_run().await.map(|()| time)
     }
 
-    async fn is_newest_run(&self) -> Result<bool> {
-        Ok(self.target.read_record().await?.0.has_same_run(&self.record))
+    /// Stores the backup's present state as a generation, completes an adoption, and queues the unused
+    /// objects. It then deletes those whose delay has passed. It fails if a later run has started.
+    async fn finish_run(&mut self) -> Result<()> {
+        let Self { source, target, record, .. } = self;
+        let objects = target.read_manifests(&[]).await?;
+        let generation =
+            target.write_generation(source, &objects, target.get_unix_time_ms()).await?;
+        let mut used_keys = objects.list_object_keys()?;
+        used_keys.insert(generation.format_key());
+        record.generations.push(generation);
+        record.is_adopting = false;
+        let time_ms = target.get_max_time_ms().max(source.get_max_time_ms());
+        record.deletions.insert_keys(self.unused_keys.take(), time_ms);
+        record.deletions.remove_used_keys(&used_keys);
+        if let Ok(retained_keys) = &self.retained_keys {
+            record.deletions.remove_used_keys(retained_keys);
+        }
+        target.write_record(record, Some(&self.record_etag)).await?;
+        if self.retained_keys.is_ok() {
+            let due_keys = record.deletions.list_due_keys(record.start_time_ms);
+            target.bucket.delete_many(&due_keys, PRIORITY).await?;
+        }
+        Ok(())
     }
 
     async fn verify_source_id(&self) -> Result<()> {
         ensure!(
-            read_database_id(&self.source.bucket).await?.as_deref() == self.record.get_source_id(),
+            read_database_id(&self.source.bucket).await? == self.record.database_id,
             "the source's database id has changed during the backup"
         );
         Ok(())
@@ -299,17 +330,17 @@ impl Backup<'_> {
 
     async fn verify_target_id(&self) -> Result<()> {
         ensure!(
-            self.target.read_record().await?.0.get_source_id() == self.record.get_source_id(),
+            self.target.read_record().await?.0.database_id == self.record.database_id,
             "another database has taken the backup with --adopt"
         );
         Ok(())
     }
 
-    /// A foreign name gets a tombstone at position 0, above which the source may later create it.
+    /// An absent name gets a tombstone at position 0, above which the source may later create it.
     async fn read_source_manifest(
         &self,
         name: &TenantName,
-        may_be_foreign: bool,
+        may_be_absent: bool,
     ) -> Result<Manifest> {
         let key = get_manifest_key(name);
         if let Some(manifest) = self.source.log.read_manifest(name).await? {
@@ -323,7 +354,7 @@ impl Backup<'_> {
             !has_tenant_objects(&self.source.bucket, name, PRIORITY).await?,
             "object {key} of the source is missing"
         );
-        ensure!(may_be_foreign, UnknownTenantError);
+        ensure!(may_be_absent, UnknownTenantError);
         Ok(create_empty_tombstone(name))
     }
 
@@ -336,14 +367,19 @@ impl Backup<'_> {
         copied_keys.extend(&old_keys & &self.listed_keys);
         let was_deleted =
             old_manifest.as_ref().is_some_and(|old| old.state == ManifestState::Deleted);
-        let may_be_foreign = !requires_source && (self.adopts_target || was_deleted);
+        let is_stray = !requires_source
+            && !self.adopts_target
+            && old_manifest.is_none()
+            && self.unfinished_names.contains(name);
+        let may_be_absent = is_stray || (!requires_source && (self.adopts_target || was_deleted));
         Ok(TenantBackup {
             name: name.clone(),
             has_lost_objects: copied_keys != old_keys,
-            may_be_foreign,
+            may_be_absent,
+            is_stray,
             copied_keys,
             old_manifest,
-            attempt: Ok((self.read_source_manifest(name, may_be_foreign).await?, Vec::new())),
+            attempt: Ok((self.read_source_manifest(name, may_be_absent).await?, Vec::new())),
             seen_positions: BTreeSet::new(),
             is_written: false,
         })
@@ -372,7 +408,7 @@ impl Backup<'_> {
     }
 
     async fn copy_checkpoint(&self, tenant: &mut TenantBackup) -> Result<Manifest> {
-        let manifest = self.read_source_manifest(&tenant.name, tenant.may_be_foreign).await?;
+        let manifest = self.read_source_manifest(&tenant.name, tenant.may_be_absent).await?;
         tenant.seen_positions.insert(manifest.checkpoint_position);
         if manifest.state == ManifestState::Deleted {
             return Ok(manifest);
@@ -425,8 +461,9 @@ impl Backup<'_> {
                 "the backup is at position {}, and the source only at {position}; {ADOPTION_ADVICE}",
                 old.checkpoint_position
             );
-            if (old.checkpoint_position, old.state == ManifestState::Deleted)
-                == (position, is_deleted)
+            // If the source has lost its newest segments, a later epoch has reused their positions.
+            if (old.checkpoint_position, old.epoch, old.state == ManifestState::Deleted)
+                == (position, source.epoch.next(), is_deleted)
                 && !tenant.has_lost_objects
                 && !is_unfinished_tombstone(old)
                 && tombstone_state.as_ref().is_none_or(|state| *state == old.checkpoint_state)
@@ -451,7 +488,7 @@ impl Backup<'_> {
         Ok(Some(Manifest { epoch, checkpoint_position: position, checkpoint_state, ..source }))
     }
 
-    /// Stores the tenant's manifest, and deletes the objects that it does not need.
+    /// Stores the tenant's manifest, and collects the objects that it no longer needs.
     async fn write_tenant(&self, tenant: &mut TenantBackup) -> Result<()> {
         let new_manifest = self.build_manifest(tenant).await?;
         let (is_changed, old_manifest) = (new_manifest.is_some(), tenant.old_manifest.as_ref());
@@ -461,31 +498,17 @@ impl Backup<'_> {
         let (keys, listed_keys) =
             (list_object_keys(&manifest)?, self.iterate_listed_keys(&tenant.name));
         let stored_keys = BTreeSet::from_iter(listed_keys.chain(&tenant.copied_keys).cloned());
-        let mut unused_keys = Vec::from_iter(
-            &(&stored_keys - &keys) - self.retained_keys.as_ref().unwrap_or(&stored_keys),
-        );
-        let raises_copy = self.manifest_format.raises_copies && needs_snapshot_version(&manifest);
-        if !is_changed {
-            self.target.retain_held_copy(self.source, &manifest, &mut unused_keys).await?;
-            if unused_keys.is_empty() && !raises_copy {
-                return Ok(());
-            }
-        } else if let Some(old) = old_manifest {
-            unused_keys.extend(self.target.save_replaced_manifest(old, &manifest).await?);
+        let mut unused_keys =
+            &(&stored_keys - &keys) - self.retained_keys.as_ref().unwrap_or(&stored_keys);
+        unused_keys.retain(|key| !self.record.deletions.contains_key(key));
+        if !is_changed && unused_keys.is_empty() {
+            return Ok(());
         }
         // Even an unchanged manifest is written, which fails a concurrent run that has copied those objects.
-        let manifest = if self.record.retention_ms > 0 || raises_copy {
-            self.target.write_raised_manifest(old_manifest, manifest, self.manifest_format).await?
-        } else {
-            self.target.log.write_unowned_manifest(old_manifest, manifest).await?
-        };
-        (tenant.old_manifest, tenant.copied_keys) = (Some(manifest.clone()), keys);
+        let manifest = self.target.log.write_backup_manifest(old_manifest, manifest).await?;
+        (tenant.old_manifest, tenant.copied_keys) = (Some(manifest), keys);
         tenant.is_written |= is_changed;
-        self.target.retain_held_copy(self.source, &manifest, &mut unused_keys).await?;
-        // If a later run has started, the one after it deletes them.
-        if !unused_keys.is_empty() && self.is_newest_run().await? {
-            self.target.delete_unused_objects(&tenant.name, unused_keys).await?;
-        }
+        self.unused_keys.borrow_mut().extend(unused_keys);
         Ok(())
     }
 }

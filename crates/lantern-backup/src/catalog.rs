@@ -1,7 +1,6 @@
 //! The object that names a backup's tenants, one on each line.
 //!
-//! A name is added before its manifest, and has two lines until a run has stored that. Earlier
-//! releases read the lines as a set, and would reject any other mark.
+//! A name is added before its manifest, and has two lines until a run has stored that.
 //!
 //! A listing completes a catalog that is damaged or lost, and the next run rewrites it.
 
@@ -11,7 +10,7 @@ use anyhow::Result;
 use lantern_api::TenantName;
 use lantern_log::{get_manifest_key, has_tenant_objects};
 
-use crate::{CATALOG_KEY, Database, RECORD_KEY, database::PRIORITY};
+use crate::{CATALOG_KEY, Database, LEGACY_RECORD_KEY, RECORD_KEY, database::PRIORITY};
 
 /// Whether each tenant is unfinished.
 type CatalogEntries = BTreeMap<TenantName, bool>;
@@ -100,7 +99,9 @@ impl Database {
     pub(crate) async fn read_catalog(&self) -> Result<Option<BTreeSet<TenantName>>> {
         Ok(match self.bucket.get(CATALOG_KEY, PRIORITY).await? {
             Some(object) => Some(decode_catalog(&object.bytes)),
-            None => self.contains_key(RECORD_KEY).await?.then(BTreeSet::new),
+            None => (self.contains_key(RECORD_KEY).await?
+                || self.contains_key(LEGACY_RECORD_KEY).await?)
+                .then(BTreeSet::new),
         })
     }
 
@@ -140,10 +141,6 @@ impl Database {
         let text = String::from_iter(entries.iter().map(|(name, is_unfinished)| {
             format!("{name}\n").repeat(1 + usize::from(*is_unfinished))
         }));
-        if object.as_ref().is_none_or(|object| object.bytes != text) {
-            let etag = object.map(|object| object.etag);
-            self.replace_object(CATALOG_KEY, etag.as_ref(), text.into()).await?;
-        }
-        Ok(())
+        self.ensure_content(CATALOG_KEY, object, text.into()).await
     }
 }

@@ -1,35 +1,53 @@
-//! JSON objects with a checksum, since a flipped bit in a name or a number leaves valid JSON.
+//! JSON objects with a format version and a checksum, since a flipped bit in a name or a number
+//! leaves valid JSON. `checksum` is the last field, and is the XXH3-64 of all bytes before its comma.
 
-use serde::{
-    Serialize,
-    de::{DeserializeOwned, Error},
-};
+use anyhow::{Context, Result, ensure};
+use lantern_api::{NewerFormat, check_format_version};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub(crate) trait CheckedJson: Clone + Serialize + DeserializeOwned {
-    /// The XXH3-64 of the encoding in which this field is 0. `None` is neither set nor checked.
-    fn get_checksum_mut(&mut self) -> &mut Option<u64>;
+const FORMAT_VERSION: u32 = 1;
+const CHECKSUM_FIELD: &str = ",\"checksum\":";
 
-    fn encode_object(&self) -> serde_json::Result<Vec<u8>> {
-        serde_json::to_vec(&update_checksum(self.clone())?)
-    }
-
-    fn decode_object(bytes: &[u8]) -> serde_json::Result<Self> {
-        serde_json::from_slice::<Self>(bytes)?.verify_checksum()
-    }
-
-    fn verify_checksum(mut self) -> serde_json::Result<Self> {
-        match *update_checksum(self.clone())?.get_checksum_mut() == *self.get_checksum_mut() {
-            true => Ok(self),
-            false => Err(Error::custom("wrong checksum")),
-        }
-    }
+#[derive(Serialize)]
+struct VersionedObject<'a, T> {
+    version: u32,
+    #[serde(flatten)]
+    fields: &'a T,
 }
 
-pub(crate) fn update_checksum<T: CheckedJson>(mut value: T) -> serde_json::Result<T> {
-    if value.get_checksum_mut().is_some() {
-        *value.get_checksum_mut() = Some(0);
-        let checksum = twox_hash::XxHash3_64::oneshot(&serde_json::to_vec(&value)?);
-        *value.get_checksum_mut() = Some(checksum);
-    }
-    Ok(value)
+#[derive(Deserialize)]
+struct ObjectHeader {
+    version: u32,
+}
+
+fn append_checksum(content: &str) -> String {
+    format!("{content}{CHECKSUM_FIELD}{}}}", twox_hash::XxHash3_64::oneshot(content.as_bytes()))
+}
+
+/// Encodes the struct `fields` with the format version and the checksum.
+pub(crate) fn encode_object(fields: &impl Serialize) -> Result<Vec<u8>> {
+    let text = serde_json::to_string(&VersionedObject { version: FORMAT_VERSION, fields })?;
+    Ok(append_checksum(&text[..text.len() - 1]).into())
+}
+
+/// The inverse of [`encode_object`]. The error is a [`NewerFormat`] if a later release wrote `bytes`.
+pub(crate) fn decode_object<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let text = str::from_utf8(bytes)?;
+    let (content, _) = text.rsplit_once(CHECKSUM_FIELD).context("the checksum is missing")?;
+    ensure!(append_checksum(content) == text, "wrong checksum");
+    let ObjectHeader { version } = serde_json::from_str(text)?;
+    check_format_version("JSON object", version, FORMAT_VERSION)?;
+    Ok(serde_json::from_str(text)?)
+}
+
+/// Like [`decode_object`], but the error names `key`, and has `repair_advice` if the object is damaged.
+pub(crate) fn decode_named_object<T: DeserializeOwned>(
+    key: &str,
+    bytes: &[u8],
+    repair_advice: &str,
+) -> Result<T> {
+    decode_object(bytes).map_err(|error| match error.is::<NewerFormat>() {
+        true => error.context(format!("object {key} needs a newer Lantern")),
+        false => error.context(format!("object {key} is damaged; {repair_advice}")),
+    })
 }

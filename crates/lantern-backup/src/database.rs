@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use lantern_api::TenantName;
-use lantern_bucket::{Bucket, CasOutcome, Etag, Priority};
+use lantern_bucket::{Bucket, CasOutcome, Etag, Object, Priority};
 use lantern_cache::{Cache, CacheOptions, verify_block};
 use lantern_cluster::{BACKUP_TIME_KEY, read_database_id};
 use lantern_log::{Log, LogOptions, Manifest, ManifestState, NodeIdentity, list_all_tenants};
@@ -88,6 +87,19 @@ impl Database {
         }
     }
 
+    /// Replaces `old_object`, which was read from `key`, unless it has `bytes`.
+    pub(crate) async fn ensure_content(
+        &self,
+        key: &str,
+        old_object: Option<Object>,
+        bytes: Vec<u8>,
+    ) -> Result<()> {
+        if old_object.as_ref().is_none_or(|old| old.bytes != bytes) {
+            self.replace_object(key, old_object.map(|old| old.etag).as_ref(), bytes).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn list_keys(&self, prefix: &str) -> Result<BTreeSet<String>> {
         Ok(self.bucket.list(prefix, PRIORITY).await?.into_iter().map(|object| object.key).collect())
     }
@@ -120,33 +132,20 @@ impl Database {
     ) -> Result<()> {
         let mut missing_keys = list_object_keys(manifest)?;
         missing_keys.retain(|key| !copied_keys.contains(&get_new_key(key)));
-        let store_object = async |key: String, bytes| {
-            let new_key = get_new_key(&key);
-            self.bucket.create_unique(&new_key, bytes, PRIORITY).await?;
-            Ok(new_key)
-        };
-        let results = source.read_objects(manifest, missing_keys, &store_object).await?;
-        copied_keys.extend(results.iter().flatten().cloned());
-        results.into_iter().try_for_each(|result| result.map(drop))
-    }
-
-    /// Fails unless each object of the checkpoint of `manifest` is intact.
-    pub(crate) async fn verify_objects(&self, manifest: &Manifest) -> Result<()> {
-        let (keys, discard_object) = (list_object_keys(manifest)?, async |_, _| Ok(()));
-        self.read_objects(manifest, keys, &discard_object).await?.into_iter().collect()
-    }
-
-    /// Reads and verifies `keys` of the checkpoint of `manifest`, and passes each to `handle_object`.
-    async fn read_objects<T>(
-        &self,
-        manifest: &Manifest,
-        keys: BTreeSet<String>,
-        handle_object: &impl AsyncFn(String, Bytes) -> Result<T>,
-    ) -> Result<Vec<Result<T>>> {
-        if keys.is_empty() {
-            return Ok(Vec::new());
+        // The objects of a staging tenant were verified on their way in, so the store copies them.
+        if std::ptr::eq(self, source) {
+            let key_pairs =
+                missing_keys.iter().map(|key| (key.clone(), get_new_key(key))).collect();
+            if let Some(key) = self.bucket.copy_objects(key_pairs, PRIORITY).await?.pop() {
+                bail!("object {key} is missing");
+            }
+            copied_keys.extend(missing_keys.iter().map(|key| get_new_key(key)));
+            return Ok(());
         }
-        let runs = self.context.load_run_references(manifest).await?;
+        if missing_keys.is_empty() {
+            return Ok(());
+        }
+        let runs = source.context.load_run_references(manifest).await?;
         let run_objects = BTreeMap::from_iter(runs.iter().flat_map(|run| {
             run.get_object_keys().enumerate().map(move |(index, key)| (key, (run, index)))
         }));
@@ -154,9 +153,9 @@ impl Database {
         let sizes = BTreeMap::from_iter(
             objects.iter().map(|object| (object.handle.get_key(), object.handle.get_size())),
         );
-        let read_object = async |key: String| {
+        let copy_object = async |key: String| {
             let _permit = self.copy_permits.acquire().await?;
-            let object = self.bucket.get_with_size(&key, sizes[key.as_str()], PRIORITY).await?;
+            let object = source.bucket.get_with_size(&key, sizes[key.as_str()], PRIORITY).await?;
             let bytes = object.with_context(|| format!("object {key} is missing"))?.bytes;
             match run_objects.get(&key) {
                 Some((run, object_index)) => run.verify_object(*object_index, &bytes)?,
@@ -166,9 +165,13 @@ impl Database {
                     "object {key} has a wrong checksum"
                 ),
             }
-            handle_object(key, bytes).await
+            let new_key = get_new_key(&key);
+            self.bucket.create_unique(&new_key, bytes, PRIORITY).await?;
+            anyhow::Ok(new_key)
         };
-        Ok(join_all(keys.into_iter().map(&read_object)).await)
+        let results = join_all(missing_keys.into_iter().map(&copy_object)).await;
+        copied_keys.extend(results.iter().flatten().cloned());
+        results.into_iter().try_for_each(|result| result.map(drop))
     }
 
     /// Takes whether each tenant was written, and the bytes uploaded before. Fails if any of them failed.

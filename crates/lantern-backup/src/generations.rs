@@ -1,11 +1,14 @@
 //! Earlier states of a backup. Each is one object with all manifests, and shares the tenants' runs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use lantern_api::{Position, TenantName, format_time_ms};
+use lantern_api::TenantName;
 use lantern_bucket::BucketError;
 use lantern_log::{Manifest, format::decode_manifest, get_manifest_key};
 use serde::{Deserialize, Serialize};
@@ -14,22 +17,36 @@ use crate::{
     Database, TENANT_CONCURRENCY,
     database::{PRIORITY, list_object_keys},
     is_unfinished_tombstone,
-    record::BackupRecord,
 };
 
 pub(crate) const GENERATION_PREFIX: &str = "generations/";
 
 /// The state of a backup after one run.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Generation {
     /// When its run ended. It has no later commit.
     pub time_ms: u64,
     /// The XXH3-64 of its object.
     checksum: u64,
+    /// When its run may have ended, if the clock of its host differed from a store's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) time_range_ms: Option<Range<u64>>,
+    /// The last `--at` that selects it, if it outlives its successors.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) max_selection_time_ms: Option<u64>,
 }
 
 impl Generation {
+    /// Returns what distinguishes this generation from all others.
+    pub fn get_id(&self) -> (u64, u64) {
+        (self.time_ms, self.checksum)
+    }
+
+    pub(crate) fn get_time_range_ms(&self) -> Range<u64> {
+        self.time_range_ms.clone().unwrap_or(self.time_ms..self.time_ms)
+    }
+
     /// Returns the key of this generation's object.
     pub fn format_key(&self) -> String {
         format!("{GENERATION_PREFIX}{}-{:016x}", self.time_ms, self.checksum)
@@ -50,10 +67,18 @@ impl ManifestObjects {
         self.0.keys().cloned().collect()
     }
 
-    /// Returns the position of each readable manifest.
-    pub(crate) fn list_positions(&self) -> BTreeMap<TenantName, Position> {
-        let manifests = self.0.keys().flat_map(|name| self.decode_manifest(name));
-        manifests.map(|manifest| (manifest.tenant, manifest.checkpoint_position)).collect()
+    /// Returns the manifests that are neither missing nor damaged.
+    pub(crate) fn iterate_manifests(&self) -> impl Iterator<Item = Manifest> {
+        self.0.keys().flat_map(|name| self.decode_manifest(name))
+    }
+
+    /// Returns the objects that these manifests need. An unreadable one cannot be restored, and needs none.
+    pub(crate) fn list_object_keys(&self) -> Result<BTreeSet<String>> {
+        let mut keys = BTreeSet::new();
+        for manifest in self.iterate_manifests() {
+            keys.extend(list_object_keys(&manifest)?);
+        }
+        Ok(keys)
     }
 
     pub(crate) fn decode_manifest(&self, name: &TenantName) -> Result<Manifest> {
@@ -109,65 +134,33 @@ impl Database {
         Ok(self.read_manifests(&Vec::from_iter(names)).await?.list_names())
     }
 
-    /// Stores the present manifests of this backup of `source`. With `min_time_ms`, the generation
-    /// is dated at the end of the run that copied them, if that is known and no earlier.
+    /// Stores `objects`, the manifests of this backup of `source`, as the generation of a run that
+    /// has ended at `time_ms` on this host's clock.
     pub(crate) async fn write_generation(
         &self,
         source: &Database,
-        min_time_ms: Option<u64>,
+        objects: &ManifestObjects,
+        time_ms: u64,
     ) -> Result<Generation> {
-        let objects = self.read_manifests(&[]).await?;
-        self.raise_manifest_formats(&objects, source.select_manifest_format().await?).await?;
         let bytes = postcard::to_extend(&objects.0, Vec::new())?;
-        let checksum = twox_hash::XxHash3_64::oneshot(&bytes);
-        let mut generation = Generation { time_ms: self.get_unix_time_ms(), checksum };
-        let (mut earlier_ms, mut later_ms) = (0, 0);
+        let (host_time_ms, mut range_ms) = (self.get_unix_time_ms(), time_ms..time_ms);
         for database in [source, self] {
             let (min_time, max_time) = database.bucket.get_time_range().into_inner();
             if min_time < max_time {
-                earlier_ms =
-                    earlier_ms.max(generation.time_ms.saturating_sub(min_time.as_millis() as u64));
-                later_ms =
-                    later_ms.max((max_time.as_millis() as u64).saturating_sub(generation.time_ms));
+                let earlier_ms = host_time_ms.saturating_sub(min_time.as_millis() as u64);
+                let later_ms = (max_time.as_millis() as u64).saturating_sub(host_time_ms);
+                range_ms.start = range_ms.start.min(time_ms.saturating_sub(earlier_ms));
+                range_ms.end = range_ms.end.max(time_ms + later_ms);
             }
         }
-        if let Some(min_time_ms) = min_time_ms
-            && let Some(time_ms) = self.read_versions().await?.0.find_completion_time(&objects)
-            && (min_time_ms..generation.time_ms).contains(&time_ms)
-        {
-            generation.time_ms = time_ms;
-        }
+        let generation = Generation {
+            time_ms,
+            checksum: twox_hash::XxHash3_64::oneshot(&bytes),
+            time_range_ms: (!range_ms.is_empty()).then_some(range_ms),
+            max_selection_time_ms: None,
+        };
         self.bucket.create_unique(&generation.format_key(), bytes, PRIORITY).await?;
-        if (earlier_ms, later_ms) != (0, 0) {
-            let range_ms =
-                generation.time_ms.saturating_sub(earlier_ms)..generation.time_ms + later_ms;
-            self.write_time_range(generation.time_ms, range_ms).await?;
-        }
         Ok(generation)
-    }
-
-    /// Returns the generation of `record` for `time_ms`, unless that depends on which clock was right.
-    pub(crate) async fn select_generation(
-        &self,
-        record: &BackupRecord,
-        time_ms: u64,
-    ) -> Result<Generation> {
-        let (generations, (versions, _)) = (&record.generations, self.read_versions().await?);
-        if generations.iter().all(|old| old.time_ms != time_ms)
-            && let Some(index) = generations
-                .iter()
-                .position(|old| versions.get_time_range_ms(old.time_ms).contains(&time_ms))
-        {
-            let alternative = generations[..index].last().map(|previous| {
-                format!(", or --at {} for the one before", format_time_ms(previous.time_ms))
-            });
-            bail!(
-                "a run may have ended before or after --at, because its host's clock differed from a store's; pass --at {} for that run{}",
-                format_time_ms(generations[index].time_ms),
-                alternative.unwrap_or_default()
-            );
-        }
-        record.find_generation(time_ms).cloned()
     }
 
     pub(crate) async fn read_generation(&self, generation: &Generation) -> Result<ManifestObjects> {
@@ -184,14 +177,10 @@ impl Database {
     ) -> Result<Result<BTreeSet<String>>> {
         let mut keys = BTreeSet::new();
         for generation in generations {
-            let objects = match self.read_generation(generation).await {
-                Ok(objects) => objects,
+            match self.read_generation(generation).await {
+                Ok(objects) => keys.extend(objects.list_object_keys()?),
                 Err(error) if error.is::<BucketError>() => return Err(error),
                 Err(damage) => return Ok(Err(damage)),
-            };
-            // A missing or damaged manifest cannot be restored, so it needs no objects.
-            for manifest in objects.0.keys().flat_map(|name| objects.decode_manifest(name)) {
-                keys.extend(list_object_keys(&manifest)?);
             }
         }
         Ok(Ok(keys))

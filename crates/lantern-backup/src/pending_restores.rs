@@ -1,149 +1,107 @@
-//! The unfinished restores of single tenants into a database.
+//! The unfinished restores and replacements of single tenants in a database.
 //!
-//! Such a tenant is deleted in the database, and a backup must not copy that deletion over the only
-//! copy. A tombstone cannot carry this information, because nodes rewrite its state.
+//! A rerun of an interrupted command finds its progress here. A backup reads the object too: a tenant
+//! that is being restored is deleted in the database, and a run must not copy that deletion over the
+//! state that the rerun selects. A tombstone cannot carry this information, because nodes rewrite it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail, ensure};
-use lantern_api::{Position, TenantName, format_time_ms};
+use anyhow::{Result, ensure};
+use lantern_api::{Position, TenantName};
 use lantern_bucket::{CasOutcome, Etag};
 use lantern_log::{Manifest, ManifestState};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Database, checked_json::CheckedJson, database::PRIORITY, held_copies::HeldPositions,
-    holds::Hold,
+    Database,
+    checked_json::{decode_named_object, decode_object, encode_object},
+    database::PRIORITY,
+    replacement::PendingReplacement,
 };
 
-/// The key of the object with the unfinished restores and their holds.
-pub const PENDING_RESTORES_KEY: &str = "cluster/restores";
+/// The key of a database's object with the unfinished restores and replacements.
+pub const PENDING_RESTORES_KEY: &str = "cluster/pending-restores";
 
-/// One tenant of a command that has not succeeded.
+/// One tenant of a restore command that has not succeeded.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PendingRestore {
     pub command_hash: String,
-    /// The name in the database, and the position of the tombstone that reserves it.
+    /// The name in the database.
     pub name: TenantName,
+    /// The position of the tombstone that reserves `name`.
     pub position: Position,
-    /// The name in the backup, and the positions of its tombstones. With any, a backup keeps its copy.
+    /// The name in the backup.
     pub source_name: TenantName,
-    pub tombstone_positions: Vec<Position>,
-    /// The position of the backup's newest copy.
+    /// The position of the selected copy.
     pub source_position: Position,
+    /// Whether the database has deleted the copied tenant, so that a backup must not replace that copy.
+    pub is_only_copy: bool,
 }
 
 impl PendingRestore {
-    /// Returns whether a backup must keep its copy of `name` for this restore.
-    pub fn guards_copy(&self, name: &TenantName) -> bool {
-        self.source_name == *name && !self.tombstone_positions.is_empty()
+    fn needs_copy(&self, name: &TenantName) -> bool {
+        self.is_only_copy && self.source_name == *name
     }
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct StoredRestores {
+pub(crate) struct PendingRestores {
     /// Random, so that no two versions have the same ETag.
     nonce: u64,
     pub restores: Vec<PendingRestore>,
-    #[serde(default)]
-    pub holds: Vec<Hold>,
-    /// The copies, in a backup of this database, that `restores` and `holds` have selected.
-    #[serde(default)]
-    pub held_positions: HeldPositions,
-    #[serde(default)]
-    checksum: Option<u64>,
+    /// By the name of the tenant to replace.
+    pub replacements: BTreeMap<TenantName, PendingReplacement>,
 }
 
-impl CheckedJson for StoredRestores {
-    fn get_checksum_mut(&mut self) -> &mut Option<u64> {
-        &mut self.checksum
-    }
-}
-
-impl StoredRestores {
-    /// Adds `restores` in place of the earlier entries and the holds of their names. Whatever keeps
-    /// the copy of such a name stays, unless the new entry guards that copy.
-    pub fn insert_restores(&mut self, restores: &[PendingRestore]) {
-        for new in restores {
-            let (name, is_guarded) = (&new.name, new.guards_copy(&new.name));
-            self.restores.retain(|old| {
-                old.name != *name
-                    || (old.guards_copy(name)
-                        && !is_guarded
-                        && old.command_hash != new.command_hash)
-            });
-            if is_guarded {
-                self.holds.iter_mut().for_each(|hold| _ = hold.tenants.remove(name));
-            }
-        }
-        self.restores.extend_from_slice(restores);
-    }
-
-    /// Returns whether to delete this object to end the hold of `name`, which ends all the others too.
-    pub fn format_release_advice(&self, name: &TenantName) -> String {
-        let guards = self.restores.iter().filter(|old| !old.tombstone_positions.is_empty());
-        let held_names =
-            self.holds.iter().flat_map(|hold| hold.tenants.union(&hold.failed_tenants));
-        let names = held_names.chain(guards.map(|old| &old.source_name));
-        let mut others = BTreeSet::from_iter(
-            names.filter(|other| *other != name).map(|other| format!("tenant {other}")),
-        );
-        // Such a hold names no tenant until its command has ended.
-        let running_holds = self.holds.iter().filter(|hold| hold.failed_tenants.is_empty());
-        let generations = running_holds.filter_map(|hold| hold.generation.as_ref());
-        others.extend(generations.map(|old| format!("generation {}", format_time_ms(old.time_ms))));
-        match others.first() {
-            None => format!(
-                "To end this hold, delete the database's object {PENDING_RESTORES_KEY} before any other restore starts"
-            ),
-            Some(other) => format!(
-                "Do not delete the database's object {PENDING_RESTORES_KEY}, which has other holds too, such as that of {other}"
-            ),
-        }
+impl PendingRestores {
+    /// Adds `new` in place of the earlier entries of its name. An entry of another command that needs
+    /// the backup's copy of that name stays, unless `new` needs it too.
+    pub fn insert_restore(&mut self, new: &PendingRestore) {
+        let name = &new.name;
+        self.restores.retain(|old| {
+            old.name != *name
+                || (old.needs_copy(name)
+                    && !new.needs_copy(name)
+                    && old.command_hash != new.command_hash)
+        });
+        self.restores.push(new.clone());
     }
 }
 
 /// Fails unless `bytes` are a valid object [`PENDING_RESTORES_KEY`].
-pub fn check_pending_restores(bytes: &[u8]) -> serde_json::Result<()> {
-    StoredRestores::decode_object(bytes).map(drop)
+pub fn check_pending_restores(bytes: &[u8]) -> Result<()> {
+    decode_object::<PendingRestores>(bytes).map(drop)
 }
 
 impl Database {
-    async fn read_restores_object(&self) -> Result<(StoredRestores, Option<Etag>)> {
+    async fn read_restores_object(&self) -> Result<(PendingRestores, Option<Etag>)> {
         let Some(object) = self.bucket.get(PENDING_RESTORES_KEY, PRIORITY).await? else {
             return Ok(Default::default());
         };
-        let mut stored = StoredRestores::decode_object(&object.bytes)
-            .with_context(|| format!("object {PENDING_RESTORES_KEY} is damaged; put it back, or delete it to abandon the unfinished restores and their holds"))?;
-        stored.remove_inactive_holds(self.get_min_time_ms());
-        Ok((stored, Some(object.etag)))
+        let advice = "put it back, or delete it to abandon the unfinished restores";
+        Ok((decode_named_object(PENDING_RESTORES_KEY, &object.bytes, advice)?, Some(object.etag)))
     }
 
-    pub(crate) async fn read_pending_restores(&self) -> Result<StoredRestores> {
+    pub(crate) async fn read_pending_restores(&self) -> Result<PendingRestores> {
         Ok(self.read_restores_object().await?.0)
     }
 
-    /// Applies `update` by compare-and-swap.
+    /// Applies `update` by compare-and-swap, unless it fails.
     pub(crate) async fn update_pending_restores(
         &self,
-        update: impl Fn(&mut StoredRestores),
+        update: impl Fn(&mut PendingRestores) -> Result<()>,
     ) -> Result<()> {
         loop {
             let (old, etag) = self.read_restores_object().await?;
             let mut new = old.clone();
-            update(&mut new);
-            new.remove_inactive_holds(self.get_min_time_ms());
+            update(&mut new)?;
             if new == old {
                 return Ok(());
             }
-            (new.nonce, new.checksum) = (self.runtime.random_u64(), Some(0));
-            let bytes = new.encode_object()?;
-            let write = self.bucket.compare_and_swap(
-                PENDING_RESTORES_KEY,
-                etag.as_ref(),
-                bytes.into(),
-                PRIORITY,
-            );
+            new.nonce = self.runtime.random_u64();
+            let bytes = encode_object(&new)?.into();
+            let write =
+                self.bucket.compare_and_swap(PENDING_RESTORES_KEY, etag.as_ref(), bytes, PRIORITY);
             if let CasOutcome::Won(_) = write.await? {
                 return Ok(());
             }
@@ -158,26 +116,14 @@ impl Database {
     ) -> Result<()> {
         let is_deleted = manifest.state == ManifestState::Deleted;
         let needs_tenant = |restore: &PendingRestore| {
-            restore.guards_copy(&manifest.tenant)
+            restore.needs_copy(&manifest.tenant)
                 && copy.checkpoint_position <= restore.position
                 && (is_deleted || !self.context.is_recovered_after(manifest, restore.position))
         };
-        let stored = self.read_pending_restores().await?;
         ensure!(
-            !stored.restores.iter().any(needs_tenant),
-            "its restore is incomplete, so the backup keeps it; let `lantern restore` finish, or repeat it. {}",
-            stored.format_release_advice(&manifest.tenant)
+            !self.read_pending_restores().await?.restores.iter().any(needs_tenant),
+            "its restore is incomplete, so the backup keeps it; let `lantern restore` finish, or repeat it. Deleting the database's object {PENDING_RESTORES_KEY} abandons all unfinished restores"
         );
-        if let Some(hold) =
-            stored.holds.iter().rfind(|hold| hold.tenants.contains(&manifest.tenant))
-            && (is_deleted || !self.context.is_restored_since(manifest, copy.checkpoint_position))
-        {
-            bail!(
-                "a refused or unfinished `lantern restore` needs it, so the backup keeps it until {}; repeat that command. {}",
-                format_time_ms(hold.expiry_time_ms),
-                stored.format_release_advice(&manifest.tenant)
-            );
-        }
         // A restore may have finished, and removed its entry, since `manifest` was read.
         let current = self.log.read_manifest(&manifest.tenant).await?;
         let is_unchanged = current.is_none_or(|current| {

@@ -45,6 +45,7 @@ pub use identity::{
 pub use lease::MEMBERSHIP_LEASE_WAIT;
 pub use member_list::{
     MEMBER_LIST_KEY, MemberListError, NodeId, Peer, check_member_list, decode_write_version,
+    encode_initial_member_list, is_initial_member_list,
 };
 pub use memory_network::{MemoryNetwork, NetworkConditions};
 pub use plan::{Assignment, HostId, PLAN_KEY, Plan, PlanUpdate};

@@ -205,6 +205,17 @@ pub fn decode_write_version(bytes: &[u8]) -> Result<u8, MemberListError> {
     MemberList::decode(bytes).map(|list| list.write_version)
 }
 
+/// Returns the member list of a new database on which no node has started. A restore stores it, so
+/// that only nodes which support this release's write version can start.
+pub fn encode_initial_member_list() -> Bytes {
+    MemberList { write_version: VersionRange::CURRENT.max, ..MemberList::default() }.encode()
+}
+
+/// Returns whether `bytes` are from [`encode_initial_member_list`]. A node's write raises `version`.
+pub fn is_initial_member_list(bytes: &[u8]) -> bool {
+    MemberList::decode(bytes).is_ok_and(|list| list.version == 0)
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

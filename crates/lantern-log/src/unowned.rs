@@ -9,7 +9,7 @@ use lantern_api::{Epoch, Position, TenantName};
 use crate::{
     Log, LogError, Manifest, ManifestState, StoredManifest,
     erase::{EPOCHS_PER_ERA, POSITIONS_PER_ERA},
-    format::encode_backup_tombstone,
+    format::encode_backup_manifest,
 };
 
 impl Log {
@@ -77,21 +77,21 @@ impl Log {
         (Position(position), Epoch(position / Self::POSITIONS_PER_EPOCH))
     }
 
-    /// Like [`Self::write_unowned_manifest`], with the encoding of [`encode_backup_tombstone`].
-    pub async fn write_backup_tombstone(
+    /// Like [`Self::write_unowned_manifest`], with the encoding of [`encode_backup_manifest`].
+    pub async fn write_backup_manifest(
         &self,
         current: Option<&StoredManifest>,
-        tombstone: Manifest,
+        next: Manifest,
     ) -> Result<StoredManifest, LogError> {
         let (context, mut store) = (&self.0, self.0.store.clone());
-        store.encode_manifest = encode_backup_tombstone;
+        store.encode_manifest = encode_backup_manifest;
         Self::from_store(
             store,
             context.runtime.clone(),
             context.identity.clone(),
             context.options.clone(),
         )
-        .write_unowned_manifest(current, tombstone)
+        .write_unowned_manifest(current, next)
         .await
     }
 

@@ -138,14 +138,6 @@ pub struct EncodedState {
 }
 
 impl Snapshot {
-    /// Returns the encoded `state` in version 3 or later, which a reader of version 2 refuses.
-    pub fn raise_state_version(state: &[u8]) -> Result<Bytes, RunError> {
-        let Some(stored) = decode_state(state)? else { return Ok(Bytes::new()) };
-        let mut bytes = Vec::from(stored.encode());
-        bytes[0] = bytes[0].max(3);
-        Ok(bytes.into())
-    }
-
     /// Resolves the pending edge deletions of `part_id`, which [`Self::encode_state`] would do
     /// otherwise. Every snapshot that derives from this one shares the result.
     pub async fn resolve_edge_deletions(

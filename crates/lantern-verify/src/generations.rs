@@ -3,7 +3,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::{TenantName, format_time_ms};
 use lantern_backup::{
-    CATALOG_KEY, Generation, RECORD_KEY, decode_catalog, decode_generations, is_record_lost,
+    CATALOG_KEY, Generation, LEGACY_RECORD_KEY, RECORD_KEY, decode_catalog, decode_generations,
+    decode_legacy_generations, find_lost_record,
 };
 use lantern_bucket::BucketError;
 use lantern_cluster::{
@@ -24,7 +25,13 @@ impl Verifier<'_> {
         for generation in self.read_generations().await?.iter().rev() {
             let findings = self.check_generation(generation).await?;
             // A concurrent backup has removed this generation, and so all older ones.
-            if !findings.is_empty() && !self.read_generations().await?.contains(generation) {
+            if !findings.is_empty()
+                && self
+                    .read_generations()
+                    .await?
+                    .iter()
+                    .all(|old| old.get_id() != generation.get_id())
+            {
                 break;
             }
             for (mut finding, tenant) in findings {
@@ -66,17 +73,28 @@ impl Verifier<'_> {
     }
 
     async fn read_generations(&mut self) -> Result<Vec<Generation>, BucketError> {
-        let Some(record) = self.bucket.get(RECORD_KEY, PRIORITY).await? else {
-            if is_record_lost(self.bucket).await? {
-                self.report.add_finding(Finding::new_missing(RECORD_KEY.into()), None);
-            }
-            return Ok(Vec::new());
-        };
-        self.is_backup = true;
-        Ok(decode_generations(&record.bytes).unwrap_or_else(|error| {
-            self.report.add_finding(Finding::new_invalid(RECORD_KEY, error), None);
+        // A run stores the record before it replaces the legacy one, so this order misses neither.
+        let legacy = self.read_record(LEGACY_RECORD_KEY, decode_legacy_generations).await?;
+        let generations = self.read_record(RECORD_KEY, decode_generations).await?;
+        if generations.is_none()
+            && let Some(key) = find_lost_record(self.bucket).await?
+        {
+            self.report.add_finding(Finding::new_missing(key.into()), None);
+        }
+        Ok(generations.or(legacy).unwrap_or_default())
+    }
+
+    /// Returns the generations in the object `key`, if it exists. An unreadable one is reported, and has none.
+    async fn read_record<E: AsRef<dyn std::error::Error>>(
+        &mut self,
+        key: &str,
+        decode_object: fn(&[u8]) -> Result<Vec<Generation>, E>,
+    ) -> Result<Option<Vec<Generation>>, BucketError> {
+        let Some(object) = self.bucket.get(key, PRIORITY).await? else { return Ok(None) };
+        Ok(Some(decode_object(&object.bytes).unwrap_or_else(|error| {
+            self.report.add_finding(Finding::from_json_error(key, error.as_ref()), None);
             Vec::new()
-        }))
+        })))
     }
 
     async fn check_generation(
@@ -97,7 +115,9 @@ impl Verifier<'_> {
         };
         let mut checks = Vec::new();
         for (tenant, verified_keys) in &mut self.verified_keys {
-            if manifests.as_ref().is_ok_and(|manifests| manifests.0.get(tenant) == Some(&None)) {
+            if manifests.as_ref().is_ok_and(|manifests| manifests.0.get(tenant) == Some(&None))
+                && !self.dropped_names.contains(tenant)
+            {
                 let times = self.report.unfinished_generations.entry(tenant.clone()).or_default();
                 times.insert(0, format_time_ms(generation.time_ms));
             }

@@ -2,14 +2,13 @@
 //!
 //! For each tenant it reads the manifest, every byte of the runs that the checkpoint and the pinned
 //! snapshots reference, and every segment, pack and blob that a takeover would replay. In a backup, it
-//! also reads the runs of every generation and held copy.
+//! also reads the runs of every generation.
 //!
 //! The cluster may be running. A failed checksum is damage in any case. A missing object may only
 //! have been collected, so it counts if the tenant's manifest is unchanged afterwards, or if the
 //! next version needs the same object or the same record.
 
 mod generations;
-mod held_copies;
 mod pack;
 mod report;
 mod stream;
@@ -120,9 +119,9 @@ pub async fn verify_bucket(
         verified_keys: BTreeMap::new(),
         cataloged_tenants: BTreeSet::new(),
         unfinished_tenants: BTreeSet::new(),
+        dropped_names: BTreeSet::new(),
         backup_versions: ManifestVersions::default(),
         checks_whole_bucket: false,
-        is_backup: false,
     };
     let start_bytes = bucket.get_metrics().downloaded_bytes;
     if verifier.suspects.is_empty() {
@@ -131,7 +130,6 @@ pub async fn verify_bucket(
         verifier.unfinished_tenants = lantern_backup::decode_unfinished_tenants(&catalog.bytes);
     }
     if let Some(object) = bucket.get(VERSIONS_KEY, PRIORITY).await? {
-        verifier.is_backup = true;
         match serde_json::from_slice(&object.bytes) {
             Ok(versions) => verifier.backup_versions = versions,
             Err(error) => {
@@ -145,7 +143,6 @@ pub async fn verify_bucket(
         verifier.run_round().await?;
     }
     verifier.check_generations().await?;
-    verifier.check_held_copies().await?;
     let mut report = verifier.report;
     report.unchecked_tenants = verifier.suspects.into_keys().collect();
     report.read_bytes = bucket.get_metrics().downloaded_bytes - start_bytes;
@@ -164,11 +161,11 @@ struct Verifier<'a> {
     cataloged_tenants: BTreeSet<TenantName>,
     /// The tenants that a backup marked as unfinished before their manifests were read.
     unfinished_tenants: BTreeSet<TenantName>,
+    /// The names that a backup has dropped because its source lacks them.
+    dropped_names: BTreeSet<TenantName>,
     /// The versions of a backup's manifests before those were read.
     backup_versions: ManifestVersions,
     checks_whole_bucket: bool,
-    /// Whether the record or the versions of a backup have been found.
-    is_backup: bool,
 }
 
 impl Verifier<'_> {
@@ -196,14 +193,15 @@ impl Verifier<'_> {
         if let Some(object) = self.bucket.get(PENDING_RESTORES_KEY, PRIORITY).await?
             && let Err(error) = check_pending_restores(&object.bytes)
         {
-            self.report.add_finding(Finding::new_invalid(PENDING_RESTORES_KEY, error), None);
+            self.report
+                .add_finding(Finding::from_json_error(PENDING_RESTORES_KEY, error.as_ref()), None);
         }
         if Cluster::is_database_id_damaged(self.bucket).await? {
             let problem = "the id is missing or has a wrong checksum";
             self.report.add_finding(Finding::new_invalid(DATABASE_ID_KEY, problem), None);
         }
         let member_list = self.bucket.get(MEMBER_LIST_KEY, PRIORITY).await?;
-        match member_list.filter(|object| object.bytes != lantern_backup::FORMAT_MARKER) {
+        match member_list.filter(|object| !lantern_backup::is_format_marker(&object.bytes)) {
             None if self.suspects.is_empty() => return Err(VerifyError::NoDatabase),
             Some(object) => {
                 let finding = match check_member_list(&object.bytes) {
@@ -306,6 +304,9 @@ impl Verifier<'_> {
                     if manifest.state == ManifestState::Deleted
                         && !lantern_tenant::has_history(&manifest) =>
                 {
+                    if lantern_backup::is_empty_tombstone(&manifest) {
+                        self.dropped_names.insert(tenant);
+                    }
                     self.progress.inc(1)
                 }
                 Ok(manifest) => manifests.push(manifest),

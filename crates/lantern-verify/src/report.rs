@@ -6,7 +6,7 @@ use std::{
 };
 
 use indicatif::HumanBytes;
-use lantern_api::{ApiError, ErrorCode, TenantName};
+use lantern_api::{ApiError, ErrorCode, NewerFormat, TenantName};
 use lantern_log::format::DecodeError;
 use serde::Serialize;
 
@@ -50,6 +50,13 @@ impl Finding {
         match error.code {
             ErrorCode::NewerFormat => Self::from_newer_format(key, error.message),
             _ => Self::new_invalid(key, error.message),
+        }
+    }
+
+    pub fn from_json_error(key: &str, error: &(dyn std::error::Error + 'static)) -> Self {
+        match error.is::<NewerFormat>() {
+            true => Self::from_newer_format(key, error),
+            false => Self::new_invalid(key, error),
         }
     }
 

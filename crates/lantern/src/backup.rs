@@ -6,13 +6,15 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
-use lantern_api::{Position, TenantName, parse_time_ms};
+use lantern_api::{Epoch, TenantName, format_time_ms, parse_time_ms};
 use lantern_backup::{
-    BackupOptions, Database, RestoreOptions, TransferSummary, back_up_database, restore_database,
+    BackupOptions, ClusterConnection, Database, ReplacementOutcome, RestoreOptions,
+    TransferSummary, back_up_database, replace_tenant, restore_database,
 };
+use lantern_client::Client;
 use lantern_runtime::Runtime;
 
-use crate::serve::BucketArguments;
+use crate::{connection::ConnectionArguments, serve::BucketArguments};
 
 const CREDENTIALS_HELP: &str = "Both sides use the AWS_* variables. For the backup's side, one such as LANTERN_BACKUP_AWS_ACCESS_KEY_ID overrides them.";
 
@@ -30,7 +32,7 @@ pub struct BackupArguments {
     /// The region of the backup's bucket [default: that of the database]
     #[arg(long, value_name = "REGION")]
     to_region: Option<String>,
-    /// How long each run's state stays restorable after the next run, such as 7d [default: the last value given, or 0]
+    /// How long each run's state stays restorable after the next run, such as 7d [default: the last value given, or 1d]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     keep: Option<Duration>,
     /// How long the store's listings may lack a new tenant, which a full backup waits for; 0 on Amazon S3
@@ -61,15 +63,29 @@ pub struct RestoreArguments {
     /// Restore the last generation that was complete at this RFC 3339 time [default: the newest state]
     #[arg(long, value_name = "TIME")]
     at: Option<String>,
-    /// Choose between the held and the newest copy of the one --tenant, if they differ
-    #[arg(long, value_name = "POSITION", conflicts_with = "at")]
-    position: Option<u64>,
     /// Restore the one --tenant under this name
     #[arg(long = "as", value_name = "NAME")]
     new_name: Option<TenantName>,
-    /// Restore only this tenant, also into a running cluster; may be repeated. To replace a tenant, run this before you delete it
+    /// Restore only this tenant, also into a running cluster; may be repeated
     #[arg(long = "tenant", value_name = "NAME")]
     tenants: Vec<TenantName>,
+    /// Replace the one --tenant in the cluster at --url, which erases its present state and its history
+    #[arg(long, requires = "tenants")]
+    replace: bool,
+    #[command(flatten, next_help_heading = "Options of --replace")]
+    connection: ConnectionArguments,
+}
+
+struct ClientConnection(Client);
+
+impl ClusterConnection for ClientConnection {
+    async fn find_incarnation(&self, name: &TenantName) -> Result<Option<Epoch>> {
+        Ok(self.0.get_tenant(name.clone()).find_purgeable_incarnation().await?)
+    }
+
+    async fn purge_tenant(&self, name: &TenantName, incarnation: Epoch) -> Result<()> {
+        Ok(self.0.get_tenant(name.clone()).purge_incarnation(incarnation).await?)
+    }
 }
 
 pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
@@ -84,27 +100,53 @@ pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
         {
             eprintln!("warning: lantern_last_backup_time_seconds is not updated: {error:#}");
         }
-        Ok(summary)
+        Ok(format_summary(summary))
     })
     .await
 }
 
 pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
-    let RestoreArguments { database, tenants, new_name, at, position, .. } = arguments;
+    let RestoreArguments { database, tenants, new_name, at, replace, connection, .. } = arguments;
+    let location = arguments.from.trim_end_matches('/').to_owned();
     let backup =
         database.locate_backup(arguments.from, arguments.from_endpoint, arguments.from_region);
     let time_ms = at.map(|time| parse_time_ms("--at", &time)).transpose()?;
-    let options = RestoreOptions { tenants, new_name, time_ms, position: position.map(Position) };
+    let options = RestoreOptions { tenants, new_name, time_ms };
     run_transfer(backup, database, async |source, target, progress| {
-        restore_database(source, target, &options, progress).await
+        if !replace {
+            return restore_database(source, target, &options, progress).await.map(format_summary);
+        }
+        progress.set_length(1);
+        let cluster = ClientConnection(connection.create_client()?);
+        replace_tenant(source, &location, target, &cluster, &options).await.map(format_replacement)
     })
     .await
 }
 
+fn format_summary(summary: TransferSummary) -> String {
+    let TransferSummary { written_tenant_count, unchanged_tenant_count, uploaded_bytes } = summary;
+    let size = ByteSize(uploaded_bytes);
+    format!(
+        "{written_tenant_count} tenants written, {unchanged_tenant_count} unchanged, {size} copied"
+    )
+}
+
+fn format_replacement(outcome: ReplacementOutcome) -> String {
+    let result = format!(
+        "the tenant is replaced by the backup's copy at position {}, without the commits that followed that copy",
+        outcome.source_position
+    );
+    match outcome.resumed_start_time_ms.map(format_time_ms) {
+        Some(time) => format!("completed the interrupted replacement of {time}: {result}"),
+        None => result,
+    }
+}
+
+/// Runs `transfer` with a progress bar, and prints the line that it returns.
 async fn run_transfer(
     source: BucketArguments,
     target: BucketArguments,
-    transfer: impl AsyncFnOnce(&Database, &Database, &ProgressBar) -> Result<TransferSummary>,
+    transfer: impl AsyncFnOnce(&Database, &Database, &ProgressBar) -> Result<String>,
 ) -> Result<()> {
     let runtime = Runtime::from_current();
     let (source, bucket) = (source.create_bucket(&runtime)?, target.create_bucket(&runtime)?);
@@ -117,10 +159,5 @@ async fn run_transfer(
     progress.enable_steady_tick(Duration::from_millis(500));
     let result = transfer(&source, &target, &progress).await;
     progress.finish_and_clear();
-    let TransferSummary { written_tenant_count, unchanged_tenant_count, uploaded_bytes } = result?;
-    let size = ByteSize(uploaded_bytes);
-    Ok(writeln!(
-        std::io::stdout(),
-        "{written_tenant_count} tenants written, {unchanged_tenant_count} unchanged, {size} copied"
-    )?)
+    Ok(writeln!(std::io::stdout(), "{}", result?)?)
 }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use lantern_api::{
-    ChangePage, ChangesRequest, CompactResponse, CopyRequest, HistoryRange, Position,
-    RestoreRequest, TenantDescription, VectorEncoding,
+    ChangePage, ChangesRequest, CompactResponse, CopyRequest, Epoch, ErrorCode, HistoryRange,
+    Position, PositionResponse, RestoreRequest, TenantDescription, VectorEncoding,
 };
 use reqwest::Method;
+use tokio::time::Instant;
 
 use super::{TenantClient, encode_body};
 use crate::{Error, changes::CallKind, client::Call};
@@ -71,6 +72,29 @@ impl TenantClient {
     pub async fn delete_and_purge(&self) -> Result<Position, Error> {
         let parameters = vec![("purge", true.to_string())];
         self.send_for_position(Call { parameters, ..self.create_call(Method::DELETE, &[]) }).await
+    }
+
+    /// Returns the incarnation that [`Self::purge_incarnation`] needs, or `None` if the name has
+    /// neither a tenant nor a history. For `lantern restore --replace`.
+    #[doc(hidden)]
+    pub async fn find_purgeable_incarnation(&self) -> Result<Option<Epoch>, Error> {
+        let generation = match self.send(Method::GET, &["generation"]).await {
+            Err(Error::Api(error)) if error.code == ErrorCode::TenantNotFound => {
+                error.find_retained_generation()
+            }
+            result => Some(result?),
+        };
+        Ok(generation.map(|generation| generation.incarnation))
+    }
+
+    /// Deletes the tenant with its history if it has `incarnation`. For `lantern restore --replace`.
+    #[doc(hidden)]
+    pub async fn purge_incarnation(&self, incarnation: Epoch) -> Result<(), Error> {
+        let parameters = vec![("purge", true.to_string())];
+        let mut call = Call { parameters, ..self.create_call(Method::DELETE, &[]) };
+        call.conditions.incarnation = Some(incarnation);
+        let deadline = Instant::now() + self.client.get_options().maintenance_timeout;
+        self.client.send_attempts::<PositionResponse>(&mut call, deadline).await.map(drop)
     }
 
     fn create_restore_call<'a>(

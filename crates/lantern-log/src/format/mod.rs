@@ -35,8 +35,10 @@ struct Format {
 
 /// Version 2 has the fields of version 1. It keeps nodes of Lantern 0.1 from acting on the tenant.
 const MANIFEST_FORMAT: Format = Format { name: "manifest", magic: *b"LNMF", version: 2 };
-/// Version 3 has them too, and is defined only for a backup's tombstones. Earlier builds refuse it.
+/// Version 3 has them too, and is defined only for the tombstones in a backup of Lantern 0.3.0.
 const BACKUP_TOMBSTONE_FORMAT: Format = Format { version: 3, ..MANIFEST_FORMAT };
+/// Version 4 has them too. Every manifest of a backup has it, so that earlier releases restore none.
+const BACKUP_MANIFEST_FORMAT: Format = Format { version: 4, ..MANIFEST_FORMAT };
 const TRIM_FORMAT: Format = Format { name: "trim", magic: *b"LNTR", version: 1 };
 const BLOB_FORMAT: Format = Format { name: "blob", magic: *b"LNBL", version: 1 };
 const VERSION_RECORD_FORMAT: Format =
@@ -118,9 +120,9 @@ pub fn encode_manifest(manifest: &Manifest) -> Bytes {
     wrap_payload(MANIFEST_FORMAT, &serialize_value(manifest)).into()
 }
 
-/// Encodes `tombstone` for a backup with generations.
-pub fn encode_backup_tombstone(tombstone: &Manifest) -> Bytes {
-    wrap_payload(BACKUP_TOMBSTONE_FORMAT, &serialize_value(tombstone)).into()
+/// Encodes a manifest object of a backup.
+pub fn encode_backup_manifest(manifest: &Manifest) -> Bytes {
+    wrap_payload(BACKUP_MANIFEST_FORMAT, &serialize_value(manifest)).into()
 }
 
 /// Encodes what stands in for a lost or damaged manifest. `nonce` gives it an ETag of its own.
@@ -134,8 +136,12 @@ pub fn decode_manifest(tenant: &TenantName, object: &[u8]) -> Result<Manifest, D
         return Err(DecodeError::Placeholder);
     }
     let manifest = decode_value::<Manifest>(MANIFEST_FORMAT, object).or_else(|error| {
-        let tombstone = decode_value::<Manifest>(BACKUP_TOMBSTONE_FORMAT, object).ok();
-        tombstone.filter(|tombstone| tombstone.state == ManifestState::Deleted).ok_or(error)
+        match decode_value::<Manifest>(BACKUP_TOMBSTONE_FORMAT, object) {
+            Ok(manifest) => {
+                (manifest.state == ManifestState::Deleted).then_some(manifest).ok_or(error)
+            }
+            Err(_) => decode_value(BACKUP_MANIFEST_FORMAT, object),
+        }
     })?;
     if manifest.tenant == *tenant { Ok(manifest) } else { Err(DecodeError::Misplaced) }
 }

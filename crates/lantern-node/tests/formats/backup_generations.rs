@@ -11,12 +11,16 @@ use std::time::Duration;
 
 use indicatif::ProgressBar;
 use lantern_api::TenantOperation::{Describe, GetRequest, GetSettings};
-use lantern_backup::{Database, RestoreOptions, restore_database};
-use lantern_bucket::MemoryBucket;
+use lantern_backup::{
+    Database, RestoreOptions, back_up_database, decode_legacy_generations, restore_database,
+};
+use lantern_bucket::{FaultProfile, MemoryBucket};
+use lantern_node::{MemoryNetwork, Node};
 use lantern_runtime::{Runtime, SimulatedProcess};
 use serde_json::json;
+use tokio::time::{sleep, timeout};
 
-use crate::{find_chunks, get_fixture_path, load_objects, send_request, start_node};
+use crate::{find_chunks, get_fixture_path, load_fixture, load_objects, send_request};
 
 /// The end of each run, and the chunks of the tenant `held` at that time.
 const GENERATIONS: [(u64, &[u32]); 3] =
@@ -31,10 +35,10 @@ fn load_backup() -> MemoryBucket {
     backup
 }
 
-fn create_runtime() -> Runtime {
+fn create_process() -> SimulatedProcess {
     let process = SimulatedProcess::new(1);
     process.set_unix_time(process.get_runtime().get_unix_time() + CLOCK_OFFSET);
-    process.get_runtime()
+    process
 }
 
 /// Verifies `backup`, and restores each of [`GENERATIONS`] and the newest state into a new database.
@@ -49,7 +53,11 @@ async fn check_generations(backup: &MemoryBucket, runtime: &Runtime) {
             &[backup, &store].map(|store| Database::new(store.open_bucket(runtime), runtime));
         let options = RestoreOptions { time_ms, ..Default::default() };
         restore_database(source, target, &options, &progress).await.unwrap();
-        let node = start_node(&store, CLOCK_OFFSET).await;
+        let (process, transport) = (create_process(), MemoryNetwork::new(1).get_transport("node"));
+        let bucket = store.open_bucket(&process.get_runtime());
+        let node = Node::start(Default::default(), process.get_runtime(), bucket, transport)
+            .await
+            .unwrap();
         assert_eq!(find_chunks(&node, "held", None, json!({"type": "scan"})).await, expected);
         let settings = send_request(&node, "held", GetSettings, json!({})).await;
         assert_eq!(settings["quotas"]["commits_per_second"], 700);
@@ -60,10 +68,106 @@ async fn check_generations(backup: &MemoryBucket, runtime: &Runtime) {
             true => assert_eq!(description["row_count"], 1),
             false => assert_eq!(description["error"]["code"], "tenant_not_found"),
         }
+        process.kill();
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn each_generation_of_a_format_4_backup_is_restorable() {
-    check_generations(&load_backup(), &create_runtime()).await;
+    check_generations(&load_backup(), &create_process().get_runtime()).await;
+}
+
+async fn run_backup(
+    source: &MemoryBucket,
+    backup: &MemoryBucket,
+    runtime: &Runtime,
+) -> Result<(), String> {
+    let [source, target] =
+        &[source, backup].map(|store| Database::new(store.open_bucket(runtime), runtime));
+    let result =
+        back_up_database(source, target, &Default::default(), &ProgressBar::hidden()).await;
+    result.map(drop).map_err(|error| error.to_string())
+}
+
+#[tokio::test(start_paused = true)]
+async fn format_4_backup_is_not_converted_until_its_hold_has_expired_or_is_deleted() {
+    for is_deleted in [false, true] {
+        let (source, backup) = (load_fixture("format-4-generations-source"), load_backup());
+        let (runtime, keys) = (&create_process().get_runtime(), backup.inspect_keys(""));
+        let [from, to] =
+            &[&backup, &source].map(|store| Database::new(store.open_bucket(runtime), runtime));
+        let options =
+            RestoreOptions { tenants: vec!["held".parse().unwrap()], ..Default::default() };
+        let refusal =
+            restore_database(from, to, &options, &ProgressBar::hidden()).await.unwrap_err();
+        for message in
+            [run_backup(&source, &backup, runtime).await.unwrap_err(), refusal.to_string()]
+        {
+            assert!(message.contains("release 0.3.0 is unfinished"), "{message}");
+        }
+        assert_eq!(backup.inspect_keys(""), keys);
+        assert_eq!(backup.inspect_object("cluster/members").unwrap()[4], 255);
+        match is_deleted {
+            true => source.overwrite_object("cluster/restores", None),
+            false => sleep(Duration::from_hours(24)).await,
+        }
+        run_backup(&source, &backup, runtime).await.unwrap();
+        sleep(Duration::from_hours(24)).await;
+        run_backup(&source, &backup, runtime).await.unwrap();
+        assert_eq!(backup.inspect_keys("runs/held/held-"), [""; 0]);
+        check_generations(&backup, runtime).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn killed_conversion_of_a_format_4_backup_keeps_each_generation() {
+    let (source, runtime) =
+        (load_fixture("format-4-generations-source"), &create_process().get_runtime());
+    source.overwrite_object("cluster/restores", None);
+    for kill_delay_ms in (0..).step_by(50) {
+        let backup = load_backup();
+        backup.set_profile(FaultProfile::STANDARD);
+        let run = run_backup(&source, &backup, runtime);
+        let result = timeout(Duration::from_millis(kill_delay_ms), run).await;
+        check_generations(&backup, runtime).await;
+        run_backup(&source, &backup, runtime).await.unwrap();
+        check_generations(&backup, runtime).await;
+        for key in backup.inspect_keys("tenants/") {
+            assert!(backup.inspect_object(&key).unwrap().starts_with(b"LNMF\x04"), "{key}");
+        }
+        let stub = backup.inspect_object("backup.json").unwrap();
+        assert!(decode_legacy_generations(&stub).unwrap().is_empty());
+        if result.map(Result::unwrap).is_ok() {
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn conversion_keeps_the_clock_range_of_a_format_4_generation() {
+    let (source, backup) = (load_fixture("format-4-generations-source"), load_backup());
+    source.overwrite_object("cluster/restores", None);
+    let (runtime, time_ms) = (&create_process().get_runtime(), GENERATIONS[1].0);
+    let ranges = json!({time_ms.to_string(): {"start": time_ms, "end": time_ms + 1000}});
+    let versions = json!({"time_ms": time_ms, "tenants": {}, "time_ranges_ms": ranges});
+    backup.overwrite_object("versions.json", Some(versions.to_string().into()));
+    for _ in 0..2 {
+        let [from, to] = &[&backup, &MemoryBucket::default()]
+            .map(|store| Database::new(store.open_bucket(runtime), runtime));
+        let options = RestoreOptions { time_ms: Some(time_ms + 500), ..Default::default() };
+        let error = restore_database(from, to, &options, &ProgressBar::hidden()).await.unwrap_err();
+        assert!(error.to_string().contains("clock differed"), "{error}");
+        run_backup(&source, &backup, runtime).await.unwrap();
+        backup.overwrite_object("versions.json", None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_flipped_bit_of_a_format_4_record_is_detected() {
+    let original = load_backup().inspect_object("backup.json").unwrap();
+    for bit_index in 0..8 * original.len() {
+        let mut bytes = original.to_vec();
+        bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+        assert!(decode_legacy_generations(&bytes).is_err(), "bit {bit_index}");
+    }
 }

@@ -78,16 +78,6 @@ impl TenantContext {
         Ok(rename_state_objects(&state.snapshot, str::to_owned)?.first().copied().unwrap_or(0))
     }
 
-    /// Returns `checkpoint_state` with [`Snapshot::raise_state_version`] applied to its snapshot.
-    pub fn raise_snapshot_version(checkpoint_state: &Bytes) -> Result<Bytes> {
-        let state = CheckpointState::decode(checkpoint_state)?;
-        let snapshot = Snapshot::raise_state_version(&state.snapshot)?;
-        Ok(match snapshot.first() == state.snapshot.first() {
-            true => checkpoint_state.clone(),
-            false => CheckpointState { snapshot, ..state }.encode(),
-        })
-    }
-
     /// Returns whether `manifest` or its `records` have the last request of `backup`, with the same
     /// content and position.
     pub async fn contains_last_request(
@@ -155,17 +145,6 @@ impl TenantContext {
             let schema = snapshot.get_schema();
             schema.is_restored_after(position.0) && !schema.is_restored_after(position.next().0)
         })
-    }
-
-    /// Returns whether `manifest`, a new incarnation, continues its name's state at `position`: by a
-    /// later restore from a backup, or by an undelete whose history includes that state.
-    pub fn is_restored_since(&self, manifest: &Manifest, position: Position) -> bool {
-        let state = CheckpointState::decode(&manifest.checkpoint_state).ok();
-        state
-            .and_then(|state| state.history)
-            .is_some_and(|history| history.get_start().0 <= position)
-            || (self.open_manifest(manifest))
-                .is_ok_and(|snapshot| snapshot.get_schema().is_restored_after(position.0))
     }
 
     /// Returns the state of `backup` as the one that replaces `tombstone`. Its objects must have

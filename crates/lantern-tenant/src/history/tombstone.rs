@@ -44,7 +44,7 @@ pub fn report_required_purge(cause: &str) -> ApiError {
     let message = format!(
         "the tenant was not deleted, because its history cannot be kept: {cause}. Repair the \
          objects that `lantern verify` names and retry, or erase it with purge=true. To replace it \
-         from a backup, run `lantern restore --tenant` before the purge"
+         from a backup, run `lantern restore --replace` instead of the purge"
     );
     ApiError::new(ErrorCode::Corruption, message)
 }

@@ -99,6 +99,12 @@ async fn backup_is_verified_and_brings_a_deleted_tenant_back() {
     assert_eq!(cluster.call_route("DELETE /v1/tenants/a?purge=true", Value::Null).await.0, 200);
     run_on_bucket("restore --from s3://backups/daily --tenant a").await;
     assert_eq!(cluster.run_lantern("export --tenant a").await.unwrap().lines().count(), 5);
+
+    cluster.write_file("rows.jsonl", create_rows(7));
+    cluster.run_lantern("import --tenant a rows.jsonl").await.unwrap();
+    let output = run_on_bucket("restore --from s3://backups/daily --tenant a --replace").await;
+    assert!(output.starts_with("the tenant is replaced"), "{output}");
+    assert_eq!(cluster.run_lantern("export --tenant a").await.unwrap().lines().count(), 5);
 }
 
 #[tokio::test]

@@ -3,19 +3,15 @@
 mod adoption;
 mod catalog;
 mod completeness;
+mod deferred_deletions;
 mod format_marker;
 mod generations;
-mod held_copies;
-mod holds;
 mod host_clocks;
 mod identity;
 mod indexing;
-mod known_issues_generations;
-mod known_issues_holds;
-mod newer_formats;
 mod positions;
-mod purge_advice;
 mod read_faults;
+mod replacements;
 mod tenant_restores;
 
 use std::{
@@ -39,6 +35,26 @@ use crate::harness::sleep_seconds;
 fn read_objects(store: &MemoryBucket, prefix: &str) -> Vec<(String, Option<Bytes>)> {
     let keys = store.inspect_keys(prefix);
     keys.iter().map(|key| (key.clone(), store.inspect_object(key))).collect()
+}
+
+/// Returns a tenant with the row `a`, and its backup.
+async fn create_backup(retention_seconds: u64) -> (TestTenant, MemoryBucket) {
+    let (tenant, backup) = (TestTenant::start(retention_seconds).await, MemoryBucket::default());
+    tenant.upsert_row("a", "x").await;
+    tenant.write_backup(&backup).await.unwrap();
+    (tenant, backup)
+}
+
+fn create_options(new_name: Option<&str>, time_ms: Option<u64>) -> RestoreOptions {
+    let new_name = new_name.map(|name| name.parse().unwrap());
+    RestoreOptions { tenants: vec!["tenant".parse().unwrap()], new_name, time_ms }
+}
+
+/// Leaves a backup without a record, generations and markers, as an earlier release has written it.
+fn remove_backup_record(backup: &MemoryBucket) {
+    for prefix in ["backup.", "generations", "cluster/"] {
+        backup.inspect_keys(prefix).iter().for_each(|key| backup.overwrite_object(key, None));
+    }
 }
 
 impl TestTenant {
@@ -85,6 +101,17 @@ impl TestTenant {
         restore_database(backup, database, options, &ProgressBar::hidden())
             .await
             .map_err(|error| error.to_string())
+    }
+
+    /// Runs a backup now, one after the default retention, and one after the deletion delay. The node
+    /// is stopped meanwhile.
+    pub(super) async fn expire_replaced_states(&self, backup: &MemoryBucket) {
+        self.cluster.kill_node(0);
+        for delay_seconds in [0, DAY_SECONDS, DAY_SECONDS] {
+            sleep_seconds(delay_seconds).await;
+            self.write_backup(backup).await.unwrap();
+        }
+        self.cluster.start_nodes([0]).await;
     }
 
     /// Replaces the bucket by one that is restored from `backup`.
@@ -173,7 +200,7 @@ async fn backup_is_incremental_and_restores_one_tenant_into_a_running_cluster() 
                 .restore_backup(&backup, &["tenant"])
                 .await
                 .unwrap_err()
-                .contains("delete it with purge")
+                .contains("pass --replace")
         );
         tenant.call_operation(Delete, options).await;
     }
@@ -182,7 +209,7 @@ async fn backup_is_incremental_and_restores_one_tenant_into_a_running_cluster() 
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
 
     tenant.call_operation(Delete, json!({})).await;
-    tenant.write_backup(&backup).await.unwrap();
+    tenant.expire_replaced_states(&backup).await;
     assert_eq!(backup.inspect_keys("runs/"), Vec::<String>::new());
 }
 
@@ -228,14 +255,36 @@ async fn next_backup_deletes_the_objects_that_a_killed_one_has_left() {
         let deletion = json!({"request_id": "b", "operations": [{"op": "delete", "id": "a"}]});
         tenant.call_operation(Commit, deletion).await;
         tenant.call_operation(operation, json!({})).await;
-        tenant.write_backup(&backup).await.unwrap();
-        // This is the state after the manifest's PUT, and before the DELETE.
+        tenant.expire_replaced_states(&backup).await;
+        // This is the state after the manifest's PUT, and before the objects are queued.
         for (key, bytes) in &old_objects {
             backup.overwrite_object(key, bytes.clone());
         }
-        tenant.write_backup(&backup).await.unwrap();
+        tenant.expire_replaced_states(&backup).await;
         assert_eq!(backup.inspect_object(&old_objects[0].0), None);
+        tenant.cluster.kill_node(0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_copies_a_commit_that_reuses_the_position_of_a_lost_segment() {
+    let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    tenant.upsert_row("a", "x").await;
+    let store = tenant.cluster.store.clone();
+    let old_keys = store.inspect_keys("");
+    let lost_position = tenant.upsert_row("lost", "x").await;
+    tenant.cluster.kill_node(0);
+    let options = BackupOptions { tenants: vec!["tenant".parse().unwrap()], ..Default::default() };
+    tenant.write_backup_with(&backup, &options).await.unwrap();
+    for key in store.inspect_keys("").iter().filter(|key| !old_keys.contains(key)) {
+        store.overwrite_object(key, None);
+    }
+    tenant.cluster.start_nodes([0]).await;
+    assert_eq!(tenant.upsert_row("b", "x").await, lost_position);
+    tenant.cluster.kill_node(0);
+    assert_eq!(tenant.write_backup_with(&backup, &options).await.unwrap().written_tenant_count, 1);
+    tenant.lose_bucket(&backup).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -257,16 +306,16 @@ async fn damaged_object_does_not_replace_an_intact_backup() {
 
 #[tokio::test(start_paused = true)]
 async fn delayed_deletion_spares_a_run_that_a_restore_has_brought_back() {
-    let (mut tenant, backup) = (TestTenant::start(DAY_SECONDS).await, MemoryBucket::default());
+    let (mut tenant, backup) = (TestTenant::start(7 * DAY_SECONDS).await, MemoryBucket::default());
     let position = tenant.upsert_row("a", "x").await;
-    tenant.call_operation(PinSnapshot, json!({})).await;
+    tenant.call_operation(PinSnapshot, json!({"ttl_seconds": 7 * DAY_SECONDS})).await;
     tenant.write_backup(&backup).await.unwrap();
     let mut deleted_keys = Vec::new();
     for id in ["b", "c"] {
         let old_keys = backup.inspect_keys("runs/");
         tenant.upsert_row(id, "x").await;
         tenant.call_operation(Compact, json!({})).await;
-        tenant.write_backup(&backup).await.unwrap();
+        tenant.expire_replaced_states(&backup).await;
         assert!(old_keys.iter().all(|key| backup.inspect_object(key).is_none()));
         deleted_keys.extend(old_keys);
         tenant.restore_position(position).await;

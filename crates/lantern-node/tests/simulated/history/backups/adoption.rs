@@ -39,8 +39,9 @@ async fn list_restored_ids(tenant: &TestTenant, backup: &MemoryBucket) -> Value 
     ids.into()
 }
 
+/// Without a retention, only the adoption keeps a generation of the replaced database.
 fn create_adoption_options() -> BackupOptions {
-    BackupOptions { adopts_target: true, ..Default::default() }
+    BackupOptions { adopts_target: true, retention: Some(Duration::ZERO), ..Default::default() }
 }
 
 #[tokio::test(start_paused = true)]
@@ -57,6 +58,7 @@ async fn interrupted_adoption_leaves_one_database_restorable() {
         let ids = list_restored_ids(first, backup).await;
         if result.map(Result::unwrap).is_ok() {
             assert_eq!(ids, second_ids);
+            second.expire_replaced_states(backup).await;
             assert_eq!(backup.inspect_keys("runs/first/"), [""; 0]);
             assert_eq!(first.list_damaged_keys(backup).await, [""; 0]);
             break;
@@ -111,13 +113,20 @@ async fn backup_replaces_each_object_that_it_has_lost() {
     tenant.call_operation(Checkpoint, json!({})).await;
     tenant.upsert_row("b", "in the log").await;
     tenant.cluster.kill_node(0);
-    tenant.write_backup(backup).await.unwrap();
+    let options = BackupOptions {
+        listing_lag: Duration::from_secs(30),
+        retention: Some(Duration::ZERO),
+        ..Default::default()
+    };
+    tenant.write_backup_with(backup, &options).await.unwrap();
     for index in 0..2 {
         let keys = backup.inspect_keys("runs/");
         assert_eq!(keys.len(), 2);
         backup.overwrite_object(&keys[index], None);
         assert_eq!(tenant.write_backup(backup).await.unwrap().written_tenant_count, 1);
         assert_eq!(tenant.list_damaged_keys(backup).await, [""; 0]);
+        sleep_seconds(super::DAY_SECONDS).await;
+        assert_eq!(tenant.write_backup(backup).await.unwrap().written_tenant_count, 0);
     }
     tenant.lose_bucket(backup).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
@@ -184,8 +193,7 @@ async fn adoption_ends_without_a_damaged_tenant_and_keeps_its_replaced_copy() {
 
     let time_ms = parse_time_ms("--at", advice.rsplit_once("--at ").unwrap().1).unwrap();
     let tenants = vec!["common".parse().unwrap()];
-    let options =
-        RestoreOptions { tenants, time_ms: Some(time_ms + 1), new_name: None, position: None };
+    let options = RestoreOptions { tenants, time_ms: Some(time_ms + 1), new_name: None };
     let message = restored.restore_backup_with(backup, &options).await.unwrap_err();
     assert!(message.contains("no generation"), "{message}");
     let options = RestoreOptions { time_ms: Some(time_ms), ..options };
@@ -193,9 +201,7 @@ async fn adoption_ends_without_a_damaged_tenant_and_keeps_its_replaced_copy() {
     assert_eq!(restored.list_ids(json!({})).await, json!(["first"]));
 
     second.cluster.store.overwrite_object(COMMON_MANIFEST_KEY, manifest);
-    for _ in 0..2 {
-        second.write_backup(backup).await.unwrap();
-    }
+    second.expire_replaced_states(backup).await;
     assert_eq!(backup.inspect_keys("runs/first/"), [""; 0]);
     let expected = json!([["second"], "tenant_not_found", ["second"]]);
     assert_eq!(list_restored_ids(first, backup).await, expected);
@@ -236,25 +242,6 @@ async fn adoption_keeps_the_copy_that_another_run_made_of_a_failed_tenant() {
     assert_eq!(list_restored_ids(first, backup).await, expected);
 }
 
-/// Build `4e462dd` refuses a record only for another id or an unknown field.
-#[tokio::test(start_paused = true)]
-async fn record_with_a_last_copy_is_refused_by_earlier_releases() {
-    let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
-    first.write_backup(backup).await.unwrap();
-    second.cluster.store.overwrite_object(COMMON_MANIFEST_KEY, Some("damaged".into()));
-    second.write_backup_with(backup, &create_adoption_options()).await.unwrap_err();
-    let bytes = backup.inspect_object("backup.json").unwrap();
-    let record: Value = lantern_api::parse_json(&bytes).unwrap();
-    let generations = lantern_backup::decode_generations(&bytes).unwrap();
-    assert!(!generations.is_empty() && record["retention_ms"] == 0, "{record}");
-    let source_id = second.cluster.store.inspect_object("cluster/id").unwrap();
-    assert!(
-        record["database_id"].as_str().unwrap().as_bytes() != source_id
-            || record["retained_ranges"].is_object(),
-        "an earlier release accepts a partial adoption"
-    );
-}
-
 #[tokio::test(start_paused = true)]
 async fn partial_adoption_keeps_no_tenant_of_an_abandoned_adoption() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
@@ -276,12 +263,8 @@ async fn partial_adoption_keeps_no_tenant_of_an_abandoned_adoption() {
 /// Restores `common` with the `--at` in `advice`, starts a node, and returns the tenant's row ids.
 async fn restore_last_copy(target: &TestTenant, backup: &MemoryBucket, advice: &str) -> Value {
     let time_ms = Some(parse_time_ms("--at", advice.rsplit_once("--at ").unwrap().1).unwrap());
-    let options = RestoreOptions {
-        tenants: vec!["common".parse().unwrap()],
-        time_ms,
-        new_name: None,
-        position: None,
-    };
+    let options =
+        RestoreOptions { tenants: vec!["common".parse().unwrap()], time_ms, new_name: None };
     target.restore_backup_with(backup, &options).await.unwrap();
     target.cluster.start_nodes([0]).await;
     target.with_name("common").list_ids(json!({})).await
@@ -311,14 +294,15 @@ async fn last_copy_survives_the_loss_of_the_catalog() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
     second.cluster.store.overwrite_object(COMMON_MANIFEST_KEY, Some("damaged".into()));
-    second.write_backup_with(backup, &create_adoption_options()).await.unwrap_err();
-    let generation_key = backup.inspect_keys("generations/").remove(0);
+    let advice = second.write_backup_with(backup, &create_adoption_options()).await.unwrap_err();
     backup.overwrite_object("backup", None);
     for _ in 0..2 {
+        sleep_seconds(super::DAY_SECONDS).await;
         second.write_backup(backup).await.unwrap_err();
     }
-    let generation = backup.inspect_object(&generation_key);
-    assert!(generation.is_some(), "a lost catalog drops a last copy");
+    let mut restored = first.with_name("common");
+    restored.cluster.store = MemoryBucket::default();
+    assert_eq!(restore_last_copy(&restored, backup, &advice).await, json!(["first"]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -356,10 +340,9 @@ async fn unfinished_name_that_the_source_lacks_is_finished_by_the_next_run() {
     second.cluster.store.overwrite_object("tenants/first/manifest", Some("damaged".into()));
     second.write_backup_with(backup, &create_adoption_options()).await.unwrap_err();
     second.cluster.store.overwrite_object("tenants/first/manifest", None);
-    for _ in 0..2 {
-        second.write_backup(backup).await.unwrap();
-    }
-    assert_eq!(backup.inspect_keys("generations/"), [""; 0]);
+    let generation_keys = backup.inspect_keys("generations/");
+    second.expire_replaced_states(backup).await;
+    assert!(generation_keys.iter().all(|key| backup.inspect_object(key).is_none()));
     let expected = json!([["second"], "tenant_not_found", ["second"]]);
     assert_eq!(list_restored_ids(first, backup).await, expected);
 }

@@ -4,7 +4,7 @@ use lantern_api::TenantOperation::Delete;
 use lantern_bucket::MemoryBucket;
 use serde_json::json;
 
-use super::holds::create_backup;
+use super::create_backup;
 
 #[tokio::test(start_paused = true)]
 async fn changed_name_in_the_catalog_fails_no_restore() {
@@ -74,14 +74,17 @@ async fn new_tenant_with_a_damaged_manifest_is_unfinished_until_its_deletion() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a stray name stays in the catalog")]
 async fn backup_succeeds_after_a_stray_manifest_is_deleted() {
-    let (tenant, backup) = create_backup(0).await;
-    let mut message = None;
+    let (mut tenant, backup) = create_backup(0).await;
+    let mut message = String::new();
     for content in [tenant.cluster.store.inspect_object("tenants/tenant/manifest"), None] {
         tenant.cluster.store.overwrite_object("tenants/saved/manifest", content);
-        message = tenant.write_backup(&backup).await.err();
+        message = tenant.write_backup(&backup).await.unwrap_err();
     }
-    assert!(message.as_ref().is_none_or(|text| text.contains("no such tenant")), "{message:?}");
-    assert_eq!(message, None, "known issue: a stray name stays in the catalog");
+    // The name could also be that of a tenant which the source has lost, so one run reports it.
+    assert!(message.contains("saved: no run has copied this name"), "{message}");
+    tenant.write_backup(&backup).await.unwrap();
+    let report = tenant.verify_store(&backup).await.to_string();
+    assert!(report.starts_with("Generations: 4."), "{report}");
+    tenant.lose_bucket(&backup).await;
 }

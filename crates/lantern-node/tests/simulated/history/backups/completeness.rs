@@ -26,10 +26,13 @@ impl TestTenant {
         result.map(drop).map_err(|error| error.to_string())
     }
 
-    pub(super) async fn list_damaged_keys(&self, store: &MemoryBucket) -> Vec<String> {
+    pub(super) async fn verify_store(&self, store: &MemoryBucket) -> lantern_verify::Report {
         let (bucket, progress) = (store.open_bucket(&self.cluster.runtime), ProgressBar::hidden());
-        let report = lantern_verify::verify_bucket(&bucket, Vec::new(), &progress).await.unwrap();
-        report.damaged_objects.into_keys().collect()
+        lantern_verify::verify_bucket(&bucket, Vec::new(), &progress).await.unwrap()
+    }
+
+    pub(super) async fn list_damaged_keys(&self, store: &MemoryBucket) -> Vec<String> {
+        self.verify_store(store).await.damaged_objects.into_keys().collect()
     }
 
     /// Creates the tenant `name` with the row `id`.
@@ -200,10 +203,12 @@ async fn missing_record_is_reported_and_costs_no_generation() {
     sleep_seconds(60).await;
     let options = BackupOptions { retention: Some(Duration::from_hours(1)), ..Default::default() };
     tenant.write_backup_with(&backup, &options).await.unwrap();
-    backup.overwrite_object("backup.json", None);
-    assert!(tenant.write_backup(&backup).await.unwrap_err().contains("backup.json is missing"));
+    backup.overwrite_object("generations.json", None);
+    assert!(
+        tenant.write_backup(&backup).await.unwrap_err().contains("generations.json is missing")
+    );
     assert_eq!(backup.inspect_keys("generations/").len(), 1);
-    assert_eq!(tenant.list_damaged_keys(&backup).await, ["backup.json"]);
+    assert_eq!(tenant.list_damaged_keys(&backup).await, ["generations.json"]);
 }
 
 #[tokio::test(start_paused = true)]

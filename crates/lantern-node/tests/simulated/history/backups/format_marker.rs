@@ -1,98 +1,107 @@
-//! From write version 4, build `4e462dd` neither writes to a backup nor calls it damaged.
+//! A backup and a restored database have the markers on which earlier releases exit.
 
 use std::time::Duration;
 
 use lantern_api::TenantOperation::Delete;
-use lantern_backup::{BackupOptions, FORMAT_MARKER, decode_generations};
-use lantern_bucket::MemoryBucket;
-use lantern_cluster::{MEMBER_LIST_KEY, MemberListError, check_member_list};
-use serde_json::json;
-
-use super::{
-    TestTenant,
-    generations::create_generation,
-    held_copies::{PURGE_ADVICE, decode_version_3_record},
-    holds::{create_backup, create_options},
+use lantern_backup::{BackupOptions, RECORD_KEY, decode_generations};
+use lantern_bucket::{FaultProfile, MemoryBucket};
+use lantern_cluster::{
+    MEMBER_LIST_KEY, MemberListError, VersionRange, check_member_list, decode_write_version,
 };
+use serde_json::{Value, json};
+use tokio::time::timeout;
 
-/// Makes the checks of that build's `backup --adopt`.
-fn is_adoptable_by_version_3(backup: &MemoryBucket) -> bool {
-    backup.inspect_object(MEMBER_LIST_KEY).is_none() && decode_version_3_record(backup).is_some()
+use super::{TestTenant, create_backup};
+
+fn read_envelope_version(store: &MemoryBucket, name: &str) -> u8 {
+    store.inspect_object(&format!("tenants/{name}/manifest")).unwrap()[4]
 }
 
 #[tokio::test(start_paused = true)]
-async fn record_is_not_damaged_for_version_3_during_a_hold() {
-    let (tenant, backup) = create_backup(0).await;
-    tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
-    let record = decode_version_3_record(&backup);
-    assert!(record.is_some(), "build 4e462dd reports the record as damaged");
-    let result = check_member_list(&backup.inspect_object(MEMBER_LIST_KEY).unwrap());
-    assert!(matches!(result, Err(MemberListError::NewerFormat(_))), "{result:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn adoption_by_version_3_is_refused_after_a_hold_with_read_access() {
-    let ((tenant, backup), options) = (create_backup(0).await, create_options(None, None));
-    let message = tenant.get_refusal_with_read_access(&backup, &options).await;
-    assert!(message.contains(PURGE_ADVICE) && !is_adoptable_by_version_3(&backup), "{message}");
-    backup.overwrite_object(MEMBER_LIST_KEY, None);
-    let message = tenant.get_refusal_with_read_access(&backup, &options).await;
-    assert!(!message.contains("purge"), "{message}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn adoption_by_version_3_is_refused_during_a_hold() {
-    for is_marker_lost in [false, true] {
-        let ((tenant, backup), options) = (create_backup(0).await, create_options(None, None));
-        if is_marker_lost {
-            backup.overwrite_object(MEMBER_LIST_KEY, None);
+async fn backup_has_both_markers_at_any_write_version_and_retention() {
+    let (previous_version, names) = (VersionRange::CURRENT.max - 1, ["live", "deleted"]);
+    for (write_version, retention) in
+        [(previous_version, Some(Duration::ZERO)), (VersionRange::CURRENT.max, None)]
+    {
+        let mut tenant = TestTenant::start_at_version(write_version).await;
+        let backup = MemoryBucket::default();
+        for name in names {
+            tenant.create_with_row(name, "a").await;
         }
-        tenant.hold_copy(&backup, &options).await;
-        assert!(!is_adoptable_by_version_3(&backup));
-        tenant.call_operation(Delete, json!({"purge": true})).await;
-        tenant.restore_backup_with(&backup, &options).await.unwrap();
-        assert!(decode_version_3_record(&backup).is_some());
+        tenant.with_name("deleted").call_operation(Delete, json!({})).await;
+        let listing_lag = Duration::from_secs(30);
+        let options = BackupOptions { retention, listing_lag, ..Default::default() };
+        tenant.write_backup_with(&backup, &options).await.unwrap();
+        let result = check_member_list(&backup.inspect_object(MEMBER_LIST_KEY).unwrap());
+        assert!(
+            matches!(&result, Err(MemberListError::NewerFormat(cause)) if cause.version == 254),
+            "{result:?}"
+        );
+        assert_eq!(names.map(|name| read_envelope_version(&backup, name)), [4, 4]);
+        // Earlier releases report any other field as damage.
+        let mut stub: Value =
+            serde_json::from_slice(&backup.inspect_object("backup.json").unwrap()).unwrap();
+        assert!(stub["database_id"].take().as_str().unwrap().contains("needs Lantern 0.4.0"));
+        let expected = json!({
+            "database_id": null, "nonce": 0, "start_time_ms": 0, "retention_ms": 0, "generations": [],
+        });
+        assert_eq!(stub, expected);
+        tenant.cluster.store = MemoryBucket::default();
+        tenant.restore_backup(&backup, &[]).await.unwrap();
+        assert!(names.iter().all(|name| read_envelope_version(&tenant.cluster.store, name) != 4));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn generation_that_outlives_the_retention_is_hidden_from_version_3() {
-    let (tenant, backup) = create_generation().await;
-    let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
-    let options = create_options(None, Some(time_ms));
-    tenant.hold_copy(&backup, &options).await;
-    tenant.call_operation(Delete, json!({"purge": true})).await;
-    let backup_options = BackupOptions { retention: Some(Duration::ZERO), ..Default::default() };
-    tenant.write_backup_with(&backup, &backup_options).await.unwrap();
-    assert_eq!(decode_version_3_record(&backup).unwrap()["generations"], json!([]));
-    assert!(!is_adoptable_by_version_3(&backup));
-    let original = backup.inspect_object("backup.json").unwrap();
+async fn restore_stores_the_member_list_before_any_tenant() {
+    let (mut tenant, backup) = create_backup(0).await;
+    tenant.cluster.kill_node(0);
+    for kill_delay_ms in (0..).step_by(25) {
+        tenant.cluster.store = MemoryBucket::new(FaultProfile::STANDARD, 3);
+        let restore = tenant.restore_backup(&backup, &[]);
+        let result = timeout(Duration::from_millis(kill_delay_ms), restore).await;
+        if !tenant.cluster.store.inspect_keys("tenants/").is_empty() {
+            let list = tenant.cluster.store.inspect_object(MEMBER_LIST_KEY).unwrap();
+            assert_eq!(decode_write_version(&list), Ok(VersionRange::CURRENT.max));
+        }
+        if result.map(Result::unwrap).is_ok() {
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_flipped_bit_of_the_record_is_damage() {
+    let (_, backup) = create_backup(0).await;
+    let original = backup.inspect_object(RECORD_KEY).unwrap();
     for bit_index in 0..8 * original.len() {
         let mut bytes = original.to_vec();
         bytes[bit_index / 8] ^= 1 << (bit_index % 8);
-        assert!(decode_generations(&bytes).is_err(), "bit {bit_index}");
+        let error = decode_generations(&bytes).err().expect("the checksum covers every bit");
+        assert!(!error.is::<lantern_api::NewerFormat>(), "bit {bit_index}");
     }
-    tenant.restore_backup_with(&backup, &options).await.unwrap();
-    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_of_a_later_release_is_refused_and_not_damaged() {
+    let (tenant, backup) = create_backup(0).await;
+    let content = r#"{"version":2"#;
+    let checksum = twox_hash::XxHash3_64::oneshot(content.as_bytes());
+    backup
+        .overwrite_object(RECORD_KEY, Some(format!(r#"{content},"checksum":{checksum}}}"#).into()));
+    assert!(tenant.write_backup(&backup).await.unwrap_err().contains("needs a newer Lantern"));
+    let report = tenant.verify_store(&backup).await;
+    assert!(report.damaged_objects.is_empty() && report.newer_objects.contains_key(RECORD_KEY));
 }
 
 #[tokio::test(start_paused = true)]
 async fn backup_replaces_a_damaged_marker_but_no_member_list() {
     let (tenant, backup) = create_backup(0).await;
+    let marker = backup.inspect_object(MEMBER_LIST_KEY);
     backup.overwrite_object(MEMBER_LIST_KEY, Some("damaged".into()));
     assert_eq!(tenant.list_damaged_keys(&backup).await, [MEMBER_LIST_KEY]);
     tenant.write_backup(&backup).await.unwrap();
-    assert_eq!(backup.inspect_object(MEMBER_LIST_KEY).unwrap(), FORMAT_MARKER);
+    assert_eq!(backup.inspect_object(MEMBER_LIST_KEY), marker);
     backup.overwrite_object(MEMBER_LIST_KEY, tenant.cluster.store.inspect_object(MEMBER_LIST_KEY));
     assert!(tenant.write_backup(&backup).await.unwrap_err().contains("a node has started on it"));
-}
-
-#[tokio::test(start_paused = true)]
-async fn adoption_at_write_version_3_removes_the_marker() {
-    let ((_, backup), tenant) = (create_backup(0).await, TestTenant::start_at_version(3).await);
-    tenant.create_with_row(tenant.name, "a").await;
-    let listing_lag = Duration::from_secs(30);
-    let options = BackupOptions { adopts_target: true, listing_lag, ..Default::default() };
-    tenant.write_backup_with(&backup, &options).await.unwrap();
-    assert!(is_adoptable_by_version_3(&backup));
 }

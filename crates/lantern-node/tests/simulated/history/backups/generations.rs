@@ -10,7 +10,7 @@ use lantern_bucket::{FaultProfile, MemoryBucket};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::{TestTenant, read_faults::ReadFault};
+use super::{DAY_SECONDS, TestTenant, read_faults::ReadFault, remove_backup_record};
 use crate::harness::sleep_seconds;
 
 impl TestTenant {
@@ -38,7 +38,6 @@ impl TestTenant {
             tenants: vec![self.name.parse().unwrap()],
             new_name: copy.name.parse().ok(),
             time_ms: Some(time_ms),
-            position: None,
         };
         self.restore_backup_with(backup, &options).await?;
         Ok(copy.list_ids(json!({})).await)
@@ -64,12 +63,27 @@ async fn generation_is_restorable_until_its_retention_ends_and_then_erased() {
     tenant.call_operation(Delete, json!({})).await;
     tenant.write_generation(&backup, None).await.unwrap();
     assert!(tenant.restore_generation(&backup, times_ms[0]).await.unwrap_err().contains("oldest"));
-    assert_eq!(backup.inspect_object(&first_keys.unwrap()[0]), None);
     assert_eq!(tenant.restore_generation(&backup, times_ms[1]).await, Ok(json!(["a", "b"])));
+    tenant.cluster.kill_node(0);
+    sleep_seconds(DAY_SECONDS).await;
     tenant.write_generation(&backup, Some(0)).await.unwrap();
+    assert_eq!(backup.inspect_object(&first_keys.unwrap()[0]), None);
+    sleep_seconds(DAY_SECONDS).await;
+    tenant.write_generation(&backup, None).await.unwrap();
+    // The generations of the last two runs have only the tombstone.
+    let (generation_keys, keys): (Vec<_>, Vec<_>) =
+        backup.inspect_keys("").into_iter().partition(|key| key.starts_with("generations/"));
+    assert_eq!(generation_keys.len(), 2);
     assert_eq!(
-        backup.inspect_keys(""),
-        ["backup", "backup.json", "cluster/members", "tenants/tenant/manifest", "versions.json"]
+        keys,
+        [
+            "backup",
+            "backup.json",
+            "cluster/members",
+            "generations.json",
+            "tenants/tenant/manifest",
+            "versions.json"
+        ]
     );
 }
 
@@ -116,40 +130,13 @@ async fn verify_reports_each_damaged_object_of_an_older_generation() {
     // The catalog is read again after the listed tenants.
     let catalog_size = backup.inspect_object("backup").unwrap().len() as u64;
     // The check of the database's id reads the marker again.
-    let marker_size = lantern_backup::FORMAT_MARKER.len() as u64;
+    let marker_size = backup.inspect_object("cluster/members").unwrap().len() as u64;
     assert_eq!(report.read_bytes, sizes.sum::<u64>() + catalog_size + marker_size);
     for (key, object) in objects.into_iter().filter(|(key, _)| key != "backup") {
         backup.overwrite_object(&key, Some("damaged".into()));
         assert_eq!(Vec::from_iter(verify_backup().await.damaged_objects.keys()), [&key]);
         backup.overwrite_object(&key, object);
     }
-}
-
-/// The `backup` of build `f51facf` deletes the replaced objects of each manifest that it can decode.
-#[tokio::test(start_paused = true)]
-async fn manifest_that_shares_objects_with_a_generation_has_snapshot_version_3() {
-    let mut tenant = TestTenant::start_at_version(2).await.with_name("tenant");
-    let backup = MemoryBucket::default();
-    let read_version = |store: &MemoryBucket, name: &str| {
-        let object = store.inspect_object(&format!("tenants/{name}/manifest")).unwrap();
-        let manifest =
-            lantern_log::format::decode_manifest(&name.parse().unwrap(), &object).unwrap();
-        postcard::from_bytes::<(u8, &[u8])>(&manifest.checkpoint_state).unwrap().1[0]
-    };
-    let names = ["tenant", "unselected"];
-    for name in names {
-        tenant.create_with_row(name, "a").await;
-    }
-    tenant.write_backup(&backup).await.unwrap();
-    assert_eq!(names.map(|name| read_version(&backup, name)), [2, 2]);
-    for id in ["b", "c"] {
-        tenant.upsert_row(id, "x").await;
-        tenant.write_generation(&backup, Some(3600)).await.unwrap();
-        assert_eq!(names.map(|name| read_version(&backup, name)), [3, 3]);
-    }
-    assert_eq!(tenant.write_backup(&backup).await.unwrap().unchanged_tenant_count, 2);
-    tenant.lose_bucket(&backup).await;
-    assert_eq!(names.map(|name| read_version(&tenant.cluster.store, name)), [2, 2]);
 }
 
 pub(super) const RETENTION_SECONDS: u64 = 600;
@@ -162,34 +149,6 @@ pub(super) async fn create_generation() -> (TestTenant, MemoryBucket) {
     let options = BackupOptions { retention, ..Default::default() };
     tenant.write_backup_with(&backup, &options).await.unwrap();
     (tenant, backup)
-}
-
-/// The `backup` of build `f51facf` deletes a recreated name's objects if it can decode its tombstone.
-#[tokio::test(start_paused = true)]
-async fn tombstone_beside_generations_is_not_in_manifest_version_2() {
-    let (tenant, backup) = create_generation().await;
-    tenant.call_operation(Delete, json!({})).await;
-    tenant.write_backup(&backup).await.unwrap();
-    assert!(!backup.inspect_keys("runs/tenant/").is_empty());
-    let tombstone = backup.inspect_object("tenants/tenant/manifest").unwrap();
-    assert!(
-        !tombstone.starts_with(b"LNMF\x02"),
-        "build f51facf accepts a tombstone beside generations"
-    );
-}
-
-#[tokio::test(start_paused = true)]
-async fn tombstone_of_an_earlier_run_is_raised_and_restored_in_manifest_version_2() {
-    let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
-    let read_version =
-        |store: &MemoryBucket| store.inspect_object("tenants/tenant/manifest").unwrap()[4];
-    tenant.call_operation(Delete, json!({})).await;
-    for (keep_seconds, expected_version) in [(None, 2), (Some(3600), 3)] {
-        tenant.write_generation(&backup, keep_seconds).await.unwrap();
-        assert_eq!(read_version(&backup), expected_version);
-    }
-    tenant.lose_bucket(&backup).await;
-    assert_eq!(read_version(&tenant.cluster.store), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -257,6 +216,9 @@ async fn unreadable_generation_stops_no_copy_and_keeps_its_objects_until_it_expi
         backup.overwrite_object(&key, content);
         sleep_seconds(RETENTION_SECONDS).await;
         tenant.write_backup(&backup).await.unwrap();
+        tenant.cluster.kill_node(0);
+        sleep_seconds(DAY_SECONDS).await;
+        tenant.write_backup(&backup).await.unwrap();
         assert_eq!(backup.inspect_object(&run_key), None);
     }
 }
@@ -276,14 +238,25 @@ async fn damaged_or_lost_catalog_stops_no_restore_and_is_rewritten() {
     }
 }
 
-/// Build `4e462dd` writes no `versions.json`, which has the time of the previous run.
+/// Leaves the backup as Lantern 0.2.0 writes it, without the `versions.json` that dates the last run.
+fn write_format_3_record(tenant: &TestTenant, backup: &MemoryBucket) {
+    remove_backup_record(backup);
+    backup.overwrite_object("versions.json", None);
+    let id = tenant.cluster.store.inspect_object("cluster/id").unwrap();
+    let record = json!({
+        "database_id": str::from_utf8(&id).unwrap(),
+        "nonce": 1, "start_time_ms": 0, "retention_ms": 0, "generations": [],
+    });
+    backup.overwrite_object("backup.json", Some(record.to_string().into()));
+}
+
 #[tokio::test(start_paused = true)]
 async fn first_run_with_a_retention_dates_the_state_of_an_earlier_release() {
     let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.upsert_row("a", "x").await;
     tenant.write_backup(&backup).await.unwrap();
     assert!(backup.inspect_object("versions.json").is_some());
-    backup.overwrite_object("versions.json", None);
+    write_format_3_record(&tenant, &backup);
     let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
     sleep_seconds(60).await;
     tenant.call_operation(Delete, json!({"purge": true})).await;
@@ -303,7 +276,7 @@ async fn state_of_an_earlier_release_has_the_time_of_its_last_manifest_after_a_k
         let commit_time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
         sleep_seconds(5).await;
         let time_ms = tenant.write_generation(&backup, None).await.unwrap();
-        backup.overwrite_object("versions.json", None);
+        write_format_3_record(&tenant, &backup);
         tenant.call_operation(Delete, json!({"purge": true})).await;
         let run = tenant.write_generation(&backup, Some(3600));
         let result = timeout(Duration::from_millis(kill_delay_ms), run).await;
@@ -322,25 +295,15 @@ async fn state_of_an_earlier_release_has_the_time_of_its_last_manifest_after_a_k
 async fn changed_number_in_the_record_is_reported_and_stops_no_restore_of_the_newest_state() {
     for field in ["start_time_ms", "retention_ms"] {
         let (mut tenant, backup) = create_generation().await;
-        let bytes = backup.inspect_object("backup.json").unwrap();
+        let bytes = backup.inspect_object("generations.json").unwrap();
         let text = str::from_utf8(&bytes).unwrap();
         let text = text.replace(&format!("\"{field}\":"), &format!("\"{field}\":1"));
-        backup.overwrite_object("backup.json", Some(text.into()));
-        assert_eq!(tenant.list_damaged_keys(&backup).await, ["backup.json"]);
-        assert!(tenant.write_backup(&backup).await.unwrap_err().contains("backup.json is damaged"));
+        backup.overwrite_object("generations.json", Some(text.into()));
+        assert_eq!(tenant.list_damaged_keys(&backup).await, ["generations.json"]);
+        assert!(
+            tenant.write_backup(&backup).await.unwrap_err().contains("generations.json is damaged")
+        );
         tenant.lose_bucket(&backup).await;
         assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
     }
-}
-
-/// Build `4e462dd` refuses an unknown field.
-#[tokio::test(start_paused = true)]
-async fn record_has_no_checksum_at_write_version_3() {
-    let (tenant, backup) = (TestTenant::start_at_version(3).await, MemoryBucket::default());
-    tenant.create_with_row(tenant.name, "a").await;
-    tenant.write_backup(&backup).await.unwrap();
-    let record: Value =
-        lantern_api::parse_json(&backup.inspect_object("backup.json").unwrap()).unwrap();
-    assert_eq!(record.as_object().unwrap().len(), 5, "{record}");
-    assert!(!record.to_string().contains("checksum"), "{record}");
 }

@@ -9,11 +9,7 @@ use lantern_bucket::MemoryBucket;
 use lantern_runtime::SimulatedProcess;
 use serde_json::json;
 
-use super::{
-    TestTenant,
-    generations::create_generation,
-    holds::{create_backup, create_options},
-};
+use super::{DAY_SECONDS, TestTenant, create_backup, generations::create_generation};
 use crate::harness::sleep_seconds;
 
 impl TestTenant {
@@ -52,9 +48,8 @@ async fn time_selects_the_right_generation_or_is_refused_after_a_run_with_a_wron
         tenant.upsert_row("b", "x").await;
         let later_time_ms =
             tenant.write_backup_with_clock_offset(&backup, offset_ms, shares_clock).await;
-        // Build `4e462dd` reads only the record, so no store's clock may date it.
         let generations =
-            lantern_backup::decode_generations(&backup.inspect_object("backup.json").unwrap())
+            lantern_backup::decode_generations(&backup.inspect_object("generations.json").unwrap())
                 .unwrap();
         assert!(generations[1].time_ms < later_time_ms.saturating_add_signed(offset_ms));
         let time_ms = if offset_ms < 0 { earlier_time_ms } else { later_time_ms };
@@ -81,22 +76,21 @@ async fn run_with_a_wrong_clock_expires_no_generation_early() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn held_generation_is_not_selected_after_its_successor_from_a_fast_clock() {
-    let (tenant, backup) = create_generation().await;
-    let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
-    tenant.hold_copy(&backup, &create_options(None, Some(time_ms))).await;
-    sleep_seconds(10).await;
-    let later_time_ms = tenant.write_backup_with_clock_offset(&backup, 800_000, false).await;
-    let options = BackupOptions { retention: Some(Duration::ZERO), ..Default::default() };
-    tenant.write_backup_with(&backup, &options).await.unwrap();
-    let message = tenant.restore_generation(&backup, later_time_ms).await.unwrap_err();
-    assert!(message.contains("no generation for --at"), "{message}");
-    assert_eq!(tenant.restore_generation(&backup, time_ms).await, Ok(json!(["a"])));
+async fn run_with_a_wrong_clock_deletes_no_object_early() {
+    for [queueing_offset_ms, deleting_offset_ms] in [[0, 800_000], [-800_000, 0]] {
+        let (tenant, backup) = create_backup(0).await;
+        let options = BackupOptions { retention: Some(Duration::ZERO), ..Default::default() };
+        tenant.write_backup_with(&backup, &options).await.unwrap();
+        tenant.call_operation(lantern_api::TenantOperation::Delete, json!({})).await;
+        tenant.cluster.kill_node(0);
+        tenant.write_backup_with_clock_offset(&backup, queueing_offset_ms, false).await;
+        sleep_seconds(DAY_SECONDS - 60).await;
+        tenant.write_backup_with_clock_offset(&backup, deleting_offset_ms, false).await;
+        assert!(!backup.inspect_keys("runs/").is_empty(), "{queueing_offset_ms}");
+    }
 }
 
-/// Build `4e462dd` neither reads nor writes `versions.json`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: only the host's clock dates the generation")]
 async fn time_selects_no_later_state_without_the_stored_clock_ranges() {
     let (tenant, backup) = create_generation().await;
     let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64 + 10_000;
@@ -105,11 +99,7 @@ async fn time_selects_no_later_state_without_the_stored_clock_ranges() {
     tenant.write_backup_with_clock_offset(&backup, -800_000, false).await;
     backup.overwrite_object("versions.json", None);
     let result = tenant.restore_generation(&backup, time_ms).await;
-    assert_ne!(
-        result,
-        Ok(json!(["a", "b"])),
-        "known issue: only the host's clock dates the generation"
-    );
+    assert_ne!(result, Ok(json!(["a", "b"])), "only the host's clock dates the generation");
 }
 
 #[tokio::test(start_paused = true)]

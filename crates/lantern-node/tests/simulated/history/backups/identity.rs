@@ -6,16 +6,11 @@ use lantern_bucket::MemoryBucket;
 use lantern_node::Node;
 use serde_json::json;
 
-use super::{TestTenant, read_objects};
+use super::{TestTenant, read_objects, remove_backup_record};
 use crate::harness::{create_commit, sleep_seconds};
 
 fn delete_objects(store: &MemoryBucket, prefix: &str) {
     store.inspect_keys(prefix).iter().for_each(|key| store.overwrite_object(key, None));
-}
-
-/// Leaves what a release without database ids has written.
-fn remove_backup_identity(backup: &MemoryBucket) {
-    delete_objects(backup, "backup.");
 }
 
 #[tokio::test(start_paused = true)]
@@ -27,7 +22,7 @@ async fn backup_refuses_a_new_database_in_the_prefix_of_its_own() {
         tenant.upsert_row("user", "x").await;
         tenant.write_backup(&backup).await.unwrap();
         if !has_identity {
-            remove_backup_identity(&backup);
+            remove_backup_record(&backup);
         }
         tenant.cluster.kill_node(0);
         sleep_seconds(1).await;
@@ -53,7 +48,7 @@ async fn backup_without_an_identity_gets_that_of_the_database_which_continues_it
         tenant.upsert_row("01a2ce8b-d400-7000-8000-000000000001", "x").await;
         tenant.call_operation(before, json!({})).await;
         tenant.write_backup(&backup).await.unwrap();
-        remove_backup_identity(&backup);
+        remove_backup_record(&backup);
         tenant.upsert_row("b", "x").await;
         tenant.call_operation(after, json!({})).await;
         assert_eq!(tenant.write_backup(&backup).await.unwrap().written_tenant_count, 1);

@@ -7,17 +7,13 @@ use lantern_bucket::{
     Backend, BackendError, Bucket, Condition, ErrorKind, Etag, ListPage, ListRequest, MemoryBucket,
     Object, ObjectMetadata, Payload,
 };
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::TestTenant;
 
 pub(super) enum ReadFault {
     /// GETs of keys with this prefix start no earlier than this instant.
     Delay(&'static str, Instant),
-    /// PUTs of keys with this prefix take this long to arrive, and as long again to return.
-    DelayWrites(&'static str, Duration),
-    /// Deletions take this long to arrive.
-    DelayDeletions(Duration),
     /// Allows only reads.
     DenyWrites,
     /// Changes each response.
@@ -50,14 +46,6 @@ impl Backend for FaultyBackend {
         if let ReadFault::DenyWrites = self.1 {
             return Err(BackendError::new(ErrorKind::Rejected, "access denied"));
         }
-        if let ReadFault::DelayWrites(prefix, delay) = self.1
-            && key.starts_with(prefix)
-        {
-            sleep(delay).await;
-            let result = self.0.put(key, payload, condition).await;
-            sleep(delay).await;
-            return result;
-        }
         self.0.put(key, payload, condition).await
     }
 
@@ -87,9 +75,6 @@ impl Backend for FaultyBackend {
     }
 
     async fn delete_many(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {
-        if let ReadFault::DelayDeletions(delay) = self.1 {
-            sleep(delay).await;
-        }
         self.0.delete_many(keys).await
     }
 }

@@ -9,7 +9,7 @@ use lantern_bucket::MemoryBucket;
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::{TestTenant, read_faults::ReadFault};
+use super::{TestTenant, create_backup, read_faults::ReadFault};
 use crate::harness::sleep_seconds;
 
 const NAMES: [&str; 2] = ["other", "tenant"];
@@ -33,7 +33,6 @@ fn create_options(names: &[&str], new_name: Option<&str>) -> RestoreOptions {
         tenants: names.iter().map(|name| name.parse().unwrap()).collect(),
         new_name: new_name.map(|name| name.parse().unwrap()),
         time_ms: None,
-        position: None,
     }
 }
 
@@ -67,12 +66,14 @@ async fn backup_keeps_a_deleted_tenant_until_its_restore_has_finished() {
             tenant.restore_backup_with(&backup, &options).await.unwrap();
         }
         assert!(backup_result.unwrap_err().contains("tenant: its restore is incomplete"));
-        assert_eq!(backup.inspect_keys("runs/other/"), [""; 0]);
+        let message = tenant.restore_backup(&backup, &["other"]).await.unwrap_err();
+        assert!(message.contains("deleted before the backup"), "{message}");
         let restored = tenant.with_name(new_name.unwrap_or("tenant"));
         assert_eq!(restored.list_ids(json!({})).await, json!(["a"]));
         restored.call_operation(Delete, json!({})).await;
-        tenant.write_backup(&backup).await.unwrap();
+        tenant.expire_replaced_states(&backup).await;
         assert_eq!(backup.inspect_keys("runs/"), [""; 0]);
+        tenant.cluster.kill_node(0);
     }
 }
 
@@ -100,7 +101,7 @@ async fn restore_refuses_a_tenant_whose_manifest_is_lost_until_it_is_purged() {
     tenant.write_backup(&backup).await.unwrap();
     tenant.cluster.store.overwrite_object("tenants/tenant/manifest", None);
     let message = tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
-    assert!(message.contains("delete it with purge"), "{message}");
+    assert!(message.contains("pass --replace"), "{message}");
     tenant.call_operation(Delete, json!({"purge": true})).await;
     tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
     tenant.upsert_row("b", "x").await;
@@ -115,10 +116,10 @@ async fn rerun_refuses_a_tenant_that_a_client_has_created_meanwhile() {
     timeout(KILL_DELAY, restore_with_delay(&tenant, &backup, &options)).await.unwrap_err();
     tenant.create_with_row("tenant", "b").await;
     let message = tenant.restore_backup_with(&backup, &options).await.unwrap_err();
-    assert!(message.contains("the target has this tenant"), "{message}");
+    assert!(message.contains("the name tenant is in use"), "{message}");
     tenant.call_operation(Delete, json!({})).await;
-    tenant.cluster.store.overwrite_object("cluster/restores", None);
-    tenant.write_backup(&backup).await.unwrap();
+    tenant.cluster.store.overwrite_object("cluster/pending-restores", None);
+    tenant.expire_replaced_states(&backup).await;
     assert_eq!(backup.inspect_keys("runs/"), [""; 0]);
 }
 
@@ -151,7 +152,7 @@ async fn adoption_keeps_a_tenant_whose_restore_is_incomplete() {
 #[tokio::test(start_paused = true)]
 async fn backup_copies_a_tenant_whose_restore_ends_after_its_tombstone_was_read() {
     let (mut tenant, backup) = back_up_and_purge().await;
-    let fault = ReadFault::delay_prefix("cluster/restores", 20);
+    let fault = ReadFault::delay_prefix("cluster/pending-restores", 20);
     let source = tenant.open_with_fault(&tenant.cluster.store, fault);
     let ([_, target], progress) = (tenant.open_databases(&backup), ProgressBar::hidden());
     let (backup_options, options) = (BackupOptions::default(), create_options(&["tenant"], None));
@@ -168,14 +169,16 @@ async fn backup_copies_a_tenant_whose_restore_ends_after_its_tombstone_was_read(
 async fn rerun_refuses_a_finished_tenant_of_which_the_backup_has_a_newer_state() {
     let (tenant, backup) = back_up_and_purge().await;
     let other = tenant.with_name("other");
-    other.call_operation(PutSchema, json!({})).await;
+    tenant.create_with_row("other", "a").await;
     tenant.restore_backup(&backup, &NAMES).await.unwrap_err();
     tenant.upsert_row("b", "x").await;
-    let message = tenant.write_backup(&backup).await.unwrap_err();
-    assert!(message.contains("1 of 2 tenants failed:\nother: a refused"), "{message}");
+    tenant.write_backup(&backup).await.unwrap();
     other.call_operation(Delete, json!({"purge": true})).await;
     let message = tenant.restore_backup(&backup, &NAMES).await.unwrap_err();
-    assert!(message.contains("1 of 2 tenants failed:\ntenant: the target has"), "{message}");
+    assert!(
+        message.contains("1 of 2 tenants failed:\ntenant: the name tenant is in use"),
+        "{message}"
+    );
     assert_eq!(other.list_ids(json!({})).await, json!(["a"]));
 }
 
@@ -190,7 +193,7 @@ async fn rerun_into_another_database_refuses_a_tenant_whose_backup_has_changed()
     source.write_backup(&backup).await.unwrap();
     target.call_operation(Delete, json!({"purge": true})).await;
     let message = target.restore_backup(&backup, &NAMES).await.unwrap_err();
-    assert!(message.contains("other: the target has this tenant"), "{message}");
+    assert!(message.contains("other: the name other is in use"), "{message}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -207,7 +210,7 @@ async fn backup_copies_the_deletion_of_a_tenant_that_a_failed_command_has_restor
 #[tokio::test(start_paused = true)]
 async fn verify_reports_a_damaged_record_of_pending_restores() {
     let mut damaged_counts = Vec::new();
-    for key in ["cluster/members", "cluster/restores"] {
+    for key in ["cluster/members", "cluster/pending-restores"] {
         let cluster = TestTenant::start(0).await.cluster;
         cluster.drain_and_stop_node(0).await;
         cluster.store.overwrite_object(key, Some("{".into()));
@@ -217,7 +220,7 @@ async fn verify_reports_a_damaged_record_of_pending_restores() {
         damaged_counts.push(report.damaged_objects.len());
     }
     assert_eq!(damaged_counts[0], 1);
-    assert_eq!(damaged_counts[1], 1, "verify does not check cluster/restores");
+    assert_eq!(damaged_counts[1], 1, "verify does not check cluster/pending-restores");
 }
 
 #[tokio::test(start_paused = true)]
@@ -251,6 +254,71 @@ async fn refusal_advises_no_purge_if_the_copy_is_damaged() {
         bytes[20] ^= 1;
         backup.overwrite_object(&key, (!is_lost).then_some(bytes.into()));
         let message = tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
-        assert!(message.contains("do not delete") && !message.contains("purge"), "{message}");
+        assert!(message.contains("pass --replace") && !message.contains("purge"), "{message}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_with_a_damaged_manifest_stops_no_other_restore() {
+    let (tenant, backup) = back_up_and_purge().await;
+    tenant.cluster.store.overwrite_object("tenants/tenant/manifest", Some("damaged".into()));
+    let message = tenant.restore_backup(&backup, &NAMES).await.unwrap_err();
+    assert!(message.contains("1 of 2 tenants failed:\ntenant: the name"), "{message}");
+    assert_eq!(tenant.with_name("other").list_ids(json!({})).await, json!(["a"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_restore_of_another_tenant_into_the_name_keeps_its_copy() {
+    let (tenant, backup) = back_up_and_purge().await;
+    let options = create_options(&["tenant"], None);
+    timeout(KILL_DELAY, restore_with_delay(&tenant, &backup, &options)).await.unwrap_err();
+    let (key, object) = super::read_objects(&backup, "runs/other/").remove(0);
+    backup.overwrite_object(&key, None);
+    let other_options = create_options(&["other"], Some("tenant"));
+    tenant.restore_backup_with(&backup, &other_options).await.unwrap_err();
+    let message = tenant.write_backup(&backup).await.unwrap_err();
+    assert!(message.contains("tenant: its restore is incomplete"), "{message}");
+    backup.overwrite_object(&key, object);
+    tenant.restore_backup_with(&backup, &other_options).await.unwrap();
+    tenant.write_backup(&backup).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn unfinished_command_does_not_count_for_another_or_after_others_have_completed_it() {
+    let (tenant, backup) = back_up_and_purge().await;
+    tenant.call_operation(PutSchema, json!({})).await;
+    assert!(tenant.restore_backup(&backup, &NAMES).await.unwrap_err().contains("1 of 2 tenants"));
+    let options = RestoreOptions { time_ms: Some(u64::MAX), ..create_options(&NAMES, None) };
+    let message = tenant.restore_backup_with(&backup, &options).await.unwrap_err();
+    assert!(message.contains("2 of 2 tenants"), "{message}");
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.restore_backup(&backup, &["tenant"]).await.unwrap();
+    let message = tenant.restore_backup(&backup, &NAMES).await.unwrap_err();
+    assert!(message.contains("tenant: the name tenant is in use"), "{message}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_record_of_pending_restores_drops_no_copy_and_no_commit() {
+    let (mut tenant, backup) = back_up_and_purge().await;
+    tenant.create_with_row("live", "b").await;
+    tenant.cluster.store.overwrite_object("cluster/pending-restores", Some("{".into()));
+    let message = tenant.write_backup(&backup).await.unwrap_err();
+    assert!(message.contains("cluster/pending-restores is damaged"), "{message}");
+    tenant.lose_bucket(&backup).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+    assert_eq!(tenant.with_name("live").list_ids(json!({})).await, json!(["b"]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_refuses_a_copy_above_the_write_version_of_its_target() {
+    let (mut tenant, backup) = create_backup(0).await;
+    tenant.call_operation(PutSchema, json!({"text": {"title": {"language": "english"}}})).await;
+    tenant.create_with_row("plain", "a").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.cluster.store = MemoryBucket::default();
+    let member_list: &[u8] = include_bytes!("../../../formats/format-3/cluster/members");
+    tenant.cluster.store.overwrite_object("cluster/members", Some(member_list.into()));
+    let message = tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
+    assert!(message.contains("write version") && !message.contains("purge"), "{message}");
+    tenant.restore_backup(&backup, &["plain"]).await.unwrap();
 }

@@ -1,0 +1,308 @@
+//! Replaces a tenant of a running cluster by its copy in a backup.
+//!
+//! The steps are ordered so that the database has the old tenant or a verified copy at every moment:
+//!
+//! 1. Restore the copy as a *staging tenant* with a new random name. This checks every checksum.
+//! 2. Purge the old tenant through a node. Only the cluster can fence the owner of a damaged tenant.
+//! 3. Restore the staging tenant under the tenant's name. The store copies the objects.
+//! 4. Purge the staging tenant.
+//!
+//! A [`PendingReplacement`] in the database precedes step 1 and is removed after step 4. A rerun of
+//! the same command reads it and the two manifests, and continues with the first unfinished step.
+//! After step 1 it no longer reads the backup, so a scheduled run may copy the purge or expire the
+//! generation.
+//!
+//! Between steps 2 and 3 the name does not exist, and a client may create it. Such a tenant has
+//! acknowledged commits that the operator has not asked to discard. So step 2 purges only the
+//! incarnation that existed when the replacement began, and step 3 is a compare-and-swap on the
+//! tombstone. If either finds another tenant, the command fails and leaves both tenants as they are.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use lantern_api::{Epoch, Position, TenantName};
+use lantern_log::{Manifest, ManifestState};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Database, RestoreOptions,
+    claim::format_hash,
+    selection::Selection,
+    tenant_restore::{NameState, restore_tenant},
+};
+
+/// Step 3 starts again if the staging tenant's owner has merged runs, or a node has rewritten the tombstone.
+const MAX_COPY_ATTEMPT_COUNT: usize = 10;
+
+/// How much of the tenant's name a staging name has, which leaves room for its suffix in 128 bytes.
+const MAX_STAGING_PREFIX_LENGTH: usize = 100;
+
+/// The calls that a replacement sends to a node of the target's cluster.
+pub trait ClusterConnection {
+    /// Returns the incarnation that a purge of `name` needs, or `None` if the name has neither a
+    /// tenant nor a history. A tenant with an unreadable manifest has incarnation 0.
+    fn find_incarnation(&self, name: &TenantName) -> impl Future<Output = Result<Option<Epoch>>>;
+
+    /// Deletes `name` with its history if it still has `incarnation`, and fails otherwise.
+    fn purge_tenant(
+        &self,
+        name: &TenantName,
+        incarnation: Epoch,
+    ) -> impl Future<Output = Result<()>>;
+}
+
+/// What [`replace_tenant`] has done.
+#[derive(Debug)]
+pub struct ReplacementOutcome {
+    /// The position of the backup's copy. The replaced tenant's later commits are discarded.
+    pub source_position: Position,
+    /// If this call has only completed an interrupted one, the Unix time at which that selected the copy.
+    pub resumed_start_time_ms: Option<u64>,
+}
+
+/// The progress of a replacement that has not succeeded.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PendingReplacement {
+    /// A hash of the command's arguments, which a rerun computes without reading the backup.
+    command_hash: String,
+    start_time_ms: u64,
+    source_position: Position,
+    /// The incarnation to purge, or `None` if the name was not in use.
+    incarnation: Option<Epoch>,
+    staging_name: TenantName,
+    /// The staging tenants of the superseded commands. They stay until step 4, since one of them may
+    /// have the only copy.
+    old_staging_names: Vec<TenantName>,
+    /// The position at which step 3 reserves the name. It is set once step 2 is complete.
+    position: Option<Position>,
+    /// The `position` of a superseded command, whose step 3 may still take effect.
+    old_position: Option<Position>,
+}
+
+struct Replacement<'a, C> {
+    target: &'a Database,
+    cluster: &'a C,
+    name: &'a TenantName,
+    entry: PendingReplacement,
+}
+
+/// Replaces a tenant of `target`, which `cluster` serves, by the one that `options` select in
+/// `backup`. It continues an interrupted call with the same `backup_location` and `options`.
+pub async fn replace_tenant(
+    backup: &Database,
+    backup_location: &str,
+    target: &Database,
+    cluster: &impl ClusterConnection,
+    options: &RestoreOptions,
+) -> Result<ReplacementOutcome> {
+    let [source_name] = &options.tenants[..] else { bail!("--replace needs exactly one --tenant") };
+    let name = options.new_name.as_ref().unwrap_or(source_name);
+    ensure!(
+        target.has_had_node().await?,
+        "--replace needs a running cluster, but no node has started on --bucket"
+    );
+    cluster.find_incarnation(name).await.context("--replace needs a node at --url")?;
+    let command_hash = format_hash(&(backup_location, source_name, options.time_ms))?;
+    let old_entry = target.read_pending_restores().await?.replacements.remove(name);
+    let mut interrupted = old_entry.map(|entry| Replacement { target, cluster, name, entry });
+    if let Some(old) = interrupted.as_mut().filter(|old| old.entry.command_hash == command_hash)
+        && (old.is_copied().await? || old.read_staging_manifest().await?.is_some())
+    {
+        old.finish_steps().await?;
+        let PendingReplacement { source_position, start_time_ms, .. } = old.entry;
+        return Ok(ReplacementOutcome {
+            source_position,
+            resumed_start_time_ms: Some(start_time_ms),
+        });
+    }
+
+    let mut incarnation = match target.read_name_state(name).await? {
+        NameState::Unused(_) => None,
+        NameState::InUse(manifest) => Some(manifest.incarnation),
+        NameState::Damaged => Some(Epoch(0)),
+    };
+    if let Some(old) = &interrupted
+        && !old.is_copied().await?
+        && old.has_staging_tenant().await?
+    {
+        // That command may have purged the tenant, and a client may have created the present one.
+        incarnation = old.entry.incarnation;
+    }
+    let selection = Selection::read_backup(backup, target, options).await?;
+    let source = selection.manifests.decode_manifest(source_name)?;
+    target.check_write_version(&source).await?;
+    let entry = PendingReplacement {
+        command_hash,
+        start_time_ms: target.get_unix_time_ms(),
+        source_position: source.checkpoint_position,
+        incarnation,
+        staging_name: create_staging_name(target, name)?,
+        old_staging_names: interrupted.iter().flat_map(Replacement::list_staging_names).collect(),
+        position: None,
+        old_position: interrupted
+            .as_ref()
+            .and_then(|old| old.entry.position.or(old.entry.old_position)),
+    };
+    let mut replacement = Replacement { target, cluster, name, entry };
+    let old_entry = interrupted.map(|old| old.entry);
+    replacement.write_entry(old_entry.as_ref(), Some(&replacement.entry)).await?;
+    let (origin, source_position) =
+        (selection.compute_origin(target, &source), source.checkpoint_position);
+    restore_tenant(backup, target, source, &replacement.entry.staging_name, origin, None)
+        .await
+        .with_context(|| {
+            format!("tenant {name} is unchanged, because its copy was not restored")
+        })?;
+    replacement.finish_steps().await?;
+    Ok(ReplacementOutcome { source_position, resumed_start_time_ms: None })
+}
+
+fn create_staging_name(target: &Database, name: &TenantName) -> Result<TenantName> {
+    let (prefix, suffix) = (name.as_str(), target.runtime.random_u64());
+    Ok(TenantName::new(&format!("{prefix:.MAX_STAGING_PREFIX_LENGTH$}.staging-{suffix:016x}"))?)
+}
+
+impl<C: ClusterConnection> Replacement<'_, C> {
+    /// Runs those of steps 2 to 4 that are unfinished.
+    async fn finish_steps(&mut self) -> Result<()> {
+        let (name, staging_name) = (self.name, self.entry.staging_name.clone());
+        if !self.is_copied().await? {
+            let swap = async {
+                self.purge_old_tenant().await?;
+                self.copy_staging_tenant().await
+            };
+            swap.await.map_err(|error| {
+                anyhow!("{error:#}\nthe backup's copy is in tenant {staging_name}; repeat this command to continue, or purge that tenant to abandon the replacement")
+            })?;
+        }
+        let cleanup = async {
+            for staging_name in self.list_staging_names() {
+                if !matches!(
+                    self.target.read_name_state(&staging_name).await?,
+                    NameState::Unused(_)
+                ) {
+                    let incarnation = self.get_staging_incarnation(&staging_name).await?;
+                    self.cluster.purge_tenant(&staging_name, incarnation).await?;
+                }
+            }
+            self.write_entry(Some(&self.entry), None).await
+        };
+        cleanup.await.map_err(|error| {
+            anyhow!("{error:#}\ntenant {name} is replaced; repeat this command to purge tenant {staging_name}")
+        })
+    }
+
+    /// Step 2.
+    async fn purge_old_tenant(&self) -> Result<()> {
+        self.get_staging_incarnation(&self.entry.staging_name).await?;
+        let Some(incarnation) = self.cluster.find_incarnation(self.name).await? else {
+            return Ok(());
+        };
+        // The old tenant's manifest may have become unreadable since the replacement began.
+        let is_damaged = incarnation == Epoch(0) && self.entry.position.is_none();
+        ensure!(
+            Some(incarnation) == self.entry.incarnation
+                || is_damaged
+                || self.is_restored_at(self.entry.old_position).await?,
+            self.format_recreation()
+        );
+        self.cluster.purge_tenant(self.name, incarnation).await
+    }
+
+    /// Step 3.
+    async fn copy_staging_tenant(&mut self) -> Result<()> {
+        let (target, name, mut result) = (self.target, self.name, Ok(()));
+        for _ in 0..MAX_COPY_ATTEMPT_COUNT {
+            let tombstone_position = match target.read_name_state(name).await? {
+                NameState::Unused(position) => position,
+                // The manifest write of a failed attempt or of a killed run has taken effect.
+                _ if self.is_copied().await? => return Ok(()),
+                NameState::InUse(old) if Some(old.incarnation) == self.entry.incarnation => bail!(
+                    "the name {name} still has the history of an earlier tenant, which only a --token with admin on all tenants can purge"
+                ),
+                _ => bail!(self.format_recreation()),
+            };
+            let mut source =
+                self.read_staging_manifest().await?.context("the staging tenant was deleted")?;
+            source.checkpoint_state = target.context.encode_backup_state(&source, &[]).await?;
+            let position = tombstone_position.max(source.checkpoint_position);
+            let entry = PendingReplacement { position: Some(position), ..self.entry.clone() };
+            self.write_entry(Some(&self.entry), Some(&entry)).await?;
+            self.entry = entry;
+            let origin = (position, source.epoch);
+            result = restore_tenant(target, target, source, name, origin, None).await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    fn format_recreation(&self) -> String {
+        format!(
+            "tenant {} was created again after its replacement began, and keeps its commits; stop its clients, save what you need with `lantern copy`, and delete it with purge=true",
+            self.name
+        )
+    }
+
+    /// Fails unless the cluster has the tenant `staging_name`, which proves that it serves the target.
+    async fn get_staging_incarnation(&self, staging_name: &TenantName) -> Result<Epoch> {
+        self.cluster.find_incarnation(staging_name).await?.with_context(|| {
+            format!("the node at --url has no tenant {staging_name}, so it does not serve --bucket")
+        })
+    }
+
+    /// Returns whether step 3 is complete.
+    async fn is_copied(&self) -> Result<bool> {
+        self.is_restored_at(self.entry.position).await
+    }
+
+    async fn is_restored_at(&self, position: Option<Position>) -> Result<bool> {
+        let Some(position) = position else { return Ok(false) };
+        Ok(self.target.is_restored_at(&self.target.read_name_state(self.name).await?, position))
+    }
+
+    fn list_staging_names(&self) -> Vec<TenantName> {
+        self.entry.old_staging_names.iter().chain([&self.entry.staging_name]).cloned().collect()
+    }
+
+    async fn has_staging_tenant(&self) -> Result<bool> {
+        for staging_name in self.list_staging_names() {
+            if !matches!(self.target.read_name_state(&staging_name).await?, NameState::Unused(_)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns `None` unless step 1 is complete and the staging tenant still exists.
+    async fn read_staging_manifest(&self) -> Result<Option<Manifest>> {
+        Ok(match self.target.read_name_state(&self.entry.staging_name).await? {
+            NameState::InUse(stored) if stored.state != ManifestState::Deleted => {
+                Some(Manifest::clone(&stored))
+            }
+            _ => None,
+        })
+    }
+
+    /// Replaces the stored entry of this name, which must be `expected`, by `new`.
+    async fn write_entry(
+        &self,
+        expected: Option<&PendingReplacement>,
+        new: Option<&PendingReplacement>,
+    ) -> Result<()> {
+        let update = self.target.update_pending_restores(|pending| {
+            let stored = pending.replacements.remove(self.name);
+            ensure!(
+                [expected, new].contains(&stored.as_ref()),
+                "another `lantern restore --replace` of tenant {} is running",
+                self.name
+            );
+            match new {
+                Some(new) => _ = pending.replacements.insert(self.name.clone(), new.clone()),
+                // The replacement has superseded the unfinished restores into its name.
+                None => pending.restores.retain(|old| old.name != *self.name),
+            }
+            Ok(())
+        });
+        update.await
+    }
+}
