@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join, try_join};
-use lantern_api::{ApiError, DEFAULT_CANDIDATE_COUNT, Filter, SearchQuery};
+use lantern_api::{ApiError, DEFAULT_CANDIDATE_COUNT, DEFAULT_SEARCH_LIMIT, Filter, SearchQuery};
 use lantern_snapshot::Snapshot;
 use tokio::sync::SetOnce;
 
@@ -43,6 +43,7 @@ impl<'a> SearchRanking<'a> {
             SideRanking::new(
                 side,
                 if is_fused { candidate_count } else { 0 },
+                query.limit.unwrap_or(DEFAULT_SEARCH_LIMIT),
                 deferred_filter.clone(),
             )
         };

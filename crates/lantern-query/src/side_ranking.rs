@@ -1,7 +1,8 @@
 //! Ranks the rows of one side of a search, to any depth, in an order that the depth does not change.
 //!
 //! An approximate vector search finds other rows when it is asked for more. So it is always asked for
-//! the same sequence of batch sizes, each time among the rows that are not ranked yet.
+//! the same sequence of batch sizes, each time among the rows that are not ranked yet. A later batch
+//! can find a row that an earlier one missed, and [`MAX_STABLE_LIMIT`] decides what happens to it.
 
 use std::sync::Arc;
 
@@ -18,6 +19,10 @@ use crate::row_set::RowSet;
 use crate::search::{Hit, RankedRows, compare_scores, convert_hits};
 use crate::text_search::search_text;
 use crate::vector_search::{HitUse, ScanMode, search_vector};
+
+/// Up to this `limit`, a result starts with the result of every smaller `limit`, so it omits the rows
+/// that an earlier batch missed. A search with a larger `limit` inserts them by their distance.
+const MAX_STABLE_LIMIT: usize = 100;
 
 /// Returns the depth that follows `depth` when a ranking turns out too short. The geometric growth
 /// bounds the number of searches, and the cap bounds the size of each.
@@ -70,8 +75,10 @@ pub(crate) struct SideRanking<'a> {
     /// Whether `rows` is in rank order. A single batch stays unordered and keeps the ties of its last
     /// row, because ordering ties may have to read ids.
     pub is_ordered: bool,
-    /// Rows that rank within an earlier batch, which missed them. Inserting them would change that
-    /// batch, so a vector search returns them only if it would otherwise not be full.
+    /// The `limit` of the search.
+    limit: usize,
+    /// Rows that rank within an earlier batch, which missed them. Up to [`MAX_STABLE_LIMIT`], a vector
+    /// search returns them only if it would otherwise not be full.
     missed_rows: RankedRows,
     /// The sum of the batch sizes.
     requested_count: usize,
@@ -82,6 +89,7 @@ impl<'a> SideRanking<'a> {
     pub fn new(
         query: SideQuery<'a>,
         candidate_count: usize,
+        limit: usize,
         deferred_filter: Option<Arc<DeferredFilter<'a>>>,
     ) -> Self {
         Self {
@@ -90,6 +98,7 @@ impl<'a> SideRanking<'a> {
             candidate_count,
             rows: Vec::new(),
             is_ordered: false,
+            limit,
             missed_rows: Vec::new(),
             requested_count: 0,
             is_exhausted: false,
@@ -173,6 +182,10 @@ impl<'a> SideRanking<'a> {
             self.missed_rows.extend(batch.drain(..missed_count));
         }
         self.rows.append(&mut batch);
+        if self.limit > MAX_STABLE_LIMIT && !self.missed_rows.is_empty() {
+            self.rows.append(&mut self.missed_rows);
+            keep_first_by_id(execution, &mut self.rows, usize::MAX, compare_scores).await?;
+        }
         Ok(())
     }
 

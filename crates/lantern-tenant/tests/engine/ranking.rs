@@ -58,14 +58,32 @@ async fn smaller_limit_returns_a_prefix_of_a_larger_one() {
             if index % 3 == 0 {
                 search["limit_per"] = json!({"field": "paper", "limit": 4});
             }
-            let expected = find_scores(&owner, &search, 500).await;
-            assert_eq!(expected.len(), 500);
+            let max_limit = if search["text"].is_null() { 100 } else { 500 };
+            let expected = find_scores(&owner, &search, max_limit).await;
+            assert_eq!(expected.len(), max_limit);
             assert!(expected.is_sorted_by(|left, right| left.1 >= right.1));
-            for limit in [1, 10, 11, 20, 100, 101, 250] {
+            for limit in [1, 10, 11, 20, 41, 100, 101, 250].map(|limit| limit.min(max_limit)) {
                 assert_eq!(find_scores(&owner, &search, limit).await, expected[..limit]);
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn limit_above_100_inserts_the_rows_that_an_earlier_batch_missed() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let owner = create_collection(random, 9000).await;
+    let mut insertion_count = 0;
+    for _ in 0..200 {
+        let [search, _] = generate_searches(random);
+        let first_rows = find_scores(&owner, &search, 40).await;
+        let rows = find_scores(&owner, &search, 101).await;
+        assert_eq!(rows.len(), 101);
+        assert!(rows.is_sorted_by(|left, right| left.1 > right.1));
+        assert!(first_rows.iter().all(|row| rows.contains(row)));
+        insertion_count += usize::from(rows[..40] != first_rows);
+    }
+    assert!(insertion_count > 0, "no search with a limit of 101 has inserted a missed row");
 }
 
 #[tokio::test(start_paused = true)]
