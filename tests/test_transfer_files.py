@@ -275,6 +275,19 @@ def test_id_key_that_differs_from_the_ids_of_an_export_is_refused(run_command, t
         run_command("import", path, "--id-key", id_key)
 
 
+def test_header_below_a_row_of_group_names_is_named_by_the_error(run_command, tmp_path):
+    (tmp_path / "edges.csv").write_text("Details,,,Values\nsource,label,target,weight\na,cites,b,0.5\n")
+    assert "--header-line 2 " in get_error(run_command, "import", "edges.csv")
+    assert "0 rows and 1 edges" in run_command("import", "edges.csv", "--header-line=2")
+
+
+def test_infinity_in_a_json_array_is_named_by_the_error(run_command, tmp_path):
+    (tmp_path / "rows.json").write_text('[\n{"id": "a", "score": Infinity}]')
+    error = get_error(run_command, "import", "rows.json")
+    assert "line 2" in error
+    assert "Infinity cannot be stored" in error
+
+
 def test_table_in_a_quoted_cell_is_not_the_header(run_command, tenant, tmp_path):
     table = "\n".join(["id | name", *(f"{index} | user" for index in range(8))])
     (tmp_path / "chat.csv").write_text(f'question,answer\na,b\nc,"The users are:\n\n{table}"\n')

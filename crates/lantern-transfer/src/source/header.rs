@@ -39,6 +39,15 @@ pub(super) fn find_header(
         header => header,
     };
     let (header, delimiter) = header.with_context(|| {
+        let key_row =
+            select_header(&|rows| rows.iter().find(|row| has_key_names(row, &arguments.id_key)));
+        if let Some((row, _)) = key_row {
+            return format!(
+                "line {0} has the name of a key column, but it may be a record; pass --header-line \
+                 {0} if it is the header, or else --id-key or --generate-ids",
+                row.line
+            );
+        }
         format!(
             "no header row names the column {:?}, or \"source\" and \"target\"; pass the name \
              of the id column with --id-key, --generate-ids if there is none, or the line of the \
@@ -101,11 +110,14 @@ fn has_quoted_names(row: &Row) -> bool {
         && row.iterate_cells().all(|cell| cell.is_quoted)
 }
 
-/// Finds the first row that names the id column or both ends of an edge.
+/// Returns whether `row` names the id column or both ends of an edge.
+fn has_key_names(row: &Row, id_key: &str) -> bool {
+    row.has_cell(id_key) || (row.has_cell("source") && row.has_cell("target"))
+}
+
+/// Finds the first row with the names of key columns, unless it may be a record.
 fn find_key_row<'a>(rows: &'a [Row], id_key: &str) -> Option<&'a Row> {
-    let index = (rows.iter()).position(|row| {
-        row.has_cell(id_key) || (row.has_cell("source") && row.has_cell("target"))
-    })?;
+    let index = rows.iter().position(|row| has_key_names(row, id_key))?;
     let (row, later_rows) = (&rows[index], &rows[index + 1..]);
     let is_full_width = |earlier: &Row, min_cell_count: usize| {
         earlier.fits_columns(row.count_cells())

@@ -93,7 +93,11 @@ fn read_line(reader: &mut impl BufRead, line: &mut Vec<u8>) -> std::io::Result<u
 /// Returns each element of a JSON array with the number of line breaks before it.
 fn split_array(text: &str) -> Result<Vec<(u64, &str)>> {
     // Only the parser's error has a line and a column.
-    serde_json::from_str::<IgnoredAny>(text).context("invalid JSON array")?;
+    if let Err(error) = serde_json::from_str::<IgnoredAny>(text) {
+        let message = format!("invalid JSON array: {error}");
+        check_numbers(text).context(message.clone())?;
+        bail!(message);
+    }
     let elements = split_json_array(text).context("invalid JSON array")?;
     let (mut line_offset, mut byte_offset) = (0, 0);
     let locate_element = |element: &str| {
