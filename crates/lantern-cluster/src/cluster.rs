@@ -172,6 +172,7 @@ impl Cluster {
     /// Adds `local` to the member list and starts probing. If it replaces a process that had a
     /// shared stream, the same write registers `first_stream`. The list takes only about five writes
     /// a second, and a restart of all nodes would otherwise need two for each.
+    #[lantern_runtime::boxed_future]
     pub async fn join(
         local: Peer,
         first_stream: &str,

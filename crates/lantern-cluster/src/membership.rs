@@ -123,6 +123,7 @@ impl Cluster {
         list
     }
 
+    #[lantern_runtime::boxed_future]
     pub(crate) async fn read_list(&self) -> Result<(MemberList, Option<Etag>), ClusterError> {
         let start_times_ms = self.read_clocks_ms();
         let (list, etag) = match self.0.bucket.get(MEMBER_LIST_KEY, Priority::Log).await? {

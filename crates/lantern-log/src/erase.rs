@@ -43,6 +43,7 @@ pub struct PlaceholderClaim {
 impl Log {
     /// Claims a tenant, fences its writer and returns the tombstone that it then writes, with
     /// `checkpoint_state`. It reads no record. Run it in a task that is not cancelled.
+    #[lantern_runtime::boxed_future]
     pub async fn erase_tenant(
         &self,
         manifest: StoredManifest,

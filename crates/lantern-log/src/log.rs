@@ -131,6 +131,7 @@ impl Log {
     }
 
     /// Returns the current manifest, or `None` if the name was never used.
+    #[lantern_runtime::boxed_future]
     pub async fn read_manifest(
         &self,
         tenant: &TenantName,

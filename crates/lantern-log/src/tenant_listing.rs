@@ -38,6 +38,7 @@ pub(crate) async fn ensure_listed(bucket: &Bucket, tenant: &TenantName) -> Resul
 
 /// Returns whether `tenant` has an object which proves that it has had a manifest. If a read after
 /// this call finds none, the manifest is lost.
+#[lantern_runtime::boxed_future]
 pub async fn has_tenant_objects(
     bucket: &Bucket,
     tenant: &TenantName,

@@ -25,6 +25,7 @@ impl Log {
 
     /// Writes a tombstone at `min_position` or later in place of `tombstone`, or for an unused name.
     /// Objects of the next epoch can then be stored without being taken for those of a lost manifest.
+    #[lantern_runtime::boxed_future]
     pub async fn reserve_name(
         &self,
         tenant: &TenantName,

@@ -90,6 +90,7 @@ impl PartData {
 
     /// Returns up to `limit` rows outside `dead_rows` whose value the pending `field` cannot index.
     /// It reads only the rows that have the path and are missing from the field's index.
+    #[lantern_runtime::boxed_future]
     pub async fn find_invalid_rows(
         &self,
         schema: &TenantSchema,

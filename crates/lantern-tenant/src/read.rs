@@ -210,6 +210,7 @@ impl Reads {
     }
 
     /// Returns the view at `position`, which must be pinned or within the retention.
+    #[lantern_runtime::boxed_future]
     pub async fn read_past_view(&self, position: Position) -> Result<View> {
         match self.pins.get_pinned_view(position) {
             Ok(view) => Ok(view),

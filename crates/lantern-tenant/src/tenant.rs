@@ -126,6 +126,7 @@ impl Tenant {
     }
 
     /// Returns the outcome of `request_id`, and aborts the id if it has none.
+    #[lantern_runtime::boxed_future]
     pub async fn resolve(&self, request_id: &str) -> Result<RequestStatus> {
         self.engine.sequencer.resolve(request_id).await
     }
@@ -230,6 +231,7 @@ impl Tenant {
     }
 
     /// Like [`Self::update_schema`], but skips the fields dropped after `drop_generation`.
+    #[lantern_runtime::boxed_future]
     pub async fn update_schema_once(
         &self,
         additions: Schema,
@@ -248,6 +250,7 @@ impl Tenant {
     }
 
     /// Like [`Self::drop_field`], but changes nothing if `name` was dropped after `drop_generation`.
+    #[lantern_runtime::boxed_future]
     pub async fn drop_field_once(&self, name: &str, drop_generation: u64) -> Result<Position> {
         check_limit("the length in bytes of the field name", name.len(), MAX_ID_BYTES)?;
         self.engine.sequencer.drop_field(name, drop_generation).await
@@ -263,6 +266,7 @@ impl Tenant {
     }
 
     /// Applies `update`, except to the settings that were changed after `drop_generation`.
+    #[lantern_runtime::boxed_future]
     pub async fn update_settings(
         &self,
         update: SettingsUpdate,
@@ -291,6 +295,7 @@ impl Tenant {
             .await
     }
 
+    #[lantern_runtime::boxed_future]
     pub async fn read_usage(&self) -> Result<TenantUsage> {
         self.engine.read_usage().await
     }
@@ -322,6 +327,7 @@ impl Tenant {
     }
 
     /// Writes every confirmed record to runs, and returns the checkpoint position.
+    #[lantern_runtime::boxed_future]
     pub async fn checkpoint(&self) -> Result<Position> {
         let barrier = self.engine.log.take_barrier();
         let position = self
@@ -332,6 +338,7 @@ impl Tenant {
     }
 
     /// Merges every confirmed record into one run without dead data.
+    #[lantern_runtime::boxed_future]
     pub async fn compact(&self) -> Result<CompactResponse> {
         let position =
             self.run_task(|engine| async move { engine.maintenance.compact().await }).await?;
@@ -450,6 +457,7 @@ impl Tenant {
 
     /// Closes admission, checkpoints and gives the tenant up. This epoch is never served again,
     /// whatever the result.
+    #[lantern_runtime::boxed_future]
     pub async fn release(&self) -> Result<()> {
         let engine = self.engine.clone();
         self.end_epoch(async move { engine.checkpointer.release().await }).await

@@ -192,6 +192,7 @@ impl StreamWriter {
         plan
     }
 
+    #[lantern_runtime::boxed_future]
     async fn store_pack(&self, plan: PackPlan, account: &MemoryAccount, has_hashes: bool) {
         let PackPlan { mut index, queue_ids, new_records } = plan;
         if index.tenants.is_empty() {

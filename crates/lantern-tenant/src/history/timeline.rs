@@ -112,6 +112,7 @@ impl<'a> Timeline<'a> {
     }
 
     /// Returns the position of the last record whose timestamp is at most `time_ms`.
+    #[lantern_runtime::boxed_future]
     pub async fn find_position(&self, time_ms: u64) -> Result<Position> {
         if time_ms < self.get_earliest_time_ms() {
             let [time, earliest_time] = [time_ms, self.get_earliest_time_ms()].map(format_time_ms);

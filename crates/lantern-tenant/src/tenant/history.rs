@@ -21,6 +21,7 @@ use crate::{
 impl Tenant {
     /// Returns the outcome of the request id, or else stores the state to restore. It changes no data.
     /// A new request is refused if the tenant was restored after `drop_generation`.
+    #[lantern_runtime::boxed_future]
     pub async fn prepare_restore(
         &self,
         request: RestoreRequest,
@@ -41,6 +42,7 @@ impl Tenant {
 
     /// Like [`Self::release`], but with the state of `restore` at the next position. The inner
     /// result is that of the restore, and the outer one that of the release.
+    #[lantern_runtime::boxed_future]
     pub async fn release_restored(&self, restore: PreparedRestore) -> Result<Result<Position>> {
         let engine = self.engine.clone();
         self.end_epoch(async move { engine.release_restored(restore).await }).await
@@ -48,6 +50,7 @@ impl Tenant {
 
     /// Call before a deletion with `scope`. It publishes what the tombstone must not drop, and cleans
     /// a new copy whose runs the tombstone would keep. The tenant stays available meanwhile.
+    #[lantern_runtime::boxed_future]
     pub async fn prepare_deletion(&self, scope: ErasureScope) -> Result<()> {
         let has_retention = self.engine.head.lock_state().get_schema().get_retention_ms() > 0;
         self.run_task(|engine| async move {
@@ -69,6 +72,7 @@ impl Tenant {
     }
 
     /// Like [`Self::delete`], but it also erases the histories in `scope`.
+    #[lantern_runtime::boxed_future]
     pub async fn delete_with_scope(&self, scope: ErasureScope) -> Result<Position> {
         let engine = self.engine.clone();
         self.end_epoch(async move { write_tombstone(&engine, scope).await }).await
@@ -91,6 +95,7 @@ impl Tenant {
 
     /// Compacts the tenant, and erases its pins and the histories in `scope`. A copy of an earlier
     /// request, as `drop_generation` tells, leaves those that are newer than the first.
+    #[lantern_runtime::boxed_future]
     pub async fn purge(
         &self,
         scope: ErasureScope,
@@ -126,6 +131,7 @@ impl Tenant {
     }
 
     /// Like [`Self::describe`], at a position that is pinned or within the retention.
+    #[lantern_runtime::boxed_future]
     pub async fn describe_at(&self, position: Position, owner: &str) -> Result<TenantDescription> {
         self.charge_rate_quota(Class::Query)?;
         let reads = self.engine.reads.clone();
@@ -134,6 +140,7 @@ impl Tenant {
     }
 
     /// Returns the JSON of a page of the change feed, after waiting up to `wait_ms` for a record.
+    #[lantern_runtime::boxed_future]
     pub async fn read_changes(&self, request: ChangesRequest) -> Result<Bytes> {
         let Engine { log, head, .. } = &*self.engine;
         if request.wait_ms > 0 && log.get_confirmed_position() == request.after {
