@@ -3,6 +3,9 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
+use lantern_api::Language;
+use lantern_index::text::{Analyzer, AnalyzerVersion};
+
 /// Changes of the heap since the start of a measurement.
 #[derive(Clone, Copy, Debug)]
 pub struct HeapUsage {
@@ -47,6 +50,8 @@ unsafe impl GlobalAlloc for MeasuringAllocator {
 }
 
 pub async fn measure_heap<T>(future: impl Future<Output = T>) -> (T, HeapUsage) {
+    // The first analysis in a process allocates the stem cache, whose size is fixed.
+    Analyzer::new(Language::English, AnalyzerVersion::V4).analyze("initializes");
     USAGE.set(ZERO_USAGE);
     (future.await, USAGE.get())
 }
