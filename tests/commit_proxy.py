@@ -4,7 +4,12 @@ import contextlib
 import http.client
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+
+def is_confirmation(body):
+    return b'"confirmation_token"' in body
 
 
 class CommitProxy(ThreadingHTTPServer):
@@ -37,6 +42,27 @@ class CommitProxy(ThreadingHTTPServer):
             time.sleep(2)
 
         self.after_commit = recreate_tenant
+
+    @contextlib.contextmanager
+    def overtake_commits(self, run_other_load):
+        """Calls `run_other_load()` before each request to `/commit`, and yields the list of their bodies.
+
+        An upload is forwarded when the other load has ended. That load must wait for a confirmation, which is
+        therefore forwarded after 0.5 s. All the other loads have ended on exit.
+        """
+        bodies, loads = [], []
+
+        def start_other_load(body):
+            bodies.append(body)
+            loads.append(load := executor.submit(run_other_load))
+            wait([load], timeout=0.5 if is_confirmation(body) else None)
+            return False
+
+        with ThreadPoolExecutor() as executor:
+            self.is_delayed = start_other_load
+            yield bodies
+        for load in loads:
+            load.result()
 
     def deliver_commits(self):
         assert self.delayed_requests

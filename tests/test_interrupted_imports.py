@@ -302,14 +302,14 @@ def test_late_commit_does_not_overwrite_an_import_without_the_state_directory(im
 def test_import_completes_although_other_loads_overtake_its_commits(importer, tenant, load_count):
     remaining_ids = list(range(load_count))
 
-    def run_other_load(body):
-        if remaining_ids:
+    def run_other_load():
+        with contextlib.suppress(IndexError):
             tenant.load([{"id": f"other-{remaining_ids.pop()}"}])
-        return False
 
-    importer.proxy.is_delayed = run_other_load
-    importer.run_import("rows.jsonl")
+    with importer.proxy.overtake_commits(run_other_load) as bodies:
+        importer.run_import("rows.jsonl")
     assert importer.count_rows(revision=1) == ROW_COUNT
+    assert sum(body.count(b'"upsert"') for body in bodies) == ROW_COUNT
 
 
 def test_import_is_resumed_with_a_query_quota_of_zero(importer, tenant):

@@ -323,30 +323,23 @@ def test_late_commit_of_another_process_does_not_undo_a_deletion_by_filter(clust
         pytest.fail("the late commit stored its document after the deletion")
 
 
-def test_call_completes_although_deletions_of_other_documents_overtake_it(cluster, tenant):
+@pytest.mark.parametrize(
+    "filter",
+    [
+        {"metadata.source": "other"},
+        {"text": {"$match": "lease"}},
+        {"$reachable": {"start": {"ids": ["other"]}, "steps": [{"direction": "out"}]}},
+    ],
+    ids=["metadata", "words", "reachability"],
+)
+def test_call_completes_although_deletions_of_other_documents_overtake_it(cluster, tenant, filter):
     store = LanternVectorStore(tenant, TableEmbeddings())
-    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
-        proxy.is_delayed = lambda body: not store.delete(filter={"metadata.source": "other"})
-        proxied_store = LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings())
-        proxied_store.add_texts(["log"], [{"source": "own"}])
-    assert tenant.describe()["row_count"] == 1
-
-
-def test_call_completes_although_deletions_by_other_words_overtake_it(cluster, tenant):
-    store = LanternVectorStore(tenant, TableEmbeddings())
-    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
-        proxy.is_delayed = lambda body: not store.delete(filter={"text": {"$match": "lease"}})
-        LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings()).add_texts(["log"])
-    assert tenant.describe()["row_count"] == 1
-
-
-@pytest.mark.xfail(strict=True, raises=RefusedError, reason="a barrier's $reachable is not evaluated on an upsert")
-def test_call_completes_although_deletions_by_reachability_overtake_it(cluster, tenant):
-    store = LanternVectorStore(tenant, TableEmbeddings())
-    reachable = {"start": {"ids": ["other"]}, "steps": [{"direction": "out"}]}
-    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
-        proxy.is_delayed = lambda body: not store.delete(filter={"$reachable": reachable})
-        LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings()).add_texts(["log"])
+    with (
+        start_commit_proxy(cluster.urls[0]) as proxy,
+        Client(proxy.url, timeout=TIMEOUT_SECONDS) as client,
+        proxy.overtake_commits(lambda: store.delete(filter=filter)),
+    ):
+        LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings()).add_texts(["log"], [{"source": "own"}])
     assert tenant.describe()["row_count"] == 1
 
 
@@ -391,8 +384,11 @@ def open_overtaken_store(cluster, tenant, run_other_load):
     """Yields a store with the documents `a` and `b`, each of whose commits follows `run_other_load()`."""
     LanternVectorStore(tenant, TableEmbeddings()).add_texts(["log", "log"], ids=["a", "b"])
     tenant.load([], edges=[{"source": "a", "label": "cites", "target": "old"}])
-    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
-        proxy.is_delayed = lambda body: not run_other_load()
+    with (
+        start_commit_proxy(cluster.urls[0]) as proxy,
+        Client(proxy.url, timeout=TIMEOUT_SECONDS) as client,
+        proxy.overtake_commits(run_other_load),
+    ):
         yield LanternVectorStore(client.get_tenant(tenant.name), TableEmbeddings())
 
 
@@ -474,8 +470,7 @@ def test_metadata_or_id_of_a_wrong_type_is_an_error(tenant, arguments):
 
 
 def test_deletion_fails_at_the_refusal_limit(cluster, tenant, monkeypatch):
-    # The owner admits the commit after 4 refusals.
-    monkeypatch.setattr("lantern_client._load_commits.MAX_REFUSAL_COUNT", 2)
+    monkeypatch.setattr("lantern_client._load_commits.MAX_CALL_COUNT", 1)
 
     def run_other_load():
         return tenant.load([], edges=[{"source": "a", "label": "cites", "target": "d"}])

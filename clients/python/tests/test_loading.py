@@ -14,7 +14,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
-from commit_proxy import start_commit_proxy
+from commit_proxy import is_confirmation, start_commit_proxy
 from lantern_client import AsyncClient, Client, LoadError, LoadProgress, Transaction
 from local_cluster import TIMEOUT_SECONDS
 
@@ -231,7 +231,7 @@ def test_late_commit_of_a_load_has_no_effect_after_a_takeover(private_cluster):
         assert read_rows(tenant) == {"a": {"revision": 2}}
 
 
-@pytest.mark.parametrize(("load_count", "expected_attempt_count"), [(0, 1), (1, 2), (100, 5)])
+@pytest.mark.parametrize(("load_count", "expected_attempt_count"), [(0, 1), (1, 2), (2, 3)])
 def test_load_completes_although_other_loads_overtake_its_commit(
     create_client, tenant, delaying_proxy, load_count, expected_attempt_count
 ):
@@ -246,7 +246,7 @@ def test_load_completes_although_other_loads_overtake_its_commit(
     delaying_proxy.is_delayed = run_other_load
     create_client(delaying_proxy.url).get_tenant(tenant.name).load([{"id": "a"}])
     assert "a" in read_rows(tenant)
-    assert len(attempt_bodies) == expected_attempt_count
+    assert [*map(is_confirmation, attempt_bodies)] == [False] + [True] * (expected_attempt_count - 1)
 
 
 def test_late_commit_of_a_repeatedly_overtaken_load_overwrites_no_row(create_client, cluster, tenant, delaying_proxy):
@@ -291,41 +291,66 @@ def test_late_commit_does_not_overwrite_the_load_that_refused_it(create_client, 
 
 
 def test_overtaken_load_precedes_the_later_load_of_its_row(create_client, tenant, delaying_proxy):
-    attempt_bodies = []
-
-    def run_other_load(body):
-        attempt_bodies.append(body)
-        tenant.load([{"id": "a", "revision": len(attempt_bodies)}])
-        return False
-
-    delaying_proxy.is_delayed = run_other_load
-    create_client(delaying_proxy.url).get_tenant(tenant.name).load([{"id": "a"}, {"id": "b"}])
-    assert read_rows(tenant) == {"a": {"revision": 5}, "b": {}}
+    with delaying_proxy.overtake_commits(lambda: tenant.load([{"id": "a", "revision": len(bodies)}])) as bodies:
+        create_client(delaying_proxy.url).get_tenant(tenant.name).load([{"id": "a"}, {"id": "b"}])
+    assert read_rows(tenant) == {"a": {"revision": 2}, "b": {}}
     headers = {"Content-Type": "application/json"}
-    _, reply = delaying_proxy.forward_request("POST", f"/v1/tenants/{tenant.name}/commit", attempt_bodies[-1], headers)
+    _, reply = delaying_proxy.forward_request("POST", f"/v1/tenants/{tenant.name}/commit", bodies[0], headers)
     assert b'"replayed":true' in reply
 
 
 def test_error_of_an_overtaken_load_names_its_invalid_row(create_client, tenant, delaying_proxy):
     tenant.put_schema({"text": {"body": {}}})
-    delaying_proxy.is_delayed = lambda body: not tenant.load([{"id": "a"}])
     rows = [{"id": "a"}, {"id": "valid"}, {"id": "invalid", "body": 5}]
-    with pytest.raises(LoadError, match=r"operations\[2\].*row 'invalid'"):
+    with (
+        delaying_proxy.overtake_commits(lambda: tenant.load([{"id": "a"}])),
+        pytest.raises(LoadError, match=r"operations\[2\].*row 'invalid'"),
+    ):
         create_client(delaying_proxy.url).get_tenant(tenant.name).load(rows)
 
 
-def test_only_one_commit_of_an_overtaken_load_is_repeated(create_client, tenant, delaying_proxy):
-    attempt_sizes = []
+def test_no_commit_of_an_overtaken_load_is_uploaded_twice(create_client, tenant, delaying_proxy):
+    rows = ({"id": index} for index in range(30_001))
+    with delaying_proxy.overtake_commits(lambda: tenant.load([{"id": "other"}])) as bodies:
+        create_client(delaying_proxy.url).get_tenant(tenant.name).load(rows, concurrency=1)
+    assert [*map(is_confirmation, bodies)] == [False, True] * 4
+    assert max(map(len, bodies[1::2])) < 200
+    assert tenant.describe()["row_count"] == 30_002
 
-    def run_other_load(body):
-        attempt_sizes.append(len(body))
-        tenant.load([{"id": "other"}])
+
+def test_load_completes_if_a_proxy_sends_its_confirmation_twice(create_client, tenant, delaying_proxy):
+    tenant.put_schema(SCHEMA)
+
+    def duplicate_confirmation(body):
+        if is_confirmation(body):
+            delaying_proxy.forward_request("POST", f"/v1/tenants/{tenant.name}/commit", body)
+        tenant.load([{"id": "a", "revision": 2}])
         return False
 
-    delaying_proxy.is_delayed = run_other_load
-    rows = ({"id": index} for index in range(30_001))
-    create_client(delaying_proxy.url).get_tenant(tenant.name).load(rows, concurrency=1)
-    assert (len(attempt_sizes), tenant.describe()["row_count"]) == (5 + 3, 30_002)
+    delaying_proxy.is_delayed = duplicate_confirmation
+    create_client(delaying_proxy.url).get_tenant(tenant.name).load([{"id": "a"}, {"id": "b", "embedding": [1, 2]}])
+    assert read_rows(tenant) == {"a": {"revision": 2}, "b": {"embedding": [1, 2]}}
+
+
+def test_load_completes_if_the_owner_dies_with_its_held_commit(private_cluster):
+    with Client(private_cluster.urls, timeout=TIMEOUT_SECONDS) as client:
+        tenant, bodies = client.get_tenant("held"), []
+        owner = tenant.put_schema()["owner"]
+
+        def inject_fault(body):
+            bodies.append(body)
+            if len(bodies) == 1:
+                tenant.load([{"id": "other"}])
+            elif len(bodies) == 2:
+                private_cluster.kill_node(owner)
+            return False
+
+        survivor = next(url for url in private_cluster.urls if url != owner)
+        with start_commit_proxy(survivor) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as proxied_client:
+            proxy.is_delayed = inject_fault
+            proxied_client.get_tenant(tenant.name).load([{"id": "a"}])
+        assert is_confirmation(bodies[1])
+        assert read_rows(tenant) == {"a": {}, "other": {}}
 
 
 @pytest.mark.parametrize("quota", [0, 1])

@@ -1,4 +1,10 @@
-/** Keeps the commits of a load in one generation of the tenant, and those of a failed load from arriving late. */
+/**
+ * Keeps the commits of a load in one generation of the tenant, and those of a failed load from arriving late.
+ *
+ * Each commit carries the load's ticket. The owner refuses an outdated ticket, and returns a renewed one with a
+ * `confirmation_token`. A small request with both then replaces a second upload. The whole commit is sent again if the
+ * owner no longer holds it, and after an abort, whose replay lets the error name the invalid row.
+ */
 
 import { LanternError } from "./errors.js";
 import { insertBounded, MAX_PENDING_REQUEST_COUNT, type TenantGeneration } from "./sessions.js";
@@ -7,8 +13,10 @@ import type { Transaction } from "./transaction.js";
 
 /** The errors of `resolve` after which the request id can no longer commit. */
 const FINAL_ERROR_CODES = ["tenant_not_found", "request_expired"];
-/** A commit fails at this refusal of its ticket. The owner admits it earlier, unless newer loads keep overlapping it. */
-const MAX_REFUSAL_COUNT = 32;
+/** A commit takes two calls if its ticket is outdated, and more only after a timeout or a takeover. */
+const MAX_CALL_COUNT = 32;
+/** The errors of a confirmation whose commit is not held. The second is that of an owner which runs release 0.3.0. */
+const UNKNOWN_TOKEN_ERROR_CODES = ["precondition_failed", "invalid_request"];
 
 /** A commit of a failed load. Other URLs may belong to its database or to another, so each resolves it once. */
 interface UnresolvedCommit {
@@ -69,16 +77,20 @@ export class LoadCommits {
   }
 
   async #commitWithTicket(transaction: Transaction): Promise<void> {
-    for (let refusalCount = 1; ; refusalCount++) {
-      const sentTicket = this.#loadTicket;
-      transaction.generation = { ...this.generation, load_ticket: sentTicket };
+    transaction.generation = { ...this.generation, load_ticket: this.#loadTicket };
+    transaction.confirmationToken = undefined;
+    for (let callCount = 1; ; callCount++) {
       try {
         await this.tenant.commit(transaction);
         return;
       } catch (error) {
-        const validTicket = error instanceof LanternError && error.details.load_ticket;
-        if (!sentTicket || typeof validTicket !== "string" || refusalCount >= MAX_REFUSAL_COUNT) throw error;
-        this.#loadTicket = validTicket;
+        if (!(error instanceof LanternError) || callCount >= MAX_CALL_COUNT) throw error;
+        const { load_ticket: renewedTicket, confirmation_token: token } = error.details;
+        const needsUpload = UNKNOWN_TOKEN_ERROR_CODES.includes(error.code) || error.outcome === "aborted";
+        if (typeof renewedTicket === "string") this.#loadTicket = renewedTicket;
+        else if (!(transaction.confirmationToken && needsUpload)) throw error;
+        transaction.generation = { ...this.generation, load_ticket: this.#loadTicket };
+        transaction.confirmationToken = token as string | undefined;
       }
     }
   }

@@ -53,6 +53,8 @@ export class Transaction {
   #byteCount = 0;
   /** @internal With this, a commit fails after a deletion, a restore or a field drop, instead of moving on. */
   generation?: TenantGeneration;
+  /** @internal The owner holds the content of a transaction with this token, so `encode` omits it. */
+  confirmationToken: string | undefined;
 
   constructor(readonly requestId: string = generateRequestId()) {}
 
@@ -126,6 +128,10 @@ export class Transaction {
     }
     const header = `{"request_id":${encodeJson(this.requestId)},"preconditions":[${this.#preconditions.join(",")}]`;
     const ticket = this.generation?.load_ticket;
+    if (this.confirmationToken) {
+      const confirmation = { load_ticket: ticket, confirmation_token: this.confirmationToken };
+      return Buffer.from(encodeJson({ request_id: this.requestId, ...confirmation, operations: [] }));
+    }
     const prefix = `${header},${ticket ? `"load_ticket":${encodeJson(ticket)},` : ""}"operations":[`;
     return Buffer.concat([Buffer.from(prefix), ...this.#operations, Buffer.from("]}")]);
   }

@@ -95,7 +95,7 @@ test("a late commit of a failed load does not overwrite the next load", async (c
   assert.deepEqual(error.unresolvedRequestIds, [error.cause.requestId]);
 });
 
-for (const [loadCount, expectedAttemptCount] of [[0, 1], [1, 2], [100, 5]]) {
+for (const [loadCount, expectedAttemptCount] of [[0, 1], [1, 2], [2, 3]]) {
   test(`a load completes although up to ${loadCount} other loads overtake its commit`, async () => {
     const tenant = await createTenant();
     const other = new Client(cluster.urls, { timeoutMs }).getTenant(tenant.name);
@@ -109,6 +109,38 @@ for (const [loadCount, expectedAttemptCount] of [[0, 1], [1, 2], [100, 5]]) {
     assert.deepEqual([attemptCount, (await tenant.describe()).row_count], [expectedAttemptCount, 2]);
   });
 }
+
+test("a commit is uploaded once although another load begins before each of its requests", async () => {
+  const tenant = await createTenant();
+  const other = new Client(cluster.urls, { timeoutMs }).getTenant(tenant.name);
+  const [commit, otherLoads, operationCounts] = [tenant.commit.bind(tenant), [], []];
+  tenant.commit = async (transaction) => {
+    const { operations } = JSON.parse(transaction.encode());
+    operationCounts.push(operations.length);
+    otherLoads.push(other.load([{ id: "a", revision: operationCounts.length }]));
+    // The other load must wait for a confirmation.
+    await (operations.length > 0 ? otherLoads.at(-1) : sleep(500));
+    return commit(transaction);
+  };
+  await tenant.load([{ id: "a" }, { id: "b", embedding: [1, 2] }]);
+  await Promise.all(otherLoads);
+  const [{ rows }] = (await other.query([{ type: "scan", select: ["*"] }])).results;
+  assert.deepEqual([operationCounts, rows.map((row) => row.fields)], [[2, 0], [{ revision: 2 }, { embedding: [1, 2] }]]);
+});
+
+test("a load completes if its confirmation is sent twice", async () => {
+  const tenant = await createTenant();
+  const other = new Client(cluster.urls, { timeoutMs }).getTenant(tenant.name);
+  const commit = tenant.commit.bind(tenant);
+  tenant.commit = async (transaction) => {
+    if (transaction.confirmationToken) await commit(transaction);
+    await other.load([{ id: "a", revision: 2 }]);
+    return commit(transaction);
+  };
+  await tenant.load([{ id: "a" }, { id: "b" }]);
+  const [{ rows }] = (await other.query([{ type: "scan" }])).results;
+  assert.deepEqual(rows.map((row) => row.fields), [{ revision: 2 }, {}]);
+});
 
 test("a load does not abort the commit that a running load repeats", async () => {
   const tenant = await createTenant();

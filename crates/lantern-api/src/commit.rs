@@ -7,8 +7,8 @@ use serde_json::{Number, Value};
 use utoipa::ToSchema;
 
 use crate::{
-    ApiError, Epoch, Fields, Filter, Position, Validate, check_each, check_id, check_limit,
-    check_request_id, is_default,
+    ApiError, Epoch, ErrorCode, Fields, Filter, Position, Validate, check_each, check_id,
+    check_limit, check_request_id, is_default,
     limits::{MAX_AFFECTED_ROW_COUNT, MAX_OPERATION_COUNT},
     query_validation::check_filter,
     reject_null,
@@ -27,9 +27,14 @@ pub struct CommitRequest {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub preconditions: Vec<Precondition>,
     pub operations: Vec<Operation>,
-    /// The `load_ticket` of a lookup. The commit is refused after one with a later ticket.
+    /// The `load_ticket` of a lookup or of a refusal. Commits take effect in the order of their tickets,
+    /// so one with an outdated ticket is refused with a renewed `load_ticket` and a `confirmation_token`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load_ticket: Option<String>,
+    /// The token of such a refusal, which stands for the refused commit's preconditions and operations.
+    /// The request needs the renewed `load_ticket`, no `preconditions` and empty `operations`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmation_token: Option<String>,
 }
 
 /// A condition on the state before the transaction.
@@ -257,6 +262,12 @@ impl Validate for ResolveRequest {
 impl Validate for CommitRequest {
     fn validate(&self) -> Result<(), ApiError> {
         check_request_id(&self.request_id)?;
+        let has_content = !(self.operations.is_empty() && self.preconditions.is_empty());
+        if self.confirmation_token.is_some() && (has_content || self.load_ticket.is_none()) {
+            let message = "a commit with confirmation_token needs load_ticket, and can have no \
+                           operations or preconditions";
+            return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+        }
         check_limit("the count of operations", self.operations.len(), MAX_OPERATION_COUNT)?;
         check_limit("the count of preconditions", self.preconditions.len(), MAX_OPERATION_COUNT)?;
         check_each("preconditions", &self.preconditions, |_, precondition| match precondition {

@@ -111,7 +111,7 @@ pub struct TenantIncarnation {
     /// The `Lantern-Drop-Generation` for a commit that relies on `vector_fields`.
     #[serde(default)]
     pub vector_fields_generation: u64,
-    /// Orders the commits of a bulk load after those of earlier loads. Absent before write version 4.
+    /// Orders the commits of a bulk load after those of earlier loads.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load_ticket: Option<String>,
 }

@@ -1,6 +1,7 @@
 //! The calls under `/v1/tenants/{tenant}`.
 
 mod history;
+mod load_commits;
 
 use std::{sync::Arc, time::Duration};
 
@@ -34,7 +35,8 @@ pub struct TenantClient {
     name: TenantName,
     session: Arc<Mutex<TenantSession>>,
     commit_generation: Option<TenantGeneration>,
-    load_ticket: Option<String>,
+    /// The latest ticket of the load that this handle and its clones belong to.
+    load_ticket: Arc<Mutex<Option<String>>>,
 }
 
 impl TenantClient {
@@ -43,7 +45,7 @@ impl TenantClient {
         name: TenantName,
         session: Arc<Mutex<TenantSession>>,
     ) -> Self {
-        Self { client, name, session, commit_generation: None, load_ticket: None }
+        Self { client, name, session, commit_generation: None, load_ticket: Arc::default() }
     }
 
     /// Returns the tenant's vector fields, and passes its present generation to
@@ -55,7 +57,7 @@ impl TenantClient {
             vector_fields_generation: drop_generation,
             load_ticket,
         } = self.send(Method::GET, &["incarnation"]).await?;
-        self.load_ticket = load_ticket;
+        self.load_ticket = Arc::new(load_ticket.into());
         self.set_commit_generation(TenantGeneration { incarnation, drop_generation });
         Ok(vector_fields)
     }
@@ -71,9 +73,10 @@ impl TenantClient {
         self.commit_generation
     }
 
-    /// Returns the [`CommitRequest::load_ticket`] that [`Self::require_vector_fields`] has looked up.
-    pub fn get_load_ticket(&self) -> Option<&str> {
-        self.load_ticket.as_deref()
+    /// Returns the [`CommitRequest::load_ticket`] that [`Self::require_vector_fields`] has looked up,
+    /// or its latest renewal.
+    pub fn get_load_ticket(&self) -> Option<String> {
+        self.load_ticket.lock().clone()
     }
 
     /// Returns the base URLs of this handle's client.

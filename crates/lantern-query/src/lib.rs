@@ -43,7 +43,6 @@ use lantern_api::{ApiError, Filter, QueryRequest, QueryResponse, TenantName};
 use lantern_snapshot::Snapshot;
 
 pub use cursor::get_cursor_position;
-pub use value_filter::RowPrefilter;
 
 use crate::execution::{Execution, prepare_snapshot};
 

@@ -5,7 +5,7 @@ use futures::future::try_join_all;
 use lantern_api::{ApiError, MatchMode};
 use lantern_index::text::{Clause, CountedRows, QueryWord, Term};
 use lantern_run::text::TextBlocks;
-use lantern_run::{FieldId, PartData, QUERY_READ_OPTIONS, RunError, TenantSchema, TextField};
+use lantern_run::{FieldId, PartData, QUERY_READ_OPTIONS, RunError, TenantSchema};
 use lantern_scheduler::{MemoryAccount, yield_if_due};
 
 use crate::execution::Execution;
@@ -20,17 +20,6 @@ pub(crate) async fn find_text_matches<'a>(
 ) -> Result<RowSet<'a>, ApiError> {
     let schema = execution.snapshot.get_schema();
     let field = get_text_field(schema, path).map_err(|error| error.with_location("$match"))?;
-    let words = list_required_words(field, query);
-    if words.is_empty() {
-        return RowSet::create_empty(execution.parts, &execution.budget);
-    }
-    let parts = execution.parts.iter();
-    let evaluations = parts.map(|part| intersect_words(part.get_data(), schema, field.id, &words));
-    RowSet::new(try_join_all(evaluations).await?, &execution.budget)
-}
-
-/// Returns the terms of each word that a match of `query` needs. Without words, no row matches.
-pub(crate) fn list_required_words(field: &TextField, query: &str) -> Vec<Vec<Term>> {
     let words = field.get_analyzer().analyze_query(query, MatchMode::All);
     let (optional_words, words): (Vec<_>, Vec<_>) =
         words.into_iter().partition(QueryWord::is_optional);
@@ -40,7 +29,12 @@ pub(crate) fn list_required_words(field: &TextField, query: &str) -> Vec<Vec<Ter
     }
     words.sort_unstable();
     words.dedup();
-    words
+    if words.is_empty() {
+        return RowSet::create_empty(execution.parts, &execution.budget);
+    }
+    let parts = execution.parts.iter();
+    let evaluations = parts.map(|part| intersect_words(part.get_data(), schema, field.id, &words));
+    RowSet::new(try_join_all(evaluations).await?, &execution.budget)
 }
 
 /// Returns the rows of `part` that have at least one term of each of `words`.

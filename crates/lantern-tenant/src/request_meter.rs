@@ -9,7 +9,7 @@ use lantern_scheduler::Class;
 
 /// A tenant may use the requests of this much time at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
-/// The load fence admits an overtaken commit after this many refusals.
+/// A load's commit is refused once for its ticket, and again after each confirmation that comes late.
 const MAX_REFUNDS_PER_COMMIT: u64 = 4;
 
 /// Returns the time between two events at `rate` events a second, unless `rate` is 0.

@@ -7,19 +7,20 @@
 
 mod append_gate;
 mod indexing;
-mod later_edges;
+mod load_commits;
 mod load_fence;
-mod load_writes;
 mod long_evaluation;
 mod quota_copy;
-mod renewed_tickets;
 mod reserved_ids;
 mod revalidation;
 mod schema_change;
 mod settings;
 mod storage_quota;
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::{
+    borrow::Borrow,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -35,8 +36,8 @@ use lantern_threshold::Threshold;
 
 use self::append_gate::{AppendGate, ExclusiveGuard};
 use self::indexing::Indexing;
-use self::load_fence::{BarrierCheck, LOAD_TICKET_WRITE_VERSION, LoadFence};
-use self::load_writes::{SupersededKeys, list_superseded_edge_ends, omit_keys};
+use self::load_commits::Holds;
+use self::load_fence::{LoadFence, QueueEntry};
 use self::long_evaluation::{CommitTask, EvaluationState, report_discarded_evaluation};
 use self::revalidation::{
     MAX_EXCLUSIVE_RECORD_BYTES, MIN_REVALIDATED_EVALUATION_TIME, advance_reads,
@@ -154,7 +155,8 @@ pub(crate) struct Sequencer {
     measurement_job: Job,
     /// Whether there may be bulk patches that no run of `measurement_job` has covered.
     has_new_patches: AtomicBool,
-    load_fence: parking_lot::Mutex<LoadFence>,
+    load_fence: LoadFence,
+    holds: parking_lot::Mutex<Holds>,
     detached_tasks: parking_lot::Mutex<Vec<CommitTask>>,
 }
 
@@ -172,6 +174,7 @@ impl Sequencer {
             indexing: Indexing::new(&scope),
             measurement_job: Job::new("FieldSizes", &scope),
             has_new_patches: true.into(),
+            load_fence: LoadFence::new(log.get_epoch()),
             scope,
             log,
             head,
@@ -180,31 +183,48 @@ impl Sequencer {
             apply_job,
             append_gate,
             size_bound: SizeBound::UNKNOWN.into(),
-            load_fence: Default::default(),
+            holds: Default::default(),
             detached_tasks: Default::default(),
         })
     }
 
-    pub fn issue_load_ticket(&self) -> Option<String> {
-        (self.scope.get_context().get_write_version() >= LOAD_TICKET_WRITE_VERSION)
-            .then(|| self.load_fence.lock().issue_ticket(self.log.get_epoch()))
+    pub fn issue_load_ticket(&self) -> String {
+        self.load_fence.issue_ticket().to_string()
     }
 
     pub async fn sequence_commit(
         self: &Arc<Self>,
         request: CommitRequest,
         drop_generation: u64,
+        parsed_bytes: usize,
+    ) -> Result<SequencedCommit> {
+        if request.load_ticket.is_some() {
+            return self.sequence_load_commit(request, drop_generation, parsed_bytes).boxed().await;
+        }
+        self.dispatch_commit(request, drop_generation, None).await
+    }
+
+    /// Decides `request` inline or in a task, and keeps `queue_entry` for as long as that may append.
+    async fn dispatch_commit(
+        self: &Arc<Self>,
+        request: impl Borrow<CommitRequest> + Into<Arc<CommitRequest>>,
+        drop_generation: u64,
+        queue_entry: Option<QueueEntry>,
     ) -> Result<SequencedCommit> {
         let schema = self.head.lock_state().get_schema().clone();
-        let result = if is_small_blind_write(&request, &schema) {
-            self.decide_commit(&request, drop_generation, None).await
-        } else if has_filter(&request) {
-            self.sequence_filtered_commit(request, drop_generation).boxed().await
+        let result = if is_small_blind_write(request.borrow(), &schema) {
+            self.decide_commit(request.borrow(), drop_generation, None).await
+        } else if has_filter(request.borrow()) {
+            self.sequence_filtered_commit(request.into(), drop_generation, queue_entry)
+                .boxed()
+                .await
         } else {
             self.scope.admit_task(Class::Commit, TaskSize::Unbounded)?;
-            let sequencer = self.clone();
-            let decide =
-                async move { sequencer.decide_commit(&request, drop_generation, None).await };
+            let (sequencer, request) = (self.clone(), request.into());
+            let decide = async move {
+                let _queue_entry = queue_entry;
+                sequencer.decide_commit(&request, drop_generation, None).await
+            };
             self.scope.spawn_request_task(Class::Commit, TaskSize::Unbounded, decide).await
         };
         verify_corruption(&self.log, result).await
@@ -237,6 +257,11 @@ impl Sequencer {
         let request_id = &request.request_id;
         let decision =
             self.sequence_request(request_id, Some(request), drop_generation, evaluation).await?;
+        Ok(self.create_reply(request, decision))
+    }
+
+    fn create_reply(&self, request: &CommitRequest, decision: Decision) -> SequencedCommit {
+        let request_id = &request.request_id;
         let (position, status) = (decision.position, decision.get_status());
         let is_reused = decision.first_fingerprint.is_some_and(|first_fingerprint| {
             let history = self.head.lock_state().get_vector_history().clone();
@@ -262,7 +287,7 @@ impl Sequencer {
                 Ok(CommitResponse { position, epoch, replayed: is_replay, affected })
             }
         };
-        Ok(SequencedCommit { position, is_replay, reply })
+        SequencedCommit { position, is_replay, reply }
     }
 
     pub async fn resolve(self: &Arc<Self>, request_id: &str) -> Result<RequestStatus> {
@@ -335,41 +360,16 @@ impl Sequencer {
         }
         let (mut exclusive_guard, mut is_resumed) = (None, false);
         let (mut conflict_count, mut is_after_checkpoint) = (0, false);
-        // The keys that later loads have superseded, and the request without its writes of them.
-        let (mut omitted_keys, mut reduced_request) = (SupersededKeys::new(), None);
-        let complete_request = request;
-        let mut barrier_check = BarrierCheck::default();
         loop {
-            // `reduced_request`, followed by the later loads' edges that it would delete.
-            let mut extended_request = None;
-            if let Some(request) = complete_request.filter(|_| !omitted_keys.is_empty())
-                && let Some(ticket) = &request.load_ticket
-                && !list_superseded_edge_ends(request, &omitted_keys).is_empty()
-            {
-                drop(exclusive_guard.take());
-                let edges = self
-                    .collect_later_edges(ticket, request, &omitted_keys, &mut barrier_check)
-                    .boxed()
-                    .await?;
-                (exclusive_guard, omitted_keys) = (Some(edges.guard), edges.superseded_keys);
-                reduced_request = omit_keys(request, &omitted_keys);
-                extended_request = reduced_request.clone().map(|mut request: CommitRequest| {
-                    request.operations.extend(edges.operations);
-                    Box::new(request)
-                });
-            }
-            let own_request = reduced_request.as_ref().or(complete_request);
-            let request = extended_request.as_deref().or(own_request);
-            let (record, outcome, reads) = match request.zip(complete_request) {
-                Some((request, complete_request)) => {
+            let (record, outcome, reads) = match request {
+                Some(request) => {
                     let runtime = self.scope.get_runtime();
                     let start_time =
                         (conflict_count == 0 && has_filter(request)).then(|| runtime.now());
                     let mut reads = self.collect_reads(request, &base, conflict_count).await?;
                     check_fields_kept(&reads.schema, drop_generation)?;
-                    let Some((record, outcome)) = self
-                        .encode_commit(request, complete_request, &mut reads, is_after_checkpoint)
-                        .await?
+                    let Some((record, outcome)) =
+                        self.encode_commit(request, &mut reads, is_after_checkpoint).await?
                     else {
                         drop((reads, exclusive_guard.take()));
                         self.checkpoint_head().boxed().await?;
@@ -410,14 +410,6 @@ impl Sequencer {
                 None => Some(self.append_gate.lock_shared().await),
                 Some(_) => None,
             };
-            if let Some(request) = complete_request.filter(|request| request.load_ticket.is_some())
-                && let Some((_, reads)) = &reads
-            {
-                barrier_check
-                    .evaluate_barriers(&self.load_fence, request, &reads.schema)
-                    .boxed()
-                    .await;
-            }
             let verdict = {
                 let mut state = self.head.lock_state();
                 if let Some(record) = state.get_recent_records().find_request(&key) {
@@ -432,38 +424,8 @@ impl Sequencer {
                     })
                 });
                 if matches!(verdict, Some(StorageVerdict::Fits)) {
-                    let runtime = self.scope.get_runtime();
-                    let admission = (complete_request.and_then(|request| {
-                        let ticket = request.load_ticket.as_ref()?;
-                        let (epoch, now) = (self.log.get_epoch(), runtime.now());
-                        let mut fence = self.load_fence.lock();
-                        Some(fence.check_ticket(ticket, request, &barrier_check, epoch, now))
-                    }))
-                    .transpose()
-                    .inspect_err(|_| state.refund_commit(runtime))?;
-                    let is_committed = matches!(outcome, RequestOutcome::Committed { .. });
-                    match admission {
-                        // An abort writes nothing, and its error has an index of the complete request.
-                        Some(admission)
-                            if is_committed && admission.superseded_keys != omitted_keys =>
-                        {
-                            omitted_keys = admission.superseded_keys;
-                        }
-                        _ => {
-                            let position = self.append_record(&mut state, record, Some(key))?;
-                            if let Some((admission, request)) = admission.zip(own_request)
-                                && is_committed
-                            {
-                                self.load_fence.lock().record_commit(
-                                    admission.ticket,
-                                    request,
-                                    position,
-                                    state.get_schema(),
-                                );
-                            }
-                            return Ok(Decision { position, outcome, first_fingerprint: None });
-                        }
-                    }
+                    let position = self.append_record(&mut state, record, Some(key))?;
+                    return Ok(Decision { position, outcome, first_fingerprint: None });
                 }
                 verdict
             };
@@ -485,9 +447,6 @@ impl Sequencer {
                 self.fork_head().boxed().await?;
                 exclusive_guard = Some(self.append_gate.lock_exclusive().await);
             }
-            drop(reads);
-            reduced_request =
-                complete_request.and_then(|request| omit_keys(request, &omitted_keys));
         }
     }
 
@@ -522,17 +481,15 @@ impl Sequencer {
         self.scope.spawn_task(Class::Log, checkpoint).await
     }
 
-    /// Returns `None` if `request` has to be evaluated again after a checkpoint. A retry has the
-    /// content of `complete_request`, from which `request` may omit superseded operations.
+    /// Returns `None` if `request` has to be evaluated again after a checkpoint.
     async fn encode_commit(
         &self,
         request: &CommitRequest,
-        complete_request: &CommitRequest,
         reads: &mut ReadSet<'_>,
         is_after_checkpoint: bool,
     ) -> Result<Option<(Bytes, RequestOutcome)>> {
         let fingerprint =
-            compute_fingerprint(complete_request, |name| reads.schema.vectors.contains_key(name));
+            compute_fingerprint(request, |name| reads.schema.vectors.contains_key(name));
         let mut writer = RecordWriter::new(&request.request_id, &fingerprint);
         if reads.schema.get_retention_ms() > 0 {
             writer.enable_resolutions(&request.preconditions);

@@ -107,17 +107,19 @@ impl Tenant {
 
     /// Runs a validated transaction, or replays the outcome of its request id. It has no timeout.
     pub async fn commit(&self, request: CommitRequest) -> Result<CommitResponse> {
-        self.confirm_commit(self.sequence_commit(request, u64::MAX).await?).await
+        self.confirm_commit(self.sequence_commit(request, u64::MAX, 0).await?).await
     }
 
     /// The first half of [`Self::commit`], which takes nearly all of its CPU time. A new request is
-    /// refused if a field was dropped after `drop_generation`.
+    /// refused if a field was dropped after `drop_generation`. If it is held for a confirmation,
+    /// `parsed_bytes` stay charged to the memory ledger.
     pub async fn sequence_commit(
         &self,
         request: CommitRequest,
         drop_generation: u64,
+        parsed_bytes: usize,
     ) -> Result<SequencedCommit> {
-        self.engine.sequencer.sequence_commit(request, drop_generation).await
+        self.engine.sequencer.sequence_commit(request, drop_generation, parsed_bytes).await
     }
 
     /// The second half of [`Self::commit`], which waits for the bucket.
@@ -317,7 +319,7 @@ impl Tenant {
             incarnation: self.engine.log.get_incarnation(),
             vector_fields: schema.vectors.keys().cloned().collect(),
             vector_fields_generation: schema.get_drop_generation(),
-            load_ticket: self.engine.sequencer.issue_load_ticket(),
+            load_ticket: Some(self.engine.sequencer.issue_load_ticket()),
         })
     }
 

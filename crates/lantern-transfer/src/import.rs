@@ -11,7 +11,6 @@ use futures::{Stream, StreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use lantern_api::{ErrorCode, Outcome, Schema, TenantDescription};
 use lantern_client::TenantClient;
-use serde_json::Value;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::{
@@ -19,7 +18,6 @@ use crate::{
     batch::{Batch, EncodedChunk, encode_chunk},
     commit_window::CommitWindow,
     declarations::check_declared_fields,
-    load_ticket::LoadTicket,
     overload::OverloadRetries,
     resumption::{BatchRequest, ImportIdentity, RESTART_ADVICE},
     source::{Dataset, list_files, read_export_schema},
@@ -27,9 +25,6 @@ use crate::{
 };
 
 const PROGRESS_STEP_COUNT: f64 = 10_000.0;
-/// A commit fails at this refusal of its ticket. The owner admits it earlier, unless newer loads keep
-/// overlapping it.
-const MAX_REFUSAL_COUNT: usize = 32;
 
 /// Loads files into `tenant`, which is created if it is missing. Of two records with one id, the
 /// later wins. Each commit is atomic; the import as a whole is not.
@@ -157,7 +152,6 @@ pub(crate) fn read_chunks(
 /// Keeps commits in flight, but never two that write the same row or edge.
 struct Committer {
     tenant: TenantClient,
-    load_ticket: LoadTicket,
     retries: OverloadRetries,
     import_id: String,
     is_resumable: bool,
@@ -185,7 +179,6 @@ impl Committer {
         let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {eta} left");
         Self {
             window: CommitWindow::new(tenant.get_timeout()),
-            load_ticket: LoadTicket::new(tenant.get_load_ticket()),
             retries: OverloadRetries::default(),
             tenant,
             import_id: identity.import_id.clone(),
@@ -252,7 +245,6 @@ impl Committer {
         self.window.start_commit(batch.get_byte_count());
         let commit = commit_batch(
             self.tenant.clone(),
-            self.load_ticket.clone(),
             self.retries.clone(),
             request,
             batch,
@@ -304,7 +296,6 @@ impl Committer {
 /// that is sent again is replayed.
 async fn commit_batch(
     tenant: TenantClient,
-    load_ticket: LoadTicket,
     retries: OverloadRetries,
     mut request: BatchRequest,
     mut batch: Batch,
@@ -314,27 +305,14 @@ async fn commit_batch(
         return Ok((batch, false));
     }
     reuse_legacy_ids(&tenant, &retries, &mut batch).await?;
-    let (mut refusal_count, mut has_unknown_attempt) = (0, false);
     loop {
-        let sent_ticket = load_ticket.get_ticket();
-        let body = batch.encode_body(&request.format_id(), sent_ticket.as_deref());
-        let mut result = retries.repeat_call(&tenant, || tenant.commit_json(body.clone())).await;
-        if has_unknown_attempt && let Err(error) = &mut result {
-            error.merge_unknown_attempt();
-        }
-        match result {
+        let request_id = request.format_id();
+        let encode_commit = |ticket: Option<&str>| batch.encode_body(&request_id, ticket);
+        let send_commit = || tenant.commit_load_batch(&request_id, encode_commit);
+        match retries.repeat_call(&tenant, send_commit).await {
             Ok(_) => return Ok((batch, true)),
             Err(error) if error.get_code() == Some(ErrorCode::RequestAborted) => {
                 request.skip_aborted_id();
-                has_unknown_attempt = false;
-            }
-            Err(lantern_client::Error::Api(ref error))
-                if let Some(Value::String(valid_ticket)) = error.details.get("load_ticket")
-                    && refusal_count + 1 < MAX_REFUSAL_COUNT =>
-            {
-                refusal_count += 1;
-                load_ticket.renew_ticket(valid_ticket);
-                has_unknown_attempt = error.outcome == Outcome::Unknown;
             }
             Err(lantern_client::Error::Api(error)) if error.outcome != Outcome::Unknown => {
                 return Err(match locate_operation(&batch, &error.message) {

@@ -11,7 +11,6 @@ mod export_file;
 mod export_parquet;
 mod file_type;
 mod import;
-mod load_ticket;
 mod overload;
 mod overwrites;
 mod parquet_layout;

@@ -1,4 +1,9 @@
-"""Keeps the commits of a load in one generation of the tenant, and those of a failed load from arriving late."""
+"""Keeps the commits of a load in one generation of the tenant, and those of a failed load from arriving late.
+
+Each commit carries the load's ticket. The owner refuses an outdated ticket, and returns a renewed one with a
+`confirmation_token`. A small request with both then replaces a second upload. The whole commit is sent again if the
+owner no longer holds it, and after an abort, whose replay lets the error name the invalid row.
+"""
 
 import itertools
 import threading
@@ -15,8 +20,10 @@ if TYPE_CHECKING:
 
 # The errors of `resolve` after which the request id can no longer commit.
 FINAL_ERROR_CODES = ("tenant_not_found", "request_expired")
-# A commit fails at this refusal of its ticket. The owner admits it earlier, unless newer loads keep overlapping it.
-MAX_REFUSAL_COUNT = 32
+# A commit takes two calls if its ticket is outdated, and more only after a timeout or a takeover.
+MAX_CALL_COUNT = 32
+# The errors of a confirmation whose commit is not held. The second is that of an owner which runs release 0.3.0.
+UNKNOWN_TOKEN_ERROR_CODES = ("precondition_failed", "invalid_request")
 
 
 class UnresolvedCommit(NamedTuple):
@@ -41,19 +48,22 @@ class LoadCommits:
         tenant._session.incarnation = self.generation.incarnation
         self._tenant, self._urls = tenant, frozenset(tenant._client._router.urls)
         self._request_ids: list[str] = []
-        self.load_ticket: str | None = lookup.get("load_ticket")
+        self._load_ticket: str | None = lookup.get("load_ticket")
 
     def bind_transaction(self, transaction: Transaction) -> Transaction:
         """Makes the commit of `transaction` fail if a deletion, a restore or a field drop follows the lookup."""
         transaction._generation = self.generation
+        transaction._load_ticket, transaction._confirmation_token = self._load_ticket, None
         self._request_ids.append(transaction.request_id)
         return transaction
 
-    def renew_ticket(self, transaction: Transaction, error: LanternError) -> bool:
-        """Returns whether `error` has refused the `load_ticket` of `transaction`, which is then replaced."""
-        if not (transaction._load_ticket and "load_ticket" in error.details):
+    def prepare_next_call(self, transaction: Transaction, error: LanternError) -> bool:
+        """Returns whether `transaction` must be confirmed or uploaded again after `error`, and prepares it for that."""
+        needs_upload = error.code in UNKNOWN_TOKEN_ERROR_CODES or error.outcome == "aborted"
+        if not ("load_ticket" in error.details or (transaction._confirmation_token and needs_upload)):
             return False
-        self.load_ticket = error.details["load_ticket"]
+        transaction._load_ticket = self._load_ticket = error.details.get("load_ticket", self._load_ticket)
+        transaction._confirmation_token = error.details.get("confirmation_token")
         return True
 
     def record_unknown_outcomes(self) -> None:
@@ -87,24 +97,22 @@ def is_generation_error(error: Exception) -> bool:
 
 
 def commit_batch(tenant: "Tenant", commits: LoadCommits, transaction: Transaction) -> None:
-    for refusal_count in itertools.count(1):
-        transaction._load_ticket = commits.load_ticket
+    for call_count in itertools.count(1):
         try:
             tenant.commit(transaction)
             return
         except LanternError as error:
-            if refusal_count >= MAX_REFUSAL_COUNT or not commits.renew_ticket(transaction, error):
+            if call_count >= MAX_CALL_COUNT or not commits.prepare_next_call(transaction, error):
                 raise
 
 
 async def commit_batch_async(tenant: "AsyncTenant", commits: LoadCommits, transaction: Transaction) -> None:
-    for refusal_count in itertools.count(1):
-        transaction._load_ticket = commits.load_ticket
+    for call_count in itertools.count(1):
         try:
             await tenant.commit(transaction)
             return
         except LanternError as error:
-            if refusal_count >= MAX_REFUSAL_COUNT or not commits.renew_ticket(transaction, error):
+            if call_count >= MAX_CALL_COUNT or not commits.prepare_next_call(transaction, error):
                 raise
 
 

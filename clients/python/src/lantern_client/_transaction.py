@@ -55,6 +55,8 @@ class Transaction:
         self._pending_requests: dict[str, PendingRequests] = {}
         self._generation: VectorFields | None = None
         self._load_ticket: str | None = None
+        # The owner holds the content of a transaction with this token, so `encode` omits it.
+        self._confirmation_token: str | None = None
 
     @property
     def byte_count(self) -> int:
@@ -129,6 +131,9 @@ class Transaction:
 
     def encode(self) -> bytes:
         """Returns the body of the commit request."""
+        if self._confirmation_token:
+            confirmation = {"load_ticket": self._load_ticket, "confirmation_token": self._confirmation_token}
+            return encode_json({"request_id": self.request_id, **confirmation, "operations": []})
         ticket_member = b'"load_ticket":%b,' % encode_json(self._load_ticket) if self._load_ticket else b""
         header = (encode_json(self.request_id), ticket_member, b",".join(self._preconditions))
         return b"".join((b'{"request_id":%b,%b"preconditions":[%b],"operations":[' % header, self._operations, b"]}"))

@@ -209,10 +209,9 @@ class LanternVectorStore(VectorStore):
             finally:
                 commits.record_unknown_outcomes()
 
-        if ids is None and commits.load_ticket:
-            # A late commit of an earlier call now either precedes the scan, or is refused if it has a match.
-            barrier_filter = {"$and": [{"$id": {"$in": []}}, self._create_deletion_filter(filter)]}
-            commit_transaction(Transaction().delete_where(barrier_filter))
+        if ids is None:
+            # After this commit, a late commit of a failed call either precedes the scan or is refused.
+            commit_transaction(Transaction())
         for batch in self._iterate_id_batches(ids, filter):
             transaction = Transaction()
             if filter is None:

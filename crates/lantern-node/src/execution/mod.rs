@@ -185,7 +185,8 @@ impl Executor {
     ) -> Result<(SequencedCommit, Reservation), TenantError> {
         let (commit, reservation) = self.admission.parse_body::<CommitRequest>(request)?;
         let drop_generation = request.conditions.drop_generation.unwrap_or(u64::MAX);
-        Ok((tenant.sequence_commit(commit, drop_generation).await?, reservation))
+        let parsed_bytes = reservation.get_bytes() as usize;
+        Ok((tenant.sequence_commit(commit, drop_generation, parsed_bytes).await?, reservation))
     }
 
     async fn execute_query(

@@ -16,9 +16,10 @@ use lantern_api::{ApiError, CommitRequest, Gate};
 use lantern_run::RequestKey;
 use lantern_runtime::{AbortOnDrop, Runtime};
 use lantern_scheduler::{Class, TaskSize, WorkContext};
+use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 
-use super::{SequencedCommit, Sequencer};
+use super::{SequencedCommit, Sequencer, load_fence::QueueEntry};
 use crate::error::Result;
 
 /// A shorter evaluation ends with its attempt.
@@ -124,6 +125,9 @@ pub(super) struct CommitTask {
     /// `HeadState::record_bytes` at its start. It keeps all later records in memory.
     start_record_bytes: u64,
     state: EvaluationState,
+    /// The entry of the present attempt, if that has a `load_ticket`. The task shares it, so it outlasts
+    /// the task's last poll. A detached task cannot append, and has none.
+    queue_entry: Arc<Mutex<Option<QueueEntry>>>,
     result: AbortOnDrop<Result<SequencedCommit>>,
 }
 
@@ -150,8 +154,9 @@ pub(super) fn report_discarded_evaluation() -> ApiError {
 impl Sequencer {
     pub(super) async fn sequence_filtered_commit(
         self: &Arc<Self>,
-        request: CommitRequest,
+        request: Arc<CommitRequest>,
         drop_generation: u64,
+        queue_entry: Option<QueueEntry>,
     ) -> Result<SequencedCommit> {
         // The task keeps all records since its start, so they include any outcome of its request id.
         let is_undecided = |_: &CommitTask| {
@@ -162,6 +167,7 @@ impl Sequencer {
             Some(task) => task,
             None => self.spawn_commit_task(request, drop_generation)?,
         };
+        *task.queue_entry.lock() = queue_entry;
         let mut attempt = Attempt { sequencer: self, task: None };
         let result = (&mut attempt.task.insert(task).result).await;
         attempt.task = None;
@@ -170,15 +176,16 @@ impl Sequencer {
 
     fn spawn_commit_task(
         self: &Arc<Self>,
-        request: CommitRequest,
+        request: Arc<CommitRequest>,
         drop_generation: u64,
     ) -> Result<CommitTask> {
         self.scope.admit_task(Class::Commit, TaskSize::Unbounded)?;
         let start_record_bytes = self.head.lock_state().get_record_bytes();
-        let (request, state) = (Arc::new(request), EvaluationState::default());
-        let (weak_request, sequencer, task_state) =
-            (Arc::downgrade(&request), self.clone(), state.clone());
+        let (state, queue_entry) = (EvaluationState::default(), Arc::<Mutex<_>>::default());
+        let (weak_request, sequencer, task_state, task_entry) =
+            (Arc::downgrade(&request), self.clone(), state.clone(), queue_entry.clone());
         let decide = async move {
+            let _queue_entry = task_entry;
             let decision = sequencer.decide_commit(&request, drop_generation, Some(&task_state));
             let runtime = sequencer.scope.get_runtime();
             let decision = task_state.run_with_postponed_deadline(runtime, Box::pin(decision));
@@ -189,7 +196,14 @@ impl Sequencer {
             }
         };
         let result = self.scope.spawn_request_task(Class::Commit, TaskSize::Unbounded, decide);
-        Ok(CommitTask { request: weak_request, drop_generation, start_record_bytes, state, result })
+        Ok(CommitTask {
+            request: weak_request,
+            drop_generation,
+            start_record_bytes,
+            state,
+            queue_entry,
+            result,
+        })
     }
 
     fn resume_task(&self, request: &CommitRequest, drop_generation: u64) -> Option<CommitTask> {
@@ -217,6 +231,7 @@ impl Sequencer {
             && retained_bytes <= self.scope.get_options().max_memtable_bytes
             && task.state.replace_phase_if(Phase::Detached, is_long_evaluation).is_some()
         {
+            *task.queue_entry.lock() = None;
             tasks.push(task);
         }
     }
