@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, stream};
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 
@@ -20,6 +21,11 @@ use crate::{
 /// The time that S3 may need for each key of a listing, and of a bulk delete.
 const LIST_TIME_PER_KEY: Duration = Duration::from_micros(400);
 const DELETE_TIME_PER_KEY: Duration = Duration::from_millis(3);
+
+/// [`Bucket::get_with_size`] reads ranges of this size, this many at once. A whole object of 16 MiB
+/// exceeds the timeout on a link of 16 Mbit/s; journal/whole-objects-in-ranges.md has the figures.
+const WHOLE_READ_RANGE_BYTES: u64 = 1 << 20;
+const WHOLE_READ_CONCURRENCY: usize = 4;
 
 /// Settings of a [`Bucket`].
 #[derive(Clone, Debug)]
@@ -90,7 +96,8 @@ impl Bucket {
     }
 
     /// Like [`Self::get`], but the scheduler knows the size, and so limits concurrent reads of large
-    /// objects to what the link carries. An object of another size is still returned whole.
+    /// objects to what the link carries. It reads ranges of 1 MiB, each with its own timeout. An
+    /// object of another size, or one that changes meanwhile, is still returned whole.
     #[lantern_runtime::boxed_future]
     pub async fn get_with_size(
         &self,
@@ -98,12 +105,35 @@ impl Bucket {
         expected_size: u64,
         priority: Priority,
     ) -> Result<Option<Object>, BucketError> {
-        match self.get_range(key, 0..expected_size.max(1), priority).await {
-            Err(error) if error.get_kind() == ErrorKind::InvalidRange => {}
-            Ok(Some(object)) if object.size > object.bytes.len() as u64 => {}
-            result => return result,
+        let end = expected_size.max(1);
+        let read_range = |start: u64| {
+            self.get_range(key, start..end.min(start + WHOLE_READ_RANGE_BYTES), priority)
+        };
+        let starts = (0..end).step_by(WHOLE_READ_RANGE_BYTES as usize);
+        let mut reads = stream::iter(starts).map(read_range).buffered(WHOLE_READ_CONCURRENCY);
+        let mut parts = Vec::<Object>::new();
+        while let Some(result) = reads.next().await {
+            match result {
+                Ok(None) => return Ok(None),
+                Ok(Some(part))
+                    if part.size == expected_size
+                        && parts.first().is_none_or(|first| first.etag == part.etag) =>
+                {
+                    parts.push(part)
+                }
+                Err(error) if error.get_kind() != ErrorKind::InvalidRange => return Err(error),
+                _ => {
+                    // The unfinished reads hold permits.
+                    drop(reads);
+                    return self.get(key, priority).await;
+                }
+            }
         }
-        self.get(key, priority).await
+        if parts.len() > 1 {
+            parts[0].bytes =
+                Vec::from_iter(parts.iter().map(|part| &part.bytes[..])).concat().into();
+        }
+        Ok(parts.into_iter().next())
     }
 
     /// Reads a non-empty `range` of an object. The result is shorter if the object ends earlier.

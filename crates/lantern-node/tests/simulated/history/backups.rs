@@ -12,6 +12,7 @@ mod indexing;
 mod positions;
 mod read_faults;
 mod replacements;
+mod slow_links;
 mod tenant_restores;
 
 use std::{
@@ -426,40 +427,4 @@ async fn damaged_download_of_dead_marks_is_not_stored_in_the_backup() {
         assert_eq!(tenant.list_damaged_keys(backup).await, [""; 0]);
         tenant.lose_bucket(backup).await;
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn restore_succeeds_over_a_link_on_which_concurrent_downloads_would_time_out() {
-    let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
-    for index in 0..32 {
-        let other = tenant.with_name(format!("tenant-{index}").leak());
-        other.call_operation(PutSchema, json!({})).await;
-        let words = (0..20_000).map(|_| format!("{:x}", tenant.cluster.runtime.random_u128()));
-        for id in 0..8 {
-            other.upsert_row(&id.to_string(), &words.clone().collect::<String>()).await;
-        }
-        other.call_operation(Compact, json!({})).await;
-    }
-    let size = tenant.write_backup(&backup).await.unwrap().uploaded_bytes;
-    let shared_link_bytes_per_second = size as f64 / 45.0;
-    backup.set_profile(FaultProfile { shared_link_bytes_per_second, ..FaultProfile::NONE });
-    tenant.lose_bucket(&backup).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: full-size objects time out")]
-async fn restore_of_full_size_objects_succeeds_over_a_link_of_10_megabits() {
-    let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
-    for id in 0..128 {
-        let words = (0..20_000).map(|_| format!("{:x}", tenant.cluster.runtime.random_u128()));
-        tenant.upsert_row(&id.to_string(), &words.collect::<String>()).await;
-    }
-    tenant.call_operation(Compact, json!({})).await;
-    tenant.write_backup(&backup).await.unwrap();
-    backup.set_profile(FaultProfile { shared_link_bytes_per_second: 1.25e6, ..FaultProfile::NONE });
-    tenant.cluster.kill_node(0);
-    tenant.cluster.store = MemoryBucket::default();
-    let message = tenant.restore_backup(&backup, &[]).await.err();
-    assert!(message.as_ref().is_none_or(|text| text.contains("timed out")), "{message:?}");
-    assert_eq!(message, None, "known issue: full-size objects time out");
 }
