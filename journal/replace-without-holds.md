@@ -26,6 +26,9 @@ ranges in an object without a checksum, and a stray name that failed every run. 
 
 The test of two concurrent commands found a bug: the superseded command's copy landed, and the later command took it for a client's tenant and refused for good. The entry now keeps that command's position.
 
+With three node processes and six writers, ten replacements of a tenant of 12 MB, three of them with a damaged manifest, were killed 39 times, and a node was killed during each.
+Every one ended with the backup's rows, all commits acknowledged after the swap, and none from before it. No staging tenant remained.
+
 ## Readers of a backup
 
 A run queues unused keys in the record, and a run 24 hours later deletes them. Keeping expired generations for another day would have needed no queue, but the state after an interrupted run is no generation, and a restore can select it.
