@@ -11,7 +11,7 @@ The main job with a killed node ran alternately with `4e462dd`, three times each
 | Tenants of the hottest node | 1 | 12-49 |
 
 `e91b7e1` was no worse within the noise, so most of the cost comes from the earlier fixes. It was not divided among them.
-`e91b7e1` still had [the refusal on a congested link](saturated-link-leaves-the-tail-unbounded.md), which was undone afterwards.
+`e91b7e1` still had [the refusal on a congested link](bugs/saturated-link-leaves-the-tail-unbounded.md), which was undone afterwards.
 
 Without a fault, the p99.9 of hybrid queries rose from 22-69 to 115-207 ms. In the worst run of `customer`, the largest tenant had 34 runs instead of at most 23, and some queries failed. Neither was traced.
 

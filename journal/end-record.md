@@ -1,7 +1,7 @@
 # The end record
 
 **Problem.** Five open bugs had one cause: after a loss, an empty slot, a missing trim or a listing was taken for a fact.
-See [unfenced writers](unfenced-writers.md), [long gaps](long-gaps.md) and [the slow segment](lost-slow-segment.md).
+See [unfenced writers](bugs/unfenced-writers.md), [long gaps](bugs/long-gaps.md) and [the slow segment](bugs/lost-slow-segment.md).
 
 **Decision.** One object for each stream, at a fixed key outside its directory, holds a lower bound of the end and a sealed flag.
 [The protocol](../docs/protocol.md#the-end-record) has the rules. Earlier releases never read the key, and what it says stays true whatever they do, so it needs no write version.

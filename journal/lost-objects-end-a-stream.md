@@ -71,4 +71,4 @@ A takeover now needs the store to answer listings. A later use of a cached end c
 ## What stays open
 
 The loss of a stream's last segments before any seal leaves no object that differs from a shorter stream. A gap beyond the reach of
-the probes looked the same while no later object was listed, until [the end record](long-gaps.md).
+the probes looked the same while no later object was listed, until [the end record](bugs/long-gaps.md).

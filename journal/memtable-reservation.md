@@ -18,4 +18,4 @@ its request ids needed a lookup in the missing run, so no commit was accepted. I
 
 **Cost.** The rows and indexes of one commit may take 21% of the memory limit; a larger one used to be accepted. Memtables may reach 40% of the limit instead of a nominal 32%. There is no new request or format.
 
-Later fixes cover [several damaged tenants](damaged-tenants-hold-memtables.md) and [the replay of many tails](survivor-exceeds-its-memory.md).
+Later fixes cover [several damaged tenants](bugs/damaged-tenants-hold-memtables.md) and [the replay of many tails](bugs/survivor-exceeds-its-memory.md).

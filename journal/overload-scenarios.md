@@ -24,7 +24,7 @@ and C is one of "Run builds above queries". No reply was wrong.
   It needs repeating on a quiet machine.
 - `queries_succeed_30_seconds_after_a_surge_on_full_caches` shows the same symptom on virtual time, at a smaller scale. With seed 1,
   566 of 1,600 queries fail after the 30 s of recovery, with 32 moves in all; without the surge none fails, with 11 moves. So the symptom needs no competing process.
-  The cause was [a queue of barriers](barriers-behind-cache-misses.md), which is fixed. The parameters came from a search of 13 combinations and are near the capacity: seeds 2 to 4 fail 526, 0 and 516
+  The cause was [a queue of barriers](bugs/barriers-behind-cache-misses.md), which is fixed. The parameters came from a search of 13 combinations and are near the capacity: seeds 2 to 4 fail 526, 0 and 516
   queries with the surge, and 4, 0 and 674 without. The test therefore skips seeds whose control fails more than 1%.
   Other changes of the code alter which seed shows it: on a later build the first was seed 3, with 62 failed queries.
   Later still, some runs of seeds 1 to 10 showed nothing, while 5 of seeds 11 to 30 did. The test now runs seeds 1 to 40, with the same limits, in parallel.

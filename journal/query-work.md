@@ -110,4 +110,4 @@ filter and two filters on another region, 200 queries each.
 | 40, 32, 0.1 | 0.679 to 0.689 | **0.773 to 0.799** | 473 to 945 |
 
 **Looser groups still miss 0.95.** Counting at most four observations for each list raised the last two rows to 0.93 or more, but doubled
-the cost on the benchmark's vectors, and added 5 to 14% on real ones. [A rule on lists](recall-between-groups.md) has replaced this one.
+the cost on the benchmark's vectors, and added 5 to 14% on real ones. [A rule on lists](bugs/recall-between-groups.md) has replaced this one.

@@ -25,7 +25,7 @@ A model developer went through the leads for which the first testers had no time
 | A node keeps its tenants while 90% of its requests are throttled | It stayed ready. No commit failed, and the longest gaps were 4.2, 6.4 and 6.8 s in three runs of a minute |
 | A 404 that echoes a name with `NoSuchKey` reads as absent | By reading, no longer: only the error code is compared |
 | A superseded pin write runs again | By reading, no longer: a change that has sent a manifest write fails with an unknown outcome |
-| The estimate of the link counts failed uploads, and never falls | [Confirmed](failed-uploads-raised-the-tail-bound.md) in a simulated cluster |
+| The estimate of the link counts failed uploads, and never falls | [Confirmed](bugs/failed-uploads-raised-the-tail-bound.md) in a simulated cluster |
 | Distributed MinIO, its limit on versions, and server-side encryption | Not tried |
 
 The manual's caveats on the takeover bound are the README's stalls, apart from a node whose transfers hang only above 128 KiB, which was not tried.
@@ -37,7 +37,7 @@ A model tester of the operator's tools ran each once, on real processes of build
 
 | Caveat | Result |
 |---|---|
-| The loss of the last unsealed segments leaves no trace | [A loss](lost-segments-of-an-idle-stream.md), also after 15 idle seconds |
+| The loss of the last unsealed segments leaves no trace | [A loss](bugs/lost-segments-of-an-idle-stream.md), also after 15 idle seconds |
 | Nor does that of a new tenant's manifest | Not reproduced: `corruption` after 0 and 5 s |
 | Blind commits are acknowledged before a damaged tail is found | They are. Reads failed, and after the repair all 155 rows were there |
 | A crash loses `query_count` | It does; the other figures stayed |

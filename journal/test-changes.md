@@ -609,9 +609,9 @@ the bodies of renamed tests were not read.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `Fixture::wait_for_standbys` | Waits 2 s more after a move | Weaker: any earlier move gave every tenant that time. [Restored](standby-indexes-did-not-fit.md#no-standby-during-a-move) |
-| `test_generated_ids_equal_the_released_ones` | Stores the released rows first | Narrower: an empty tenant need not get the released ids. The former test [contradicts another](generated-ids-after-upgrade.md) |
-| Both `pages_of_a_hybrid_search…` | Another reference ranking | Narrower: pages need not equal the search without `offset`. The former versions were run again, and both fail on the first page. Pages [must not depend on the runs](offset-pages-of-another-view.md), and an approximate search does, so both could hold only if every search scanned all codes |
+| `Fixture::wait_for_standbys` | Waits 2 s more after a move | Weaker: any earlier move gave every tenant that time. [Restored](bugs/standby-indexes-did-not-fit.md#no-standby-during-a-move) |
+| `test_generated_ids_equal_the_released_ones` | Stores the released rows first | Narrower: an empty tenant need not get the released ids. The former test [contradicts another](bugs/generated-ids-after-upgrade.md) |
+| Both `pages_of_a_hybrid_search…` | Another reference ranking | Narrower: pages need not equal the search without `offset`. The former versions were run again, and both fail on the first page. Pages [must not depend on the runs](bugs/offset-pages-of-another-view.md), and an approximate search does, so both could hold only if every search scanned all codes |
 | `drop_of_a_dotted_text_path…` | Replaced | The requirement is reversed, so this fixes no erasure |
 | `test_decoded_json_column…` | A refusal, then the exact value | A changed requirement, since the input is ambiguous |
 | Five log tests, two clock tests | No end record; no `Date` header | The same assertions, for that case only |
@@ -636,7 +636,7 @@ The model testers of those fixes read them, and wrote none.
 
 | Test | Verdict |
 |---|---|
-| Three tests of `StoreClock`, now with two peers | Narrower: they lose the case of two nodes, which [has regressed](store-shares-a-wrong-clock.md) |
+| Three tests of `StoreClock`, now with two peers | Narrower: they lose the case of two nodes, which [has regressed](bugs/store-shares-a-wrong-clock.md) |
 | `test_maintenance_call_ends_if_no_node_is_reachable_for_the_timeout` | Narrower: probes get 502. Answered probes beside dropped calls have no test |
 | `two_running_loads_need_one_renewal` | It required the bug. Another test covers the overlap |
 | `is_accepted_by_version_3` | Weaker during a hold, which is now an expected failure |
@@ -653,7 +653,7 @@ Model testers and a model developer read those that they had not written.
 | Twelve tests of holds, the format marker and the catalog; seven of reused names | As strict, or stricter |
 | `test_delete_with_a_filter_removes_documents_without_a_vector`; two edge cases of `overlap_with_a_deletion_is_refused` | They required a bug. Their replacements are as strict |
 | `lone_commit_is_sent_at_once_and_an_idle_stream_sends_nothing` | As strict, apart from exactly one PUT of the end record |
-| `congested_link_fails_no_commit_with_any_seed` | Weaker at first, and then [restored](unseeded-wake-order.md). It has 30 more seeds on a slower link, so a fix for only the faster link would go unnoticed |
+| `congested_link_fails_no_commit_with_any_seed` | Weaker at first, and then [restored](bugs/unseeded-wake-order.md). It has 30 more seeds on a slower link, so a fix for only the faster link would go unnoticed |
 | The surge, and the eviction of a compaction's checkpoint | As strict, with a seeded wake order |
 | `sparse_queries_on_a_quiet_node_keep_the_read_lease` | As strict, apart from that PUT |
 | Two LangChain tests of overtaken deletions | They required a refusal and a kept edge, and are now stricter about the data. The reviewer wrote a test for the limit of refusals, which one of them had covered |

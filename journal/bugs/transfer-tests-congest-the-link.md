@@ -6,7 +6,7 @@
 
 **Cause.** A segment that is pending for 0.5 s starts a test transfer of its size, which has the log's priority and was hedged as early as a small request.
 In one run, attempts with that priority asked for 5 MB, half of it in hedges, beside 4 MB of segments. Each slow segment also read the
-[end record](end-record.md) by itself.
+[end record](../end-record.md) by itself.
 
 **Fix.** A test's hedge waits for its transfer time on the slowest link. Uploads share the reads of the end record, one at a time.
 

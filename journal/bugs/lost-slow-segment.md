@@ -10,7 +10,7 @@ In the model's scenario of lost objects, the writer may now start an empty segme
 **Cost.** One segment after a burst that ends with overlapping uploads, unless a checkpoint covers it first. No format change.
 
 **Second fix.** A writer that crashed before that header still left no evidence. Now, if a segment is stored 0.5 s or more after a later one, the writer raises its
-[end record](end-record.md) before it acknowledges either. That adds one PUT to commits that have already waited for 0.5 s.
+[end record](../end-record.md) before it acknowledges either. That adds one PUT to commits that have already waited for 0.5 s.
 
 **What no cheap fix covers.** A segment that was overtaken by less, before a crash within 0.5 s, is like a stream's last segment. Take two runs with the same requests: in one
 the PUT lands, is acknowledged and is lost; in the other it never lands. Unless a write follows that PUT and precedes the acknowledgement, both leave the same bucket,

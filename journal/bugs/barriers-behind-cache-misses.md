@@ -1,6 +1,6 @@
 # Queries still failed long after a surge
 
-**Found by** the `reader-growth` benchmark, and then reproduced [on virtual time](overload-scenarios.md#what-remains).
+**Found by** the `reader-growth` benchmark, and then reproduced [on virtual time](../overload-scenarios.md#what-remains).
 
 **Symptom.** After three times the queries for 40 s and 30 s of recovery, 9 of 31 seeds failed more than 1% of the next 1,600 queries, up to 529.
 

@@ -9,5 +9,5 @@ Each test first passes without its trigger. They are in `tests/test_known_issues
 
 ## Hidden rows
 
-A model tester checked the two channels of [search-order.md](search-order.md#hidden-rows) against the promise that a hidden row is in no result, count, path, edge or
+A model tester checked the two channels of [search-order.md](../search-order.md#hidden-rows) against the promise that a hidden row is in no result, count, path, edge or
 BM25 statistic. It held: 1,600 approximate searches returned no hidden row, and the edge to a hidden row was omitted. Both channels remain, as the manual says, and have no test.

@@ -1,6 +1,6 @@
 # Import changed values and exited with 0
 
-**Found by** a model tester of the clients. `3.10` and multi-line TSV cells were known from [the design of the import](import.md).
+**Found by** a model tester of the clients. `3.10` and multi-line TSV cells were known from [the design of the import](../import.md).
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -3,7 +3,7 @@
 A model tester of queries measured a recall@10 of 0.80 on Euclidean vectors in loose groups of 40, for queries between the groups.
 
 **Cause.** The scan stopped when its later half supplied few of the nearest 40 rows. Those are one group, which is in the earlier half by chance.
-The [rule for near-duplicates](query-work.md#near-duplicates) recognized a group only by equal estimates.
+The [rule for near-duplicates](../query-work.md#near-duplicates) recognized a group only by equal estimates.
 
 **Fix.** A second condition observes lists, which are independent however the rows are grouped. Each scanned list gives the difference between the keys
 of its nearest row and its centroid. A normal distribution fitted to those predicts how many unscanned lists hold a result, and the scan doubles until

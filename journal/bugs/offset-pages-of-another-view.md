@@ -13,7 +13,7 @@ position, 33 of 40 searches repeated or skipped rows with status 200.
 | A ranking that does not depend on the parts | Chosen |
 
 **Fix.** A search with an `offset` scans all lists, with four times the error bounds, and reranks all that remain. It gives the exact result without
-reading every vector, which is why [exact pages](search-pages.md) had been rejected. The first version covered only `offset`. A tester's script then showed that
+reading every vector, which is why [exact pages](../search-pages.md) had been rejected. The first version covered only `offset`. A tester's script then showed that
 a pin ranked differently with and without that key, so a fixed position has the same effect. A later page still expires without its view or a pin, since
 an earlier release may have ranked the first.
 

@@ -9,7 +9,7 @@ nothing. The [new row estimates](row-memory-estimates.md) charge text about five
 **Fix.** A tenant evicts its snapshots only if they alone exceed the 3%, and one memtable counts for at most 2/5 of that. So snapshots on both sides of a checkpoint
 stay, whatever their size. The ledger is still charged in full, and evicts across tenants when a reservation does not fit.
 
-The tester's idea, to evict across tenants at 3%, was not built: it would [end large scans while memory is free](history-faults.md#idle-cursors).
+The tester's idea, to evict across tenants at 3%, was not built: it would [end large scans while memory is free](../history-faults.md#idle-cursors).
 
 **Tests.** `cursor_memory_of_other_tenants_expires_no_cursor` and `cursors_on_two_memtables_above_the_memory_limit_stay_valid` got `snapshot_expired` before the fix.
 The tester's script passes.

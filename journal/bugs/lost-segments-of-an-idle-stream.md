@@ -3,7 +3,7 @@
 **Found by** a model tester of the operator's tools, who tried the manual's caveats. After 10 commits and 15 idle seconds, the node was killed and its last two segments were deleted.
 The next node served 8 rows with status 200, and `verify` exited 0. Two commits later, `backup` took the tenant for unchanged.
 
-**Cause.** The [end record](end-record.md) was raised only when it lagged by 16 slots, so up to 15 segments had no evidence for any length of time.
+**Cause.** The [end record](../end-record.md) was raised only when it lagged by 16 slots, so up to 15 segments had no evidence for any length of time.
 
 **Fix.** It is also raised once it has lagged for 10 s.
 

@@ -29,9 +29,9 @@ others: the second read of each manifest, the probes, and the reads of queries a
 | All three, without optional probes, and with lower thresholds | 14.9 to 18.4 s |
 
 None meets the bound, so none was kept: they would refuse warm queries, and delay the warming that ends an overload. In one trace, the seals alone read about 260 slot headers,
-most of which guard against [a lost segment](lost-objects-end-a-stream.md).
+most of which guard against [a lost segment](../lost-objects-end-a-stream.md).
 
 Commits that are refused for lagging checkpoints after such a restart have no test. Nine simulated workloads with 30 to 120 tenants were tried. Those above 10 s
 were so without queries too.
 
-The tests of [the goodput of 145 commits a second](admission.md) and of [`reader-growth`](overload-scenarios.md) are described with those results.
+The tests of [the goodput of 145 commits a second](../admission.md) and of [`reader-growth`](../overload-scenarios.md) are described with those results.

@@ -1,7 +1,7 @@
 # Concurrent imports failed under backpressure
 
 **Found by** a model tester of limits. Four imports of text into one node of 1 GiB exited 1 with `overloaded` after about 20 s, while the node kept checkpointing.
-[Reserving before the append](memtable-reservation.md) did not end that: all four still failed in one run on shared cores.
+[Reserving before the append](../memtable-reservation.md) did not end that: all four still failed in one run on shared cores.
 
 **Cause.** A refusal has no queue, so one commit can lose the freed space to others until the client's timeout, which ended the whole import.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Probes have a finite reach, and only a listing found the objects beyond it.
 
-**Fix.** The search starts at the bound in the [end record](end-record.md), and the replay reports the gap below it. The record also reveals the loss
+**Fix.** The search starts at the bound in the [end record](../end-record.md), and the replay reports the gap below it. The record also reveals the loss
 of all later segments, which nothing did before. It lags by up to 16 slots or 2 s, and more while its writes fail; commits do not wait for it.
 
 **Tests.** `long_gap_before_unlisted_segments_is_found` and `long_gap_is_found_while_listings_fail` were expected failures.

@@ -6,7 +6,7 @@ One past read in each of 45 tenants took 5.3 GiB under a limit of 4.
 **Causes.** The estimate of a record missed CJK bigrams, words between separators such as `;`, and the fixed size of each analyzed text and vector code. The snapshot of a past read or a cursor
 was charged the larger of its data and its `Row` structures, and nothing for keys and terms.
 
-**Fix.** One estimate of a row covers all of these, and serves records, readers and retained snapshots. With the [reservation before the append](memtable-reservation.md), it refuses a commit that cannot fit.
+**Fix.** One estimate of a row covers all of these, and serves records, readers and retained snapshots. With the [reservation before the append](../memtable-reservation.md), it refuses a commit that cannot fit.
 
 **Tests.** `lantern-tenant/tests/engine/memory_estimates.rs` divides the measured heap by the charge, and requires 0.25 to 1.15. Before, that was 1.3 for Chinese, 4.1 for `x;x;…`, 4.6 for text fields, 4.2 for vector fields,
 and 1.9 and 7.9 for past snapshots. The first four are now at most 0.94. Vectors are at 0.28, below the first guess of 0.3 for the lower bound; their charge follows the

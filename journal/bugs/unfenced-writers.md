@@ -5,7 +5,7 @@ The tests are in `lantern-log/tests/protocol/end_records.rs`, and were expected 
 
 | Found by | Cause | Fix | Test |
 |---|---|---|---|
-| A model tester of the core, on real processes | The final seal, the only fence, was lost while a segment's PUT was in flight | The sealed [end record](end-record.md) is a second fence | `writer_stays_fenced_after_the_loss_of_its_seal` |
+| A model tester of the core, on real processes | The final seal, the only fence, was lost while a segment's PUT was in flight | The sealed [end record](../end-record.md) is a second fence | `writer_stays_fenced_after_the_loss_of_its_seal` |
 | A model developer, by reading | A fully trimmed stream lost its trim, and a binding started at slot 0. The stream looked unused, so the seal took slot 0 | The writer stores its end record before its first trim | `writer_of_a_stream_that_has_lost_its_only_object_is_fenced` |
 | A model tester of the core, on real processes | The manifest was damaged, and the owner's clocks stopped. The erasure sealed only the dedicated streams with a listed segment | A binding record under the tenant's name names the stream | `erasure_without_a_manifest_fences_a_fully_trimmed_dedicated_stream` |
 

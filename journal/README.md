@@ -1,0 +1,121 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, what failed, and the choice.
+An entry describes the code at the time of its decision, so a later entry can supersede it. The [manual](../README.md#documentation)
+describes the current product. [`bugs/`](bugs) has one entry for each bug, named after its symptom.
+
+## Log and takeover
+
+- [The fenced log: choices inside the protocol, and its model](log-protocol.md)
+- [One stream for each tenant, or for each node](stream-layout.md)
+- [The flush policy](flush-policy.md)
+- [A request budget for the cluster](request-budget.md)
+- [Packs](packs.md)
+- [The end record](end-record.md)
+- [A lost segment or trim was taken for the end of a stream](lost-objects-end-a-stream.md)
+- [A small tail that downloads every key table](tail-replay-cost.md)
+- [A takeover of 20 GB onto cold caches](cold-takeover.md)
+- [Erasing a damaged tenant](erasure.md)
+
+## Commits
+
+- [An optimistic sequencer over lazily applied records](sequencer.md)
+- [The CPU time of a small commit](commit-cpu.md)
+- [Repeated and late requests](repeated-requests.md)
+- [Bulk patches](bulk-patches.md)
+- [Logical size and the storage quota](logical-size.md)
+
+## Storage engine
+
+- [Dead marks instead of tombstones, and when to resolve them](storage-engine.md)
+- [Run format 2: index apart from payload](run-format-2.md)
+- [Checkpoints and merges that keep up](checkpoints.md)
+- [Spreading the checkpoints of the tail bound](checkpoint-pacing.md)
+- [The merge policy under churn](merge-policy.md)
+- [Should vectors or request ids stay out of merges?](merge-traffic.md)
+- [Indexing in place](indexing-in-place.md)
+
+## Indexes and queries
+
+- [Query execution](query-execution.md)
+- [The CPU time of a hybrid query outside its vector side](query-fixed-costs.md)
+- [Removing work from hybrid queries](query-work.md)
+- [The first query on an empty cache](cold-reads.md)
+- [The vector index](vector-index.md)
+- [CPU time of a vector search](vector-search-cpu.md)
+- [The text index](text-index.md)
+- [CPU time of text search](text-search-cpu.md)
+- [The second analyzer version](analyzer.md)
+- [Prefix and fuzzy](prefix-and-fuzzy.md)
+- [The attribute index](attribute-index.md)
+- [Timestamps and row versions in the attribute index](timestamps.md)
+- [Graph traversal through hubs](graph-traversal.md)
+- [An order that does not depend on the limit](search-order.md)
+- [Pages, boosts and element filters](search-pages.md)
+- [An operand that no id or version can match is an invalid request](impossible-filter-operands.md)
+
+## Cluster and placement
+
+- [Deciding that a node has failed](failure-detection.md)
+- [Faults that leave a node partly working](partial-failures.md)
+- [Moving tenants by load](placement.md)
+- [One planner](planner.md)
+- [Standbys](standbys.md)
+- [Executing one tenant's queries on several nodes](readers.md)
+- [Cache homes](cache-homes.md)
+- [Versions of the messages between nodes](protocol-versions.md)
+
+## Scheduling and overload
+
+- [One scheduler for CPU time](scheduler.md)
+- [Detecting overload and refusing fairly](admission.md)
+- [Overload must end](overload.md)
+- [Overload on one machine](overload-scenarios.md)
+- [Refusals left commits no CPU time](goodput-floor.md)
+- [Overload on separate machines](transfer-window.md)
+- [One ledger for a node's memory](memory-ledger.md)
+- [One tenant's backlog refused its neighbours](memtable-reservation.md)
+- [Loads that the ledger's design did not anticipate](isolation-review.md)
+- [One scheduler for bucket requests](bucket-scheduler.md)
+- [Retries, the block cache and the S3 simulator](bucket-and-cache.md)
+- [Read whole objects in ranges of 1 MiB](whole-objects-in-ranges.md)
+
+## History and backups
+
+- [History, restores and backups](history.md)
+- [Faults of the history and the change feed](history-faults.md)
+- [One pin for each holder](pins.md)
+- [Reused names](reused-names.md)
+- [Large restores in the change feed](restores-in-the-feed.md)
+- [Cleaning a copy after its reply](copy-cleaning.md)
+- [The identity of a database, and the generations of its backup](backup-identity.md)
+- [Replace a tenant in one command, and delete the holds](replace-without-holds.md)
+
+## Clients, import and operations
+
+- [Client libraries: transport, shared logic and encoding cost](client-libraries.md)
+- [Import: types, order and resumption](import.md)
+- [An import stores exactly or refuses](import-exactly-or-refuse.md)
+- [Tokens and traffic between nodes](access-control.md)
+- [Readiness, verdicts and undo](operations.md)
+- [Deployment, the store check and the bulk loaders](deployment.md)
+- [The console](console.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Comparing commits with PostgreSQL and SlateDB](peers.md)
+- [CPU time in `peak`](cpu-time.md)
+- [What the correctness fixes cost](cost-of-the-fixes.md)
+- [The customer's load at full size](customer-at-full-size.md)
+- [A load generator that shares the machine](load-generator.md)
+
+## Testing and reviews
+
+- [Checking millions of client operations](history-checker.md)
+- [What the deterministic simulation found](simulation-findings.md)
+- [Size thresholds in tests](size-thresholds.md)
+- [An independent check of the promises](independent-check.md)
+- [Tests that were changed after they failed](test-changes.md)
+- [Suspicions that a tester could not confirm](suspicions-that-held.md)
+- [Review of the design before the release](design-review.md)
