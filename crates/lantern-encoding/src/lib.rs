@@ -11,7 +11,8 @@
 //! # Adding a field
 //!
 //! Declare it anywhere in its struct, with `#[serde(default, with = "lantern_api::tagged_only")]`.
-//! It has its default value in older data, and at write version 4.
+//! It has its default value in older data, and at write version 4. Log records, history objects
+//! and the manifests of a backup are always positional, so a type that they embed loses it there.
 //!
 //! A node that rewrites an object **drops the fields that it does not know**. It cannot keep such a
 //! field consistent with its own changes, and an absent value is safer than an outdated one. So a
@@ -61,6 +62,14 @@ impl From<postcard::Error> for MalformedValue {
 impl Encoding {
     pub fn from_write_version(write_version: u8) -> Self {
         if write_version >= RELEASE_0_4_WRITE_VERSION { Self::Tagged } else { Self::Positional }
+    }
+
+    /// Returns the lowest supported write version with this encoding.
+    pub fn get_write_version(self) -> u8 {
+        match self {
+            Self::Positional => RELEASE_0_4_WRITE_VERSION - 1,
+            Self::Tagged => RELEASE_0_4_WRITE_VERSION,
+        }
     }
 
     /// Returns `prefix`, the encoding of `value` and `suffix` in one buffer. The buffer never grows,

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::{CasOutcome, CreateOutcome, Etag, Priority};
+use lantern_encoding::Encoding;
 use tokio::time::sleep;
 
 use crate::{
@@ -178,7 +179,8 @@ impl PlaceholderClaim {
         try_join_all(streams.into_iter().map(|stream| log.fence_writer(stream, Slot(0)))).await?;
         let manifest = log.reserve_era(&tenant, incarnation, log.get_clock_era()).await?;
         let manifest = Manifest { checkpoint_state, ..manifest };
-        let placeholder = StoredManifest { manifest: manifest.clone(), etag };
+        let placeholder =
+            StoredManifest { manifest: manifest.clone(), etag, encoding: Encoding::Positional };
         let tombstone = log.replace_manifest(Some(&placeholder), manifest).await?;
         log.schedule_blob_sweep(&tenant);
         log.run_in_background(SWEEP_DELAY, |log| async move {

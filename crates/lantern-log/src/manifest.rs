@@ -5,6 +5,7 @@ use std::ops::Deref;
 use bytes::Bytes;
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::Etag;
+use lantern_encoding::Encoding;
 use serde::{Deserialize, Serialize};
 
 use crate::{Slot, StreamId, mutation::Mutation};
@@ -110,6 +111,7 @@ impl Manifest {
 pub struct StoredManifest {
     pub(crate) manifest: Manifest,
     pub(crate) etag: Etag,
+    pub(crate) encoding: Encoding,
 }
 
 impl Deref for StoredManifest {
@@ -117,5 +119,14 @@ impl Deref for StoredManifest {
 
     fn deref(&self) -> &Manifest {
         &self.manifest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn released_encodings_are_unchanged() {
+        let samples = include_str!("format/encoding_samples.json");
+        lantern_encoding::samples::check_samples::<super::Manifest>(samples, "Manifest");
     }
 }

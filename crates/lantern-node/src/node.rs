@@ -90,6 +90,8 @@ impl Node {
         let membership = cluster.clone();
         let tenant_context = TenantContext::new(runtime.clone(), cache.clone(), tenant_options)
             .with_write_version(move || membership.get_write_version());
+        let membership = cluster.clone();
+        log.set_write_version_source(move || membership.get_write_version());
         let context = Arc::new(NodeContext {
             cluster,
             log,

@@ -32,8 +32,7 @@ pub struct PartSummary {
     pub request_time_range_ms: Option<(u64, u64)>,
     /// Whether any request id has no timestamp.
     pub has_permanent_requests: bool,
-    /// Version 1 of the snapshot state lacks this, so version 2 stores it beside the summaries.
-    #[serde(skip)]
+    #[serde(default, with = "lantern_api::tagged_only")]
     pub logical_size: LogicalSize,
 }
 

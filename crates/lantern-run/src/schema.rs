@@ -71,7 +71,8 @@ impl TextField {
 /// Each drop starts a new *drop generation*. A run remembers the generation it was built in, and
 /// the fields dropped since then are masked in it. So a drop rewrites no run. A change of the
 /// settings starts a generation too, by which a late copy of its request is recognized.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct TenantSchema {
     pub vectors: BTreeMap<String, VectorField>,
     pub text: BTreeMap<String, TextField>,

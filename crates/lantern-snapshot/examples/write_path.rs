@@ -221,7 +221,11 @@ impl Benchmark {
         parts.retain(|part| part.kind != PartKind::Stored);
         self.merge("checkpoint", tenant, &parts).await?;
         let marks_key = self.create_key();
-        let encode = tenant.snapshot.encode_state(&marks_key, Priority::Checkpoint);
+        let encode = tenant.snapshot.encode_state(
+            &marks_key,
+            lantern_snapshot::Encoding::Tagged,
+            Priority::Checkpoint,
+        );
         let state = self.measure("dead marks", encode).await?;
         tenant.state = state.bytes;
         let mut unused_keys = std::mem::replace(&mut tenant.object_keys, state.object_keys);
@@ -282,7 +286,11 @@ impl Benchmark {
         report("checkpoint run");
         snapshot
             .replace_parts(&merge)?
-            .encode_state(&self.create_key(), Priority::Checkpoint)
+            .encode_state(
+                &self.create_key(),
+                lantern_snapshot::Encoding::Tagged,
+                Priority::Checkpoint,
+            )
             .await?;
         report("checkpoint marks");
         Ok(())

@@ -25,6 +25,8 @@ mod state;
 mod stored_marks;
 mod usage;
 
+pub use lantern_encoding::Encoding;
+
 pub use change::{Change, Effect};
 pub use key_lookups::KeyLookups;
 pub use merge::{MergeOutput, Reservation};
@@ -33,7 +35,7 @@ pub use read::{NeighborScan, RowBatchReader, RowLocation};
 
 pub use snapshot::{MemoryUsage, Snapshot};
 pub use state::{
-    EncodedState, encode_empty_state, list_state_objects, rename_state_objects, verify_new_objects,
-    verify_state,
+    EncodedState, encode_empty_state, get_state_encoding, list_state_objects, rename_state_objects,
+    verify_new_objects, verify_state,
 };
 pub use usage::DataUsage;

@@ -1,6 +1,8 @@
 //! The checkpoint state: what a manifest stores to restore a snapshot.
 //!
-//! It is a format version byte followed by a postcard encoding; the manifest has the checksum.
+//! It is a format version byte followed by a tagged [`StoredState`]; the manifest has the checksum.
+
+mod legacy;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,9 +12,10 @@ use bytes::Bytes;
 use lantern_api::{Position, check_format_version};
 use lantern_bucket::{Bucket, Priority};
 use lantern_cache::{ObjectHandle, ReadOptions, StoredObject, verify_block};
+use lantern_encoding::Encoding;
 use lantern_run::{
-    DecodeError, LogicalSize, OverlaySize, PartData, PartSummary, Run, RunError, RunReference,
-    RunReferenceV1, RunStore, TenantSchema, TenantSchemaV1, verify_run,
+    DecodeError, OverlaySize, PartData, Run, RunError, RunReference, RunStore, TenantSchema,
+    verify_run,
 };
 use lantern_threshold::Threshold;
 use serde::{Deserialize, Serialize};
@@ -22,8 +25,7 @@ use crate::snapshot::SnapshotState;
 use crate::stored_marks;
 use crate::{PartId, Snapshot};
 
-/// A state has version 2 unless its schema has the extended encoding, or its backup has generations.
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 /// What errors name in place of an object key.
 const STATE_KEY: &str = "(checkpoint state)";
 /// Larger marks get an object, so that a manifest stays small enough for a quick takeover.
@@ -32,24 +34,20 @@ const MAX_INLINE_MARK_BYTES: Threshold = Threshold::new(64 << 10, 1..=16);
 /// first search of a larger tenant has more bytes to wait for already.
 const MAX_SMALL_INDEX_BYTES: Threshold = Threshold::new(24 << 20, 1..=4096);
 
-/// Version 1 has another schema, other run references, and no logical sizes.
 #[derive(Serialize, Deserialize)]
-struct StoredState<Schema = Arc<TenantSchema>, Sizes = Vec<LogicalSize>, Reference = RunReference> {
-    schema: Schema,
+struct StoredState {
+    schema: Arc<TenantSchema>,
     request_horizon_ms: Option<u64>,
-    runs: Vec<StoredRun<Reference>>,
+    runs: Vec<StoredRun>,
     marks: MarksLocation,
-    /// One for each run.
-    logical_sizes: Sizes,
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredRun<Reference = RunReference> {
-    reference: Reference,
+struct StoredRun {
+    reference: RunReference,
     dead_row_count: u32,
     dead_edge_count: u32,
-    /// If any run has an overlay, the sizes of all follow the state.
-    #[serde(skip)]
+    #[serde(default, with = "lantern_api::tagged_only")]
     overlay_size: OverlaySize,
 }
 
@@ -60,75 +58,26 @@ enum MarksLocation {
 }
 
 impl StoredState {
-    fn encode(&self) -> Bytes {
-        let version = match self.schema.has_extended_encoding() {
-            _ if self.schema.has_analyzer_4() => FORMAT_VERSION,
-            true => 3,
-            false => 2,
+    fn encode(&self, encoding: Encoding) -> Bytes {
+        let bytes = match encoding {
+            Encoding::Positional => legacy::encode_state(self),
+            Encoding::Tagged => encoding.encode_value(&[FORMAT_VERSION], self, &[]),
         };
-        let mut bytes = postcard::to_extend(self, vec![version]);
-        let overlay_sizes: Vec<_> = self.runs.iter().map(|run| run.overlay_size).collect();
-        if overlay_sizes.iter().any(|size| size.row_count > 0) {
-            bytes = bytes.and_then(|bytes| postcard::to_extend(&overlay_sizes, bytes));
-        }
-        bytes.expect("postcard can encode every type in the state").into()
-    }
-
-    fn decode(encoded: &[u8]) -> postcard::Result<Self> {
-        let (mut state, remainder): (Self, _) = postcard::take_from_bytes(encoded)?;
-        if !remainder.is_empty() {
-            let sizes: Vec<OverlaySize> = postcard::from_bytes(remainder)?;
-            state.runs.iter_mut().zip(sizes).for_each(|(run, size)| run.overlay_size = size);
-        }
-        Ok(state)
+        // A state stays in memory while its tenant is open, so it should have no spare capacity.
+        bytes.into_boxed_slice().into()
     }
 }
 
-type StoredStateV1 = StoredState<TenantSchemaV1, (), RunReferenceV1>;
-
-impl From<StoredStateV1> for StoredState {
-    fn from(state: StoredStateV1) -> Self {
-        let StoredState { schema, request_horizon_ms, runs, marks, .. } = state;
-        let convert_run = |run: StoredRun<RunReferenceV1>| StoredRun {
-            reference: run.reference.into(),
-            dead_row_count: run.dead_row_count,
-            dead_edge_count: run.dead_edge_count,
-            overlay_size: OverlaySize::default(),
-        };
-        let runs: Vec<StoredRun> = runs.into_iter().map(convert_run).collect();
-        let logical_sizes =
-            runs.iter().map(|run| estimate_logical_size(&run.reference.summary)).collect();
-        Self { schema: Arc::new(schema.into()), request_horizon_ms, runs, marks, logical_sizes }
-    }
-}
-
-/// A run of Lantern 0.1 is about 1.22 times its data, and a typical edge has 20 bytes. The next
-/// merge of the run replaces this estimate.
-fn estimate_logical_size(summary: &PartSummary) -> LogicalSize {
-    let total_bytes =
-        (summary.byte_count.saturating_sub(summary.request_bytes) as f64 / 1.22) as u64;
-    let edge_bytes = match summary.row_count {
-        0 => total_bytes,
-        _ => (20 * u64::from(summary.edge_count)).min(total_bytes / 2),
-    };
-    LogicalSize {
-        row_bytes: total_bytes - edge_bytes,
-        edge_bytes,
-        max_row_bytes: summary.byte_count,
-    }
+/// Returns the encoding of the snapshot `state`.
+pub fn get_state_encoding(state: &[u8]) -> Encoding {
+    if state.first() >= Some(&FORMAT_VERSION) { Encoding::Tagged } else { Encoding::Positional }
 }
 
 /// Returns the state of a snapshot that has `schema` and no data.
-pub fn encode_empty_state(schema: TenantSchema) -> Bytes {
+pub fn encode_empty_state(schema: TenantSchema, encoding: Encoding) -> Bytes {
     let marks = MarksLocation::Inline(Bytes::new());
-    StoredState {
-        schema: schema.into(),
-        request_horizon_ms: None,
-        runs: Vec::new(),
-        marks,
-        logical_sizes: Vec::new(),
-    }
-    .encode()
+    StoredState { schema: schema.into(), request_horizon_ms: None, runs: Vec::new(), marks }
+        .encode(encoding)
 }
 
 pub struct EncodedState {
@@ -159,6 +108,7 @@ impl Snapshot {
     pub async fn encode_state(
         &self,
         marks_key: &str,
+        encoding: Encoding,
         priority: Priority,
     ) -> Result<EncodedState, RunError> {
         let parts = self.load_parts().await?;
@@ -189,15 +139,9 @@ impl Snapshot {
             MarksLocation::Object { key: marks_key.to_owned(), size }
         };
         let schema = self.0.schema.clone();
-        let logical_sizes = runs.iter().map(|run| run.reference.summary.logical_size).collect();
-        let state = StoredState {
-            schema,
-            request_horizon_ms: self.0.request_horizon_ms,
-            runs,
-            marks,
-            logical_sizes,
-        };
-        Ok(EncodedState { bytes: state.encode(), object_keys })
+        let state =
+            StoredState { schema, request_horizon_ms: self.0.request_horizon_ms, runs, marks };
+        Ok(EncodedState { bytes: state.encode(encoding), object_keys })
     }
 
     /// Restores the snapshot at `position` from the result of [`Self::encode_state`], or returns
@@ -210,8 +154,7 @@ impl Snapshot {
         let index_bytes: u64 =
             stored.runs.iter().map(|run| run.reference.count_index_bytes()).sum();
         let mut parts = Vec::with_capacity(stored.runs.len());
-        for (mut run, logical_size) in stored.runs.into_iter().zip(stored.logical_sizes) {
-            run.reference.summary.logical_size = logical_size;
+        for run in stored.runs {
             let open_run = match !MAX_SMALL_INDEX_BYTES.is_exceeded_by(index_bytes as usize)
                 && run.reference.get_version() > 1
             {
@@ -259,7 +202,7 @@ pub fn rename_state_objects(
     if let MarksLocation::Object { key, .. } = &mut stored.marks {
         *key = get_new_key(key);
     }
-    Ok(stored.encode())
+    Ok(stored.encode(get_state_encoding(state)))
 }
 
 /// Reads every object that the checkpoint `state` references from the bucket, and returns one
@@ -299,19 +242,18 @@ pub async fn verify_new_objects(
 }
 
 fn decode_state(state: &[u8]) -> Result<Option<StoredState>, RunError> {
-    let stored: StoredState = match state {
+    let stored = match state {
         [] => return Ok(None),
-        [1, encoded @ ..] => postcard::from_bytes::<StoredStateV1>(encoded)
-            .map_err(|_| report_corruption(DecodeError("invalid encoding")))?
-            .into(),
-        [2..=FORMAT_VERSION, encoded @ ..] => StoredState::decode(encoded)
-            .map_err(|_| report_corruption(DecodeError("invalid encoding")))?,
+        [1, encoded @ ..] => legacy::decode_state_v1(encoded),
+        [2..=4, encoded @ ..] => legacy::decode_state_v2(encoded),
+        [FORMAT_VERSION, encoded @ ..] => Encoding::Tagged.decode_value(encoded),
         [version, ..] => {
             check_format_version("snapshot state", *version, FORMAT_VERSION)
                 .map_err(|cause| RunError::NewerFormat { key: STATE_KEY.to_owned(), cause })?;
             return Err(report_corruption(DecodeError("invalid format version")));
         }
     };
+    let stored = stored.map_err(|_| report_corruption(DecodeError("invalid encoding")))?;
     let is_consistent = |run: &StoredRun| {
         let summary = &run.reference.summary;
         // A row takes several bytes, which bounds the bitset that is allocated for its marks.
@@ -319,7 +261,7 @@ fn decode_state(state: &[u8]) -> Result<Option<StoredState>, RunError> {
             && run.dead_edge_count <= summary.edge_count
             && u64::from(summary.row_count) <= summary.byte_count
     };
-    match stored.runs.iter().all(is_consistent) && stored.runs.len() == stored.logical_sizes.len() {
+    match stored.runs.iter().all(is_consistent) {
         true => Ok(Some(stored)),
         false => Err(report_corruption(DecodeError("counts of a run contradict each other"))),
     }

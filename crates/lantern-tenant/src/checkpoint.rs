@@ -117,8 +117,10 @@ impl Checkpoint {
             return Ok(bytes.clone());
         }
         let (view, marks_key) = (self.view.clone(), create_object_key(scope));
-        let encode =
-            async move { Ok(view.snapshot.encode_state(&marks_key, Priority::Checkpoint).await?) };
+        let encoding = scope.get_context().get_encoding();
+        let encode = async move {
+            Ok(view.snapshot.encode_state(&marks_key, encoding, Priority::Checkpoint).await?)
+        };
         let encoded = scope.spawn_task(Class::Checkpoint, encode).abort_on_drop().await?;
         let objects = scope.get_objects().hold_objects(encoded.object_keys);
         self.new_objects.push(objects.clone());

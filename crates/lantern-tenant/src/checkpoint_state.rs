@@ -1,14 +1,16 @@
 //! What a manifest stores about the tenant at its checkpoint position: a version byte, then a
-//! postcard encoding, then that of a [`StateTrailer`]. The manifest has the magic number and the
-//! checksum.
+//! tagged [`CheckpointState`]. The manifest has the magic number and the checksum.
+
+mod legacy;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use lantern_api::{ApiError, Epoch, Position, Schema, TenantName, check_format_version};
+use lantern_api::{ApiError, Position, Schema, TenantName, check_format_version};
 use lantern_bucket::{Bucket, Priority};
+use lantern_encoding::Encoding;
 use lantern_run::{DecodeError, RunError, TenantSchema};
-use lantern_snapshot::{encode_empty_state, verify_new_objects};
+use lantern_snapshot::{encode_empty_state, get_state_encoding, verify_new_objects};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -18,38 +20,30 @@ use crate::{
     pins::RecordTimes,
 };
 
-/// Version 3 has the layout of version 2, and marks a state with a history. A history embeds schemas
-/// without a version of their own, which an earlier reader would report as damaged.
-const FORMAT_VERSION: u8 = 3;
-/// The first write version with states of version 3.
-const FORMAT_WRITE_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 4;
 
 /// The Unix time in seconds at which each pin of a snapshot expires, by its id. `None` is the one
 /// pin that all holders without an id share.
 pub(crate) type PinHolders = BTreeMap<Option<String>, u64>;
 
-/// Version 1 has one expiry time in place of `Holders`, and neither `Counts` nor `Past`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CheckpointState<
-    Holders = PinHolders,
-    Counts = RequestCounts,
-    Past = Option<History>,
-> {
+pub(crate) struct CheckpointState {
     /// The schema, runs and dead marks, as `lantern-snapshot` encodes them.
     pub snapshot: Bytes,
     /// The position of the last record that had an effect.
     pub last_write_position: Position,
     pub vector_history: VectorFieldHistory,
     /// Each pinned position, with its pins and its encoded snapshot.
-    pub pins: Vec<(Position, Holders, Bytes)>,
-    pub counts: Counts,
-    pub history: Past,
+    pub pins: Vec<(Position, PinHolders, Bytes)>,
+    pub counts: RequestCounts,
+    pub history: Option<History>,
     /// `None` if the writer did not know the trailer. The history may then be partly inherited.
-    #[serde(skip)]
+    #[serde(default, with = "lantern_api::tagged_only")]
     pub trailer: Option<StateTrailer>,
 }
 
-/// What follows the state. The first readers of version 2 ignore it.
+/// The part of a state that the first releases did not write. Only the tagged encoding uses this
+/// type, so a new field needs just `#[serde(default)]`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StateTrailer {
     pub predecessors: Vec<Predecessor>,
@@ -59,8 +53,6 @@ pub(crate) struct StateTrailer {
     pub ended_pin_hashes: Vec<u64>,
     /// The hashes of the last pin calls, the oldest first, each with its pin's position.
     pub pin_calls: Vec<(u64, Position)>,
-    /// [`History::object_bytes`], as of the last encoding.
-    pub history_bytes: u64,
     /// `None` if the writer did not record them.
     pub field_changes: Option<FieldChanges>,
     /// The position of the last purge that has finished; `None` if the writer did not record it.
@@ -71,36 +63,12 @@ pub(crate) struct StateTrailer {
     pub sealed_time_ms: Option<u64>,
     /// Like `pin_calls`, for the renewals and the calls on single-use ids.
     pub repeatable_pin_calls: Vec<(u64, Position)>,
-    /// Each [`Predecessor::later_incarnation`] by the index of its predecessor. Empty in memory.
-    pub later_incarnations: BTreeMap<usize, Epoch>,
     /// No checkpoint after this position has a run that the last `compact` replaced.
     pub compaction_position: Option<Position>,
     /// Whether a restore may have brought such a run back, which no compaction has rewritten yet.
     pub needs_compaction: bool,
     /// See [`CheckpointState::get_inherited_deadline_ms`].
-    #[serde(skip)]
     pub inherited_deadline_ms: Option<u64>,
-}
-
-impl StateTrailer {
-    fn decode(bytes: &[u8]) -> postcard::Result<Option<Self>> {
-        // A zero byte stands for a missing trailer, or for each of its missing last fields.
-        let bytes = [bytes, &[0; 32]].concat();
-        let mut trailer = match postcard::take_from_bytes(&bytes)? {
-            (Some(trailer), _) => Some(trailer),
-            (None, rest) => {
-                let (inherited_deadline_ms, trailer): (_, Option<Self>) =
-                    postcard::from_bytes(rest)?;
-                trailer.map(|trailer| Self { inherited_deadline_ms, ..trailer })
-            }
-        };
-        if let Some(Self { predecessors, later_incarnations, .. }) = &mut trailer {
-            for (index, predecessor) in predecessors.iter_mut().enumerate() {
-                predecessor.later_incarnation = later_incarnations.remove(&index);
-            }
-        }
-        Ok(trailer)
-    }
 }
 
 /// The requests since the tenant's creation.
@@ -110,24 +78,6 @@ pub(crate) struct RequestCounts {
     pub commit_count: u64,
     /// Up to the encoding of this state.
     pub query_count: u64,
-}
-
-impl From<CheckpointState<u64, (), ()>> for CheckpointState {
-    fn from(state: CheckpointState<u64, (), ()>) -> Self {
-        let CheckpointState { snapshot, last_write_position, vector_history, pins, .. } = state;
-        let pins = (pins.into_iter()).map(|(position, expires_at, snapshot)| {
-            (position, [(None, expires_at)].into(), snapshot)
-        });
-        Self {
-            snapshot,
-            last_write_position,
-            vector_history,
-            pins: pins.collect(),
-            counts: RequestCounts::default(),
-            history: None,
-            trailer: None,
-        }
-    }
 }
 
 impl CheckpointState {
@@ -142,31 +92,22 @@ impl CheckpointState {
         self.trailer.as_ref().map_or(&[], |trailer| &trailer.predecessors)
     }
 
-    /// Returns an encoding that nodes of every write version read.
+    /// Encodes this state in the encoding of its snapshot. A tool that has no write version uses
+    /// this, so that the cluster which wrote the snapshot can read the result.
     pub fn encode(&self) -> Bytes {
-        self.encode_for_version(0)
+        self.encode_as(get_state_encoding(&self.snapshot))
     }
 
     pub fn encode_for_version(&self, write_version: u8) -> Bytes {
-        let has_history = self.history.is_some() || !self.get_predecessors().is_empty();
-        let version =
-            if has_history && write_version >= FORMAT_WRITE_VERSION { FORMAT_VERSION } else { 2 };
-        let history_bytes = self.history.as_ref().map_or(0, |history| history.object_bytes);
-        let later_incarnations = (self.get_predecessors().iter().enumerate())
-            .filter_map(|(index, predecessor)| Some((index, predecessor.later_incarnation?)))
-            .collect();
-        let trailer = self.trailer.clone().map(|trailer| StateTrailer {
-            history_bytes,
-            later_incarnations,
-            ..trailer
-        });
-        let prefix = vec![version];
-        let bytes = match trailer.as_ref().and_then(|trailer| trailer.inherited_deadline_ms) {
-            None => postcard::to_extend(&(self, trailer), prefix),
-            // Earlier readers hide an inherited history only if they find no trailer.
-            deadline_ms => postcard::to_extend(&(self, None::<()>, deadline_ms, trailer), prefix),
+        self.encode_as(Encoding::from_write_version(write_version))
+    }
+
+    fn encode_as(&self, encoding: Encoding) -> Bytes {
+        let bytes = match encoding {
+            Encoding::Positional => legacy::encode_state(self),
+            Encoding::Tagged => encoding.encode_value(&[FORMAT_VERSION], self, &[]),
         };
-        bytes.expect("postcard can encode a checkpoint state").into()
+        bytes.into_boxed_slice().into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, RunError> {
@@ -175,16 +116,9 @@ impl CheckpointState {
         check_format_version("checkpoint state", version, FORMAT_VERSION)
             .map_err(|cause| RunError::NewerFormat { key: key.into(), cause })?;
         let state = match version {
-            1 => postcard::from_bytes::<CheckpointState<u64, (), ()>>(encoded).ok().map(Self::from),
-            2 | FORMAT_VERSION => {
-                postcard::take_from_bytes(encoded).ok().and_then(|(state, rest)| {
-                    let mut state = Self { trailer: StateTrailer::decode(rest).ok()?, ..state };
-                    if let (Some(history), Some(trailer)) = (&mut state.history, &state.trailer) {
-                        history.object_bytes = trailer.history_bytes;
-                    }
-                    Some(state)
-                })
-            }
+            1 => legacy::decode_state_v1(encoded).ok(),
+            2 | 3 => legacy::decode_state_v2(encoded).ok(),
+            FORMAT_VERSION => Encoding::Tagged.decode_value(encoded).ok(),
             _ => None,
         };
         state.ok_or_else(|| RunError::Corrupt {
@@ -194,9 +128,12 @@ impl CheckpointState {
     }
 }
 
-/// Returns the checkpoint state of a new tenant with `schema`, in the latest write version.
+/// Returns the checkpoint state of a new tenant with `schema`, which write version 4 can read.
 pub fn encode_initial_state(schema: &Schema) -> Result<Bytes, ApiError> {
-    let snapshot = encode_empty_state(TenantSchema::default().add_fields(schema, &[], u8::MAX)?);
+    let snapshot = encode_empty_state(
+        TenantSchema::default().add_fields(schema, &[], u8::MAX)?,
+        Encoding::Positional,
+    );
     Ok(CheckpointState::new(snapshot, schema, StateTrailer::default()).encode())
 }
 
@@ -255,11 +192,12 @@ mod tests {
             position: u64,
             index: usize,
             byte: u8,
+            write_version in 4..=5u8,
         ) {
             let (snapshot, position) = (Bytes::from(snapshot), Position(position));
             let pins = vec![(position, PinHolders::from([(None, 5), (Some("id".into()), 6)]), snapshot.clone())];
             let state = CheckpointState { snapshot, last_write_position: position, pins, trailer: Some(StateTrailer::default()), ..Default::default() };
-            let mut bytes = state.encode().to_vec();
+            let mut bytes = state.encode_for_version(write_version).to_vec();
             prop_assert_eq!(CheckpointState::decode(&bytes).unwrap(), state);
             let length = bytes.len();
             bytes[index % length] = byte;

@@ -10,6 +10,7 @@ use std::{
 
 use lantern_api::{ApiError, Position};
 use lantern_cache::{Cache, StoredObject};
+use lantern_encoding::Encoding;
 use lantern_log::SharedListing;
 use lantern_run::RunStore;
 use lantern_runtime::{Pool, Runtime};
@@ -122,6 +123,11 @@ impl TenantContext {
     /// Returns the protocol version whose formats every node reads, or 0 outside a cluster.
     pub fn get_write_version(&self) -> u8 {
         (self.write_version_source)()
+    }
+
+    /// Returns the encoding of the states that this node writes.
+    pub(crate) fn get_encoding(&self) -> Encoding {
+        Encoding::from_write_version(self.get_write_version())
     }
 
     pub fn get_cpu_scheduler(&self) -> &CpuScheduler {

@@ -8,6 +8,7 @@ mod segment;
 use bytes::Bytes;
 use lantern_api::TenantName;
 use lantern_api::{NewerFormat, check_format_version};
+use lantern_encoding::{Encoding, MalformedValue};
 pub(crate) use pack::PACK_HEADER_BYTES;
 pub use pack::{Fragment, PackIndex, PackedTenant, PayloadLocation, encode_pack};
 pub use segment::{
@@ -39,6 +40,8 @@ const MANIFEST_FORMAT: Format = Format { name: "manifest", magic: *b"LNMF", vers
 const BACKUP_TOMBSTONE_FORMAT: Format = Format { version: 3, ..MANIFEST_FORMAT };
 /// Version 4 has them too. Every manifest of a backup has it, so that earlier releases restore none.
 const BACKUP_MANIFEST_FORMAT: Format = Format { version: 4, ..MANIFEST_FORMAT };
+/// Version 5 of a manifest has tagged fields. The earlier versions are positional.
+const TAGGED_MANIFEST_FORMAT: Format = Format { version: 5, ..MANIFEST_FORMAT };
 const TRIM_FORMAT: Format = Format { name: "trim", magic: *b"LNTR", version: 1 };
 const BLOB_FORMAT: Format = Format { name: "blob", magic: *b"LNBL", version: 1 };
 const VERSION_RECORD_FORMAT: Format =
@@ -65,7 +68,13 @@ pub enum DecodeError {
     #[error("the manifest was lost, or the deletion of its tenant is unfinished")]
     Placeholder,
     #[error("malformed content: {0}")]
-    Malformed(#[from] postcard::Error),
+    Malformed(#[from] MalformedValue),
+}
+
+impl From<postcard::Error> for DecodeError {
+    fn from(error: postcard::Error) -> Self {
+        Self::Malformed(error.into())
+    }
 }
 
 fn compute_checksum(bytes: &[u8]) -> u32 {
@@ -115,7 +124,22 @@ fn decode_value<T: DeserializeOwned>(format: Format, object: &[u8]) -> Result<T,
     Ok(postcard::from_bytes(unwrap_payload(format, object)?.0)?)
 }
 
-/// Encodes a manifest object.
+/// Encodes a manifest object for write version 5.
+pub fn encode_tagged_manifest(manifest: &Manifest) -> Bytes {
+    wrap_payload(TAGGED_MANIFEST_FORMAT, &Encoding::Tagged.encode_value(&[], manifest, &[])).into()
+}
+
+/// Returns the encoding that the envelope of the manifest `object` names, without verifying it.
+pub(crate) fn get_manifest_encoding(object: &[u8]) -> Encoding {
+    match object.as_chunks().0 {
+        [_magic, version, ..] if u32::from_le_bytes(*version) >= TAGGED_MANIFEST_FORMAT.version => {
+            Encoding::Tagged
+        }
+        _ => Encoding::Positional,
+    }
+}
+
+/// Encodes a manifest object for write version 4.
 pub fn encode_manifest(manifest: &Manifest) -> Bytes {
     wrap_payload(MANIFEST_FORMAT, &serialize_value(manifest)).into()
 }
@@ -135,15 +159,24 @@ pub fn decode_manifest(tenant: &TenantName, object: &[u8]) -> Result<Manifest, D
     if object.starts_with(PLACEHOLDER_MAGIC) {
         return Err(DecodeError::Placeholder);
     }
-    let manifest = decode_value::<Manifest>(MANIFEST_FORMAT, object).or_else(|error| {
+    let manifest: Manifest = match get_manifest_encoding(object) {
+        Encoding::Positional => decode_positional_manifest(object)?,
+        Encoding::Tagged => {
+            Encoding::Tagged.decode_value(unwrap_payload(TAGGED_MANIFEST_FORMAT, object)?.0)?
+        }
+    };
+    if manifest.tenant == *tenant { Ok(manifest) } else { Err(DecodeError::Misplaced) }
+}
+
+fn decode_positional_manifest(object: &[u8]) -> Result<Manifest, DecodeError> {
+    decode_value(MANIFEST_FORMAT, object).or_else(|error| {
         match decode_value::<Manifest>(BACKUP_TOMBSTONE_FORMAT, object) {
             Ok(manifest) => {
                 (manifest.state == ManifestState::Deleted).then_some(manifest).ok_or(error)
             }
             Err(_) => decode_value(BACKUP_MANIFEST_FORMAT, object),
         }
-    })?;
-    if manifest.tenant == *tenant { Ok(manifest) } else { Err(DecodeError::Misplaced) }
+    })
 }
 
 pub(crate) fn encode_version_record(tenant: &TenantName, version: ManifestVersion) -> Bytes {

@@ -240,8 +240,9 @@ async fn tenant_with_a_newer_state_is_reported_and_keeps_its_objects() {
     for format in ["checkpoint state", "snapshot state"] {
         let cluster = start_cluster(Layout::Shared).await;
         change_checkpoint_state(&cluster, |state| {
-            // The snapshot state follows the version and its own length, a varint.
-            let snapshot_offset = 2 + state[1..].iter().take_while(|byte| **byte >= 0x80).count();
+            // The snapshot state follows its field name, a type byte and a length of 1 or 2 bytes.
+            assert_eq!(&state[3..11], b"snapshot");
+            let snapshot_offset = if state[11] == 0xc4 { 13 } else { 14 };
             state[if format == "snapshot state" { snapshot_offset } else { 0 }] = 99;
         });
         let keys = list_keys_with_secret(&cluster, "");

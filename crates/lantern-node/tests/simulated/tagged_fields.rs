@@ -2,13 +2,16 @@
 //! release's new messages clearly.
 
 use bytes::Bytes;
+use lantern_api::TenantOperation::Describe;
 use lantern_cluster::{Channel, Envelope, MEMBER_LIST_KEY, VersionRange};
 use lantern_encoding::Encoding;
+use lantern_log::format::{decode_manifest, encode_tagged_manifest};
 use lantern_node::Layout;
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, create_options, get_address, sleep_seconds};
 
+const MANIFEST_KEY: &str = "tenants/lab/manifest";
 const ENVELOPE: Envelope = Envelope { version: 5, channel: Channel::Node };
 
 async fn send_message(cluster: &TestCluster, header: Value) -> Bytes {
@@ -54,4 +57,55 @@ async fn rewrite_of_the_member_list_drops_unknown_fields_and_keeps_the_members()
     assert_eq!(list["members"][0], first_member);
     assert_eq!(list["members"][1]["peer"]["address"], get_address(1));
     assert_eq!((list.get("later_field"), &list["evicted_nodes"]), (None, &json!([])));
+}
+
+/// Returns the format versions of the member list, and of the manifest and the state of "lab".
+fn read_format_versions(cluster: &TestCluster) -> [u8; 3] {
+    let [list, object] =
+        [MEMBER_LIST_KEY, MANIFEST_KEY].map(|key| cluster.store.inspect_object(key).unwrap());
+    let manifest = decode_manifest(&"lab".parse().unwrap(), &object).unwrap();
+    [list[4], object[4], manifest.checkpoint_state[0]]
+}
+
+async fn commit_and_restart(cluster: &mut TestCluster, row_id: &str) {
+    assert_eq!(cluster.commit_row(0, "lab", row_id).await.status, 200);
+    cluster.drain_and_stop_node(0).await;
+    cluster.start_nodes([0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_are_tagged_only_after_the_write_version_has_risen_to_5() {
+    let mut options = create_options(Layout::Shared);
+    options.cluster.versions.max = 4;
+    let mut cluster = TestCluster::start(1, options).await;
+    cluster.options.cluster.versions = VersionRange::CURRENT;
+    cluster.create_tenant(0, "lab").await;
+    commit_and_restart(&mut cluster, "a").await;
+    commit_and_restart(&mut cluster, "b").await;
+    assert_eq!(read_format_versions(&cluster)[..2], [2, 2]);
+    assert!(read_format_versions(&cluster)[2] <= 3);
+
+    sleep_seconds(610).await;
+    commit_and_restart(&mut cluster, "c").await;
+    assert_eq!(read_format_versions(&cluster), [3, 5, 4]);
+    assert_eq!(cluster.call_operation(0, "lab", Describe).await.body["row_count"], 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_opens_with_an_unknown_field_in_its_checkpoint_state() {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    cluster.create_tenant(0, "lab").await;
+    cluster.commit_row(0, "lab", "a").await;
+    cluster.drain_and_stop_node(0).await;
+    let object = cluster.store.inspect_object(MANIFEST_KEY).unwrap();
+    let mut manifest = decode_manifest(&"lab".parse().unwrap(), &object).unwrap();
+    // The byte after the format version holds the field count of the state's map.
+    let mut state = Encoding::Tagged.encode_value(&manifest.checkpoint_state, &"later_field", &[]);
+    state[1] += 1;
+    manifest.checkpoint_state =
+        Encoding::Tagged.encode_value(&state, &json!({"a": [1]}), &[]).into();
+    cluster.store.overwrite_object(MANIFEST_KEY, Some(encode_tagged_manifest(&manifest)));
+
+    cluster.start_nodes([0]).await;
+    assert_eq!(cluster.call_operation(0, "lab", Describe).await.body["row_count"], 1);
 }

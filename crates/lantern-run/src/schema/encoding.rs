@@ -1,4 +1,5 @@
-//! The stored form of a schema. One that never indexed a field in place has that of write version 2.
+//! The positional form of a schema, which log records, histories and older snapshot states have. One
+//! that never indexed a field in place has that of write version 2. The tagged form is derived.
 
 use lantern_index::text::AnalyzerVersion;
 use serde::de::{Error, SeqAccess, Visitor};
@@ -24,6 +25,10 @@ impl TenantSchema {
 
 impl Serialize for TenantSchema {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            // The inherent function is the derived one.
+            return Self::serialize(self, serializer);
+        }
         let has_indexing_state = self.indexing != IndexingState::default();
         let fields = (
             &self.vectors,
@@ -43,7 +48,10 @@ impl Serialize for TenantSchema {
 
 impl<'de> Deserialize<'de> for TenantSchema {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, SchemaVisitor)
+        match deserializer.is_human_readable() {
+            true => Self::deserialize(deserializer),
+            false => deserializer.deserialize_tuple(2, SchemaVisitor),
+        }
     }
 }
 

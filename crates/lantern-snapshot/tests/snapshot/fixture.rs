@@ -60,7 +60,14 @@ impl Fixture {
         let part_ids: Vec<PartId> = parts.iter().map(|part| part.id).collect();
         let merge = snapshot.merge_parts(&part_ids, &self.create_build_options(0)).await.unwrap();
         let stored = snapshot.replace_parts(&merge).unwrap();
-        let state = stored.encode_state(&self.create_key(), Priority::Checkpoint).await.unwrap();
+        let state = stored
+            .encode_state(
+                &self.create_key(),
+                lantern_snapshot::Encoding::Tagged,
+                Priority::Checkpoint,
+            )
+            .await
+            .unwrap();
         assert!(state.object_keys.iter().all(|key| self.bucket.inspect_object(key).is_some()));
         state.bytes
     }

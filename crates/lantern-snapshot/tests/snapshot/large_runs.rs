@@ -61,7 +61,7 @@ async fn large_marks_are_stored_apart_and_read_on_first_use() {
     let snapshot = commit(&snapshot, ids.iter().step_by(3).flat_map(delete_row).collect()).await;
 
     let state = fixture.checkpoint(&snapshot).await;
-    assert!(state.len() < 200);
+    assert!(state.len() < 1000);
     let snapshot = Snapshot::open(fixture.create_store(), snapshot.get_position(), &state).unwrap();
     assert_eq!(snapshot.get_row_count(), 200_000);
     assert_eq!(count_downloads(&snapshot), (0, 0));

@@ -60,11 +60,12 @@ impl Checkpointer {
     ) -> Result<Option<Bytes>> {
         let (store, merge) = (self.scope.get_context().store.clone(), merge.clone());
         let marks_key = create_object_key(&self.scope);
+        let encoding = self.scope.get_context().get_encoding();
         let encode = async move {
             let snapshot = Snapshot::open(store, position, &state)?;
             let Some(merge) = snapshot.adopt_merge(&merge).await? else { return Ok(None) };
             let snapshot = snapshot.replace_parts(&merge)?;
-            Ok(Some(snapshot.encode_state(&marks_key, Priority::Checkpoint).await?.bytes))
+            Ok(Some(snapshot.encode_state(&marks_key, encoding, Priority::Checkpoint).await?.bytes))
         };
         self.scope.spawn_task(Class::Checkpoint, encode).abort_on_drop().await
     }

@@ -8,7 +8,7 @@ use lantern_bucket::Priority;
 use lantern_cache::ReadOptions;
 use lantern_log::Manifest;
 use lantern_run::RunReference;
-use lantern_snapshot::{Change, Effect, Snapshot, rename_state_objects};
+use lantern_snapshot::{Change, Effect, Snapshot, get_state_encoding, rename_state_objects};
 
 use super::{
     CLEANING_PIN_ID, History, RootCandidate,
@@ -49,6 +49,13 @@ async fn rewrite_unindexed_runs(scope: &TenantScope, mut snapshot: Snapshot) -> 
 }
 
 impl TenantContext {
+    /// Returns this context with the write version that `state` needs, so that a cluster which can
+    /// read `state` can also read whatever a backup or a restore derives from it.
+    fn with_version_of(&self, state: &CheckpointState) -> Self {
+        let write_version = get_state_encoding(&state.snapshot).get_write_version();
+        self.clone().with_write_version(move || write_version)
+    }
+
     fn open_manifest(&self, manifest: &Manifest) -> Result<Snapshot> {
         let state = CheckpointState::decode(&manifest.checkpoint_state)?;
         Ok(Snapshot::open(self.store.clone(), manifest.checkpoint_position, &state.snapshot)?)
@@ -71,8 +78,7 @@ impl TenantContext {
         Ok(Manifest { checkpoint_state: state.encode(), ..manifest.clone() })
     }
 
-    /// Returns the lowest write version whose nodes can read the snapshot of `manifest`. That is the
-    /// version of its state when encoded anew, since a backup may have raised the stored one.
+    /// Returns the lowest write version whose nodes can read the snapshot of `manifest`.
     pub fn get_min_write_version(manifest: &Manifest) -> Result<u8> {
         let state = CheckpointState::decode(&manifest.checkpoint_state)?;
         Ok(rename_state_objects(&state.snapshot, str::to_owned)?.first().copied().unwrap_or(0))
@@ -115,7 +121,8 @@ impl TenantContext {
         let mut state = CheckpointState::decode(&manifest.checkpoint_state)?;
         (state.history, state.trailer) = (None, None);
         if !records.is_empty() {
-            let (scope, _guard) = self.create_scope(&manifest.tenant, Some(manifest));
+            let (scope, _guard) =
+                self.with_version_of(&state).create_scope(&manifest.tenant, Some(manifest));
             let view = View::open(
                 self,
                 scope.get_objects(),
@@ -157,7 +164,8 @@ impl TenantContext {
     ) -> Result<Bytes> {
         let mut state = CheckpointState::decode(&backup.checkpoint_state)?;
         let position = tombstone.checkpoint_position.next();
-        let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
+        let (scope, _guard) =
+            self.with_version_of(&state).create_scope(&tombstone.tenant, Some(tombstone));
         let snapshot = Snapshot::open(self.store.clone(), position, &state.snapshot)?;
         // Clients may hold generations that the backup lacks, and `position` is above them all.
         let schema = Arc::new(snapshot.get_schema().start_restore_generation(position.0));

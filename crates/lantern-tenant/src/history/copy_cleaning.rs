@@ -16,7 +16,7 @@ use lantern_scheduler::Class;
 use lantern_snapshot::{PartId, PartKind, PartStatistics, Snapshot};
 
 use super::{
-    History, ValueReader, index::PagedIndex, list_root_names, store::write_value,
+    History, ValueReader, index::PagedIndex, list_root_names, store::write_root_value,
     thinning::RECENT_ROOT_COUNT,
 };
 use crate::{
@@ -137,7 +137,7 @@ impl History {
                 let old_state = reader.read_value(&root.value).await?;
                 if let Some(state) = encode_root(root.position, old_state).await? {
                     root.object_names = list_root_names(&state)?;
-                    root.value = write_value(scope, &state).await?;
+                    root.value = write_root_value(scope, &state).await?;
                 }
                 Result::<_>::Ok(root)
             });

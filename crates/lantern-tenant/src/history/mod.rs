@@ -135,15 +135,15 @@ pub(crate) struct History {
     /// Since the tenant was opened.
     #[serde(skip)]
     thinned_root_count: u64,
-    /// The size of the objects that only this history keeps. The state's trailer stores it.
-    #[serde(skip)]
+    /// The size of the objects that only this history keeps.
+    #[serde(default, with = "lantern_api::tagged_only")]
     pub object_bytes: u64,
 }
 
 impl History {
     /// Returns the history that starts at `root`.
     pub async fn start(scope: &TenantScope, root: &RootCandidate) -> Result<Self, RunError> {
-        Self::from_root(root, write_value(scope, &root.encoded_snapshot).await?)
+        Self::from_root(root, store::write_root_value(scope, &root.encoded_snapshot).await?)
     }
 
     fn from_root(root: &RootCandidate, value: ValueLocation) -> Result<Self, RunError> {
@@ -272,7 +272,7 @@ impl History {
     ) -> Result<(), RunError> {
         root.time_ms = root.time_ms.max(self.last_time_ms + 1);
         let (value, ()) = futures::try_join!(
-            write_value(scope, &root.encoded_snapshot),
+            store::write_root_value(scope, &root.encoded_snapshot),
             self.archive_tail(scope)
         )?;
         self.object_bytes += value.get_object_size();

@@ -76,8 +76,8 @@ pub(crate) struct Predecessor {
     pub erasure_time_ms: u64,
     history: ValueLocation,
     /// The first incarnation of a later tenant that another one has replaced. Only a predecessor
-    /// without a last epoch has it. The state's trailer stores it.
-    #[serde(skip)]
+    /// without a last epoch has it.
+    #[serde(default, with = "lantern_api::tagged_only")]
     pub later_incarnation: Option<Epoch>,
 }
 

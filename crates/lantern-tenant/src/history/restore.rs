@@ -175,7 +175,14 @@ impl PreparedRestore {
 /// Writes the memory parts of `snapshot` as runs, and returns its encoding.
 pub(super) async fn store_snapshot(scope: &TenantScope, snapshot: Snapshot) -> Result<Bytes> {
     let snapshot = store_memory_parts(scope, snapshot).await?;
-    Ok(snapshot.encode_state(&create_object_key(scope), Priority::Checkpoint).await?.bytes)
+    Ok(snapshot
+        .encode_state(
+            &create_object_key(scope),
+            scope.get_context().get_encoding(),
+            Priority::Checkpoint,
+        )
+        .await?
+        .bytes)
 }
 
 async fn store_memory_parts(scope: &TenantScope, snapshot: Snapshot) -> Result<Snapshot> {
@@ -416,8 +423,11 @@ impl TenantContext {
         let (scope, _guard) = self.create_scope(tenant, tombstone);
         let (schema, trailer, inherited_history) = self.inherit_name(&scope, tombstone).await?;
         let schema = schema.add_fields(declarations, &[], self.get_write_version())?;
-        let mut state =
-            CheckpointState::new(encode_empty_state(schema.clone()), declarations, trailer);
+        let mut state = CheckpointState::new(
+            encode_empty_state(schema.clone(), self.get_encoding()),
+            declarations,
+            trailer,
+        );
         if schema.get_retention_ms() > 0 {
             let (encoded_snapshot, time_ms) = (state.snapshot.clone(), scope.get_unix_time_ms());
             let root =

@@ -9,6 +9,7 @@ use lantern_api::TenantName;
 use lantern_bucket::{Bucket, Priority};
 use lantern_cache::{BlockRange, Cache, ObjectHandle, ReadOptions, finish_block, verify_block};
 use lantern_run::{DecodeError, RunError, strip_object_prefix};
+use lantern_snapshot::{Encoding, get_state_encoding};
 use lantern_threshold::Threshold;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -22,6 +23,7 @@ const OBJECT_PREFIX: &[u8; 8] = b"LHST\x01\0\0\0";
 
 /// A value up to this size is not worth a PUT.
 const MAX_INLINE_VALUE_BYTES: Threshold = Threshold::new(512, 32..=256);
+const TAGGED_ROOT_SIZE_FACTOR: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ValueLocation {
@@ -64,6 +66,20 @@ pub(super) async fn write_value(
         return Ok(ValueLocation::new_inline(value));
     }
     write_object(scope, create_object_key(scope), object).await
+}
+
+/// Stores the `encoded_snapshot` of a root. A tagged snapshot is several times as large as a
+/// positional one with the same runs, so its limit is higher. Otherwise every root would cost a PUT.
+pub(super) async fn write_root_value(
+    scope: &TenantScope,
+    encoded_snapshot: &Bytes,
+) -> Result<ValueLocation, RunError> {
+    if get_state_encoding(encoded_snapshot) == Encoding::Tagged
+        && !MAX_INLINE_VALUE_BYTES.is_exceeded_by(encoded_snapshot.len() / TAGGED_ROOT_SIZE_FACTOR)
+    {
+        return Ok(ValueLocation::new_inline(encoded_snapshot));
+    }
+    write_value(scope, encoded_snapshot).await
 }
 
 /// Like [`write_value`], but the result never contains `value`.

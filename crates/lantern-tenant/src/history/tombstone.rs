@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lantern_api::{ApiError, DeletedTenant, ErrorCode, Position, SettingKey, format_time_ms};
 use lantern_log::Manifest;
 use lantern_run::{RunError, TenantSchema};
-use lantern_snapshot::{Snapshot, encode_empty_state};
+use lantern_snapshot::{Encoding, Snapshot, encode_empty_state};
 
 use super::{
     History, Predecessor, RootCandidate, archive::Restoration, predecessors::update_predecessors,
@@ -70,8 +70,8 @@ pub(crate) fn encode_final_state(
         return Bytes::new();
     }
     let trailer = Some(StateTrailer { predecessors, ..Default::default() });
-    CheckpointState { snapshot: encode_empty_state(quotas), trailer, ..Default::default() }
-        .encode_for_version(write_version)
+    let snapshot = encode_empty_state(quotas, Encoding::from_write_version(write_version));
+    CheckpointState { snapshot, trailer, ..Default::default() }.encode_for_version(write_version)
 }
 
 impl CheckpointState {

@@ -52,7 +52,10 @@ struct TestTenant {
 impl TestTenant {
     /// Creates a tenant on a new cluster of one node.
     async fn start(retention_seconds: u64) -> Self {
-        let mut options = create_options(Layout::Shared);
+        Self::start_with(retention_seconds, create_options(Layout::Shared)).await
+    }
+
+    async fn start_with(retention_seconds: u64, mut options: lantern_node::NodeOptions) -> Self {
         options.tenant.default_retention = Duration::from_secs(retention_seconds);
         let tenant = Self { cluster: TestCluster::start(1, options).await, name: "tenant" };
         tenant

@@ -8,7 +8,19 @@ use crate::harness::sleep_seconds;
 
 #[tokio::test(start_paused = true)]
 async fn every_position_and_time_is_readable_across_roots_pages_and_a_crash() {
-    let tenant = TestTenant::start(DAY_SECONDS).await;
+    // A tagged manifest also has the name of every field.
+    for (write_version, max_manifest_bytes) in [(4, 4096), (5, 4 * 4096)] {
+        let mut options = crate::harness::create_options(lantern_node::Layout::Shared);
+        options.cluster.versions.max = write_version;
+        check_every_position_and_time(
+            TestTenant::start_with(DAY_SECONDS, options).await,
+            max_manifest_bytes,
+        )
+        .await;
+    }
+}
+
+async fn check_every_position_and_time(tenant: TestTenant, max_manifest_bytes: usize) {
     let mut times = Vec::new();
     for index in 0..80 {
         tenant.upsert_row(&index.to_string(), &"x".repeat(70_000)).await;
@@ -35,7 +47,10 @@ async fn every_position_and_time_is_readable_across_roots_pages_and_a_crash() {
         "snapshot_expired"
     );
     assert_eq!(tenant.list_ids(json!({"at_time": "yesterday"})).await, "invalid_request");
-    assert!(tenant.cluster.store.inspect_object("tenants/tenant/manifest").unwrap().len() < 4096);
+    let manifest_bytes =
+        tenant.cluster.store.inspect_object("tenants/tenant/manifest").unwrap().len();
+    println!("the manifest has {manifest_bytes} bytes");
+    assert!(manifest_bytes < max_manifest_bytes);
 }
 
 #[tokio::test(start_paused = true)]

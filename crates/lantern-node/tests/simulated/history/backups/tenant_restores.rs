@@ -311,14 +311,26 @@ async fn damaged_record_of_pending_restores_drops_no_copy_and_no_commit() {
 
 #[tokio::test(start_paused = true)]
 async fn restore_refuses_a_copy_above_the_write_version_of_its_target() {
-    let (mut tenant, backup) = create_backup(0).await;
-    tenant.call_operation(PutSchema, json!({"text": {"title": {"language": "english"}}})).await;
-    tenant.create_with_row("plain", "a").await;
-    tenant.write_backup(&backup).await.unwrap();
-    tenant.cluster.store = MemoryBucket::default();
-    let member_list: &[u8] = include_bytes!("../../../formats/format-3/cluster/members");
-    tenant.cluster.store.overwrite_object("cluster/members", Some(member_list.into()));
-    let message = tenant.restore_backup(&backup, &["tenant"]).await.unwrap_err();
-    assert!(message.contains("write version") && !message.contains("purge"), "{message}");
-    tenant.restore_backup(&backup, &["plain"]).await.unwrap();
+    for write_version in [4, 5] {
+        let mut tenant = TestTenant::start_at_version(write_version).await.with_name("tenant");
+        let backup = MemoryBucket::default();
+        tenant.create_with_row("tenant", "a").await;
+        tenant.write_backup(&backup).await.unwrap();
+        tenant.cluster.store = MemoryBucket::default();
+        let member_list: &[u8] = include_bytes!("../../../formats/format-4/cluster/members");
+        tenant.cluster.store.overwrite_object("cluster/members", Some(member_list.into()));
+        let result = tenant.restore_backup(&backup, &["tenant"]).await;
+        if write_version == 5 {
+            let message = result.unwrap_err();
+            assert!(message.contains("write version 5") && !message.contains("purge"), "{message}");
+        } else {
+            result.unwrap();
+            let object = tenant.cluster.store.inspect_object("tenants/tenant/manifest").unwrap();
+            let manifest =
+                lantern_log::format::decode_manifest(&"tenant".parse().unwrap(), &object).unwrap();
+            let (state_version, snapshot): (u8, &[u8]) =
+                postcard::from_bytes(&manifest.checkpoint_state).unwrap();
+            assert!(object[4] == 2 && state_version <= 3 && snapshot[0] <= 4, "{object:?}");
+        }
+    }
 }
