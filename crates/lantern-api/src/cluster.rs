@@ -35,6 +35,21 @@ pub struct ClusterStatus {
     pub recent_takeovers: Vec<TakeoverStatus>,
     /// The number of streams without a writer whose tails have not been collected yet.
     pub orphaned_stream_count: u64,
+    /// The running nodes whose clocks differ from the bucket's, evicted ones included.
+    #[serde(default)]
+    pub clock_offsets: Vec<ClockOffset>,
+    /// How late history, pins and deleted tenants expire by the bucket's clock, because another
+    /// clock is behind it or all clocks have jumped ahead in the last day.
+    #[serde(default)]
+    pub expiry_delay_seconds: u64,
+}
+
+/// A node whose wall clock differs from the `Date` of the bucket's responses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClockOffset {
+    pub url: String,
+    /// The offset is positive if the node's clock is ahead.
+    pub offset_ms: i64,
 }
 
 /// Whether the cluster works.
@@ -51,7 +66,7 @@ pub enum VerdictLevel {
     #[default]
     Healthy,
     /// A node or a tenant has a fault, the bucket fails many requests, or commits or queries are
-    /// slow, or at least 1% of them get an error.
+    /// slow, or at least 1% of them get an error, or clocks differ.
     Degraded,
     /// No node reaches the bucket, or at least half of the commits or queries fail.
     Down,

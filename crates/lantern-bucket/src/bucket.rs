@@ -269,20 +269,16 @@ impl Bucket {
         *self.get_time_range().end()
     }
 
-    /// Like [`Self::get_unix_time`], but the clock of an outvoted node counts too.
-    pub fn get_max_clock_time(&self) -> Duration {
-        self.get_clock().map_or_else(|| self.0.runtime.get_unix_time(), StoreClock::get_max_time)
-    }
-
     /// Returns the store's Unix time, which may be wrong but is the same on all nodes.
     pub fn get_store_time(&self) -> Duration {
         self.get_clock().map_or_else(|| self.0.runtime.get_unix_time(), StoreClock::get_store_time)
     }
 
     /// Returns the Unix time that the clocks of the store and of all nodes have reached. Only a
-    /// deadline up to it has expired, so that one wrong clock erases nothing.
+    /// deadline up to it has expired, so that one right clock prevents an early erasure.
     pub fn get_expiry_cutoff(&self) -> Duration {
-        self.get_clock().map_or_else(|| self.0.runtime.get_unix_time(), StoreClock::get_min_time)
+        self.get_clock()
+            .map_or_else(|| self.0.runtime.get_unix_time(), StoreClock::get_expiry_cutoff)
     }
 
     /// Returns the request counters.

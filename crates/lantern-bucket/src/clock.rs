@@ -1,8 +1,25 @@
-//! The present time, from the wall clock, the `Date` of the store's responses and the peers' clocks.
+//! Bounds the present time by the wall clock, the `Date` of the store's responses and the clocks of
+//! the other nodes.
 //!
-//! Two clocks that differ cannot tell which is wrong, so the time is then a range. Timestamps and
-//! deadlines take its end, and nothing expires before all clocks have passed them. Nodes can share
-//! the store's wrong clock, so the store's time alone counts only if most nodes agree with it.
+//! When clocks differ, no reading shows which of them is right. A majority does not show it either,
+//! because nodes and the store can share a host or a time source. The present time is therefore the
+//! range from the earliest clock to the latest one, which contains the true time if any one clock
+//! is right. Timestamps and deadlines take the end of the range, and expiry takes its start.
+//!
+//! The two ends need different care, because only the end is stored.
+//!
+//! - A clock that is behind delays expiry only while it is wrong, and the cluster status reports
+//!   it. So every clock counts for the start, however far behind it is.
+//! - A timestamp in the year 2100 would prevent erasure long after the clock has been corrected. So
+//!   a node's clock counts for the end only up to [`MAX_CLOCK_OFFSET`] after the store's. If no
+//!   node's clock is that close to the store's, the store's may be the wrong one. The end then
+//!   advances by the monotonic clock from its last safe value, and a node that has no such value
+//!   refuses writes; see [`StoreClock::has_upper_bound`].
+//!
+//! All clocks can also jump ahead together, as they do on a single host. The monotonic clock does
+//! not follow such a jump. So expiry never passes an earlier end of the range plus the monotonic
+//! time since then. That limit lasts for [`MONOTONIC_LIMIT_HOURS`], because a correction, or a pause
+//! of a virtual machine, gives the same readings as a wrong jump.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
@@ -10,23 +27,19 @@ use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 
 const DATE_RESOLUTION: Duration = Duration::from_secs(1);
-/// A slower response bounds its sender's time too loosely to confirm a clock.
-const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(1);
 /// Clocks that differ by at most this much agree. Servers cache their `Date` for up to a second.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(2);
-/// The store's time counts as changed once no response has agreed with the estimate for this long.
-/// One of several servers with a wrong `Date` therefore has no effect.
-const MIN_DISAGREEMENT_TIME: Duration = Duration::from_secs(5);
-/// S3 rejects the requests of a host whose clock differs from its own by more.
-const MAX_SIGNATURE_SKEW: Duration = Duration::from_secs(900);
-/// The store may already reject a peer that is this far behind, since a signature has whole seconds
-/// and ages in transit.
-const MIN_REJECTED_LAG: Duration = MAX_SIGNATURE_SKEW.saturating_sub(Duration::from_secs(60));
-/// A peer's time confirms or contradicts the store's clock for this long.
-const MAX_PEER_SAMPLE_AGE: Duration = Duration::from_secs(10);
-/// A peer that the store rejects is evicted and no longer probed, although its clock may be right.
-/// If that clock is behind the store's, its last sample counts for this long.
-const MAX_REJECTED_SAMPLE_AGE: Duration = Duration::from_secs(24 * 3600);
+/// This covers a wrong time zone and a date that is off by a day. It is also the longest time by
+/// which one clock that is ahead can delay an erasure.
+const MAX_CLOCK_OFFSET: Duration = Duration::from_hours(25);
+/// S3 rejects a node whose clock is 15 minutes from its own. This leaves a margin below that.
+const MIN_REJECTED_OFFSET: Duration = Duration::from_mins(10);
+const MONOTONIC_LIMIT_HOURS: u64 = 24;
+/// Readings age in ticks, which the store's responses cause at most once in this interval. A node
+/// that resumes from a pause therefore keeps its peers' readings until it has probed them again.
+const MIN_TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// The clock of a node that has stopped counts for this many ticks.
+const MAX_READING_TICK_COUNT: u32 = 10;
 
 pub struct StoreClock {
     runtime: Runtime,
@@ -35,69 +48,60 @@ pub struct StoreClock {
 
 #[derive(Default)]
 struct ClockState {
-    last_sample: Option<ClockSample>,
-    /// How far the wall clock was ahead when the store's time last changed.
-    store_lag: Duration,
-    /// Whether the store's time comes from a `Date`, instead of a wall time that agreed with one.
-    is_estimated: bool,
-    /// The last sample of each peer, by its address, which a restart keeps.
-    peer_samples: BTreeMap<String, PeerSample>,
-    /// The first sample since which the clocks have differed by the same offset.
-    skew_start: Option<ClockSample>,
-    /// The first and the last sample of the last skew that a correction of the earlier clock ended.
-    corrected_skew: Option<(ClockSample, ClockSample)>,
+    store_reading: Option<Reading>,
+    /// The key is the peer's address, so a restarted peer replaces its earlier reading.
+    peer_readings: BTreeMap<String, Reading>,
+    /// For each recent hour of the monotonic clock, the end of the range that gives the lowest limit.
+    hourly_limits: BTreeMap<u64, Reading>,
+    next_tick_time: Duration,
+    is_difference_logged: bool,
 }
 
-/// Simultaneous readings of three clocks.
+/// Simultaneous values of this node's two clocks.
 #[derive(Clone, Copy)]
-struct ClockSample {
-    /// An estimate, which equals `wall_time` while that agrees with the store.
-    store_time: Duration,
+struct LocalTime {
     wall_time: Duration,
     monotonic_time: Duration,
 }
 
+/// Another clock showed a time from `min_time` to `max_time` at this node's `monotonic_time`.
 #[derive(Clone, Copy)]
-struct PeerSample {
-    wall_time: Duration,
+struct Reading {
+    min_time: Duration,
+    max_time: Duration,
     monotonic_time: Duration,
-    /// The monotonic time of the first probe that the peer answered.
-    first_probe_time: Duration,
-    /// Whether the peer's clock agreed with the store's until it jumped, or most nodes have outvoted it.
-    is_wrong: bool,
-    /// Whether `wall_time` was over [`MIN_REJECTED_LAG`] behind the store's time, without `is_wrong`.
-    is_rejected: bool,
+    tick_count: u32,
 }
 
-impl PeerSample {
-    fn is_recent(&self, monotonic_time: Duration) -> bool {
-        monotonic_time <= self.monotonic_time + MAX_PEER_SAMPLE_AGE
+impl Reading {
+    fn new(min_time: Duration, uncertainty: Duration, now: LocalTime) -> Self {
+        let (max_time, monotonic_time) = (min_time + uncertainty, now.monotonic_time);
+        Self { min_time, max_time, monotonic_time, tick_count: 0 }
     }
 
-    fn is_valid_at(&self, ClockSample { store_time, monotonic_time, .. }: ClockSample) -> bool {
-        self.is_recent(monotonic_time)
-            || self.is_rejected
-                && monotonic_time <= self.monotonic_time + MAX_REJECTED_SAMPLE_AGE
-                && self.extrapolate_time(monotonic_time) + MIN_REJECTED_LAG < store_time
+    /// Returns the earliest and the latest time that the clock shows at `now`.
+    fn extrapolate_bounds(&self, now: LocalTime) -> [Duration; 2] {
+        let elapsed_time = now.monotonic_time.saturating_sub(self.monotonic_time);
+        [self.min_time + elapsed_time, self.max_time + elapsed_time]
     }
 
-    fn extrapolate_time(&self, monotonic_time: Duration) -> Duration {
-        self.wall_time + monotonic_time.saturating_sub(self.monotonic_time)
+    /// Like [`Self::extrapolate_bounds`], but a clock that agrees with the wall clock has its time.
+    fn compute_bounds(&self, now: LocalTime) -> [Duration; 2] {
+        let [min_time, max_time] = self.extrapolate_bounds(now);
+        let offset = now.wall_time.clamp(min_time, max_time).abs_diff(now.wall_time);
+        if offset <= MAX_CLOCK_SKEW { [now.wall_time; 2] } else { [min_time, max_time] }
+    }
+
+    /// Narrows this reading by a `new` one of the same clock, or replaces it if they contradict.
+    fn merge_reading(&mut self, new: Self, now: LocalTime) {
+        let [min_time, max_time] = self.extrapolate_bounds(now);
+        let (min_time, max_time) = (min_time.max(new.min_time), max_time.min(new.max_time));
+        *self = if min_time <= max_time { Self { min_time, max_time, ..new } } else { new };
     }
 }
 
-fn is_within_skew(left: Duration, right: Duration) -> bool {
-    left.abs_diff(right) <= MAX_CLOCK_SKEW
-}
-
-impl ClockSample {
-    fn get_min_time(&self) -> Duration {
-        self.store_time.min(self.wall_time)
-    }
-
-    fn get_max_time(&self) -> Duration {
-        self.store_time.max(self.wall_time)
-    }
+fn compute_midpoint([min_time, max_time]: [Duration; 2]) -> Duration {
+    (min_time + max_time) / 2
 }
 
 impl StoreClock {
@@ -105,193 +109,129 @@ impl StoreClock {
         Self { runtime, state: Mutex::default() }
     }
 
-    /// Returns a range that contains the Unix time if the store's clock or those of most nodes
-    /// are right. That is the wall clock's time until a response has had a `Date`.
+    /// Returns a range that contains the Unix time if the clock of the store or of any node is right.
+    /// While all clocks agree, both ends are the wall clock's time.
     pub fn get_time_range(&self) -> RangeInclusive<Duration> {
-        let state = self.state.lock();
-        let sample = self.extrapolate_sample(state.last_sample);
-        let ClockSample { store_time, wall_time, .. } = sample;
-        let peer_times = state.iterate_peer_times(sample, true);
-        let agreeing_times = peer_times.clone().filter(|time| is_within_skew(store_time, *time));
-        let agreeing_count = agreeing_times.clone().count();
-        let differing_count = peer_times.clone().count() - agreeing_count;
-        let error = if state.is_estimated { DATE_RESOLUTION } else { Duration::ZERO };
-        let (min_store_time, max_store_time) =
-            (store_time.saturating_sub(error), store_time + error);
-        // A jump ahead can be a correction after a pause, but a jump back from the store's time cannot.
-        let has_wall_clock_jumped = wall_time < store_time && !state.is_estimated
-            || wall_time > store_time + state.store_lag + MAX_SIGNATURE_SKEW;
-        let is_skewed = !is_within_skew(store_time, wall_time) && !has_wall_clock_jumped;
-        // Of two nodes, one whose clock agreed with the store until it jumped is the wrong one.
-        let is_outvoted = differing_count == 0 && agreeing_count > usize::from(state.is_estimated);
-        let is_peer_wrong =
-            differing_count == 1 && state.peer_samples.values().any(|peer| peer.is_wrong);
-        if !is_skewed && (differing_count <= agreeing_count || is_peer_wrong) {
-            store_time..=store_time
-        } else if let Some(time) = agreeing_times.max().filter(|_| is_outvoted) {
-            let time = time.clamp(min_store_time, max_store_time);
-            time..=time
-        } else {
-            // Nodes can share a wrong host or time source, so they never outvote the store.
-            let times = peer_times.chain(is_skewed.then_some(wall_time));
-            times.clone().fold(min_store_time, Ord::min)..=times.fold(max_store_time, Ord::max)
-        }
+        self.state.lock().compute_range(self.read_local_time())
     }
 
-    /// Returns the earliest time of the store's clock, the wall clock and the peers' clocks.
-    pub fn get_min_time(&self) -> Duration {
-        let state = self.state.lock();
-        let sample = self.extrapolate_sample(state.last_sample);
-        let min_time = sample.get_min_time();
-        let peer_times = state.iterate_peer_times(sample, false);
-        peer_times.filter(|time| !is_within_skew(*time, min_time)).fold(min_time, Ord::min)
-    }
-
-    /// Returns the latest time of [`Self::get_time_range`] and of the nodes that the store accepts.
-    pub fn get_max_time(&self) -> Duration {
-        let range_end = *self.get_time_range().end();
-        let state = self.state.lock();
-        let sample = self.extrapolate_sample(state.last_sample);
-        let later_times = range_end + MAX_CLOCK_SKEW..=sample.store_time + MAX_SIGNATURE_SKEW;
-        let times = state.iterate_peer_times(sample, false).chain([sample.wall_time]);
-        times.filter(|time| later_times.contains(time)).fold(range_end, Ord::max)
+    /// Returns the start of [`Self::get_time_range`], or the monotonic limit if that is earlier.
+    pub fn get_expiry_cutoff(&self) -> Duration {
+        let (state, now) = (self.state.lock(), self.read_local_time());
+        let limits = state.hourly_limits.values().map(|limit| limit.compute_bounds(now)[0]);
+        limits.fold(*state.compute_range(now).start(), Ord::min)
     }
 
     /// Returns the estimate of the store's Unix time.
     pub fn get_store_time(&self) -> Duration {
-        self.extrapolate_sample(self.state.lock().last_sample).store_time
+        compute_midpoint(self.state.lock().compute_store_bounds(self.read_local_time()))
     }
 
-    /// Returns whether a correction of the earlier clock has shown that the end of `range`, a past
-    /// result of [`Self::get_time_range`], was the right time.
-    pub fn is_range_end_confirmed(&self, range: RangeInclusive<Duration>) -> bool {
-        self.state.lock().corrected_skew.is_some_and(|(first, last)| {
-            let offset = first.store_time.abs_diff(first.wall_time);
-            (first.get_max_time()..=last.get_max_time()).contains(range.end())
-                && is_within_skew(*range.start() + offset, *range.end())
-        })
+    /// Returns whether the clock of any node is within [`MAX_CLOCK_OFFSET`] of the store's, or has
+    /// recently been. Otherwise the end of [`Self::get_time_range`] may be too early to date a write.
+    pub fn has_upper_bound(&self) -> bool {
+        let state = self.state.lock();
+        !state.hourly_limits.is_empty() || state.find_upper_bound(self.read_local_time()).is_some()
+    }
+
+    /// Returns the address of each node whose clock differs, and by how many milliseconds that is
+    /// ahead of the store's. This node has `local_address`.
+    pub fn list_offsets_ms(&self, local_address: &str) -> BTreeMap<String, i64> {
+        let (state, now) = (self.state.lock(), self.read_local_time());
+        let convert_to_ms = |bounds| compute_midpoint(bounds).as_millis() as i64;
+        let store_time_ms = convert_to_ms(state.compute_store_bounds(now));
+        let addresses =
+            std::iter::once(local_address.to_owned()).chain(state.peer_readings.keys().cloned());
+        let offsets_ms =
+            state.iterate_node_bounds(now).map(|bounds| convert_to_ms(bounds) - store_time_ms);
+        let min_offset_ms = MAX_CLOCK_SKEW.as_millis() as i64;
+        addresses
+            .zip(offsets_ms)
+            .filter(|(_, offset_ms)| offset_ms.abs() >= min_offset_ms)
+            .collect()
     }
 
     /// Records the `date`, in whole seconds, of a response that has just arrived.
     pub fn record_date(&self, date: Duration, round_trip_time: Duration) {
-        if round_trip_time > MAX_ROUND_TRIP_TIME {
-            return;
+        let (mut state, now) = (self.state.lock(), self.read_local_time());
+        let reading = Reading::new(date, DATE_RESOLUTION + round_trip_time, now);
+        state.store_reading.get_or_insert(reading).merge_reading(reading, now);
+        if now.monotonic_time >= state.next_tick_time {
+            state.run_tick(now);
         }
-        let mut state = self.state.lock();
-        let mut sample = self.extrapolate_sample(state.last_sample);
-        let clamp_time =
-            |time: Duration| time.clamp(date, date + DATE_RESOLUTION + round_trip_time);
-        if clamp_time(sample.wall_time) == sample.wall_time {
-            (sample.store_time, state.store_lag) = (sample.wall_time, Duration::ZERO);
-            state.is_estimated = false;
-        } else if !is_within_skew(clamp_time(sample.store_time), sample.store_time) {
-            let min_time =
-                state.last_sample.map(|last| last.monotonic_time + MIN_DISAGREEMENT_TIME);
-            if Some(sample.monotonic_time) < min_time {
-                return;
-            }
-            sample.store_time = date + (DATE_RESOLUTION + round_trip_time) / 2;
-            state.store_lag = sample.wall_time.saturating_sub(sample.store_time);
-            state.is_estimated = true;
-        } else if !is_within_skew(sample.store_time, sample.wall_time) {
-            sample.store_time = clamp_time(sample.store_time);
-        }
-        state.record_sample(sample);
     }
 
     /// Records the `wall_time` in a reply of the node at `address` that has just arrived.
-    pub fn record_peer_time(&self, address: &str, wall_time: Duration, round_trip_time: Duration) {
-        if round_trip_time > MAX_ROUND_TRIP_TIME {
-            return;
-        }
-        let mut state = self.state.lock();
-        let sample @ ClockSample { store_time, wall_time: local_time, monotonic_time } =
-            self.extrapolate_sample(state.last_sample);
-        let samples = &mut state.peer_samples;
-        samples.retain(|_, peer| peer.is_valid_at(sample));
-        let is_near =
-            |peer: &PeerSample, time| is_within_skew(peer.extrapolate_time(monotonic_time), time);
-        let last = samples.remove(address);
-        let has_jumped =
-            last.is_some_and(|last| is_near(&last, store_time) && !is_near(&last, wall_time));
-        let agreeing_count = samples.values().filter(|peer| is_near(peer, store_time)).count();
-        let is_outvoted =
-            is_within_skew(local_time, store_time) && 2 * agreeing_count > samples.len();
-        let is_wrong = !is_within_skew(wall_time, store_time)
-            && (has_jumped || is_outvoted || last.is_some_and(|last| last.is_wrong));
-        let is_rejected = !is_wrong && wall_time + MIN_REJECTED_LAG < store_time;
-        let first_probe_time = last
-            .map_or(monotonic_time.saturating_sub(round_trip_time), |last| last.first_probe_time);
-        let peer =
-            PeerSample { wall_time, monotonic_time, first_probe_time, is_wrong, is_rejected };
-        samples.insert(address.to_owned(), peer);
+    pub fn record_reply_time(&self, address: &str, wall_time: Duration, round_trip_time: Duration) {
+        let (mut state, now) = (self.state.lock(), self.read_local_time());
+        let reading = Reading::new(wall_time, round_trip_time, now);
+        let entry = state.peer_readings.entry(address.to_owned());
+        entry.or_insert(reading).merge_reading(reading, now);
     }
 
-    fn extrapolate_sample(&self, last_sample: Option<ClockSample>) -> ClockSample {
-        let (wall_time, monotonic_time) = (self.runtime.get_unix_time(), self.runtime.now());
-        let store_time = last_sample.map_or(wall_time, |last| {
-            let elapsed_time = monotonic_time.saturating_sub(last.monotonic_time);
-            if is_within_skew(wall_time, last.wall_time + elapsed_time) {
-                return (last.store_time + wall_time).saturating_sub(last.wall_time);
-            }
-            // The clock that has moved further is the one that has jumped.
-            last.store_time + elapsed_time.min(wall_time.abs_diff(last.wall_time))
-        });
-        ClockSample { store_time, wall_time, monotonic_time }
+    /// Records the `wall_time` in a request of the node at `address`, if the store may reject that
+    /// node for its clock. Such a node is evicted and no longer probed, although its clock may be
+    /// the right one. A smaller offset is ignored, since the request may just have been delayed.
+    pub fn record_request_time(&self, address: &str, wall_time: Duration) {
+        if wall_time.abs_diff(self.get_store_time()) >= MIN_REJECTED_OFFSET {
+            self.record_reply_time(address, wall_time, Duration::ZERO);
+        }
+    }
+
+    fn read_local_time(&self) -> LocalTime {
+        LocalTime { wall_time: self.runtime.get_unix_time(), monotonic_time: self.runtime.now() }
     }
 }
 
 impl ClockState {
-    /// Yields the time at `sample` of each peer, once a response has had a `Date`. Peers whose
-    /// requests the store would reject count only if they are not known to be wrong.
-    ///
-    /// With `is_vote`, there must be two of those. A peer is then also omitted while it may be the
-    /// restart of a recent one, that is until each of them has replied since its first probe.
-    fn iterate_peer_times(
-        &self,
-        sample: ClockSample,
-        is_vote: bool,
-    ) -> impl Iterator<Item = Duration> + Clone {
-        let ClockSample { store_time, monotonic_time, .. } = sample;
-        let min_rejected_count = if is_vote { 2 } else { 1 };
-        let recent_peers = self.peer_samples.values().filter(|peer| peer.is_recent(monotonic_time));
-        let min_reply_time = recent_peers.map(|peer| peer.monotonic_time).min().filter(|_| is_vote);
-        let accepted_times = store_time.saturating_sub(MAX_SIGNATURE_SKEW)
-            ..=store_time + self.store_lag + MAX_SIGNATURE_SKEW;
-        let times = self.peer_samples.values().filter_map(move |peer| {
-            let time = peer.extrapolate_time(monotonic_time);
-            let is_accepted = accepted_times.contains(&time);
-            let is_valid = self.last_sample.is_some()
-                && peer.is_valid_at(sample)
-                && min_reply_time.is_none_or(|time| peer.first_probe_time <= time)
-                && (is_accepted || !peer.is_wrong);
-            is_valid.then_some((time, is_accepted))
-        });
-        let rejected_count = times.clone().filter(|(_, is_accepted)| !is_accepted).count();
-        times.filter_map(move |(time, is_accepted)| {
-            (is_accepted || rejected_count >= min_rejected_count).then_some(time)
-        })
+    /// The store has the wall clock's time until a response has had a `Date`.
+    fn compute_store_bounds(&self, now: LocalTime) -> [Duration; 2] {
+        self.store_reading.map_or([now.wall_time; 2], |reading| reading.compute_bounds(now))
     }
 
-    fn record_sample(&mut self, sample: ClockSample) {
-        self.last_sample = Some(sample);
-        let is_skewed = !is_within_skew(sample.store_time, sample.wall_time);
-        if let Some(first) = self.skew_start {
-            let elapsed_time = sample.monotonic_time.saturating_sub(first.monotonic_time);
-            if is_within_skew(first.get_max_time() + elapsed_time, sample.get_max_time()) {
-                if !is_skewed {
-                    self.corrected_skew = Some((first, sample));
-                } else if is_within_skew(first.get_min_time() + elapsed_time, sample.get_min_time())
-                {
-                    return;
-                }
+    /// Yields the bounds of this node's clock, and then those of each peer's.
+    fn iterate_node_bounds(&self, now: LocalTime) -> impl Iterator<Item = [Duration; 2]> {
+        let peer_bounds = self.peer_readings.values().map(move |peer| peer.compute_bounds(now));
+        std::iter::once([now.wall_time; 2]).chain(peer_bounds)
+    }
+
+    fn find_upper_bound(&self, now: LocalTime) -> Option<Duration> {
+        let [_, store_time] = self.compute_store_bounds(now);
+        let times = self.iterate_node_bounds(now).map(|[_, max_time]| max_time);
+        let max_time = times.filter(|time| time.abs_diff(store_time) <= MAX_CLOCK_OFFSET).max()?;
+        Some(max_time.max(store_time))
+    }
+
+    fn compute_range(&self, now: LocalTime) -> RangeInclusive<Duration> {
+        let times = self.iterate_node_bounds(now).map(|[min_time, _]| min_time);
+        let start = times.fold(self.compute_store_bounds(now)[0], Ord::min);
+        let find_last_limit =
+            || Some(self.hourly_limits.last_key_value()?.1.compute_bounds(now)[1]);
+        start..=self.find_upper_bound(now).or_else(find_last_limit).unwrap_or(start).max(start)
+    }
+
+    /// Removes old readings and limits, and records the present limit.
+    fn run_tick(&mut self, now: LocalTime) {
+        self.next_tick_time = now.monotonic_time + MIN_TICK_INTERVAL;
+        self.peer_readings.retain(|_, reading| {
+            reading.tick_count += 1;
+            reading.tick_count <= MAX_READING_TICK_COUNT
+        });
+        let hour = now.monotonic_time.as_secs() / 3600;
+        self.hourly_limits.retain(|limit_hour, _| hour <= limit_hour + MONOTONIC_LIMIT_HOURS);
+        if let Some(max_time) = self.find_upper_bound(now) {
+            let new_limit = Reading::new(max_time, Duration::ZERO, now);
+            let limit = self.hourly_limits.entry(hour).or_insert(new_limit);
+            if max_time < limit.extrapolate_bounds(now)[0] {
+                *limit = new_limit;
             }
         }
-        self.skew_start = is_skewed.then_some(sample);
-        if is_skewed {
-            let offset_seconds = sample.wall_time.as_secs_f64() - sample.store_time.as_secs_f64();
-            tracing::warn!(offset_seconds, "the wall clock differs from the store's Date header");
+        let (start, end) = self.compute_range(now).into_inner();
+        let has_difference = start < end || self.compute_store_bounds(now) != [now.wall_time; 2];
+        if has_difference && !self.is_difference_logged {
+            tracing::warn!("the clocks of the nodes and the store differ; see `lantern status`");
         }
+        self.is_difference_logged = has_difference;
     }
 }
 

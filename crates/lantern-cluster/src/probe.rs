@@ -56,8 +56,9 @@ impl PeerReport {
 /// The messages of [`Channel::Cluster`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ClusterMessage {
-    /// The reply is a [`ProbeMessage`] too. Its body is the sender's wall time in milliseconds, as
-    /// a little-endian `u64`, which earlier releases ignore or leave out.
+    /// The reply is a [`ProbeMessage`] too. The body of each is the sender's wall time in
+    /// milliseconds, as a little-endian `u64`, and then its address. Release 0.3.0 sends only the
+    /// time, and only in a reply.
     Probe(ProbeMessage),
     /// Probe the sender, which is not a member. The reply says whether it answered.
     ProbeSender(Peer),
@@ -75,16 +76,28 @@ pub(crate) struct ProbeMessage {
     list: Option<Bytes>,
 }
 
+/// Returns the wall time and the address in the `body` of a probe or of its reply.
+fn decode_wall_time(body: &[u8]) -> Option<(Duration, &str)> {
+    let (time_ms, address) = body.split_first_chunk()?;
+    Some((Duration::from_millis(u64::from_le_bytes(*time_ms)), str::from_utf8(address).ok()?))
+}
+
 impl Cluster {
     pub(crate) async fn handle_message(
         &self,
         envelope: Envelope,
         message: ClusterMessage,
+        body: &[u8],
     ) -> Bytes {
         match message {
             ClusterMessage::Probe(probe) => {
                 // A received probe is no evidence that the sender is reachable: the link may be one-way.
                 self.record_report(probe.sender, probe.report);
+                if let Some(clock) = self.0.bucket.get_clock()
+                    && let Some((wall_time, address)) = decode_wall_time(body)
+                {
+                    clock.record_request_time(address, wall_time);
+                }
                 let reply = self.create_probe_message(probe.list_version);
                 if probe.list_version > reply.list_version {
                     // The reply to a probe has the list, which saves each member a bucket read.
@@ -97,8 +110,7 @@ impl Cluster {
                 {
                     self.0.state.lock().silent_members.remove(&probe.sender);
                 }
-                let wall_time_ms = self.0.runtime.get_unix_time().as_millis() as u64;
-                envelope.encode_message(&reply, &wall_time_ms.to_le_bytes())
+                envelope.encode_message(&reply, &self.encode_wall_time())
             }
             ClusterMessage::ProbeSender(peer) => {
                 let reply = self.send_probe(&peer).await;
@@ -113,6 +125,11 @@ impl Cluster {
         let message = ClusterMessage::ProbeSender(self.0.local.clone());
         let reply = self.send_message(&peer.address, Channel::Cluster, &message, &[]);
         matches!(timeout(self.get_probe_timeout(), reply).await, Ok(Ok((true, _))))
+    }
+
+    fn encode_wall_time(&self) -> Vec<u8> {
+        let wall_time_ms = self.0.runtime.get_unix_time().as_millis() as u64;
+        [&wall_time_ms.to_le_bytes(), self.0.local.address.as_bytes()].concat()
     }
 
     fn create_probe_message(&self, receiver_list_version: u64) -> ProbeMessage {
@@ -165,7 +182,8 @@ impl Cluster {
         peer: &Peer,
     ) -> Option<Result<ProbeMessage, TransportError>> {
         let message = ClusterMessage::Probe(self.create_probe_message(u64::MAX));
-        let mut reply = pin!(self.send_message(&peer.address, Channel::Cluster, &message, &[]));
+        let body = self.encode_wall_time();
+        let mut reply = pin!(self.send_message(&peer.address, Channel::Cluster, &message, &body));
         let step = self.0.options.probe_timeout / WAKE_UP_COUNT;
         let (start_time, mut silent_count) = (self.0.runtime.now(), 0);
         while step * silent_count < self.get_probe_timeout() {
@@ -174,14 +192,10 @@ impl Cluster {
                     self.record_slow_reply(peer.id);
                 }
                 if let (Ok((_, body)), Some(clock)) = (&reply, self.0.bucket.get_clock())
-                    && let Some(time_ms) = body.first_chunk().copied().map(u64::from_le_bytes)
+                    && let Some((wall_time, _)) = decode_wall_time(body)
                 {
                     let round_trip_time = self.0.runtime.now().saturating_sub(start_time);
-                    clock.record_peer_time(
-                        &peer.address,
-                        Duration::from_millis(time_ms),
-                        round_trip_time,
-                    );
+                    clock.record_reply_time(&peer.address, wall_time, round_trip_time);
                 }
                 return Some(reply.map(|(reply, _)| reply));
             }

@@ -172,8 +172,8 @@ impl Cluster {
             Encoding::Tagged => [&refusal, abbreviate_text(&reason).as_bytes()].concat().into(),
         };
         if envelope.channel == Channel::Cluster {
-            let (header, _) = envelope.decode_message(message).map_err(encode_refusal)?;
-            return Err(Box::pin(self.handle_message(envelope, header)).await);
+            let (header, body) = envelope.decode_message(message).map_err(encode_refusal)?;
+            return Err(Box::pin(self.handle_message(envelope, header, &body)).await);
         }
         let (header, body) = T::decode_request(envelope, message).map_err(encode_refusal)?;
         Ok((envelope, header, body))

@@ -12,8 +12,8 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use lantern_api::{
-    ClusterStatus, EvictedNode, FailureCause, NodeDetails, NodeState, NodeStatus, StoppedNode,
-    TenantOperation, TenantStatus, UnavailableTenant,
+    ClockOffset, ClusterStatus, EvictedNode, FailureCause, NodeDetails, NodeState, NodeStatus,
+    StoppedNode, TenantOperation, TenantStatus, UnavailableTenant,
 };
 use lantern_cluster::{Envelope, Health, MemberView};
 use lantern_encoding::Encoding;
@@ -124,6 +124,14 @@ impl Node {
             status.failures.iter().flat_map(|failure| failure.takeovers.clone()).collect();
         status.recent_takeovers.sort_by_key(|takeover| Reverse(takeover.finished_at_ms));
         status.recent_takeovers.truncate(MAX_TAKEOVER_COUNT);
+        if let Some(clock) = self.0.context.cache.get_bucket().get_clock() {
+            let offsets = clock.list_offsets_ms(&status.reporter).into_iter();
+            status
+                .clock_offsets
+                .extend(offsets.map(|(url, offset_ms)| ClockOffset { url, offset_ms }));
+            status.expiry_delay_seconds =
+                clock.get_store_time().saturating_sub(clock.get_expiry_cutoff()).as_secs();
+        }
         let reporter = ReporterState {
             broken_link: view.find_broken_link(),
             is_draining: self.0.context.is_draining(),

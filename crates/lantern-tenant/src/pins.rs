@@ -299,8 +299,7 @@ impl Pins {
         call: Option<PinCall>,
     ) -> Result<PinnedSnapshot> {
         let holders = &mut pins.get_mut(&position).expect("pins has this position").holders;
-        let now_seconds =
-            self.scope.get_context().store.cache.get_bucket().get_max_clock_time().as_secs();
+        let now_seconds = self.scope.get_unix_time_ms() / 1000;
         let old_expires_at = holders.get(&id).copied().unwrap_or(0);
         let expires_at = old_expires_at.max(now_seconds.saturating_add(ttl_seconds) + 1);
         holders.insert(id.clone(), expires_at);

@@ -15,8 +15,8 @@ use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
-    TenantContext, TenantError, TenantOptions, error::Result, objects::ObjectRegistry,
-    word_paths::WordPaths,
+    TenantContext, TenantError, TenantOptions, error::Result, history::TimestampOffset,
+    objects::ObjectRegistry, word_paths::WordPaths,
 };
 
 /// One epoch of one tenant on this node. Its tasks end when it is cancelled.
@@ -28,6 +28,7 @@ pub(crate) struct TenantScope {
     objects: ObjectRegistry,
     cancellation: CancellationToken,
     word_paths: WordPaths,
+    timestamp_offset: TimestampOffset,
 }
 
 impl TenantScope {
@@ -50,6 +51,7 @@ impl TenantScope {
                 objects,
                 cancellation,
                 word_paths: WordPaths::default(),
+                timestamp_offset: TimestampOffset::default(),
             }),
             guard,
         )
@@ -67,14 +69,9 @@ impl TenantScope {
         &self.context.store.runtime
     }
 
-    /// Returns the time for a timestamp.
+    /// Returns the latest possible Unix time, which timestamps have and from which deadlines count.
     pub fn get_unix_time_ms(&self) -> u64 {
         self.get_time_range_ms()[1]
-    }
-
-    /// Returns the latest possible Unix time, from which a deadline counts.
-    pub fn get_max_time_ms(&self) -> u64 {
-        self.get_context().store.cache.get_bucket().get_unix_time().as_millis() as u64
     }
 
     /// Returns the earliest and the latest possible Unix time. The latter is [`Self::get_unix_time_ms`].
@@ -106,6 +103,10 @@ impl TenantScope {
 
     pub fn get_word_paths(&self) -> &WordPaths {
         &self.word_paths
+    }
+
+    pub fn get_timestamp_offset(&self) -> &TimestampOffset {
+        &self.timestamp_offset
     }
 
     pub fn cancel_tasks(&self) {

@@ -1,294 +1,257 @@
 use lantern_runtime::SimulatedProcess;
+use tokio::time::sleep;
 
 use super::*;
 
-const OFFSET: Duration = Duration::from_secs(600);
+const DAY: i64 = 86_400;
+const YEAR: i64 = 365 * DAY;
 
-/// Returns a process, its clock and a runtime with the true time.
-fn create_clock() -> (SimulatedProcess, StoreClock, Runtime) {
-    let process = SimulatedProcess::new(1);
-    (process.clone(), StoreClock::new(process.get_runtime()), Runtime::new_simulated(2))
+/// The clock of one node. Every offset is in seconds from the true time.
+struct TestClock {
+    process: SimulatedProcess,
+    clock: StoreClock,
+    true_runtime: Runtime,
 }
 
-/// Waits for 700 ms, and records a response of a server whose clock is `offset` ahead of `store`.
-async fn receive_response(clock: &StoreClock, store: &Runtime, offset: Duration) {
-    tokio::time::sleep(Duration::from_millis(700)).await;
-    let date = Duration::from_secs((store.get_unix_time() + offset).as_secs());
-    clock.record_date(date, Duration::from_millis(50));
-}
-
-/// Records replies of two peers that have the time of `store`.
-fn record_agreeing_majority(clock: &StoreClock, store: &Runtime) {
-    for peer_id in [1, 2] {
-        clock.record_peer_time(&peer_id.to_string(), store.get_unix_time(), Duration::ZERO);
+impl TestClock {
+    fn new() -> Self {
+        let process = SimulatedProcess::new(1);
+        let clock = StoreClock::new(process.get_runtime());
+        Self { process, clock, true_runtime: Runtime::new_simulated(2) }
     }
-}
 
-/// Returns the offsets of the range of `clock` from the time of `store`, rounded to 10 s.
-fn measure_range(clock: &StoreClock, store: &Runtime) -> [i64; 2] {
-    let (range, now) = (clock.get_time_range(), store.get_unix_time().as_secs_f64());
-    [range.start(), range.end()].map(|time| ((time.as_secs_f64() - now) / 10.0).round() as i64 * 10)
-}
+    fn get_time(&self, offset: i64) -> Duration {
+        let time_ms = self.true_runtime.get_unix_time().as_millis() as u64;
+        Duration::from_millis(time_ms.saturating_add_signed(1000 * offset))
+    }
 
-#[tokio::test(start_paused = true)]
-async fn jump_of_either_local_clock_leaves_the_time_exact_with_a_peer() {
-    let jumps: [fn(&SimulatedProcess, Duration); 3] = [
-        |process, now| process.set_unix_time(now + OFFSET),
-        |process, now| process.set_unix_time(now - OFFSET),
-        |process, _| process.advance_boot_time(OFFSET),
-    ];
-    for jump_clock in jumps {
-        let (process, clock, store) = create_clock();
-        receive_response(&clock, &store, Duration::ZERO).await;
-        clock.record_peer_time("1", store.get_unix_time(), Duration::ZERO);
-        jump_clock(&process, store.get_unix_time());
-        for _ in 0..20 {
-            assert_eq!(clock.get_time_range(), store.get_unix_time()..=store.get_unix_time());
-            receive_response(&clock, &store, Duration::ZERO).await;
-            clock.record_peer_time("1", store.get_unix_time(), Duration::ZERO);
+    /// Waits for 700 ms, sets the wall clock, and records a response of the store and of each peer.
+    async fn read_clocks(&self, store_offset: i64, wall_offset: i64, peer_offsets: &[i64]) {
+        sleep(Duration::from_millis(700)).await;
+        self.process.set_unix_time(self.get_time(wall_offset));
+        for (index, offset) in peer_offsets.iter().enumerate() {
+            self.clock.record_reply_time(
+                &index.to_string(),
+                self.get_time(*offset),
+                Duration::ZERO,
+            );
         }
+        let date = Duration::from_secs(self.get_time(store_offset).as_secs());
+        self.clock.record_date(date, Duration::from_millis(50));
+    }
+
+    /// Returns the offset of `time`, rounded to 10 s.
+    fn measure_offset(&self, time: Duration) -> i64 {
+        ((time.as_secs_f64() - self.get_time(0).as_secs_f64()) / 10.0).round() as i64 * 10
+    }
+
+    fn measure_range(&self) -> [i64; 2] {
+        let (start, end) = self.clock.get_time_range().into_inner();
+        [start, end].map(|time| self.measure_offset(time))
+    }
+
+    fn measure_cutoff(&self) -> i64 {
+        self.measure_offset(self.clock.get_expiry_cutoff())
+    }
+
+    fn assert_time_is_exact(&self) {
+        assert_eq!(self.clock.get_time_range(), self.get_time(0)..=self.get_time(0));
+        assert_eq!(self.clock.get_expiry_cutoff(), self.get_time(0));
+        assert_eq!(self.clock.list_offsets_ms("local"), BTreeMap::new());
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn backward_jump_or_jump_of_the_monotonic_clock_leaves_the_time_exact_without_a_peer() {
-    let jumps: [fn(&SimulatedProcess, Duration); 2] = [
-        |process, now| process.set_unix_time(now - OFFSET),
-        |process, _| process.advance_boot_time(OFFSET),
-    ];
-    for jump_clock in jumps {
-        let (process, clock, store) = create_clock();
-        receive_response(&clock, &store, Duration::ZERO).await;
-        jump_clock(&process, store.get_unix_time());
-        for _ in 0..20 {
-            assert_eq!(clock.get_time_range(), store.get_unix_time()..=store.get_unix_time());
-            receive_response(&clock, &store, Duration::ZERO).await;
+async fn range_spans_all_clocks_whatever_the_majority_shows() {
+    for (store_offset, wall_offset, peer_offsets, expected) in [
+        (0, 600, &[][..], [0, 600]),
+        (0, -600, &[], [-600, 0]),
+        (0, 1200, &[], [0, 1200]),
+        (0, 600, &[0], [0, 600]),
+        (0, -600, &[0], [-600, 0]),
+        (0, 1200, &[0, 0], [0, 1200]),
+        (0, 600, &[0, 0, 600], [0, 600]),
+        (0, 0, &[600], [0, 600]),
+        (0, 0, &[-600], [-600, 0]),
+        (0, 0, &[-600, 0], [-600, 0]),
+        (0, 0, &[-600, 0, 600], [-600, 600]),
+        (0, 0, &[1200], [0, 1200]),
+        (0, 0, &[-1200], [-1200, 0]),
+        (0, 0, &[7200, 7200], [0, 7200]),
+        (0, 0, &[-7200, -7200], [-7200, 0]),
+        (7200, 0, &[0, 0], [0, 7200]),
+        (-7200, 0, &[0, 0], [-7200, 0]),
+        (7200, 7200, &[7200, 7200, 0], [0, 7200]),
+        (-DAY, -DAY, &[-DAY, -DAY, 0], [-DAY, 0]),
+        // A clock that is this far ahead would prevent erasure for too long.
+        (0, 0, &[YEAR], [0, 0]),
+        (0, YEAR, &[0], [0, 0]),
+        (YEAR, 0, &[0], [0, 0]),
+        (0, 0, &[-YEAR], [-YEAR, 0]),
+        (YEAR, YEAR, &[0], [0, YEAR]),
+    ] {
+        for is_jump in [false, true] {
+            let test = TestClock::new();
+            let right_offsets = vec![0; peer_offsets.len()];
+            if is_jump {
+                test.read_clocks(0, 0, &right_offsets).await;
+            }
+            for _ in 0..20 {
+                test.read_clocks(store_offset, wall_offset, peer_offsets).await;
+                let case = (store_offset, wall_offset, peer_offsets, is_jump);
+                assert_eq!(test.measure_range(), expected, "{case:?}");
+                assert_eq!(test.measure_cutoff(), expected[0], "{case:?}");
+                assert_eq!(test.measure_offset(test.clock.get_store_time()), store_offset);
+            }
+            test.read_clocks(0, 0, &right_offsets).await;
+            test.assert_time_is_exact();
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn range_contains_the_true_time_at_every_phase_of_the_date() {
-    for (is_ahead, phase_ms) in (0..20).map(|index| (index % 2 == 0, index * 100)) {
-        let (process, clock, store) = create_clock();
-        let now = store.get_unix_time();
-        process.set_unix_time(if is_ahead { now + OFFSET } else { now - OFFSET });
-        tokio::time::sleep(Duration::from_millis(phase_ms)).await;
-        receive_response(&clock, &store, Duration::ZERO).await;
-        assert!(clock.get_time_range().contains(&store.get_unix_time()), "{phase_ms} ms");
-        record_agreeing_majority(&clock, &store);
-        assert_eq!(clock.get_time_range(), store.get_unix_time()..=store.get_unix_time());
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn jump_of_the_wall_clock_widens_the_range_unless_the_store_would_reject_it() {
-    for (offset, expected) in [(OFFSET, [0, 600]), (2 * OFFSET, [0, 0])] {
-        let (process, clock, store) = create_clock();
-        receive_response(&clock, &store, Duration::ZERO).await;
-        process.set_unix_time(store.get_unix_time() + offset);
-        for _ in 0..20 {
-            assert_eq!(measure_range(&clock, &store), expected);
-            assert_eq!(clock.get_store_time(), store.get_unix_time());
-            receive_response(&clock, &store, Duration::ZERO).await;
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn wall_clock_that_is_wrong_from_the_start_is_corrected() {
-    let (process, clock, store) = create_clock();
-    process.set_unix_time(store.get_unix_time() + 2 * OFFSET);
-    receive_response(&clock, &store, Duration::ZERO).await;
-    assert_eq!(measure_range(&clock, &store), [0, 1200]);
-    for _ in 0..20 {
-        receive_response(&clock, &store, Duration::ZERO).await;
-        record_agreeing_majority(&clock, &store);
-        // This response is too slow to confirm the wall clock.
-        clock.record_date(store.get_unix_time(), 2 * OFFSET);
-        for time in <[Duration; 2]>::from(clock.get_time_range().into_inner()) {
-            assert!(time.abs_diff(store.get_unix_time()) < DATE_RESOLUTION);
-        }
-    }
-    process.set_unix_time(store.get_unix_time());
-    receive_response(&clock, &store, Duration::ZERO).await;
-    assert_eq!(clock.get_time_range(), store.get_unix_time()..=store.get_unix_time());
-}
-
-#[tokio::test(start_paused = true)]
-async fn only_a_lasting_change_of_the_date_is_followed() {
-    let (_, clock, store) = create_clock();
     for index in 0..20 {
-        receive_response(&clock, &store, OFFSET * (index % 2)).await;
-        assert_eq!(clock.get_time_range(), store.get_unix_time()..=store.get_unix_time());
+        let test = TestClock::new();
+        sleep(Duration::from_millis(index * 100)).await;
+        test.read_clocks(0, if index % 2 == 0 { 600 } else { -600 }, &[]).await;
+        assert!(test.clock.get_time_range().contains(&test.get_time(0)), "phase {index}");
     }
-    for _ in 0..10 {
-        receive_response(&clock, &store, OFFSET).await;
-    }
-    let time = clock.get_store_time();
-    assert!(time.abs_diff(store.get_unix_time() + OFFSET) < DATE_RESOLUTION);
-}
-
-#[tokio::test(start_paused = true)]
-async fn end_of_a_range_is_confirmed_only_by_a_correction_of_the_earlier_clock() {
-    for is_store_corrected in [false, true] {
-        let (process, clock, store) = create_clock();
-        process.set_unix_time(store.get_unix_time() + OFFSET);
-        receive_response(&clock, &store, Duration::ZERO).await;
-        let range = clock.get_time_range();
-        assert!(!clock.is_range_end_confirmed(range.clone()));
-        let offset = OFFSET * u32::from(is_store_corrected);
-        process.set_unix_time(store.get_unix_time() + offset);
-        receive_response(&clock, &store, offset).await;
-        assert_eq!(clock.is_range_end_confirmed(range), is_store_corrected);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn peer_confirms_the_store_only_if_no_other_contradicts_it() {
-    let (process, clock, store) = create_clock();
-    process.set_unix_time(store.get_unix_time() + OFFSET);
-    receive_response(&clock, &store, Duration::ZERO).await;
-    clock.record_peer_time("3", store.get_unix_time() + OFFSET, Duration::ZERO);
-    record_agreeing_majority(&clock, &store);
-    assert_eq!(measure_range(&clock, &store), [0, 600]);
-    tokio::time::sleep(MAX_PEER_SAMPLE_AGE + DATE_RESOLUTION).await;
-    record_agreeing_majority(&clock, &store);
-    assert_eq!(measure_range(&clock, &store), [0, 0]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn responses_narrow_the_estimate_of_a_skewed_node() {
-    let (process, clock, store) = create_clock();
-    process.set_unix_time(store.get_unix_time() + OFFSET);
+    let test = TestClock::new();
     for _ in 0..20 {
-        receive_response(&clock, &store, Duration::ZERO).await;
+        test.read_clocks(0, 600, &[]).await;
+        // This response is so slow that its bounds include the wall clock.
+        test.clock.record_date(test.get_time(-1), Duration::from_secs(1200));
     }
-    assert!(clock.get_store_time().abs_diff(store.get_unix_time()) <= Duration::from_millis(150));
+    assert!(test.clock.get_store_time().abs_diff(test.get_time(0)) <= Duration::from_millis(150));
 }
 
 #[tokio::test(start_paused = true)]
-async fn differing_peers_widen_the_range_unless_most_nodes_agree_with_the_store() {
-    for (offsets_seconds, expected_range, expected_lag_seconds) in [
-        (&[600][..], [0, 600], 0),
-        (&[-600], [-600, 0], 600),
-        (&[-600, 0], [0, 0], 600),
-        (&[-600, 0, 600], [-600, 600], 600),
-        (&[1200], [0, 0], 0),
-        (&[-1200], [0, 0], 1200),
-        (&[7200, 7200], [0, 7200], 0),
-        (&[-7200, -7200], [-7200, 0], 7200),
-    ] {
-        let (_, clock, store) = create_clock();
-        receive_response(&clock, &store, Duration::ZERO).await;
-        let now = store.get_unix_time();
-        for (peer_id, &offset_seconds) in (0..).zip(offsets_seconds) {
-            let seconds = now.as_secs().saturating_add_signed(offset_seconds);
-            clock.record_peer_time(
-                &peer_id.to_string(),
-                Duration::from_secs(seconds),
-                Duration::ZERO,
-            );
+async fn jump_of_the_monotonic_clock_widens_the_range_until_the_next_readings() {
+    for peer_offsets in [&[][..], &[0]] {
+        let test = TestClock::new();
+        test.read_clocks(0, 0, peer_offsets).await;
+        test.process.advance_boot_time(Duration::from_secs(600));
+        assert_eq!((test.measure_range(), test.measure_cutoff()), ([0, 600], 0));
+        test.read_clocks(0, 0, peer_offsets).await;
+        test.assert_time_is_exact();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_date_of_one_server_widens_the_range_until_the_next_response() {
+    let test = TestClock::new();
+    for _ in 0..10 {
+        test.read_clocks(600, 0, &[]).await;
+        assert_eq!(test.measure_range(), [0, 600]);
+        test.read_clocks(0, 0, &[]).await;
+        test.assert_time_is_exact();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clock_of_a_stopped_peer_ceases_to_count() {
+    for offset in [-YEAR, -1200, -870, 600] {
+        let test = TestClock::new();
+        test.read_clocks(0, 0, &[0, offset]).await;
+        for _ in 0..2 * (MAX_READING_TICK_COUNT + 1) {
+            test.read_clocks(0, 0, &[0]).await;
         }
-        assert_eq!(measure_range(&clock, &store), expected_range);
-        assert_eq!((now - clock.get_min_time()).as_secs(), expected_lag_seconds);
+        test.assert_time_is_exact();
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn outvoted_peer_does_not_widen_the_range_while_another_peer_is_down() {
-    let (_, clock, store) = create_clock();
-    clock.record_peer_time("1", store.get_unix_time(), Duration::ZERO);
-    for _ in 0..40 {
-        receive_response(&clock, &store, Duration::ZERO).await;
-        clock.record_peer_time("2", store.get_unix_time() + OFFSET, Duration::ZERO);
-        assert_eq!(measure_range(&clock, &store), [0, 0]);
-    }
+async fn clock_of_a_peer_counts_after_a_pause_of_this_node() {
+    let test = TestClock::new();
+    test.read_clocks(600, 600, &[0]).await;
+    sleep(Duration::from_secs(300)).await;
+    test.read_clocks(600, 600, &[]).await;
+    assert_eq!(test.measure_cutoff(), 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn peer_that_restarts_on_another_address_does_not_outvote_the_store() {
-    let (_, clock, store) = create_clock();
-    for index in 0..40 {
-        receive_response(&clock, &store, Duration::ZERO).await;
-        clock.record_peer_time("1", store.get_unix_time(), Duration::ZERO);
-        let address = if index < 5 { "2" } else { "3" };
-        clock.record_peer_time(address, store.get_unix_time() + OFFSET, Duration::ZERO);
-        assert_eq!(measure_range(&clock, &store), [0, 0], "response {index}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn peer_that_restarts_on_another_address_does_not_confirm_the_store() {
-    let (_, clock, store) = create_clock();
-    for index in 0..40 {
-        receive_response(&clock, &store, OFFSET).await;
-        let address = if index < 5 { "1" } else { "2" };
-        clock.record_peer_time(address, store.get_unix_time() + OFFSET, Duration::ZERO);
-        assert_eq!(measure_range(&clock, &store), [0, 600], "response {index}");
-    }
-    // A third node votes once the second has replied after it.
-    receive_response(&clock, &store, OFFSET).await;
-    for address in ["3", "2"] {
-        clock.record_peer_time(address, store.get_unix_time() + OFFSET, Duration::ZERO);
-    }
-    assert_eq!(measure_range(&clock, &store), [600, 600]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn peers_that_a_fast_store_rejects_count_after_their_eviction() {
-    let jump = Duration::from_secs(7200);
-    for (fast_peer_count, correct_peer_count) in [(0, 2), (1, 3)] {
-        let (process, clock, store) = create_clock();
-        for offset in [Duration::ZERO, jump, jump] {
-            process.set_unix_time(store.get_unix_time() + offset);
-            receive_response(&clock, &store, offset).await;
-            for index in 0..fast_peer_count + correct_peer_count {
-                let time = store.get_unix_time() + offset * u32::from(index < fast_peer_count);
-                clock.record_peer_time(&index.to_string(), time, Duration::ZERO);
-            }
-        }
+async fn peer_that_the_store_rejects_counts_while_it_sends_probes() {
+    for (offset, expected) in [(899, [0, 900]), (7200, [0, 7200]), (-7200, [-7200, 0])] {
+        let test = TestClock::new();
         for _ in 0..100 {
-            receive_response(&clock, &store, jump).await;
-            if fast_peer_count > 0 {
-                clock.record_peer_time("0", store.get_unix_time() + jump, Duration::ZERO);
-            }
-            assert_eq!(clock.get_min_time(), store.get_unix_time());
-            assert_eq!(measure_range(&clock, &store), [0, 7200]);
+            test.clock.record_request_time("evicted", test.get_time(0));
+            test.read_clocks(offset, offset, &[offset]).await;
+            test.clock.record_request_time("evicted", test.get_time(0));
+            assert_eq!((test.measure_range(), test.measure_cutoff()), (expected, expected[0]));
+            sleep(Duration::from_hours(1)).await;
         }
-        tokio::time::sleep(Duration::from_secs(24 * 3600)).await;
-        assert_eq!(clock.get_min_time(), store.get_unix_time() + jump);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn evicted_peer_whose_clock_jumped_back_delays_no_expiry() {
-    let (_, clock, store) = create_clock();
-    for offset in [Duration::ZERO, 2 * OFFSET] {
-        receive_response(&clock, &store, Duration::ZERO).await;
-        clock.record_peer_time("1", store.get_unix_time() - offset, Duration::ZERO);
+async fn delayed_messages_of_right_clocks_leave_the_time_exact() {
+    let test = TestClock::new();
+    let delay = Duration::from_secs(30);
+    test.clock.record_date(test.get_time(-30), delay);
+    test.clock.record_reply_time("member", test.get_time(-30), delay);
+    test.clock.record_request_time("evicted", test.get_time(-30));
+    test.assert_time_is_exact();
+}
+
+#[tokio::test(start_paused = true)]
+async fn jump_that_all_clocks_share_reaches_the_cutoff_after_a_day() {
+    let test = TestClock::new();
+    test.read_clocks(0, 0, &[0]).await;
+    for _ in 0..24 * 6 {
+        test.read_clocks(YEAR, YEAR, &[YEAR]).await;
+        assert_eq!(test.measure_cutoff(), 0);
+        sleep(Duration::from_mins(10)).await;
     }
-    tokio::time::sleep(2 * MAX_PEER_SAMPLE_AGE).await;
-    assert_eq!(clock.get_min_time(), store.get_unix_time());
+    sleep(Duration::from_hours(1)).await;
+    test.read_clocks(YEAR, YEAR, &[YEAR]).await;
+    assert_eq!(test.measure_cutoff(), YEAR);
 }
 
 #[tokio::test(start_paused = true)]
-async fn peer_that_a_drifting_store_rejects_counts_after_its_eviction() {
-    let (process, clock, store) = create_clock();
-    let offset = MAX_SIGNATURE_SKEW - Duration::from_millis(500);
-    process.set_unix_time(store.get_unix_time() + offset);
-    receive_response(&clock, &store, offset).await;
-    record_agreeing_majority(&clock, &store);
-    tokio::time::sleep(2 * MAX_PEER_SAMPLE_AGE).await;
-    assert_eq!(clock.get_min_time(), store.get_unix_time());
+async fn node_that_is_a_year_from_the_store_has_an_upper_bound_only_from_an_earlier_agreement() {
+    for (store_offset, wall_offset) in [(0, YEAR), (0, -YEAR), (YEAR, 0), (-YEAR, 0)] {
+        let test = TestClock::new();
+        test.read_clocks(store_offset, wall_offset, &[]).await;
+        assert!(!test.clock.has_upper_bound());
+        sleep(MIN_TICK_INTERVAL).await;
+        test.read_clocks(0, 0, &[]).await;
+        test.read_clocks(store_offset, wall_offset, &[]).await;
+        assert!(test.clock.has_upper_bound());
+        assert_eq!(test.measure_range(), [store_offset.min(wall_offset), 0]);
+    }
 }
 
+/// In each round, the clock of the store, the node or its first peer is right. The others jump at
+/// random, and further peers join and leave.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
-async fn slow_peer_that_the_store_accepts_loses_its_vote_when_it_leaves() {
-    let (_, clock, store) = create_clock();
-    receive_response(&clock, &store, Duration::ZERO).await;
-    clock.record_peer_time("1", store.get_unix_time() - Duration::from_secs(870), Duration::ZERO);
-    tokio::time::sleep(2 * MAX_PEER_SAMPLE_AGE).await;
-    assert_eq!(clock.get_min_time(), store.get_unix_time(), "known issue: the peer still votes");
+async fn one_right_clock_bounds_the_time_whatever_the_others_do() {
+    for seed in 0..2000 {
+        let (test, random) = (TestClock::new(), Runtime::new_simulated(seed));
+        let draw = |count: usize| random.random_u64() as usize % count;
+        let mut offsets = [0; 7];
+        for round in 0..50 {
+            let max_offset = [10, 900, DAY][draw(3)];
+            offsets[draw(7)] = draw(2 * max_offset as usize) as i64 - max_offset;
+            if !offsets[..3].contains(&0) {
+                offsets[draw(3)] = 0;
+            }
+            let mut peer_offsets = offsets[2..3 + draw(5)].to_vec();
+            peer_offsets.extend([YEAR, -YEAR].get(draw(100)));
+            test.read_clocks(offsets[0], offsets[1], &peer_offsets).await;
+            sleep(Duration::from_millis(draw([1000, 20_000, 7_200_000][draw(3)]) as u64)).await;
+
+            let (start, end) = test.clock.get_time_range().into_inner();
+            let case = format!("seed {seed}, round {round}, offsets {offsets:?}");
+            let tolerance = MAX_CLOCK_SKEW + DATE_RESOLUTION + Duration::from_millis(50);
+            assert!(test.clock.get_expiry_cutoff() <= start, "{case}");
+            assert!(start <= test.get_time(0) + tolerance, "{case}");
+            assert!(end + tolerance >= test.get_time(0), "{case}");
+            assert!(end <= test.get_time(DAY) + tolerance, "{case}");
+        }
+    }
 }

@@ -62,7 +62,19 @@ impl Router {
         request: &NodeRequest,
         routing: RoutingContext,
     ) -> AttemptResult {
-        match classify_operation(&request.operation).time_limit {
+        let class = classify_operation(&request.operation);
+        if class.has_effect()
+            && self
+                .context
+                .cache
+                .get_bucket()
+                .get_clock()
+                .is_some_and(|clock| !clock.has_upper_bound())
+        {
+            let reason = "the clocks of all nodes are over 25 hours from the bucket's".to_owned();
+            return AttemptResult::Retry { reason };
+        }
+        match class.time_limit {
             TimeLimit::Detached => self.serve_detached(request, routing).await,
             _ => self.make_attempt(request, routing).await,
         }

@@ -1,6 +1,8 @@
 //! Reduces the cluster status to one verdict: the most serious finding, causes before symptoms.
 
-use lantern_api::{ClusterStatus, NodeState, RequestStatistics, Verdict, VerdictLevel};
+use lantern_api::{
+    ClockOffset, ClusterStatus, NodeState, RequestStatistics, Verdict, VerdictLevel,
+};
 use lantern_cluster::Peer;
 
 /// The percentages of failed requests for each level.
@@ -118,7 +120,22 @@ fn find_degradation(status: &ClusterStatus, reporter: ReporterState) -> Option<S
         .or_else(find_errors)
         .or_else(find_overload)
         .or_else(find_slow_requests)
+        .or_else(|| find_clock_difference(status))
         .or_else(find_eviction)
+}
+
+fn find_clock_difference(status: &ClusterStatus) -> Option<String> {
+    let offset = status.clock_offsets.iter().max_by_key(|offset| offset.offset_ms.abs());
+    let cause = match offset {
+        Some(ClockOffset { url, offset_ms }) => {
+            let seconds = offset_ms.abs() as f64 / 1000.0;
+            let direction = if *offset_ms > 0 { "ahead of" } else { "behind" };
+            format!("The clock of node {url} is {seconds:.0} s {direction} the bucket's")
+        }
+        None if status.expiry_delay_seconds > 0 => "All clocks have jumped ahead".to_owned(),
+        None => return None,
+    };
+    Some(format!("{cause}, so expired data is erased late."))
 }
 
 fn find_faulty_member(status: &ClusterStatus, reporter: ReporterState) -> Option<String> {

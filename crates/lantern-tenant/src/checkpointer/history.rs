@@ -22,6 +22,7 @@ use crate::{
         store_reminder, update_predecessors,
     },
     objects::ObjectSet,
+    record::MAX_TIMESTAMP_SKEW_MS,
 };
 
 impl Checkpointer {
@@ -31,16 +32,17 @@ impl Checkpointer {
     }
 
     /// Returns the present Unix time, once every record up to it is confirmed and no further one can
-    /// get such a timestamp.
+    /// get such a timestamp. While clocks differ, that is the earliest possible time.
     pub async fn seal_present_time(&self) -> Result<u64> {
         let advance_time =
             |time_ms| self.head.lock_state().get_unarchived_records().advance_time(time_ms);
-        let time_ms = advance_time(self.scope.get_unix_time_ms());
+        let [min_time_ms, max_time_ms] = self.scope.get_time_range_ms();
+        let time_ms = advance_time(max_time_ms);
         // The commits in the rest of this millisecond keep their true timestamp.
         tokio::time::sleep(Duration::from_millis(1)).await;
         advance_time(time_ms + 1);
         self.log.wait_confirmed(self.log.get_last_position()).await?;
-        Ok(time_ms)
+        Ok(if time_ms <= min_time_ms + MAX_TIMESTAMP_SKEW_MS { time_ms } else { min_time_ms })
     }
 
     /// Gives later manifests a result of [`Self::seal_present_time`]. The caller holds the checkpoint,

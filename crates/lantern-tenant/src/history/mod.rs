@@ -23,6 +23,7 @@ mod retention;
 mod store;
 mod thinning;
 mod timeline;
+mod timestamp_offset;
 mod tombstone;
 mod unapplied_tail;
 
@@ -44,6 +45,7 @@ pub(crate) use self::{
     reminders::store_reminder,
     retention::Retention,
     store::ValueReader,
+    timestamp_offset::TimestampOffset,
     tombstone::encode_final_state,
 };
 use self::{
@@ -57,7 +59,7 @@ pub use self::{
     restore::{PreparedRestore, RestorePlan},
     tombstone::{ErasureScope, has_history, is_retaining_tombstone, report_required_purge},
 };
-use crate::{collection::get_object_name, scope::TenantScope};
+use crate::{collection::get_object_name, record::MAX_TIMESTAMP_SKEW_MS, scope::TenantScope};
 
 /// Fewer bytes of records wait in the manifest, so a small checkpoint needs no further PUT.
 const MAX_INLINE_RECORD_BYTES: Threshold = Threshold::new(64 << 10, 128..=2048);
@@ -138,15 +140,23 @@ pub(crate) struct History {
     /// The size of the objects that only this history keeps.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub object_bytes: u64,
+    /// The history may have started this long before its first root's time, because clocks differed.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    start_uncertainty_ms: u64,
 }
 
 impl History {
     /// Returns the history that starts at `root`.
     pub async fn start(scope: &TenantScope, root: &RootCandidate) -> Result<Self, RunError> {
-        Self::from_root(root, store::write_root_value(scope, &root.encoded_snapshot).await?)
+        Self::from_root(scope, root, store::write_root_value(scope, &root.encoded_snapshot).await?)
     }
 
-    fn from_root(root: &RootCandidate, value: ValueLocation) -> Result<Self, RunError> {
+    fn from_root(
+        scope: &TenantScope,
+        root: &RootCandidate,
+        value: ValueLocation,
+    ) -> Result<Self, RunError> {
+        let uncertainty_ms = root.time_ms.saturating_sub(scope.get_time_range_ms()[0]);
         Ok(Self {
             retention_ms: root.schema.get_retention_ms(),
             object_bytes: value.get_object_size(),
@@ -159,6 +169,11 @@ impl History {
             replay_archive_count: 0,
             reminder_time_ms: 0,
             thinned_root_count: 0,
+            start_uncertainty_ms: if uncertainty_ms > MAX_TIMESTAMP_SKEW_MS {
+                uncertainty_ms
+            } else {
+                0
+            },
         })
     }
 
@@ -319,6 +334,7 @@ impl History {
         let cutoff_ms = now_ms.saturating_sub(self.retention_ms);
         let first = self.roots.find_last_leaf(reader, |root| root.time_ms <= cutoff_ms).await?;
         let Some(first) = first else { return Ok(()) };
+        self.start_uncertainty_ms = 0;
         self.roots.remove_prefix(reader, |root| root.time_ms < first.time_ms).await?;
         self.archives.remove_prefix(reader, |archive| archive.position <= first.position).await
     }

@@ -110,7 +110,7 @@ impl History {
 
     /// Starts the retention of a deleted tenant. Its older roots expire meanwhile, as they would have.
     pub async fn schedule_erasure(&mut self, scope: &TenantScope) -> Result<(), RunError> {
-        let now_ms = scope.get_max_time_ms();
+        let now_ms = scope.get_unix_time_ms();
         let erasure_time_ms = now_ms + self.retention_ms;
         let start_ms = self.get_expiry_due_time_ms().unwrap_or(erasure_time_ms).max(now_ms);
         let step_ms = self.retention_ms.div_ceil(EXPIRY_STEP_DIVISOR).max(1);

@@ -72,19 +72,24 @@ impl PreparedRestore {
         Self { request, source, base: RestoreBase::Snapshot(encoding) }
     }
 
-    /// `timeline` has every record up to `sealed_time_ms`, so a later time is refused.
+    /// `timeline` has every record up to `sealed_time_ms`, so a later time is refused unless a
+    /// record follows it.
     pub(super) async fn load(
         timeline: &Timeline<'_>,
         request: RestoreRequest,
         sealed_time_ms: u64,
     ) -> Result<Self> {
         let position = match request.parse_time()? {
-            Some(time_ms) if time_ms > sealed_time_ms => {
-                let [time, now] = [time_ms, sealed_time_ms].map(format_time_ms);
-                let message = format!("time {time} is in the future; the node's clock shows {now}");
-                return Err(ApiError::invalid_request(message).into());
+            Some(time_ms) => {
+                let position = timeline.select_position(time_ms).await?;
+                if time_ms > sealed_time_ms && position == timeline.get_last_position() {
+                    let [time, now] = [time_ms, sealed_time_ms].map(format_time_ms);
+                    let message =
+                        format!("time {time} is in the future; the earliest clock shows {now}");
+                    return Err(ApiError::invalid_request(message).into());
+                }
+                position
             }
-            Some(time_ms) => timeline.select_position(time_ms).await?,
             None => request.position.unwrap_or(timeline.get_last_position()),
         };
         timeline.check_position(position).await?;
@@ -438,7 +443,7 @@ impl TenantContext {
                 None => {
                     // An object under a name without a manifest would look like a lost manifest.
                     let value = ValueLocation::new_inline(&root.encoded_snapshot);
-                    state.history = Some(History::from_root(&root, value)?);
+                    state.history = Some(History::from_root(&scope, &root, value)?);
                 }
             }
         }

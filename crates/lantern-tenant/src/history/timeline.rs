@@ -1,7 +1,5 @@
 //! Finds the position of a time, and the records and the state at a position.
 
-use std::time::Duration;
-
 use futures::future::try_join_all;
 use lantern_api::{ApiError, ErrorCode, Position, format_time_ms};
 use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
@@ -76,12 +74,25 @@ impl<'a> Timeline<'a> {
     /// Like [`Self::find_position`], but fails if the next record may have been committed by `time_ms`.
     /// Timestamps never descend, so any number of later ones may have been too.
     pub async fn select_position(&self, time_ms: u64) -> Result<Position> {
+        let (start, start_time_ms) = self.history.get_start();
+        let min_start_time_ms = start_time_ms.saturating_sub(self.history.start_uncertainty_ms);
+        if (min_start_time_ms.max(self.cutoff_ms)..start_time_ms).contains(&time_ms) {
+            let [time, min_time, max_time] =
+                [time_ms, min_start_time_ms, start_time_ms].map(format_time_ms);
+            let message = format!(
+                "time {time} is ambiguous: clocks differed, so the history starts between \
+                 {min_time} and {max_time}, at position {start}; give a position"
+            );
+            return Err(ApiError::invalid_request(message).into());
+        }
         let position = self.find_position(time_ms).await?;
         let (archives, _reservation) = self.read_archives(position, position.next()).await?;
         let Some(record) = archives[0].records.first() else { return Ok(position) };
         let next_time_ms = get_record_time_ms(record);
+        let is_exact =
+            self.scope.get_timestamp_offset().is_timestamp_exact(self.scope, position.next());
         let problem = match split_time_range(record) {
-            Some((range, _)) if range[0] <= time_ms && !self.is_range_end_confirmed(range) => {
+            Some((range, _)) if range[0] <= time_ms && !is_exact => {
                 let [min_time, next_time] = range.map(format_time_ms);
                 format!(
                     "clocks differed, so the record after position {position} is dated between \
@@ -103,12 +114,6 @@ impl<'a> Timeline<'a> {
         let time = format_time_ms(time_ms);
         let message = format!("time {time} is ambiguous: {problem}; give a position");
         Err(ApiError::invalid_request(message).with_detail("min_position", position.0).into())
-    }
-
-    fn is_range_end_confirmed(&self, range_ms: [u64; 2]) -> bool {
-        let [start, end] = range_ms.map(Duration::from_millis);
-        let clock = self.scope.get_context().store.cache.get_bucket().get_clock();
-        clock.is_some_and(|clock| clock.is_range_end_confirmed(start..=end))
     }
 
     /// Returns the position of the last record whose timestamp is at most `time_ms`.

@@ -216,3 +216,34 @@ async fn time_selects_no_later_commit_with_a_slow_store_clock() {
     let ids = list_past_ids(600).await;
     assert_eq!(ids, json!(["a"]), "a slow store clock makes a time select a later state");
 }
+
+#[tokio::test(start_paused = true)]
+async fn time_after_a_purge_on_a_fast_clock_has_not_expired() {
+    for (offset_seconds, expected) in [(0, json!(["a"])), (300, json!("invalid_request"))] {
+        let tenant = TestTenant::start(DAY_SECONDS).await;
+        tenant.upsert_row("a", "text").await;
+        let purged_time = tenant.format_present_time();
+        let purge = async {
+            // A node refuses a purge for some seconds after a jump.
+            sleep_seconds(10).await;
+            tenant.call_operation(Purge, json!({})).await;
+        };
+        tenant.run_with_clock_offset(offset_seconds, purge).await;
+        sleep_seconds(10).await;
+        let time = tenant.format_present_time();
+        for _ in 0..2 {
+            assert_eq!(tenant.list_ids(json!({"at_time": time})).await, expected);
+            assert_eq!(tenant.list_ids(json!({"at_time": purged_time})).await, "snapshot_expired");
+            tenant.crash_node().await;
+        }
+    }
+}
+
+/// The ranges of both faults have the same length, and their ends overlap.
+#[tokio::test(start_paused = true)]
+async fn correction_of_a_slow_store_confirms_no_timestamp_of_an_earlier_fast_clock() {
+    let mut tenant = TestTenant::start(DAY_SECONDS).await;
+    let [_, time] = tenant.commit_around_clock_jump(600, "text").await;
+    tenant.run_with_slow_store_clock(600, async |_| sleep_seconds(660).await).await;
+    assert_eq!(tenant.list_ids(json!({"at_time": time})).await, "invalid_request");
+}

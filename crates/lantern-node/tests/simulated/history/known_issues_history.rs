@@ -4,11 +4,7 @@ use lantern_api::TenantOperation::*;
 use lantern_log::{format::decode_manifest, get_manifest_key};
 use serde_json::json;
 
-use super::{
-    TestTenant,
-    reused_names::OLD_ID,
-    wrong_clocks::{is_history_kept_after_shared_jump, is_later_commit_selected_with_slow_peers},
-};
+use super::{TestTenant, reused_names::OLD_ID};
 use crate::harness::sleep_seconds;
 
 /// Build `4e462dd` separates a predecessor at every write version, as this one does from 3 on.
@@ -40,40 +36,6 @@ async fn state_of_write_version_3_is_a_newer_format_for_format_2() {
     let object = tenant.cluster.store.inspect_object(&get_manifest_key(&name)).unwrap();
     let version = decode_manifest(&name, &object).unwrap().checkpoint_state[0];
     assert!(version > 2, "known issue: a state of version 2 has an extended schema");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: all clocks are ahead")]
-async fn history_survives_a_fast_clock_that_the_store_shares_with_all_nodes() {
-    assert!(is_history_kept_after_shared_jump(1, 600).await, "known issue: all clocks are ahead");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: most nodes confirm a wrong clock")]
-async fn time_is_exact_or_refused_if_the_store_shares_its_wrong_clock_with_most_nodes() {
-    assert!(!is_later_commit_selected_with_slow_peers(2).await);
-    let is_selected = is_later_commit_selected_with_slow_peers(3).await;
-    assert!(!is_selected, "known issue: most nodes confirm a wrong clock");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the first root has the time of a fast clock")]
-async fn time_after_a_purge_on_a_fast_clock_has_not_expired() {
-    let list_ids = async |offset_seconds| {
-        let tenant = TestTenant::start(86_400).await;
-        tenant.upsert_row("a", "text").await;
-        let purge = async {
-            // A node refuses a purge for some seconds after a jump.
-            sleep_seconds(10).await;
-            tenant.call_operation(Purge, json!({})).await;
-        };
-        tenant.run_with_clock_offset(offset_seconds, purge).await;
-        sleep_seconds(10).await;
-        tenant.list_ids(json!({"at_time": tenant.format_present_time()})).await
-    };
-    assert_eq!(list_ids(0).await, json!(["a"]));
-    let ids = list_ids(300).await;
-    assert_ne!(ids, "snapshot_expired", "known issue: the first root has the time of a fast clock");
 }
 
 #[tokio::test(start_paused = true)]

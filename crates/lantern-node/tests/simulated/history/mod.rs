@@ -2,6 +2,7 @@
 
 mod atomicity;
 mod backups;
+mod clock_bounds;
 mod clock_jumps;
 mod copies;
 mod copy_cleaning;

@@ -37,12 +37,14 @@ async fn copy_by_time_is_exact_on_a_node_whose_clock_is_ahead() {
         }
     }
     source.upsert_row("row", "text").await;
-    let expected = source.list_ids(json!({"at_time": time})).await;
-    assert_eq!(expected, json!(["row"]));
-    assert!(
-        copies.iter().all(|ids| *ids == expected),
-        "a copy compares its time with the target's clock"
+    assert_eq!(
+        copies,
+        Vec::<serde_json::Value>::new(),
+        "a copy accepts a time that a later commit precedes"
     );
+    assert_eq!(source.list_ids(json!({"at_time": time})).await, "invalid_request");
+    let later_time = format_time_ms(now.as_millis() as u64 + 120_000);
+    assert_eq!(source.list_ids(json!({"at_time": later_time})).await, json!(["row"]));
 }
 
 /// Commits a row after the runnable tasks, without an advance of the virtual clock.

@@ -115,11 +115,10 @@ async fn assert_times_are_exact_or_refused(faults: impl Iterator<Item = ClockFau
         tenant.upsert_row("c", "text").await;
         states.push((scenario.record_time().await, json!(["a", "c"])));
         tenant.upsert_row("d", "text").await;
-        let may_refuse = node_count == 1 || clock != WrongClock::Owner;
         for _ in 0..2 {
             for (time, expected) in &states {
                 let ids = tenant.list_ids(json!({"at_time": time})).await;
-                let is_refused = may_refuse && ids == "invalid_request";
+                let is_refused = ids == "invalid_request";
                 assert!(ids == *expected || is_refused, "{fault:?}: {ids} instead of {expected}");
             }
             sleep_seconds(OFFSET.as_secs() + 60).await;
@@ -144,10 +143,7 @@ async fn wrong_clock_that_the_store_shares_expires_nothing_early() {
 }
 
 /// Returns whether a past state is readable after the clocks of the store and the owner have been ahead.
-pub(super) async fn is_history_kept_after_shared_jump(
-    node_count: usize,
-    jump_seconds: u64,
-) -> bool {
+async fn is_history_kept_after_shared_jump(node_count: usize, jump_seconds: u64) -> bool {
     let scenario = Scenario::start(node_count, WrongClock::Store, false).await;
     let (cluster, name) = (&scenario.tenant.cluster, scenario.tenant.name);
     let set_offset = async |offset| {
@@ -170,6 +166,11 @@ pub(super) async fn is_history_kept_after_shared_jump(
 async fn history_survives_a_fast_clock_that_the_store_shares_with_the_owner() {
     assert!(is_history_kept_after_shared_jump(2, 600).await);
     assert!(is_history_kept_after_shared_jump(3, 7200).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_survives_a_fast_clock_that_the_store_shares_with_all_nodes() {
+    assert!(is_history_kept_after_shared_jump(1, 600).await);
 }
 
 async fn assert_expiry_is_on_time(faults: impl Iterator<Item = ClockFault>) {
@@ -230,13 +231,19 @@ async fn time_near_the_reuse_of_a_name_is_ambiguous_and_names_a_position() {
 }
 
 /// Returns whether a time selects a later commit while the store and all peers of the owner are behind.
-pub(super) async fn is_later_commit_selected_with_slow_peers(node_count: usize) -> bool {
+async fn is_later_commit_selected_with_slow_peers(node_count: usize) -> bool {
     let scenario = Scenario::start(node_count, WrongClock::StoreAndPeers, false).await;
     scenario.tenant.upsert_row("a", "text").await;
     let time = scenario.record_time().await;
     scenario.tenant.upsert_row("b", "text").await;
     scenario.correct_clocks_and_restart().await;
     scenario.tenant.list_ids(json!({"at_time": time})).await == json!(["a", "b"])
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_is_exact_or_refused_if_the_store_shares_its_wrong_clock_with_most_nodes() {
+    assert!(!is_later_commit_selected_with_slow_peers(2).await);
+    assert!(!is_later_commit_selected_with_slow_peers(3).await);
 }
 
 #[tokio::test(start_paused = true)]
