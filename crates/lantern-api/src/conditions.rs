@@ -103,7 +103,7 @@ impl RequestConditions {
 /// The identity of a tenant among those that have had its name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TenantIncarnation {
-    /// The epoch that created the tenant.
+    /// Identifies the tenant among those of its name. A later one has a higher value.
     pub incarnation: Epoch,
     /// The fields in which a commit reads a string as a base64 vector.
     #[serde(default)]
@@ -119,7 +119,7 @@ pub struct TenantIncarnation {
 /// The state of a tenant that a change without a request id refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TenantGeneration {
-    /// The epoch that created the tenant.
+    /// Identifies the tenant among those of its name. A later one has a higher value.
     pub incarnation: Epoch,
     /// The number of field drops and settings changes in this incarnation.
     pub drop_generation: u64,

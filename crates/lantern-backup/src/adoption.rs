@@ -24,6 +24,7 @@ pub(crate) fn create_empty_tombstone(name: &TenantName) -> Manifest {
         nonce: 0,
         epoch: Epoch(0),
         incarnation: Epoch(0),
+        next_incarnation: None,
         owner: None,
         state: ManifestState::Deleted,
         binding: None,

@@ -152,6 +152,7 @@ impl Log {
             nonce: 0,
             epoch: Epoch(era * EPOCHS_PER_ERA),
             incarnation,
+            next_incarnation: None,
             owner: None,
             state: ManifestState::Deleted,
             binding: None,

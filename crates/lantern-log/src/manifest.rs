@@ -59,8 +59,13 @@ pub struct Manifest {
     /// Random for each write, so that a writer recognizes its own version.
     pub nonce: u64,
     pub epoch: Epoch,
-    /// The epoch that created the tenant; a tenant recreated after a delete has a higher one.
+    /// Identifies the tenant among those of its name. It is above every epoch of the earlier ones,
+    /// and at most the epoch that created this one.
     pub incarnation: Epoch,
+    /// Only a tombstone whose epoch has risen since the deletion has this; see
+    /// [`Self::get_next_incarnation`].
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub next_incarnation: Option<Epoch>,
     /// `None` when deleted. A released tenant may name its last owner, as a hint for placement.
     pub owner: Option<NodeIdentity>,
     pub state: ManifestState,
@@ -73,6 +78,12 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// Returns the incarnation of a tenant that replaces this tombstone. The expiry of a history
+    /// raises the tombstone's epoch but not this value, which a client may already have looked up.
+    pub fn get_next_incarnation(&self) -> Epoch {
+        self.next_incarnation.unwrap_or(self.epoch.next())
+    }
+
     /// Returns whether a batch that ends at `last_position` is no longer needed. Positions never
     /// restart, not even after a delete, so this one comparison is the whole test.
     pub fn covers(&self, last_position: Position) -> bool {

@@ -49,6 +49,9 @@ impl Log {
             nonce: 0,
             epoch: epoch.max(min_epoch),
             incarnation,
+            next_incarnation: tombstone
+                .and_then(|old| old.next_incarnation)
+                .filter(|next| *next > min_epoch),
             owner: None,
             state: ManifestState::Deleted,
             binding: None,
@@ -66,9 +69,15 @@ impl Log {
         tombstone: &StoredManifest,
         checkpoint_state: Bytes,
     ) -> Result<StoredManifest, LogError> {
-        let epoch = tombstone.epoch.next();
-        let next = Manifest { epoch, checkpoint_state, ..tombstone.manifest.clone() };
-        self.write_unowned_manifest(Some(tombstone), next).await
+        if tombstone.state != ManifestState::Deleted {
+            let reason = "the manifest to replace is not a tombstone".to_owned();
+            return Err(LogError::InvalidArgument { tenant: tombstone.tenant.clone(), reason });
+        }
+        let (epoch, next_incarnation) =
+            (tombstone.epoch.next(), Some(tombstone.get_next_incarnation()));
+        let next =
+            Manifest { epoch, next_incarnation, checkpoint_state, ..tombstone.manifest.clone() };
+        self.replace_manifest(Some(tombstone), next).await
     }
 
     /// Returns a position and an epoch above those of any lost bucket: the Unix time in
@@ -108,8 +117,15 @@ impl Log {
         }
         let state =
             if next.state == ManifestState::Deleted { next.state } else { ManifestState::Released };
-        let next =
-            Manifest { state, owner: None, binding: None, closed_extents: Vec::new(), ..next };
+        // `next` may come from a backup, and its next incarnation may have been used since.
+        let next = Manifest {
+            state,
+            next_incarnation: None,
+            owner: None,
+            binding: None,
+            closed_extents: Vec::new(),
+            ..next
+        };
         self.replace_manifest(current, next).await
     }
 }

@@ -42,6 +42,7 @@ fn generate_manifest() -> impl Strategy<Value = Manifest> {
             nonce: numbers[3],
             epoch: binding.epoch,
             incarnation: Epoch(1),
+            next_incarnation: None,
             owner: Some(NodeIdentity { address: "http://node".into(), instance_id: numbers[1] }),
             state: ManifestState::Open,
             binding: Some(binding),

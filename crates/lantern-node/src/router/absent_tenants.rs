@@ -42,7 +42,7 @@ pub(crate) fn answer_absent_tenant(
     tombstone: Option<&StoredManifest>,
     tombstone_age: Option<Duration>,
 ) -> Option<NodeReply> {
-    let next_incarnation = tombstone.map(|manifest| manifest.epoch).unwrap_or_default().next();
+    let next_incarnation = tombstone.map_or(Epoch(1), |manifest| manifest.get_next_incarnation());
     let creates_tenant = classify_operation(&request.operation).may_create_tenant()
         && (request.operation != TenantOperation::Restore
             || tombstone.is_some_and(|tombstone| is_retaining_tombstone(tombstone)));

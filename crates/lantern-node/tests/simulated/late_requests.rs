@@ -94,7 +94,6 @@ async fn repeated_delete_has_the_first_reply_and_a_late_put_creates_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the creation failed")]
 async fn creation_succeeds_if_the_deleted_tenant_expires_after_its_lookup() {
     let mut options = create_options(Layout::Shared);
     options.tenant.default_retention = std::time::Duration::from_secs(60);
@@ -107,8 +106,12 @@ async fn creation_succeeds_if_the_deleted_tenant_expires_after_its_lookup() {
         let conditions = RequestConditions { incarnation, ..Default::default() };
         sleep_seconds(delay_seconds).await;
         let reply = cluster.send_copy(0, (PutSchema, json!({})), &conditions).await;
-        assert!(delay_seconds == 1 || reply.status != 404, "known issue: the creation failed");
         assert_eq!(reply.status, 201, "{reply:?}");
+        // A copy of the creation finds its own tenant, and creates none after the next deletion.
+        assert_eq!(cluster.send_copy(0, (PutSchema, json!({})), &conditions).await.status, 200);
+        assert_eq!(cluster.call_operation(0, TENANT, Delete).await.status, 200);
+        sleep_seconds(delay_seconds).await;
+        assert_eq!(cluster.send_copy(0, (PutSchema, json!({})), &conditions).await.status, 404);
     }
 }
 
