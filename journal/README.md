@@ -85,6 +85,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [History, restores and backups](history.md)
 - [Faults of the history and the change feed](history-faults.md)
 - [One pin for each holder](pins.md)
+- [Clocks are bounds, not votes](clocks-are-bounds.md)
+- [Identifiers of pins and incarnations](identifiers-from-the-node.md)
 - [Reused names](reused-names.md)
 - [Large restores in the change feed](restores-in-the-feed.md)
 - [Cleaning a copy after its reply](copy-cleaning.md)

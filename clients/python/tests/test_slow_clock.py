@@ -16,5 +16,5 @@ def test_client_with_a_slow_clock_can_renew_a_pin(tenant: Tenant, monkeypatch: p
         tenant.delete_pin(tenant.create_pin()["id"])
     lag_ms = int(1000 * (time.time() - start_time + 60))
     key = uuid.UUID(int=uuid.UUID(generate_request_id()).int - (lag_ms << 80))
-    monkeypatch.setattr("lantern_client._routing.generate_request_id", lambda: str(key))
+    monkeypatch.setattr("lantern_client._routing.generate_uuid", lambda _: str(key))
     assert tenant.renew_pin(pin["id"])["position"] == pin["position"]

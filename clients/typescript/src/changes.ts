@@ -3,10 +3,11 @@
 import { type ErrorDetails, LanternError } from "./errors.js";
 import { type Call, MAX_REQUEST_BYTES, NODE_TIMEOUT_MS, type Router } from "./routing.js";
 import { addPendingRequest, type PendingRequests, type TenantGeneration, type TenantSession } from "./sessions.js";
-import { generateRequestId, type Transaction } from "./transaction.js";
+import { generateUuid, type Transaction } from "./transaction.js";
 
 interface Generation extends TenantGeneration {
   drop_generation?: number;
+  time_ms?: number;
 }
 
 /**
@@ -64,7 +65,8 @@ export class ChangeSender {
         });
     if (!hasUnknownAttempt) this.session.incarnation = generation.incarnation;
     const sourceIncarnation = sourcePath && (await this.#lookUpSource(sourcePath, call, deadline, hasUnknownAttempt));
-    const idempotencyKey = generateRequestId();
+    const idempotencyKey = generateUuid(generation.time_ms ?? Date.now());
+    const path = call.needsPinUuid ? call.path + idempotencyKey : call.path;
     const getHeaders = (): Record<string, string> => ({
       "idempotency-key": idempotencyKey,
       "lantern-incarnation": `${generation.incarnation}`,
@@ -75,7 +77,7 @@ export class ChangeSender {
     const reviseError = (details: ErrorDetails): ErrorDetails =>
       details.code === "tenant_not_found" || mayFollowEffect(details) ? { ...details, outcome: "unknown" } : details;
     const reply = this.router
-      .sendCall<T>({ ...call, hasUnknownAttempt, getHeaders, reviseError }, deadline)
+      .sendCall<T>({ ...call, path, hasUnknownAttempt, getHeaders, reviseError }, deadline)
       .finally(() => (this.session.vectorFields = undefined));
     if (requestId === undefined) return reply;
     addPendingRequest(pendingRequests, requestId, generation.incarnation);

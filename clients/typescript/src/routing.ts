@@ -27,6 +27,8 @@ const ERROR_CLASSES = { refused: RefusedError, aborted: AbortedError, unknown: U
 export interface Call {
   method: "GET" | "PUT" | "POST" | "DELETE";
   path: string;
+  /** Whether `path` still lacks the UUIDv7 of a new pin id, which takes its time from the lookup. */
+  needsPinUuid?: boolean;
   timeoutMs: number;
   /** The time within which a healthy node starts its reply. */
   nodeTimeoutMs?: number;

@@ -66,6 +66,13 @@ export function addSnapshotPin(session: TenantSession, position: number, pin: Sn
   insertBounded(pins, position, pinIds, MAX_PINNED_POSITION_COUNT);
 }
 
+export function removeSnapshotPin(session: TenantSession, pinId: string): void {
+  for (const pins of session.snapshotPinIds?.values() ?? []) {
+    const index = pins.findIndex(({ id }) => id === pinId);
+    if (index >= 0) pins.splice(index, 1);
+  }
+}
+
 /** Updates the expiry of `renewedPin`, if that is a remaining pin of `pinSnapshot`. Returns `renewedPin`. */
 export function recordPinRenewal(session: TenantSession, renewedPin: Pin): Pin {
   const pin = session.snapshotPinIds?.get(renewedPin.position)?.find(({ id }) => id === renewedPin.id);

@@ -6,7 +6,7 @@ import { encodeJson, encodeQueryVector, rejectMissingRestrictions } from "./enco
 import { LoadCommits } from "./load-commits.js";
 import { type LoadOptions, type LoadProgress, type Records, runLoad, startSource } from "./loading.js";
 import { type Call, NODE_TIMEOUT_MS, type Router } from "./routing.js";
-import { addCopyTarget, addSnapshotPin, recordPinRenewal } from "./sessions.js";
+import { addCopyTarget, addSnapshotPin, recordPinRenewal, removeSnapshotPin } from "./sessions.js";
 import type { PendingRequests, TenantGeneration, TenantSession } from "./sessions.js";
 import { generateRequestId, type Transaction } from "./transaction.js";
 import type * as api from "./types.js";
@@ -218,10 +218,14 @@ export class Tenant {
   }
 
   /** Pins the current position for `at_position` reads. */
-  async createPin(ttlSeconds = 3600, pinId: string = generateRequestId()): Promise<api.Pin> {
+  async createPin(ttlSeconds = 3600, pinId?: string): Promise<api.Pin> {
+    return this.#putPin(pinId === undefined ? "/pins/" : formatPinPath(pinId), ttlSeconds, pinId === undefined);
+  }
+
+  async #putPin(path: string, ttlSeconds: number, needsPinUuid: boolean): Promise<api.Pin> {
     const body = encodeJson({ ttl_seconds: ttlSeconds });
     const timeoutMs = this.#client.maintenanceTimeoutMs;
-    return recordPinRenewal(this.#session, await this.#sendChange("PUT", formatPinPath(pinId), { body, timeoutMs }));
+    return recordPinRenewal(this.#session, await this.#sendChange("PUT", path, { body, timeoutMs, needsPinUuid }));
   }
 
   /** Makes a pin last at least `ttlSeconds` from now. Fails with `snapshot_expired` if it is gone. */
@@ -232,12 +236,14 @@ export class Tenant {
 
   /** Removes a pin, if it exists. */
   async deletePin(pinId: string): Promise<{ id: string }> {
-    return this.#sendChange("DELETE", formatPinPath(pinId));
+    const reply = await this.#sendChange<{ id: string }>("DELETE", formatPinPath(pinId));
+    removeSnapshotPin(this.#session, pinId);
+    return reply;
   }
 
-  /** Like `createPin`, but `unpinSnapshot` finds the pin by its position. */
-  async pinSnapshot(ttlSeconds = 3600): Promise<api.PinnedSnapshot> {
-    const pin = await this.createPin(ttlSeconds, `_snapshot_${generateRequestId()}`);
+  /** Like `createPin` with a new id. Pass the `id` of the result to `unpinSnapshot`. */
+  async pinSnapshot(ttlSeconds = 3600): Promise<api.Pin> {
+    const pin = await this.#putPin("/pins/_snapshot_", ttlSeconds, true);
     addSnapshotPin(this.#session, pin.position, { id: pin.id, expiresAt: Number(pin.expires_at) });
     return pin;
   }
@@ -247,8 +253,12 @@ export class Tenant {
     return this.#sendCall("GET", "/snapshots");
   }
 
+  /** Removes the pin `pinId`. Only an id tells apart two pins at one position. */
+  unpinSnapshot(pinId: string): Promise<{ id: string }>;
   /** Undoes this client's earliest-expiring `pinSnapshot` at `position`, which it must have pinned. */
-  async unpinSnapshot(position: number): Promise<api.PositionResponse> {
+  unpinSnapshot(position: number): Promise<api.PositionResponse>;
+  async unpinSnapshot(position: string | number): Promise<{ id: string } | api.PositionResponse> {
+    if (typeof position === "string") return this.deletePin(position);
     const pinIds = this.#session.snapshotPinIds?.get(position);
     if (!pinIds) throw new RangeError(`this client has not pinned position ${position}; pass the pin's id to deletePin`);
     const pin = pinIds.sort((left, right) => left.expiresAt - right.expiresAt).shift();

@@ -25,7 +25,12 @@ export interface PatchOptions {
 
 /** Returns a new UUIDv7, the kind of request id that a tenant can drop after 24 hours. */
 export function generateRequestId(): string {
-  const timestamp = Date.now().toString(16).padStart(12, "0");
+  return generateUuid(Date.now());
+}
+
+/** Returns a new UUIDv7 with the Unix time `timeMs`. */
+export function generateUuid(timeMs: number): string {
+  const timestamp = timeMs.toString(16).padStart(12, "0");
   // After the version digit, a UUIDv4 has the same layout.
   return `${timestamp.slice(0, 8)}-${timestamp.slice(8)}-7${randomUUID().slice(15)}`;
 }

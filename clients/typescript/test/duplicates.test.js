@@ -316,6 +316,26 @@ test("an unpin keeps the pin that expires last", async (context) => {
   assert.deepEqual((await other.listSnapshots()).snapshots, [longPin]);
 });
 
+test("an unpin by id removes that pin, and a later one by position the other", async (context) => {
+  const { other } = await createHandles(context);
+  for (const ttlSeconds of [60, 3600]) {
+    const keptPin = await other.pinSnapshot(600);
+    await other.unpinSnapshot((await other.pinSnapshot(ttlSeconds)).id);
+    assert.deepEqual((await other.listSnapshots()).snapshots, [keptPin]);
+    await other.unpinSnapshot(keptPin.position);
+    assert.deepEqual((await other.listSnapshots()).snapshots, []);
+  }
+});
+
+test("a new pin id has the node's time", async (context) => {
+  const { other } = await createHandles(context);
+  context.mock.method(Date, "now", () => 1e12);
+  for (const { id, expires_at } of [await other.createPin(600), await other.pinSnapshot(600)]) {
+    const timeMs = parseInt(id.slice(-36, -23).replace("-", ""), 16);
+    assert.ok(Math.abs(timeMs / 1000 - expires_at) < 3600, id);
+  }
+});
+
 for (const methodName of ["renewPin", "createPin"]) {
   test(`an unpin keeps the pin that another caller has renewed with ${methodName}`, async (context) => {
     const { other } = await createHandles(context);

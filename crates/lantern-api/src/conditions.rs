@@ -125,6 +125,19 @@ pub struct TenantGeneration {
     pub drop_generation: u64,
 }
 
+/// What a client looks up before a change without a request id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GenerationLookup {
+    /// The `Lantern-Incarnation` of the change.
+    pub incarnation: Epoch,
+    /// The `Lantern-Drop-Generation` of the change.
+    pub drop_generation: u64,
+    /// The Unix time for a new UUIDv7 in a pin id or an `Idempotency-Key`. A time from the client's
+    /// clock may be so early that the tenant takes the call for a late copy.
+    #[serde(default)]
+    pub time_ms: Option<u64>,
+}
+
 impl From<TenantGeneration> for RequestConditions {
     fn from(generation: TenantGeneration) -> Self {
         Self {

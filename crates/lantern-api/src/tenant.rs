@@ -46,7 +46,7 @@ pub enum TenantOperation {
     DeletePin { id: String },
     /// `GET /incarnation`: returns [`crate::TenantIncarnation`] from the owner's memory.
     GetIncarnation,
-    /// `GET /generation`: returns [`crate::TenantGeneration`], linearizably.
+    /// `GET /generation`: returns [`crate::GenerationLookup`], linearizably.
     GetGeneration,
     /// `GET /settings`: returns [`crate::TenantSettings`].
     GetSettings,

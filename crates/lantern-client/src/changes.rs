@@ -1,7 +1,9 @@
 //! Ties all attempts of a change to one incarnation of its tenant, so that it takes effect at most
 //! once.
 
-use lantern_api::{Epoch, ErrorCode, Outcome, TenantGeneration, TenantIncarnation};
+use lantern_api::{
+    Epoch, ErrorCode, GenerationLookup, Outcome, TenantGeneration, TenantIncarnation,
+};
 use parking_lot::Mutex;
 use reqwest::Method;
 use serde::de::DeserializeOwned;
@@ -29,19 +31,27 @@ pub(crate) enum CallKind<'a> {
 impl Client {
     /// Looks up the conditions that `call` needs, and sends it until it has a final reply.
     pub(crate) async fn send<T: DeserializeOwned>(&self, mut call: Call<'_>) -> Result<T, Error> {
+        self.send_borrowed_call(&mut call).await
+    }
+
+    /// Like [`Self::send`], but the caller can read the conditions of `call` afterwards.
+    pub(crate) async fn send_borrowed_call<T: DeserializeOwned>(
+        &self,
+        call: &mut Call<'_>,
+    ) -> Result<T, Error> {
         let deadline = Instant::now() + call.timeout;
         let Some(session) = call.session else {
-            return self.send_attempts(&mut call, deadline).await;
+            return self.send_attempts(call, deadline).await;
         };
         let request_id = call.find_request_id();
         match request_id.and_then(|id| session.lock().pending_requests.get(id).copied()) {
-            None => self.look_up_conditions(&mut call, session, deadline).await?,
+            None => self.look_up_conditions(call, session, deadline).await?,
             pending => (call.conditions.incarnation, call.has_unknown_attempt) = (pending, true),
         }
         if call.target.is_some() {
-            call.conditions.source_incarnation = self.look_up_source(&call, deadline).await?;
+            call.conditions.source_incarnation = self.look_up_source(call, deadline).await?;
         }
-        let result = self.send_attempts(&mut call, deadline).await;
+        let result = self.send_attempts(call, deadline).await;
         if result.as_ref().is_err_and(|error| error.get_outcome() == Outcome::Unknown) {
             call.record_pending_request();
         } else if let Some(request_id) = request_id {
@@ -77,19 +87,24 @@ impl Client {
                     _ => false,
                 };
                 let is_purge = call.parameters.iter().any(|(name, _)| *name == "purge");
-                let generation: TenantGeneration =
+                let (generation, time_ms) =
                     match self.send_lookup(call, "generation", deadline).await {
                         Err(Error::Api(error)) if creates_tenant => {
-                            error.find_next_generation().ok_or(error)?
+                            (error.find_next_generation().ok_or(error)?, None)
                         }
                         Err(Error::Api(error)) if is_purge => {
-                            error.find_retained_generation().ok_or(error)?
+                            (error.find_retained_generation().ok_or(error)?, None)
                         }
-                        result => result?,
+                        result => {
+                            let GenerationLookup { incarnation, drop_generation, time_ms } =
+                                result?;
+                            (TenantGeneration { incarnation, drop_generation }, time_ms)
+                        }
                     };
                 session.lock().incarnation = Some(generation.incarnation);
                 call.conditions = generation.into();
-                call.conditions.idempotency_key = Some(generate_request_id());
+                call.conditions.idempotency_key =
+                    Some(time_ms.map_or_else(generate_request_id, generate_uuid));
             }
         }
         Ok(())
@@ -136,7 +151,21 @@ impl Client {
     }
 }
 
+/// Returns a new UUIDv7 with the Unix time `time_ms`.
+fn generate_uuid(time_ms: u64) -> String {
+    let time = std::time::Duration::from_millis(time_ms);
+    let timestamp =
+        uuid::Timestamp::from_unix(uuid::NoContext, time.as_secs(), time.subsec_nanos());
+    uuid::Uuid::new_v7(timestamp).to_string()
+}
+
 impl<'a> Call<'a> {
+    /// Returns the single-use id of the pin that this call creates. It ends with the idempotency
+    /// key, which has the time of the lookup.
+    pub(crate) fn format_new_pin_id(&self) -> Option<String> {
+        Some(format!("{}{}", self.new_pin_prefix?, self.conditions.idempotency_key.as_ref()?))
+    }
+
     fn find_request_id(&self) -> Option<&'a str> {
         match self.kind {
             CallKind::Request(request_id) | CallKind::Restore(request_id) => Some(request_id),

@@ -94,6 +94,8 @@ struct ClientState {
 pub(crate) struct Call<'a> {
     pub(crate) method: Method,
     pub(crate) path_segments: Vec<&'a str>,
+    /// With this prefix, the path has one more segment; see [`Self::format_new_pin_id`].
+    pub(crate) new_pin_prefix: Option<&'a str>,
     pub(crate) parameters: Vec<(&'static str, String)>,
     /// The tenant that the call changes, if that is not the one in its path.
     pub(crate) target: Option<&'a str>,
@@ -196,6 +198,7 @@ impl Client {
         Call {
             method,
             path_segments,
+            new_pin_prefix: None,
             parameters: Vec::new(),
             target: None,
             body: Bytes::new(),
@@ -341,6 +344,9 @@ impl Client {
             create_failure(outcome, error.without_url().into())
         };
         let mut url = join_url(base_url, &call.path_segments);
+        if let Some(pin_id) = call.format_new_pin_id() {
+            url = join_url(&url, &[&pin_id]);
+        }
         for (name, value) in &call.parameters {
             url.query_pairs_mut().append_pair(name, value);
         }

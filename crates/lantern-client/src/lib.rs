@@ -34,5 +34,6 @@ pub use client::{Client, ClientOptions};
 pub use error::Error;
 pub use lantern_api as api;
 pub use pages::QueryPages;
+pub use session::PinSelector;
 pub use tenant::TenantClient;
 pub use transaction::{Transaction, generate_request_id};

@@ -46,6 +46,10 @@ impl TenantSession {
         }
     }
 
+    pub(crate) fn remove_snapshot_pin(&mut self, pin_id: &str) {
+        self.snapshot_pin_ids.values_mut().for_each(|pins| pins.retain(|(_, id)| id != pin_id));
+    }
+
     /// Updates `expires_at` of `pin_id`, if that is a remaining pin of `pin_snapshot`.
     pub(crate) fn record_pin_renewal(&mut self, pin_id: &str, reply: &PinnedSnapshot) {
         if let Some(pins) = self.snapshot_pin_ids.get_mut(&reply.position)
@@ -69,6 +73,32 @@ impl TenantSession {
             self.pending_requests.pop_first();
         }
         self.pending_requests.insert(request_id.to_owned(), incarnation);
+    }
+}
+
+/// The pin that [`crate::TenantClient::unpin_snapshot`] removes.
+#[derive(Clone, Copy, Debug)]
+pub enum PinSelector<'a> {
+    Id(&'a str),
+    /// The earliest-expiring pin that this client's `pin_snapshot` has created at this position.
+    Position(Position),
+}
+
+impl<'a> From<&'a str> for PinSelector<'a> {
+    fn from(pin_id: &'a str) -> Self {
+        Self::Id(pin_id)
+    }
+}
+
+impl From<Position> for PinSelector<'_> {
+    fn from(position: Position) -> Self {
+        Self::Position(position)
+    }
+}
+
+impl<'a> From<&'a PinnedSnapshot> for PinSelector<'a> {
+    fn from(pin: &'a PinnedSnapshot) -> Self {
+        pin.id.as_deref().map_or(Self::Position(pin.position), Self::Id)
     }
 }
 

@@ -17,7 +17,7 @@ use reqwest::Method;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Client, Error, QueryPages,
+    Client, Error, PinSelector, QueryPages,
     changes::CallKind,
     client::Call,
     generate_request_id,
@@ -254,19 +254,35 @@ impl TenantClient {
         self.send_for_position(self.create_maintenance_call("warm")).await
     }
 
-    /// Pins the present state for `at_position` reads. No other holder may use `pin_id`; take one
-    /// from [`crate::generate_request_id`], for example.
+    /// Pins the present state for `at_position` reads. No other holder may use `pin_id`;
+    /// [`Self::create_single_use_pin`] chooses a new one.
     pub async fn create_pin(
         &self,
         pin_id: &str,
         ttl_seconds: u64,
     ) -> Result<PinnedSnapshot, Error> {
         check_path_segment("pin_id", pin_id)?;
-        let mut call = self.create_call(Method::PUT, &["pins", pin_id]);
+        self.send_pin_call(pin_id, self.create_pin_call(&["pins", pin_id], ttl_seconds)).await
+    }
+
+    /// Like [`Self::create_pin`], with a new id that starts with `prefix`. Returns that id too.
+    pub async fn create_single_use_pin(
+        &self,
+        prefix: &str,
+        ttl_seconds: u64,
+    ) -> Result<(String, PinnedSnapshot), Error> {
+        let mut call =
+            Call { new_pin_prefix: Some(prefix), ..self.create_pin_call(&["pins"], ttl_seconds) };
+        let pin = self.client.send_borrowed_call(&mut call).await?;
+        Ok((call.format_new_pin_id().expect("a change has an idempotency key"), pin))
+    }
+
+    fn create_pin_call<'a>(&'a self, path_segments: &[&'a str], ttl_seconds: u64) -> Call<'a> {
+        let mut call = self.create_call(Method::PUT, path_segments);
         call.body = encode_body(&PinRequest { ttl_seconds });
         call.timeout = self.client.get_options().maintenance_timeout;
         call.node_timeout = Duration::MAX;
-        self.send_pin_call(pin_id, call).await
+        call
     }
 
     /// Makes a pin last at least `ttl_seconds` from now. Fails with `snapshot_expired` if it is gone.
@@ -286,13 +302,14 @@ impl TenantClient {
     /// Removes a pin, if it exists.
     pub async fn delete_pin(&self, pin_id: &str) -> Result<(), Error> {
         check_path_segment("pin_id", pin_id)?;
-        self.send::<DeletedPin>(Method::DELETE, &["pins", pin_id]).await.map(drop)
+        self.send::<DeletedPin>(Method::DELETE, &["pins", pin_id]).await?;
+        self.session.lock().remove_snapshot_pin(pin_id);
+        Ok(())
     }
 
-    /// Like [`Self::create_pin`], but [`Self::unpin_snapshot`] finds the pin by its position.
+    /// Like [`Self::create_pin`] with a new id. Pass the result to [`Self::unpin_snapshot`].
     pub async fn pin_snapshot(&self, ttl_seconds: u64) -> Result<PinnedSnapshot, Error> {
-        let pin_id = format!("{SNAPSHOT_PIN_PREFIX}{}", generate_request_id());
-        let pin = self.create_pin(&pin_id, ttl_seconds).await?;
+        let (pin_id, pin) = self.create_single_use_pin(SNAPSHOT_PIN_PREFIX, ttl_seconds).await?;
         self.session.lock().add_snapshot_pin(pin.position, (pin.expires_at, pin_id));
         Ok(pin)
     }
@@ -302,9 +319,12 @@ impl TenantClient {
         Ok(self.send::<SnapshotList>(Method::GET, &["snapshots"]).await?.snapshots)
     }
 
-    /// Undoes this client's earliest-expiring [`Self::pin_snapshot`] at `position`, which it must
-    /// have pinned.
-    pub async fn unpin_snapshot(&self, position: Position) -> Result<(), Error> {
+    /// Removes the pin that `pin` selects. Only an id tells apart two pins at one position.
+    pub async fn unpin_snapshot<'a>(&self, pin: impl Into<PinSelector<'a>>) -> Result<(), Error> {
+        let position = match pin.into() {
+            PinSelector::Id(pin_id) => return self.delete_pin(pin_id).await,
+            PinSelector::Position(position) => position,
+        };
         let mut removal = PinRemoval::take_earliest_expiring_pin(&self.session, position)?;
         if let Some((_, pin_id)) = &removal.pin {
             self.delete_pin(pin_id).await?;

@@ -65,7 +65,7 @@ define_routes! {
     "get_incarnation": GET "/incarnation", Write, "Look up the incarnation for commits or a copy",
         () -> TenantIncarnation, |_| Ok(TenantOperation::GetIncarnation);
     "get_generation": GET "/generation", Admin, "Look up the generation for one other change",
-        () -> TenantGeneration, |_| Ok(TenantOperation::GetGeneration);
+        () -> GenerationLookup, |_| Ok(TenantOperation::GetGeneration);
     "delete_tenant": DELETE "", Admin, "Delete a tenant and its data",
         () -> PositionResponse, |_| Ok(TenantOperation::Delete);
     "drop_field": DELETE "/fields/{name}", Admin, "Drop a field and its values",

@@ -120,6 +120,13 @@ impl Pins {
         self.creation_gate.write().await
     }
 
+    /// Returns a time for a new UUIDv7, which no forgotten pin or call has.
+    pub fn get_new_id_time_ms(&self) -> u64 {
+        let pin_horizon_ms = self.checkpointer.get_ended_pin_hashes().times.horizon_ms;
+        let call_horizon_ms = self.checkpointer.get_pin_calls().unrepeatable.times.horizon_ms;
+        self.scope.get_store_time_ms().max(pin_horizon_ms).max(call_horizon_ms)
+    }
+
     /// Pins the present state. A pin that has `id` already keeps its position, and is renewed.
     pub async fn create_pin(
         self: &Arc<Self>,

@@ -5,10 +5,10 @@ mod history;
 use std::{sync::Arc, time::Duration};
 
 use lantern_api::{
-    ApiError, CommitRequest, CommitResponse, CompactResponse, DeletedPin, PinRequest,
-    PinnedSnapshot, Position, QueryRequest, QueryResponse, RequestStatus, Schema, SettingsUpdate,
-    SnapshotList, TenantDescription, TenantGeneration, TenantIncarnation, TenantSettings,
-    TenantUsage, check_limit, limits::MAX_ID_BYTES,
+    ApiError, CommitRequest, CommitResponse, CompactResponse, DeletedPin, GenerationLookup,
+    PinRequest, PinnedSnapshot, Position, QueryRequest, QueryResponse, RequestStatus, Schema,
+    SettingsUpdate, SnapshotList, TenantDescription, TenantGeneration, TenantIncarnation,
+    TenantSettings, TenantUsage, check_limit, limits::MAX_ID_BYTES,
 };
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
@@ -324,8 +324,11 @@ impl Tenant {
     }
 
     /// Returns the present generation, linearizably. This reads no run.
-    pub async fn read_generation(&self) -> Result<TenantGeneration> {
-        self.engine.sequencer.read_generation().await
+    pub async fn read_generation(&self) -> Result<GenerationLookup> {
+        let TenantGeneration { incarnation, drop_generation } =
+            self.engine.sequencer.read_generation().await?;
+        let time_ms = Some(self.engine.pins.get_new_id_time_ms());
+        Ok(GenerationLookup { incarnation, drop_generation, time_ms })
     }
 
     /// Writes every confirmed record to runs, and returns the checkpoint position.

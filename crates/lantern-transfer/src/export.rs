@@ -15,7 +15,7 @@ use lantern_api::{
     Schema, TenantDescription, TenantName, Upsert, UpsertEdge, VectorEncoding,
     limits::{MAX_RESULT_COUNT, MAX_TIMEOUT_MS},
 };
-use lantern_client::{TenantClient, generate_request_id};
+use lantern_client::TenantClient;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
@@ -50,8 +50,7 @@ pub(crate) async fn export_snapshot(
     if position.is_some() {
         return write_export(tenant, position, output).await;
     }
-    let pin_id = format!("export-{}", generate_request_id());
-    let position = match tenant.create_pin(&pin_id, PIN_TTL_SECONDS).await {
+    let (pin_id, pin) = match tenant.create_single_use_pin("export-", PIN_TTL_SECONDS).await {
         // Cursors keep the position too, but through a takeover only if the tenant has a retention.
         Err(error)
             if matches!(
@@ -61,8 +60,9 @@ pub(crate) async fn export_snapshot(
         {
             return write_export(tenant, None, output).await;
         }
-        result => result?.position,
+        result => result?,
     };
+    let position = pin.position;
     // A task of its own goes on while a slow reader blocks `output`.
     let mut renewal = JoinSet::new();
     renewal.spawn(renew_pin_periodically(tenant.clone(), pin_id.clone()));

@@ -21,7 +21,6 @@ from .types import (
     DeletedPin,
     HistoryRange,
     Pin,
-    PinnedSnapshot,
     PositionResponse,
     Query,
     QueryOptions,
@@ -325,7 +324,8 @@ class BaseTenant:
     @define_method
     def create_pin(self, ttl_seconds: int = 3600, pin_id: str | None = None) -> Call[Pin]:
         """Pins the current position for `at_position` reads. `pin_id` defaults to a new one."""
-        return self._create_pin_call(generate_request_id() if pin_id is None else pin_id, ttl_seconds)
+        path = "/pins/" if pin_id is None else format_pin_path(pin_id)
+        return self._create_pin_call(path, ttl_seconds, needs_uuid=pin_id is None)
 
     @define_method
     def renew_pin(self, pin_id: str, ttl_seconds: int = 3600) -> Call[Pin]:
@@ -337,14 +337,13 @@ class BaseTenant:
     @define_method
     def delete_pin(self, pin_id: str) -> Call[DeletedPin]:
         """Removes a pin, if it exists."""
-        return self._create_call("DELETE", format_pin_path(pin_id))
+        return self._create_pin_deletion(pin_id)
 
     @define_method
-    def pin_snapshot(self, ttl_seconds: int = 3600) -> Call[PinnedSnapshot]:
-        """Like `create_pin`, but `unpin_snapshot` finds the pin by its position."""
-        pin_id = f"_snapshot_{generate_request_id()}"
-        call = self._create_pin_call(pin_id, ttl_seconds)
-        call.record_reply = lambda pin: self._session.add_snapshot_pin(pin["position"], (pin["expires_at"], pin_id))
+    def pin_snapshot(self, ttl_seconds: int = 3600) -> Call[Pin]:
+        """Like `create_pin` with a new id. Pass the `id` of the result to `unpin_snapshot`."""
+        call = self._create_pin_call("/pins/_snapshot_", ttl_seconds, needs_uuid=True)
+        call.record_reply = lambda pin: self._session.add_snapshot_pin(pin["position"], (pin["expires_at"], pin["id"]))
         return call
 
     @define_method
@@ -353,8 +352,13 @@ class BaseTenant:
         return self._create_call("GET", "/snapshots")
 
     @define_method
-    def unpin_snapshot(self, position: int) -> Call[PositionResponse]:
-        """Undoes this client's earliest-expiring `pin_snapshot` at `position`, which it must have pinned."""
+    def unpin_snapshot(self, position: str | int) -> Call[dict[str, Any]]:
+        """Removes a pin by its id, or else this client's earliest-expiring `pin_snapshot` at a position.
+
+        Only an id tells apart two pins at one position. The result has the `id` or the `position`.
+        """
+        if isinstance(position, str):
+            return self._create_pin_deletion(position)
         pin = self._session.take_snapshot_pin(position)
 
         def record_reply(reply: dict[str, Any]) -> None:
@@ -388,8 +392,14 @@ class BaseTenant:
         call.node_timeout = NODE_TIMEOUT_SECONDS
         return call
 
-    def _create_pin_call(self, pin_id: str, ttl_seconds: int) -> Call[Any]:
-        call = self._create_call("PUT", format_pin_path(pin_id), encode_json({"ttl_seconds": ttl_seconds}))
+    def _create_pin_deletion(self, pin_id: str) -> Call[Any]:
+        call = self._create_call("DELETE", format_pin_path(pin_id))
+        call.record_reply = lambda _: self._session.remove_snapshot_pin(pin_id)
+        return call
+
+    def _create_pin_call(self, path: str, ttl_seconds: int, *, needs_uuid: bool) -> Call[Any]:
+        call = self._create_call("PUT", path, encode_json({"ttl_seconds": ttl_seconds}))
+        call.needs_pin_uuid = needs_uuid
         call.timeout, call.node_timeout = self._client.maintenance_timeout, math.inf
         call.record_reply = self._session.record_pin_renewal
         return call

@@ -14,7 +14,7 @@ import orjson
 
 from ._encoding import describe_failed_operation
 from ._sessions import ClockSamples, FollowedOwner, PendingRequests, TenantSession, VectorFields
-from ._transaction import generate_request_id
+from ._transaction import generate_request_id, generate_uuid
 from .errors import AbortedError, LanternError, RefusedError, UnknownOutcomeError
 
 T = TypeVar("T")
@@ -68,6 +68,8 @@ class Call(Generic[T]):
     node_timeout: float = math.inf
     # The key that names the incarnation if the lookup finds the tenant absent. Without it, the call fails then.
     absent_incarnation_key: str | None = None
+    # Whether `path` still lacks the UUIDv7 of a new pin id, which takes its time from the lookup.
+    needs_pin_uuid: bool = False
     # The path of the tenant that a copy reads.
     source_path: str | None = None
     # Receives the body of the successful reply.
@@ -245,6 +247,10 @@ class RetryState(Generic[T]):
         incarnation, self._needs_lookup = generation.get("incarnation"), False
         if not (self._has_unknown_attempt or self._previous_error):
             self._incarnation, self._drop_generation = incarnation, generation.get("drop_generation")
+            if self._idempotency_key and generation.get("time_ms"):
+                self._idempotency_key = generate_uuid(generation["time_ms"])
+        if self._call.needs_pin_uuid:
+            self._call.path, self._call.needs_pin_uuid = f"{self._call.path}{self._idempotency_key}", False
         if self._call.session:
             self._call.session.incarnation = incarnation
             names = frozenset(generation.get("vector_fields", self._call.array_fields))

@@ -73,6 +73,11 @@ class TenantSession:
                 _, evicted_position = min((bool(ids), other) for other, ids in self.snapshot_pin_ids.items())
                 del self.snapshot_pin_ids[evicted_position]
 
+    def remove_snapshot_pin(self, pin_id: str) -> None:
+        with self._lock:
+            for pins in self.snapshot_pin_ids.values():
+                pins[:] = [pin for pin in pins if pin[1] != pin_id]
+
     def record_pin_renewal(self, reply: Mapping[str, Any]) -> None:
         """Updates `expires_at` of the pin in `reply`, if that is a remaining pin of `pin_snapshot`."""
         with self._lock:

@@ -24,7 +24,12 @@ ValueLists: TypeAlias = Mapping[str, Sequence[Any]]
 
 def generate_request_id() -> str:
     """Returns a new UUIDv7, the kind of request id that a tenant can drop after 24 hours."""
-    uuid_bytes = bytearray((time.time_ns() // 1_000_000).to_bytes(6) + os.urandom(10))
+    return generate_uuid(time.time_ns() // 1_000_000)
+
+
+def generate_uuid(time_ms: int) -> str:
+    """Returns a new UUIDv7 with the Unix time `time_ms`."""
+    uuid_bytes = bytearray(time_ms.to_bytes(6) + os.urandom(10))
     uuid_bytes[6] = 0x70 | uuid_bytes[6] & 0x0F
     uuid_bytes[8] = 0x80 | uuid_bytes[8] & 0x3F
     return str(uuid.UUID(bytes=bytes(uuid_bytes)))

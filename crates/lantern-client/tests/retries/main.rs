@@ -389,6 +389,26 @@ async fn unpin_keeps_the_pin_that_expires_last() {
 }
 
 #[tokio::test]
+async fn pin_id_has_the_time_of_the_lookup_and_selects_its_own_pin() {
+    let lookup = json!({"incarnation": 1, "drop_generation": 0, "time_ms": 0x0123_4567_89ab_u64});
+    let replies = [60, 3600, 0, 0].map(|expires_at| {
+        [lookup.clone(), json!({"id": "", "position": 7, "expires_at": expires_at})]
+            .map(create_json_reply)
+    });
+    let (tenant, requests) = start_recording_server(replies.concat()).await;
+    let position = tenant.pin_snapshot(60).await.unwrap().position;
+    tenant.pin_snapshot(3600).await.unwrap();
+    let request = requests.lock()[1].clone();
+    let pin_id =
+        request.split(['/', ' ']).find(|part| part.starts_with("_snapshot_01234567-89ab-7"));
+    tenant.unpin_snapshot(pin_id.unwrap()).await.unwrap();
+    tenant.unpin_snapshot(position).await.unwrap();
+    let requests = requests.lock();
+    assert_eq!([&requests[5], &requests[7]], [&requests[1], &requests[3]]);
+    assert_ne!(requests[1], requests[3]);
+}
+
+#[tokio::test]
 async fn unpin_keeps_the_renewed_pin_of_another_caller() {
     let lookup = create_json_reply(json!({"incarnation": 1, "drop_generation": 0}));
     let replies = [3600, 60, 7200, 0].map(|expires_at| {

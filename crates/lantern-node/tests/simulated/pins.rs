@@ -1,7 +1,5 @@
 //! Each holder has its own pin, and a compaction names the holders of replaced data.
 
-mod known_issues_pins;
-
 use lantern_api::{Position, RequestConditions, TenantOperation, TenantOperation::*};
 use lantern_node::Layout;
 use serde_json::{Value, json};
@@ -319,6 +317,23 @@ async fn unpin_by_position_keeps_the_pins_that_have_an_id() {
     send_body(&cluster, PinSnapshot, json!({})).await;
     cluster.call_operation(0, "lab", UnpinSnapshot { position: Position(1) }).await;
     assert_eq!(list_pins(&cluster).await, json!([kept]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_with_a_slow_clock_can_create_a_single_use_pin() {
+    let cluster = start_cluster().await;
+    let start_seconds = read_unix_seconds(&cluster).await;
+    for id in (0..1100).map(|index| create_uuid(start_seconds, index)) {
+        create_pin(&cluster, &id, 3600).await;
+        cluster.call_operation(0, "lab", DeletePin { id }).await;
+    }
+    let time_ms = send_body(&cluster, GetGeneration, json!({})).await["time_ms"].as_u64().unwrap();
+    let id = format!("{:08x}-{:04x}-7000-8000-ffffffffffff", time_ms >> 16, time_ms & 0xffff);
+    assert_eq!(create_pin(&cluster, &id, 3600).await["id"], id);
+    cluster.call_operation(0, "lab", DeletePin { id: id.clone() }).await;
+    for id in [id, create_uuid(start_seconds, 0)] {
+        assert_eq!(create_pin(&cluster, &id, 3600).await["error"]["code"], "snapshot_expired");
+    }
 }
 
 #[tokio::test(start_paused = true)]

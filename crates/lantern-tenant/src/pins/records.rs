@@ -25,7 +25,7 @@ pub(crate) struct RecordTimes {
     /// For each record, the time in its UUIDv7, or else [`UNKNOWN_TIME_MS`].
     times_ms: Vec<u64>,
     /// Every forgotten record has an earlier time.
-    horizon_ms: u64,
+    pub(super) horizon_ms: u64,
 }
 
 /// The hash of each call, with its pin's position. Frequent calls whose repetition is harmless have
