@@ -234,6 +234,8 @@ async fn build_sections(
     writer.set_section_header(SectionId::Words, header).await?;
     let header = vector::encode_max_norms(&vector_builders);
     writer.set_section_header(SectionId::VectorNorms, header).await?;
+    let header = vector::encode_alignments(&vector_fields);
+    writer.set_section_header(SectionId::VectorAlignments, header).await?;
     let header = vector::finish_section(vector_builders, writer).await?;
     writer.set_section_header(SectionId::Vector, header).await?;
     let header = text::build_section(&context, writer).await?;

@@ -150,7 +150,7 @@ impl Tenant {
         request: QueryRequest,
         encode: fn(QueryResponse) -> Result<T>,
     ) -> Result<T> {
-        self.engine.maintenance.request_word_sections(&request);
+        self.engine.maintenance.request_indexes(&request);
         let size = classify_query(&request);
         self.admit_task(Class::Query, size)?;
         let (timeout, now) = (request.get_timeout(), self.engine.scope.get_runtime().now());
@@ -173,7 +173,7 @@ impl Tenant {
         &self,
         request: &QueryRequest,
     ) -> Option<(ReadPosition, impl Future<Output = Result<()>> + use<>)> {
-        self.engine.maintenance.request_word_sections(request);
+        self.engine.maintenance.request_indexes(request);
         self.engine.reads.delegate_query(request)
     }
 

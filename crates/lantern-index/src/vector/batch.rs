@@ -6,6 +6,7 @@
 use fixedbitset::FixedBitSet;
 
 use super::codes::{GROUP_SIZE, Lanes};
+use super::probe::find_median;
 use super::scan::PREFETCH_DISTANCE;
 use super::simd::dispatch;
 use super::{Candidate, ListQuery, Quantizer, Shortlist};
@@ -30,6 +31,8 @@ struct Group<'a> {
 pub struct CoarseBatch<'a> {
     groups: Vec<Group<'a>>,
     allowed_counts: Vec<usize>,
+    /// The ordinals and the codes of the first chunk.
+    first_chunk: (&'a [Lanes], &'a [Lanes]),
 }
 
 /// Returns a bit for each of `ordinals` that is in `allowed`.
@@ -61,6 +64,7 @@ impl<'a> CoarseBatch<'a> {
             .map(|block| block.as_chunks().0.as_chunks().0.split_at(block.len() / group_bytes));
         let mut groups = Vec::with_capacity(chunks.clone().map(|chunk| chunk.0.len()).sum());
         let mut allowed_counts = vec![0; chunks.len()];
+        let first_chunk = chunks.clone().next().unwrap_or_default();
         let mut upcoming = chunks.clone().map(|chunk| chunk.0);
         upcoming.by_ref().take(2).for_each(prefetch);
         dispatch(
@@ -84,7 +88,18 @@ impl<'a> CoarseBatch<'a> {
                 }
             },
         );
-        Ok(Self { groups, allowed_counts })
+        Ok(Self { groups, allowed_counts, first_chunk })
+    }
+
+    /// Estimates the median squared distance of the first chunk's vectors, allowed or not, from their
+    /// centroid. A scale is `|r|^2 / sum(|r_i|)`, and the values `r_i` of a rotated residual are normal.
+    pub fn estimate_squared_residual(&self, quantizer: &Quantizer) -> f32 {
+        let ((ordinals, codes), length) =
+            (self.first_chunk, quantizer.transform.get_padded_length());
+        let scales = codes.chunks_exact(2 + length / 32).flat_map(|group| group[1]);
+        let vector_count = ordinals.as_flattened().partition_point(|&bytes| bytes != [u8::MAX; 4]);
+        let scale = find_median(scales.take(vector_count).map(f32::from_le_bytes).collect());
+        scale * scale * length as f32 * std::f32::consts::FRAC_2_PI
     }
 
     /// Returns the number of allowed vectors in each chunk.
@@ -99,7 +114,7 @@ impl<'a> CoarseBatch<'a> {
         get_query: &dyn Fn(usize) -> &'q ListQuery,
         shortlist: &Shortlist,
     ) -> MatchQueue<'q> {
-        let (mut matches, mut samples) = (Vec::new(), Vec::new());
+        let mut matches = Vec::new();
         self.groups.iter().take(GROUP_PREFETCH_DISTANCE).for_each(|group| prefetch(group.codes));
         let mut upcoming = self.groups.iter().skip(GROUP_PREFETCH_DISTANCE);
         dispatch(
@@ -108,22 +123,15 @@ impl<'a> CoarseBatch<'a> {
                 for groups in self.groups.chunk_by(|a, b| a.chunk_index == b.chunk_index) {
                     let query = get_query(groups[0].chunk_index.into());
                     let threshold = query.convert_threshold(shortlist);
-                    let mut sample: Option<CoarseMatch> = None;
                     for group in groups {
                         let upcoming = upcoming.next().unwrap_or(group).codes;
                         let lower_bounds = query.compute_lower_bounds(group.codes, upcoming);
-                        let max_bound =
-                            sample.map_or(f32::INFINITY, |row| row.lower_bound.max(threshold));
-                        let start = matches.len();
-                        group.append_matches(query, &lower_bounds, max_bound, &mut matches);
-                        let rows = sample.into_iter().chain(matches[start..].iter().copied());
-                        sample = rows.min_by(CoarseMatch::compare_bounds);
+                        group.append_matches(query, &lower_bounds, threshold, &mut matches);
                     }
-                    samples.extend(sample);
                 }
             },
         );
-        MatchQueue { matches, samples, take_count: shortlist.get_capacity() }
+        MatchQueue { matches, take_count: shortlist.get_capacity() }
     }
 }
 
@@ -170,19 +178,6 @@ pub struct CoarseMatch<'q> {
 }
 
 impl CoarseMatch<'_> {
-    pub fn compare_bounds(&self, other: &Self) -> std::cmp::Ordering {
-        self.lower_bound.total_cmp(&other.lower_bound)
-    }
-
-    /// Returns the estimate from the vector's code in the `fine_block` of its chunk.
-    pub fn estimate_key(&self, fine_block: &[u8]) -> Result<f64, DecodeError> {
-        let code = self.get_fine_code(fine_block)?;
-        Ok(dispatch(
-            #[inline(always)]
-            || self.query.estimate_key(code, self.offset, Candidate::default()).key,
-        ))
-    }
-
     #[inline(always)]
     fn get_fine_code<'a>(&self, fine_block: &'a [u8]) -> Result<&'a [u8], DecodeError> {
         let code_bytes = self.query.get_fine_code_bytes();
@@ -196,8 +191,6 @@ impl CoarseMatch<'_> {
 /// The matches of one batch that have not been refined yet.
 pub struct MatchQueue<'q> {
     matches: Vec<CoarseMatch<'q>>,
-    /// The most promising allowed vector of each chunk, however far it is.
-    pub samples: Vec<CoarseMatch<'q>>,
     /// Doubles with each use, so that the selections take linear time each and are few.
     take_count: usize,
 }

@@ -3,6 +3,7 @@
 //! A centroid *is* its 8-bit form, and residuals are taken from exactly that. So the header that a
 //! cold query reads is a quarter of the size, and assignment uses integer dot products.
 
+use super::probe::SPACING_LIST_COUNT;
 use super::simd::{BYTE_BIAS, InstructionSet, dispatch, multiply_tile, quantize_to_bytes};
 use crate::codec::{DecodeError, Reader};
 use crate::prefetch::{prefetch, prefetch_line};
@@ -34,6 +35,16 @@ impl ByteVectors {
     #[inline(always)]
     pub fn get_vector(&self, index: usize) -> &[u8] {
         &self.values[index * self.length..][..self.length]
+    }
+
+    #[inline(always)]
+    pub fn compute_squared_norm(&self, index: usize) -> f32 {
+        let mut sum = 0i32;
+        for &byte in self.get_vector(index) {
+            let value = i32::from(byte).wrapping_sub(BYTE_BIAS);
+            sum = sum.wrapping_add(value.wrapping_mul(value));
+        }
+        sum as f32 * self.steps[index] * self.steps[index]
     }
 }
 
@@ -161,21 +172,21 @@ impl Centroids {
         }
     }
 
-    /// Returns `norm_weight * |centroid|^2 - 2 <query, centroid>` for each of `indexes` and the only
-    /// vector of `query`.
+    /// Returns `|centroid|^2 - 2 <vector, centroid>` for each of `indexes` and one of `vectors`.
     #[inline(always)]
     pub fn compute_costs(
         &self,
         indexes: [usize; TILE_SIZE],
-        query: &ByteVectors,
-        norm_weight: f32,
+        vectors: &ByteVectors,
+        vector_index: usize,
     ) -> [f32; TILE_SIZE] {
         let centroids = indexes.map(|index| self.get_values(index));
-        let [dots] = multiply_tile(InstructionSet::select(), [&query.values], centroids);
+        let [dots] =
+            multiply_tile(InstructionSet::select(), [vectors.get_vector(vector_index)], centroids);
         std::array::from_fn(|lane| {
             let index = indexes[lane];
             let dot = dots[lane].wrapping_sub(self.bias_terms[index]) as f32 * self.steps[index];
-            norm_weight * self.squared_norms[index] - 2.0 * query.steps[0] * dot
+            self.squared_norms[index] - 2.0 * vectors.steps[vector_index] * dot
         })
     }
 
@@ -194,6 +205,17 @@ impl Centroids {
         let square =
             left * left * left_square + right * right * right_square - 2.0 * left * right * product;
         square.max(0.0).sqrt() as f32
+    }
+
+    /// Returns the mean distance of the first of `lists` from the next [`SPACING_LIST_COUNT`].
+    #[inline(always)]
+    pub fn compute_spacing(&self, lists: &[u32]) -> f32 {
+        let others = &lists[1..lists.len().min(1 + SPACING_LIST_COUNT)];
+        let mut sum = 0.0;
+        for &other in others {
+            sum += self.compute_distance(lists[0] as usize, other as usize);
+        }
+        sum / others.len() as f32
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {

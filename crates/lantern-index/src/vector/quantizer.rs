@@ -7,12 +7,6 @@ use super::codes::{Lanes, encode_centroid_groups};
 use super::transform::Transform;
 use crate::codec::{DecodeError, Reader};
 
-/// A typical norm exceeds the root mean square, which is 1, by at most this share of the variance of
-/// the vectors. Their products with a query differ in proportion to that variance.
-const MAX_NORM_EXCESS_SHARE: f64 = 0.01;
-/// The error of the norm of a unit vector in `f32`.
-const NORM_ROUNDING_ERROR: f64 = 1e-6;
-
 /// The transform and the centroids of one vector field in one run.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Quantizer {
@@ -53,16 +47,9 @@ impl Quantizer {
         self.centroids.get_count().max(1)
     }
 
-    /// Whether a search can skip lists only if the largest norm passes [`Self::is_typical_norm`]. A
-    /// vector with a larger norm can have the largest dot product, whatever the centroid of its list.
+    /// Whether a search needs [`super::RunStatistics::max_norm`] to skip lists.
     pub fn needs_max_norm(&self) -> bool {
         self.get_metric() == Metric::Dot && self.get_list_count() > 1
-    }
-
-    pub fn is_typical_norm(&self, norm: f64) -> bool {
-        let squares = self.rotated_origin.iter().map(|&value| f64::from(value).powi(2));
-        let variance = 1.0 - squares.sum::<f64>();
-        norm * self.transform.scale <= 1.0 + MAX_NORM_EXCESS_SHARE * variance + NORM_ROUNDING_ERROR
     }
 
     pub fn get_memory_bytes(&self) -> usize {

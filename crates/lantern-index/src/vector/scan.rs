@@ -30,7 +30,7 @@ pub struct RunQuery<'a> {
     pub(super) quantizer: &'a Quantizer,
     pub(super) rotated: Vec<f32>,
     /// A sort key is `key_base + key_unit *` the distance in this space.
-    pub(super) key_base: f64,
+    key_base: f64,
     pub(super) key_unit: f64,
     deviation_factor: f32,
 }

@@ -1,9 +1,20 @@
 //! The arithmetic that all vector code shares.
 
+use fixedbitset::FixedBitSet;
+
 pub(super) use crate::dispatch::{InstructionSet, dispatch};
 
 /// Rotated vectors are padded to a multiple of this many dimensions.
 pub(super) const DIMENSION_ALIGNMENT: usize = 64;
+
+/// Counts the rows in both sets, with the population count instruction that the baseline lacks.
+pub fn count_common_rows(left: &FixedBitSet, right: &FixedBitSet) -> usize {
+    let words = left.as_slice().iter().zip(right.as_slice());
+    dispatch(
+        #[inline(always)]
+        || words.map(|(left, right)| (left & right).count_ones() as usize).sum(),
+    )
+}
 
 /// Combines `values` pairwise, halving their number until one is left.
 #[inline(always)]

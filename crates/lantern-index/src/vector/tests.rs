@@ -31,7 +31,7 @@ fn build_index(metric: Metric, vectors: &[Vec<u8>]) -> (Quantizer, Vec<Vec<Encod
     trainer.fit_origin(&origin_sample);
     trainer.add_sample(&sample);
     while trainer.run_step() {}
-    let quantizer = trainer.finish();
+    let (quantizer, _) = trainer.finish();
     let mut encoder = ListEncoder::new(&quantizer);
     let ordinals: Vec<u32> = (0..vectors.len() as u32).collect();
     encoder.add_vectors(&ordinals, &vectors.iter().map(Vec::as_slice).collect::<Vec<_>>());
@@ -49,7 +49,7 @@ fn find_candidates(
     allowed.insert_range(..);
     let mut shortlist = Shortlist::new(capacity);
     let run_query = RunQuery::new(quantizer, query);
-    let mut ranking = ListRanking::new(&run_query);
+    let mut ranking = ListRanking::new(&run_query, RunStatistics::UNMEASURED);
     ranking.rank_lists(lists.len());
     for &list_index in ranking.get_lists() {
         let list_query = run_query.prepare_list(list_index);
@@ -133,7 +133,7 @@ fn lists_are_ranked_by_the_distance_of_their_centroids() {
         for bytes in generate_vectors(50, dimension_count, 0.5, 1.0) {
             let query = RunQuery::new(&quantizer, &QueryVector::new(Metric::Euclidean, bytes));
             let mut expected: Vec<u32> = (0..lists.len() as u32).collect();
-            let mut ranking = ListRanking::new(&query);
+            let mut ranking = ListRanking::new(&query, RunStatistics::UNMEASURED);
             ranking.rank_lists(usize::MAX);
             let mut all_lists = ranking.get_lists().to_vec();
             all_lists.sort_unstable();
@@ -158,7 +158,8 @@ fn only_lists_of_other_clusters_are_too_far() {
         .collect();
     let (quantizer, lists) = build_index(Metric::Euclidean, &vectors);
     let query = QueryVector::new(Metric::Euclidean, vectors[0].clone());
-    let mut ranking = ListRanking::new(&RunQuery::new(&quantizer, &query));
+    let mut ranking =
+        ListRanking::new(&RunQuery::new(&quantizer, &query), RunStatistics::UNMEASURED);
     ranking.rank_lists(usize::MAX);
     // A filter allows only the query's own cluster, or only the farthest one.
     for cluster in [0, 4] {

@@ -1,9 +1,10 @@
-//! Fits a [`Quantizer`] to a sample of a run's vectors with k-means.
+//! Fits a [`Quantizer`] to a sample of a run's vectors with k-means, and calibrates it on that sample.
 
 use lantern_api::Metric;
 use lantern_threshold::Threshold;
 
 use super::Quantizer;
+use super::calibration::{Calibration, ClusteredSample};
 use super::centroids::{ByteVectors, Centroids, TILE_SIZE};
 use super::simd::{BYTE_BIAS, dispatch};
 use super::transform::{RotationBuffer, Transform};
@@ -30,10 +31,12 @@ pub struct Trainer {
     list_count: usize,
     transform: Option<Transform>,
     sample: ByteVectors,
+    sample_squared_norms: Vec<f32>,
     centroids: Centroids,
     /// The nearest centroid of each sample vector that the current iteration has reached.
     assignments: Vec<u32>,
     iteration_count: usize,
+    calibration: Calibration,
 }
 
 /// Maps `index` to a fixed pseudo-random number below `bound`.
@@ -57,9 +60,11 @@ impl Trainer {
             list_count,
             transform: None,
             sample: ByteVectors::default(),
+            sample_squared_norms: Vec::new(),
             centroids: Centroids::default(),
             assignments: Vec::new(),
             iteration_count: 0,
+            calibration: Calibration::default(),
         }
     }
 
@@ -97,6 +102,8 @@ impl Trainer {
                 for vector in vectors {
                     transform.apply(vector, &mut buffer);
                     self.sample.push_vector(&buffer.values);
+                    let index = self.sample_squared_norms.len();
+                    self.sample_squared_norms.push(self.sample.compute_squared_norm(index));
                 }
             },
         );
@@ -105,15 +112,22 @@ impl Trainer {
     /// Does a few milliseconds of training. Returns false if none was left.
     pub fn run_step(&mut self) -> bool {
         let sample_count = self.sample.steps.len();
-        if self.iteration_count > ITERATION_COUNT || sample_count == 0 {
+        if sample_count == 0 {
             return false;
         }
         let start = self.assignments.len();
         if self.iteration_count > 0 && start < sample_count {
             let indexes = start..sample_count.min(start + STEP_VECTOR_COUNT);
             self.centroids.assign_vectors(&self.sample, indexes, &mut self.assignments);
-        } else {
+        } else if self.iteration_count < ITERATION_COUNT {
             self.update_centroids();
+        } else {
+            return self.calibration.run_step(&ClusteredSample {
+                vectors: &self.sample,
+                squared_norms: &self.sample_squared_norms,
+                centroids: &self.centroids,
+                assignments: &self.assignments,
+            });
         }
         true
     }
@@ -187,10 +201,11 @@ impl Trainer {
         super::simd::compute_dot(&difference, &difference)
     }
 
-    pub fn finish(self) -> Quantizer {
+    /// Returns the quantizer and its [`super::RunStatistics::alignment`].
+    pub fn finish(self) -> (Quantizer, f32) {
         let transform = self
             .transform
             .unwrap_or_else(|| Transform::fit(self.metric, self.dimension_count, &[]));
-        Quantizer::new(transform, self.centroids)
+        (Quantizer::new(transform, self.centroids), self.calibration.select_alignment())
     }
 }

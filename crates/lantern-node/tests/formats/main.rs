@@ -170,6 +170,33 @@ async fn released_large_layouts_are_readable_before_and_after_compaction() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn vector_searches_have_an_uncalibrated_run_rewritten_once() {
+    for fixture in ["0.1-archive", "format-2-archive", "format-3-archive", "format-4-archive"] {
+        let store = load_fixture(fixture);
+        let find_largest_run = || {
+            let keys = store.inspect_keys("runs/archive/").into_iter();
+            keys.max_by_key(|key| store.inspect_object(key).unwrap().len()).unwrap()
+        };
+        let released_run = find_largest_run();
+        let node = start_node(&store, Duration::ZERO).await;
+        let repeat_query = async |query: Value| {
+            for _ in 0..30 {
+                assert_eq!(find_chunks(&node, "archive", None, query.clone()).await, [250]);
+                tokio::time::sleep(Duration::from_secs(10)).await;
+            }
+            find_largest_run()
+        };
+        let get = json!({"type": "get", "ids": ["chunk:250"]});
+        assert_eq!(repeat_query(get).await, released_run, "{fixture}");
+        let search =
+            json!({"type": "search", "vector": {"field": "point", "value": [250, 0]}, "limit": 1});
+        let calibrated_run = repeat_query(search.clone()).await;
+        assert_ne!(calibrated_run, released_run, "{fixture}");
+        assert_eq!(repeat_query(search).await, calibrated_run, "{fixture}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn released_runs_accept_a_bulk_patch() {
     for fixture in ["0.1-archive", "format-2-archive", "format-3-archive", "format-4-archive"] {
         let node = open_fixture(fixture).await;

@@ -1,4 +1,7 @@
 //! Scans the codes of runs in rounds. Each round reads from all runs at once.
+//!
+//! The first round scans the nearest few lists of each run. Each later round at most doubles the
+//! scanned lists of a run, up to the margin that [`compute_max_margin`] derives from the rows found.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,8 +11,8 @@ use fixedbitset::FixedBitSet;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use lantern_index::vector::{
-    Candidate, CoarseBatch, CoarseMatch, ListRanking, MIN_OBSERVED_ROW_COUNT, ProbePlan,
-    QueryVector, RunQuery, Shortlist, refine_matches,
+    Candidate, CoarseBatch, ListRanking, QueryVector, RunQuery, RunStatistics, Shortlist,
+    compute_max_margin, plan_first_round, refine_matches,
 };
 use lantern_run::vector::{ChunkAddress, VectorIndex};
 use lantern_run::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
@@ -24,6 +27,10 @@ const MAX_DOWNLOAD_BYTES: Threshold = Threshold::new(48 << 20, 1..=1024);
 /// The chunks that are scanned together, in about 30 µs at 768 dimensions.
 pub(super) const BATCH_CHUNK_COUNT: Threshold = Threshold::new(16, 1..=4);
 
+/// A round that has to wait for the bucket also downloads the lists within the margin, up to this
+/// multiple of its own end rank.
+const PREFETCH_FACTOR: usize = 8;
+
 /// The scan of one run.
 pub(super) struct RunScan<'a> {
     part_index: u32,
@@ -33,9 +40,10 @@ pub(super) struct RunScan<'a> {
     allowed_count: usize,
     query: RunQuery<'a>,
     ranking: ListRanking<'a>,
-    plan: ProbePlan,
-    /// See [`VectorIndex::needs_full_scan`].
-    needs_full_scan: bool,
+    /// See [`CoarseBatch::estimate_squared_residual`]. It describes the first list, and is 0 if that is empty.
+    row_squared_residual: f32,
+    /// The result of [`compute_max_margin`] after the previous round.
+    max_margin: f32,
     skips_lists: bool,
     /// The ranks that the current round has yet to scan.
     pending_ranks: Range<usize>,
@@ -47,66 +55,68 @@ struct Downloads {
     blocks: BTreeMap<BlockAddress, Bytes>,
 }
 
-/// Returns a shortlist of the allowed rows of `scans` that may be among the nearest `limit`.
-pub(super) async fn scan_codes(
-    mut scans: Vec<RunScan<'_>>,
+/// Returns a shortlist of the nearest `limit` allowed rows in the first lists of `scans`.
+pub(super) async fn scan_first_round(
+    scans: &mut [RunScan<'_>],
     limit: usize,
     mode: ScanMode,
 ) -> Result<Shortlist, RunError> {
     // The nearest lists of the largest run give the tightest threshold for all the rest.
-    scans.sort_by_key(|scan| std::cmp::Reverse((scan.has_several_lists(), scan.allowed_count)));
-    let row_count = limit.max(MIN_OBSERVED_ROW_COUNT);
-    // `observed` is for the runs with several lists, and decides how many lists are scanned.
-    let (mut observed, mut nearest) = (Shortlist::new(row_count), Shortlist::new(limit));
+    scans.sort_by_key(|scan| std::cmp::Reverse((scan.get_list_count() > 1, scan.allowed_count)));
     let total_count: usize = scans.iter().map(|scan| scan.allowed_count).sum();
-    let get_share = |scan: &RunScan| scan.allowed_count as f64 / total_count as f64;
-    for scan in &mut scans {
-        scan.skips_lists = mode == ScanMode::Approximate && !scan.needs_full_scan;
+    for scan in &mut *scans {
+        let run_share = scan.allowed_count as f64 / total_count as f64;
+        scan.skips_lists = mode == ScanMode::Approximate;
         scan.pending_ranks = match scan.skips_lists {
-            true => scan.plan.plan_first_round(row_count, get_share(scan)),
-            false => 0..scan.index.get_quantizer().get_list_count(),
+            true => plan_first_round(scan.get_list_count(), scan.allowed_count, limit, run_share),
+            false => 0..scan.get_list_count(),
         };
     }
-    while scans.iter().any(|scan| !scan.pending_ranks.is_empty()) {
-        let downloads = try_join_all(scans.iter_mut().map(RunScan::download_lists)).await?;
-        // The first lists hold most of the nearest rows, and so lower the threshold for the rest.
-        for (scan, downloads) in scans.iter_mut().zip(&downloads) {
-            if scan.has_several_lists() && scan.pending_ranks.start == 0 {
-                scan.scan_lists(1, downloads, &mut observed).await?;
-            }
+    let mut shortlist = Shortlist::new(limit);
+    scan_round(scans, &mut shortlist).await?;
+    Ok(shortlist)
+}
+
+/// Scans the other lists that may have one of the nearest `limit` rows. By now, `shortlist` should
+/// also have the rows of the parts without lists, since each near row shortens the scan.
+pub(super) async fn scan_later_rounds(
+    scans: &mut [RunScan<'_>],
+    limit: usize,
+    shortlist: &mut Shortlist,
+) -> Result<(), RunError> {
+    loop {
+        let result = shortlist.sort_candidates().get(..limit);
+        scans.iter_mut().for_each(|scan| scan.plan_next_round(result));
+        if scans.iter().all(|scan| scan.pending_ranks.is_empty()) {
+            return Ok(());
         }
-        for (scan, downloads) in scans.iter_mut().zip(downloads) {
-            nearest.share_threshold(&observed);
-            let shortlist = if scan.has_several_lists() { &mut observed } else { &mut nearest };
+        scan_round(scans, shortlist).await?;
+    }
+}
+
+/// Scans the pending lists of all `scans`.
+async fn scan_round(scans: &mut [RunScan<'_>], shortlist: &mut Shortlist) -> Result<(), RunError> {
+    let mut scans = Vec::from_iter(scans.iter_mut().filter(|scan| !scan.pending_ranks.is_empty()));
+    let mut downloads = Vec::with_capacity(scans.len());
+    for scan in &mut scans {
+        downloads.push(scan.download_lists());
+    }
+    let downloads = try_join_all(downloads).await?;
+    // The first lists hold most of the nearest rows, and so lower the threshold for the rest.
+    for (scan, downloads) in scans.iter_mut().zip(&downloads) {
+        if scan.get_list_count() > 1 && scan.pending_ranks.start == 0 {
+            scan.scan_lists(1, downloads, shortlist).await?;
+        }
+    }
+    for (scan, downloads) in scans.iter_mut().zip(downloads) {
+        scan.scan_lists(downloads.end_rank, &downloads, shortlist).await?;
+        // Thresholds depend on the order of the scan, so what is cached must not change it.
+        while !scan.pending_ranks.is_empty() {
+            let downloads = Box::pin(scan.download_lists()).await?;
             scan.scan_lists(downloads.end_rank, &downloads, shortlist).await?;
-            // Thresholds depend on the order of the scan, so what is cached must not change it.
-            while !scan.pending_ranks.is_empty() {
-                let downloads = Box::pin(scan.download_lists()).await?;
-                scan.scan_lists(downloads.end_rank, &downloads, shortlist).await?;
-            }
-        }
-        let best = Vec::from_iter(observed.sort_candidates().iter().take(row_count).copied());
-        let get_rows = |part_index| best.iter().filter(move |row| row.part_index == part_index);
-        let late_count =
-            scans.iter().map(|scan| scan.plan.count_late_rows(get_rows(scan.part_index))).sum();
-        let result = &best[..limit.min(best.len())];
-        for scan in &mut scans {
-            let (share, ranks) = (get_share(scan), scan.plan.plan_next_round());
-            for row in get_rows(scan.part_index) {
-                scan.plan.record_key(row.list_rank as usize, row.key);
-            }
-            if !ranks.is_empty()
-                && (!scan.plan.has_converged(late_count, row_count, share)
-                    || scan.plan.may_miss_lists(&mut scan.ranking, &observed, result, share))
-            {
-                scan.pending_ranks = ranks;
-            }
         }
     }
-    for &candidate in &*observed.sort_candidates() {
-        nearest.offer_candidate(candidate);
-    }
-    Ok(nearest)
+    Ok(())
 }
 
 /// Starts to download the lists of the first round of a search without a filter.
@@ -116,9 +126,9 @@ pub(super) fn prefetch_nearest_lists(
     query: &QueryVector,
     limit: usize,
 ) {
-    let plan = ProbePlan::new(index.get_quantizer().get_list_count(), run.get_row_count() as usize);
-    let mut ranking = ListRanking::new(&RunQuery::new(index.get_quantizer(), query));
-    ranking.rank_lists(plan.plan_first_round(limit, 1.0).end);
+    let (quantizer, row_count) = (index.get_quantizer(), run.get_row_count() as usize);
+    let mut ranking = ListRanking::new(&RunQuery::new(quantizer, query), RunStatistics::UNMEASURED);
+    ranking.rank_lists(plan_first_round(quantizer.get_list_count(), row_count, limit, 1.0).end);
     start_downloads(run, index, ranking.get_lists());
 }
 
@@ -158,14 +168,10 @@ impl<'a> RunScan<'a> {
         query: &QueryVector,
         allowed: &'a FixedBitSet,
         allowed_count: usize,
-        needs_full_scan: bool,
+        statistics: RunStatistics,
     ) -> Self {
         let query = RunQuery::new(index.get_quantizer(), query);
-        let mut ranking = ListRanking::new(&query);
-        if allowed_count < index.get_vector_count() {
-            ranking.use_exact_boundaries();
-        }
-        let plan = ProbePlan::new(index.get_quantizer().get_list_count(), allowed_count);
+        let ranking = ListRanking::new(&query, statistics);
         let part_index = part_index as u32;
         Self {
             part_index,
@@ -175,30 +181,46 @@ impl<'a> RunScan<'a> {
             allowed_count,
             query,
             ranking,
-            plan,
-            needs_full_scan,
+            row_squared_residual: 0.0,
+            max_margin: f32::NEG_INFINITY,
             skips_lists: true,
             pending_ranks: 0..0,
         }
     }
 
-    /// The lists of a full scan count as one, so that their rows do not end the scans of other runs.
-    fn has_several_lists(&self) -> bool {
-        self.index.get_quantizer().get_list_count() > 1 && !self.needs_full_scan
+    fn get_list_count(&self) -> usize {
+        self.index.get_quantizer().get_list_count()
+    }
+
+    /// Sets the pending ranks. `result` has the nearest rows of all parts, unless too few are known.
+    fn plan_next_round(&mut self, result: Option<&[Candidate]>) {
+        let start = self.pending_ranks.end;
+        if start < self.get_list_count() {
+            self.max_margin = result.map_or(f32::INFINITY, |result| {
+                compute_max_margin(
+                    &mut self.ranking,
+                    self.part_index,
+                    self.row_squared_residual,
+                    result,
+                )
+            });
+            self.pending_ranks.end = self.ranking.find_end_rank(start..2 * start, self.max_margin);
+        }
     }
 
     /// Downloads the pending lists that are not cached. If there are any, it also starts on the
-    /// lists of a possible next round, which would otherwise cost another round trip.
+    /// lists of the likely next rounds, each of which would otherwise cost another round trip.
     async fn download_lists(&mut self) -> Result<Downloads, RunError> {
         let Range { start, end } = self.pending_ranks;
         self.ranking.rank_lists(end);
         let (addresses, list_count) =
             find_missing_blocks(self.run, self.index, &self.ranking.get_lists()[start..end]);
         let (run, index, ranking) = (self.run, self.index, &mut self.ranking);
+        let max_margin = self.max_margin;
         let prefetch = move || async move {
             if !run.has_download_backlog() {
-                ranking.rank_lists(if start == 0 { 2 * end } else { 4 * end });
-                start_downloads(run, index, &ranking.get_lists()[start + list_count..]);
+                let end = ranking.find_end_rank(end..PREFETCH_FACTOR * end, max_margin);
+                start_downloads(run, index, &ranking.get_lists()[start + list_count..end]);
             }
         };
         let payloads =
@@ -236,10 +258,8 @@ impl<'a> RunScan<'a> {
         let mut batch = Vec::new();
         for rank in self.pending_ranks.start..end_rank {
             if self.skips_lists && self.ranking.is_list_too_far(rank, shortlist) {
-                self.plan.record_skipped_list(rank);
                 continue;
             }
-            self.plan.record_rows(rank, 0);
             self.ranking.prefetch_centroid(rank);
             for &chunk in self.index.get_chunks(self.ranking.get_lists()[rank]) {
                 batch.push((rank, chunk));
@@ -269,10 +289,12 @@ impl<'a> RunScan<'a> {
         let coarse_blocks = self.read_blocks(&addresses, downloads).await?;
         let batch = CoarseBatch::decode(&coarse_blocks, self.index.get_quantizer(), self.allowed)
             .map_err(report)?;
+        if chunks[0].0 == 0 && self.row_squared_residual == 0.0 && self.get_list_count() > 1 {
+            self.row_squared_residual = batch.estimate_squared_residual(self.index.get_quantizer());
+        }
         let mut queries = BTreeMap::new();
         for (&(rank, _), &allowed_count) in chunks.iter().zip(batch.get_allowed_counts()) {
             if allowed_count > 0 {
-                self.plan.record_rows(rank, allowed_count);
                 let list_index = self.ranking.get_lists()[rank];
                 queries.entry(rank).or_insert_with(|| self.query.prepare_list(list_index));
             }
@@ -303,32 +325,6 @@ impl<'a> RunScan<'a> {
                 })
                 .collect();
             refine_matches(&matches, &fine_chunks, shortlist).map_err(report)?;
-        }
-        if self.has_several_lists() {
-            self.record_samples(&queue.samples, chunks, downloads).await?;
-        }
-        Ok(())
-    }
-
-    /// Gives the plan the key of the most promising of `samples` in each list of `chunks`.
-    async fn record_samples(
-        &mut self,
-        samples: &[CoarseMatch<'_>],
-        chunks: &[(usize, ChunkAddress)],
-        downloads: &Downloads,
-    ) -> Result<(), RunError> {
-        let get_chunk = |row: &CoarseMatch| chunks[usize::from(row.chunk_index)];
-        let mut rows = Vec::new();
-        for list_samples in samples.chunk_by(|left, right| get_chunk(left).0 == get_chunk(right).0)
-        {
-            rows.extend(list_samples.iter().copied().min_by(CoarseMatch::compare_bounds));
-        }
-        let addresses = Vec::from_iter(rows.iter().map(|row| get_chunk(row).1.fine));
-        let blocks = self.read_blocks(&addresses, downloads).await?;
-        for (row, block) in rows.iter().zip(blocks) {
-            let key =
-                row.estimate_key(&block).map_err(|cause| self.run.report_corruption(cause))?;
-            self.plan.record_key(get_chunk(row).0, key);
         }
         Ok(())
     }

@@ -10,14 +10,14 @@ mod memory;
 use fixedbitset::FixedBitSet;
 use futures::future::try_join;
 use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, VectorQuery};
-use lantern_index::vector::{Candidate, MIN_OBSERVED_ROW_COUNT, ProbePlan, sort_candidates};
+use lantern_index::vector::{Candidate, sort_candidates};
 use lantern_run::vector::VectorIndex;
 use lantern_run::{QUERY_READ_OPTIONS, RunError};
 use lantern_snapshot::{RowLocation, Snapshot};
 use lantern_threshold::Threshold;
 use tokio::sync::SetOnce;
 
-use self::codes::scan_codes;
+use self::codes::{scan_first_round, scan_later_rounds};
 use self::exact::VectorSearch;
 pub(crate) use self::exact::{get_vector_field, parse_query_vector};
 use crate::fusion::RerankSelector;
@@ -32,6 +32,11 @@ const MAX_EXACT_SEARCH_ROW_COUNT: Threshold = Threshold::new(4096, 1..=8);
 const FUSED_RERANK_COUNT: usize = 20;
 /// If more rows than this may be among those, the codes are too coarse to choose which to rerank.
 const MAX_SELECTIVE_RERANK_COUNT: usize = 48;
+
+/// A scan under a selective filter typically reads the lists of this many allowed rows for each
+/// row of the result, and of at least [`MIN_EXPECTED_SCAN_ROW_COUNT`].
+const EXPECTED_OVERSAMPLING: usize = 16;
+const MIN_EXPECTED_SCAN_ROW_COUNT: usize = 640;
 
 /// In an exhaustive search, a coarse code rejects a row at 8 standard errors, and a fine code at 10.
 const EXHAUSTIVE_DEVIATION_FACTOR: f32 = 4.0;
@@ -125,11 +130,10 @@ pub(crate) async fn prefetch_lists(
 /// lists. A stored vector costs about half as much as a chunk of codes, warm or cold. A single
 /// list is short, and may be cached without the vectors.
 fn is_exact_scan_cheaper(index: &VectorIndex, row_count: usize, limit: usize) -> bool {
-    let list_count = index.get_quantizer().get_list_count();
-    let scanned_count = ProbePlan::new(list_count, row_count)
-        .plan_first_round(limit.max(MIN_OBSERVED_ROW_COUNT), 1.0)
-        .len();
-    list_count > 1 && row_count <= 4 + 2 * index.get_chunk_count() * scanned_count / list_count
+    let scanned_row_count = (EXPECTED_OVERSAMPLING * limit).max(MIN_EXPECTED_SCAN_ROW_COUNT);
+    let scanned_chunk_count =
+        index.get_chunk_count() * scanned_row_count.min(row_count) / row_count;
+    index.get_quantizer().get_list_count() > 1 && row_count <= 4 + 2 * scanned_chunk_count
 }
 
 /// Returns the rows that may be among the nearest `limit`, by ascending key.
@@ -153,7 +157,7 @@ async fn find_candidates(
                     &search.query,
                     allowed,
                     row_count,
-                    index.needs_full_scan(run, search.field, QUERY_READ_OPTIONS).await?,
+                    index.load_statistics(run, search.field, QUERY_READ_OPTIONS).await?,
                 ));
             }
             None if !is_exact => memory_parts.push(part_index),
@@ -162,11 +166,12 @@ async fn find_candidates(
     }
     let exact_scan = search.scan_exactly(&exact_parts, allowed, limit);
     let (exact_candidates, mut nearest) =
-        try_join(exact_scan, scan_codes(coded_runs, limit, mode)).await?;
+        try_join(exact_scan, scan_first_round(&mut coded_runs, limit, mode)).await?;
     for candidate in exact_candidates {
         nearest.offer_candidate(candidate);
     }
     search.scan_row_codes(&memory_parts, allowed, &mut nearest).await?;
+    scan_later_rounds(&mut coded_runs, limit, &mut nearest).await?;
     Ok(std::mem::take(nearest.sort_candidates()))
 }
 

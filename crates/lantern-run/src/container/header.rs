@@ -23,9 +23,10 @@ pub enum SectionId {
     Sizes,
     Words,
     VectorNorms,
+    VectorAlignments,
 }
 
-pub(super) const SECTION_COUNT: usize = SectionId::VectorNorms as usize + 1;
+pub(super) const SECTION_COUNT: usize = SectionId::VectorAlignments as usize + 1;
 
 /// The decoded header of a section, which a run keeps until it is closed.
 pub trait Section: Any + Send + Sync {
@@ -56,9 +57,15 @@ impl Default for SectionLocation {
 pub(super) type SectionLocations = [SectionLocation; SECTION_COUNT];
 
 pub(super) fn encode_header(locations: &SectionLocations, output: &mut Vec<u8>) {
-    for (index, location) in locations.iter().enumerate() {
+    let mut locations = &locations[..];
+    while let [others @ .., SectionLocation::Inline(header)] = locations
+        && header.is_empty()
+        && others.len() >= SectionId::VectorNorms as usize
+    {
+        locations = others;
+    }
+    for location in locations {
         match location {
-            SectionLocation::Inline(header) if header.is_empty() && index + 1 == SECTION_COUNT => {}
             SectionLocation::Inline(header) => {
                 output.push(0);
                 write_bytes(output, header);

@@ -13,7 +13,8 @@ use lantern_index::vector::{ListEncoder, Quantizer, Trainer};
 use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 
-use super::{ChunkAddress, MaxNorm, ValueDirectory, VectorIndex};
+use super::statistics::{Alignment, MaxNorm};
+use super::{ChunkAddress, ValueDirectory, VectorIndex};
 use crate::field_section::append_field_index;
 use crate::rows::StoredRow;
 use crate::{BuildContext, PartData, RunError, RunWriter, TenantSchema, VectorField};
@@ -48,6 +49,7 @@ pub(crate) struct TrainedField {
     field: VectorField,
     rows: FixedBitSet,
     quantizer: Quantizer,
+    alignment: f32,
 }
 
 pub(crate) async fn train_quantizers(
@@ -60,8 +62,8 @@ pub(crate) async fn train_quantizers(
         inputs.insert_derived_rows(&mut rows).await?;
         let ordinals: Vec<u32> = rows.ones().map(|ordinal| ordinal as u32).collect();
         if !ordinals.is_empty() {
-            let quantizer = train_quantizer(&inputs, &ordinals).await?;
-            fields.push(TrainedField { field: *field, rows, quantizer });
+            let (quantizer, alignment) = train_quantizer(&inputs, &ordinals).await?;
+            fields.push(TrainedField { field: *field, rows, quantizer, alignment });
         }
     }
     Ok(fields)
@@ -149,6 +151,15 @@ pub(crate) fn encode_max_norms(builders: &[IndexBuilder<'_>]) -> Vec<u8> {
     header
 }
 
+/// Returns the header of the section [`crate::SectionId::VectorAlignments`].
+pub(crate) fn encode_alignments(fields: &[TrainedField]) -> Vec<u8> {
+    let mut header = Vec::new();
+    for trained in fields.iter().filter(|trained| trained.quantizer.get_list_count() > 1) {
+        append_field_index(&mut header, trained.field.id, &Alignment(trained.alignment));
+    }
+    header
+}
+
 /// Writes the remaining blocks of the section and returns its header.
 pub(crate) async fn finish_section(
     builders: Vec<IndexBuilder<'_>>,
@@ -157,7 +168,7 @@ pub(crate) async fn finish_section(
     let mut header = Vec::new();
     for mut builder in builders {
         builder.write_chunks(writer).await?;
-        let TrainedField { field, rows, quantizer } = builder.trained;
+        let TrainedField { field, rows, quantizer, .. } = builder.trained;
         let values = ValueDirectory::new(rows.clone(), field.dimensions);
         let index = VectorIndex::new(quantizer.clone(), values, builder.lists);
         append_field_index(&mut header, field.id, &index);
@@ -323,10 +334,11 @@ fn borrow_vectors(vectors: &[Bytes]) -> Vec<&[u8]> {
     vectors.iter().map(Bytes::as_ref).collect()
 }
 
+/// Returns the result of [`Trainer::finish`] for the new rows `ordinals`.
 async fn train_quantizer(
     inputs: &VectorInputs<'_>,
     ordinals: &[u32],
-) -> Result<Quantizer, RunError> {
+) -> Result<(Quantizer, f32), RunError> {
     let mut trainer = Trainer::new(inputs.field.metric, inputs.field.dimensions, ordinals.len());
     let [origin_sample, sample]: [Vec<u32>; 2] =
         trainer.get_sample_indexes().map(|indexes| indexes.iter().map(|&i| ordinals[i]).collect());

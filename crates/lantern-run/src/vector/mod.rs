@@ -9,6 +9,7 @@
 
 mod build;
 mod row_codes;
+mod statistics;
 mod values;
 
 use std::sync::Arc;
@@ -20,8 +21,11 @@ use lantern_index::codec::{DecodeError, Reader, write_varint};
 use lantern_index::vector::Quantizer;
 
 pub use build::estimate_code_buffer_bytes;
-pub(crate) use build::{IndexBuilder, encode_max_norms, finish_section, train_quantizers};
+pub(crate) use build::{
+    IndexBuilder, encode_alignments, encode_max_norms, finish_section, train_quantizers,
+};
 pub use row_codes::RowCache;
+pub use statistics::needs_calibration;
 use values::ValueDirectory;
 
 use crate::field_section::{FieldIndex, load_field_index};
@@ -73,20 +77,6 @@ impl VectorIndex {
 
     pub fn get_quantizer(&self) -> &Quantizer {
         &self.quantizer
-    }
-
-    /// Whether a search must scan every list, because the centroids may not predict its result.
-    pub async fn needs_full_scan(
-        &self,
-        run: &Run,
-        field: &VectorField,
-        options: ReadOptions,
-    ) -> Result<bool, RunError> {
-        if !self.quantizer.needs_max_norm() {
-            return Ok(false);
-        }
-        let max_norm = load_field_index::<MaxNorm>(run, field.id, options).await?;
-        Ok(!max_norm.is_some_and(|norm| self.quantizer.is_typical_norm(norm.0)))
     }
 
     /// Returns the number of rows with a vector, dead ones included.
@@ -168,25 +158,6 @@ impl FieldIndex for VectorIndex {
     fn get_memory_bytes(&self) -> usize {
         let list_bytes = size_of_val(&*self.chunks) + size_of_val(&*self.list_starts);
         self.quantizer.get_memory_bytes() + self.values.get_memory_bytes() + list_bytes
-    }
-}
-
-/// The largest norm of a field's vectors. Earlier releases do not store it.
-struct MaxNorm(f64);
-
-impl FieldIndex for MaxNorm {
-    const SECTION_ID: SectionId = SectionId::VectorNorms;
-
-    fn encode(&self, output: &mut Vec<u8>) {
-        output.extend(self.0.to_le_bytes());
-    }
-
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self(f64::from_le_bytes(reader.read_array()?)))
-    }
-
-    fn get_memory_bytes(&self) -> usize {
-        0
     }
 }
 

@@ -5,8 +5,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lantern_api::QueryRequest;
-use lantern_run::{QUERY_READ_OPTIONS, TenantSchema, words::has_stored_words};
+use lantern_api::{Query, QueryRequest};
+use lantern_run::{
+    QUERY_READ_OPTIONS, TenantSchema, vector::needs_calibration, words::has_stored_words,
+};
 use lantern_snapshot::{Part, PartId};
 use tokio::sync::SemaphorePermit;
 
@@ -56,11 +58,41 @@ impl Maintenance {
         }
     }
 
-    /// Has the words stored of each field that `request` is the first to search with patterns.
-    pub fn request_word_sections(self: &Arc<Self>, request: &QueryRequest) {
+    /// Starts the rewrites that make requests like `request` faster. They store the words of each field
+    /// that it is the first to search with patterns, and calibrate the vector indexes of earlier releases.
+    pub fn request_indexes(self: &Arc<Self>, request: &QueryRequest) {
         let is_declared = |path: &str| self.head.lock_state().get_schema().text.contains_key(path);
         if self.scope.get_word_paths().record_request(request, is_declared) {
             self.word_section_job.start_or_repeat(self, Self::write_word_sections);
+        }
+        let has_vector =
+            |query: &Query| matches!(query, Query::Search(search) if search.vector.is_some());
+        if request.queries.iter().any(has_vector) {
+            self.calibration_job.start_if_idle(self, Self::calibrate_runs);
+        }
+    }
+
+    async fn calibrate_runs(self: Arc<Self>) -> Result<()> {
+        // The delay keeps the rewrites out of a takeover, and limits how often searches start this job.
+        tokio::time::sleep(self.scope.get_options().settle_delay).await;
+        loop {
+            let view = self.checkpointer.lock_checkpoint().await.get_view().clone();
+            let mut part_ids = Vec::new();
+            for part in view.snapshot.load_parts().await? {
+                for field in view.snapshot.get_schema().vectors.values() {
+                    if part.get_live_row_count() > 0
+                        && let Some(run) = part.get_data().get_run()
+                        && needs_calibration(run, field, QUERY_READ_OPTIONS).await?
+                    {
+                        part_ids.push(part.get_id());
+                    }
+                }
+            }
+            if part_ids.is_empty() {
+                return Ok(());
+            }
+            drop(view);
+            self.rewrite_next_runs(part_ids).await?;
         }
     }
 

@@ -293,3 +293,108 @@ async fn recall_holds_for_slightly_larger_norms_among_similar_vectors_under_dot(
     let recall = measure_recall(&create_compacted_owner("dot", &vectors).await, &centers).await;
     assert!(recall >= 0.95, "recall is {recall}");
 }
+
+fn mix_vectors(left: &[f32], right: &[f32], left_share: f32) -> Vec<f32> {
+    left.iter().zip(right).map(|(a, b)| left_share * a + (1.0 - left_share) * b).collect()
+}
+
+/// The queries and 8 rows have another offset than all other rows, like texts among images.
+#[tokio::test(start_paused = true)]
+async fn recall_holds_for_a_rare_modality() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let [topics, offsets] = [80, 2].map(|count| sample_centers(random, count, 96));
+    let vectors = Vec::from_iter((0..20_040).map(|index| {
+        let topic = &topics[random.random_range(0..80)];
+        mix_vectors(&sample_vector(random, topic, 0.6), &offsets[usize::from(index < 48)], 0.45)
+    }));
+    let (queries, rows) = vectors.split_at(40);
+    for metric in ["cosine", "dot", "euclidean"] {
+        let recall = measure_recall(&create_compacted_owner(metric, rows).await, queries).await;
+        assert!(recall >= 0.95, "recall is {recall} under {metric}");
+    }
+}
+
+/// Ten rows lie between the query's cluster and other clusters, in the lists of those.
+#[tokio::test(start_paused = true)]
+async fn recall_holds_for_outliers_if_the_cluster_of_the_query_is_excluded() {
+    // In the second case, the outliers are as near to their centroids as all other rows are.
+    for (query_share, deviation) in [(0.42, 0.3), (0.33, 0.15)] {
+        let random = &mut StdRng::seed_from_u64(1);
+        let [queries, centers] = [30, 120].map(|count| sample_centers(random, count, 64));
+        let excluded =
+            Vec::from_iter((0..12_000).map(|i| sample_vector(random, &queries[i % 30], 0.5)));
+        let mut allowed =
+            Vec::from_iter((0..48_000).map(|i| sample_vector(random, &centers[i % 120], 0.5)));
+        for query in queries.iter().cycle().take(300) {
+            let center = mix_vectors(query, &centers[random.random_range(0..120)], query_share);
+            allowed.push(sample_vector(random, &center, deviation));
+        }
+        let owner = create_vector_owner(64, "cosine").await;
+        write_vectors(&owner, "a", &allowed).await;
+        write_vectors(&owner, "b", &excluded).await;
+        owner.tenant.compact().await.unwrap();
+        let recall = measure_filtered_recall(&owner, &queries, json!({"$id": {"$lt": "b"}})).await;
+        assert!(recall >= 0.95, "recall is {recall} under a filter at query_share {query_share}");
+        for indexes in [0..6000, 6000..12_000] {
+            let create_deletion = |index| json!({"op": "delete", "id": format!("b{index}")});
+            owner.commit(indexes.map(create_deletion).collect()).await;
+        }
+        let recall = measure_recall(&owner, &queries).await;
+        assert!(recall >= 0.95, "recall is {recall} after deletions at query_share {query_share}");
+    }
+}
+
+/// A row shares one topic with the query and is in the list of another. Only the calibration shows that.
+#[tokio::test(start_paused = true)]
+async fn recall_holds_for_rows_that_mix_several_topics() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let topics = sample_centers(random, 512, 128);
+    let vectors = Vec::from_iter((0..20_200).map(|_| {
+        let [first, second, third] = [(); 3].map(|()| &topics[random.random_range(0..512)]);
+        let pair = mix_vectors(first, second, random.random_range(0.3..0.7));
+        mix_vectors(&pair, third, random.random_range(0.5..0.8))
+    }));
+    let (queries, rows) = vectors.split_at(200);
+    let recall = measure_recall(&create_compacted_owner("cosine", rows).await, queries).await;
+    assert!(recall >= 0.98, "recall is {recall}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_within_a_cluster_reads_few_lists() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let centers = sample_centers(random, 50, 64);
+    let vectors = Vec::from_iter((0..30_020).map(|index| {
+        let vector = sample_vector(random, &centers[index % 50], 0.5);
+        let norm = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+        Vec::from_iter(vector.iter().map(|value| value / norm))
+    }));
+    let (queries, rows) = vectors.split_at(20);
+    for metric in ["cosine", "dot", "euclidean"] {
+        let owner = create_compacted_owner(metric, rows).await;
+        let count_blocks = async |offset: Option<usize>| {
+            let mut block_count = 0;
+            for query in queries {
+                let mut search = create_vector_search(query, 10);
+                search["offset"] = offset.into();
+                let reply = owner.query(json!({"queries": [search], "explain": true})).await;
+                let counts = reply.unwrap().explain.unwrap().counts.unwrap();
+                block_count += counts.cache_hits + counts.cache_misses;
+            }
+            block_count
+        };
+        // A search with an `offset` scans all lists.
+        let (count, full_count) = (count_blocks(None).await, count_blocks(Some(0)).await);
+        assert!(4 * count < full_count, "{metric} read {count} of {full_count} blocks");
+    }
+}
+
+/// Frequent vectors get tight lists, whose centroids are farther from any query than those of mixed lists.
+#[tokio::test(start_paused = true)]
+async fn recall_holds_if_most_rows_are_copies_of_a_few_vectors() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let [originals, queries] = [8000, 100].map(|count| sample_centers(random, count, 256));
+    let indexes = (0..30_000).map(|_| 8000f64.powf(random.random::<f64>().powi(2)) as usize);
+    let vectors = Vec::from_iter(indexes.map(|index| originals[index].clone()));
+    let recall = measure_recall(&create_compacted_owner("cosine", &vectors).await, &queries).await;
+    assert!(recall >= 0.98, "recall is {recall}");
+}
