@@ -9,7 +9,7 @@ use lantern_bucket::MemoryBucket;
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::{TestTenant, create_backup, read_faults::ReadFault};
+use super::{TestTenant, read_faults::ReadFault};
 use crate::harness::sleep_seconds;
 
 const NAMES: [&str; 2] = ["other", "tenant"];
