@@ -1,7 +1,7 @@
 //! Writes a small bucket as files, for `tests/formats`.
 //!
 //! Usage: `write_format_fixture NAME OUTPUT_DIRECTORY`, where `NAME` is `library`, `archive`, `times`, `time-ranges`,
-//! `overlays`, `lazy-overlays`, `packs`, `history`, `backup`, `indexing` or `reserved-keys`.
+//! `overlays`, `lazy-overlays`, `packs`, `history`, `backup`, `conditions`, `indexing` or `reserved-keys`.
 
 mod recorded;
 mod time_ranges;

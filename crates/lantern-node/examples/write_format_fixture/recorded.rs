@@ -177,6 +177,62 @@ impl Recorder {
         self.record_reply(tenant, GetChanges, json!({"after": 7})).await;
     }
 
+    /// `conditional` has commits with preconditions in its history and in its tail, a pin whose id an
+    /// earlier call with an idempotency key has deleted, and a term that only analyzer 4 produces.
+    /// `limited` is at its storage quota, so its checkpoint has the sizes of a patched field.
+    async fn write_conditions(&mut self) {
+        self.create_tenant("limited", 0).await;
+        let send =
+            async |operation, body| send_request(&self.node, "limited", operation, body).await;
+        let upserts = (0..400).map(|index| {
+            let fields = json!({"n": index, "groups": vec![1; index % 7]});
+            json!({"op": "upsert", "id": format!("{index:03}"), "fields": fields})
+        });
+        send(Commit, json!({"request_id": "load", "operations": Vec::from_iter(upserts)})).await;
+        send(Compact, json!({})).await;
+        let usage = get_reply(&self.node, "limited", GetUsage, json!({})).await;
+        let usage: Value = serde_json::from_slice(&usage.body).unwrap();
+        send(PutSettings, json!({"quotas": {"logical_bytes": usage["logical_bytes"]}})).await;
+        let patch =
+            json!({"op": "patch_where", "filter": {"n": {"$lt": 300}}, "set": {"groups": [1]}});
+        self.commit_operation("limited", "patch", patch).await;
+        send(Checkpoint, json!({})).await;
+        sleep(Duration::from_secs(5)).await;
+        self.record_reply("limited", GetUsage, json!({})).await;
+        // The other values of the usage change with each request and each compaction.
+        let usage = self.exchanges[0][3].as_object_mut().unwrap();
+        usage.retain(|key, _| key == "logical_bytes");
+        let count = json!({"queries": [{"type": "count", "group_by": "groups"}]});
+        self.record_reply("limited", Query, count).await;
+
+        let tenant = "conditional";
+        self.create_tenant(tenant, 0).await;
+        let send = async |operation, body| send_request(&self.node, tenant, operation, body).await;
+        send(PutSettings, json!({"retention_seconds": 86_400})).await;
+        let deletion = DeletePin { id: "nightly".into() };
+        let mut deletion = NodeRequest::new(tenant.parse().unwrap(), deletion, "{}".into());
+        deletion.conditions.idempotency_key = Some("key".into());
+        assert_eq!(self.node.handle_request(deletion).await.status, 200);
+        for (id, next_operation) in
+            [("chunk:0", CreatePin { id: "nightly".into() }), ("chunk:1", Describe)]
+        {
+            // The record is large enough for a blob, whose request id its segment stores as a hash.
+            let fields = json!({"body": "$NO_2$", "padding": "x".repeat(2000)});
+            let commit = json!({
+                "request_id": id,
+                "preconditions": [{"id": id, "version": null}],
+                "operations": [{"op": "patch", "id": id, "create": true, "set": fields}],
+            });
+            send(Commit, commit).await;
+            send(next_operation, json!({"ttl_seconds": 300_000_000})).await;
+        }
+        let search = json!({"type": "search", "text": {"field": "body", "query": "NO2"}, "select": ["body"]});
+        self.record_reply(tenant, GetRequest { request_id: "chunk:1".into() }, json!({})).await;
+        self.record_reply(tenant, Query, json!({"queries": [search]})).await;
+        self.record_reply(tenant, GetChanges, json!({"after": 1})).await;
+        self.record_reply(tenant, ListSnapshots, json!({})).await;
+    }
+
     /// Each tenant has the row `plain`, and a row `reserved` and an edge with the key that
     /// `serde_json` reserves, followed by a field drop. Format 3 stored that key in `reserved-key`,
     /// and 127 nested arrays instead of it in `reserved-depth`. It could read neither again.
@@ -212,6 +268,7 @@ pub async fn write_fixture(name: &str, output: &MemoryBucket) -> Vec<Value> {
     let mut recorder = Recorder { node, exchanges: Vec::new() };
     match name {
         "overlays" => recorder.write_overlays().await,
+        "conditions" => recorder.write_conditions().await,
         "packs" => recorder.write_packs().await,
         "indexing" => recorder.write_indexing().await,
         "reserved-keys" => recorder.write_reserved_keys().await,

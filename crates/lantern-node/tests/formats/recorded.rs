@@ -6,7 +6,7 @@ use indicatif::ProgressBar;
 use lantern_api::TenantOperation::{self, *};
 use lantern_backup::{Database, back_up_database, restore_database};
 use lantern_bucket::MemoryBucket;
-use lantern_node::Node;
+use lantern_node::{Node, NodeRequest};
 use lantern_runtime::Runtime;
 use serde_json::{Value, json};
 
@@ -172,4 +172,15 @@ async fn pending_and_activated_fields_of_releases_are_readable() {
         let search = json!({"type": "search", "text": {"field": "title", "query": "Haus"}});
         assert_eq!(find_chunks(node, "indexed", None, search).await, [0, 1, 3, 4, 5]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn preconditions_pin_calls_and_field_sizes_of_format_4_are_readable() {
+    let node = &open_fixture("format-4-conditions").await;
+    // The manifest records this call, so its repetition must leave the later pin of that id.
+    let deletion = DeletePin { id: "nightly".into() };
+    let mut deletion = NodeRequest::new("conditional".parse().unwrap(), deletion, "{}".into());
+    deletion.conditions.idempotency_key = Some("key".into());
+    assert_eq!(node.handle_request(deletion).await.status, 200);
+    check_replies(node, "format-4-conditions.jsonl").await;
 }
