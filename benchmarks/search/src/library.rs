@@ -94,7 +94,7 @@ impl Loader<'_> {
 
     async fn load_rows(&mut self, layout: Layout) -> anyhow::Result<()> {
         let schema =
-            TenantSchema::default().add_fields(&serde_json::from_value(create_schema())?, &[], u8::MAX)?;
+            TenantSchema::default().add_fields(&serde_json::from_value(create_schema())?, &[])?;
         self.apply_effects(vec![Effect::SetSchema(Arc::new(schema))]).await?;
         let row_count = self.dataset.vectors.len();
         let mut rows: Vec<_> = (0..row_count).map(|row| (row, row)).collect();

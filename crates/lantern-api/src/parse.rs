@@ -7,6 +7,24 @@ use crate::{
     limits::{MAX_ID_BYTES, MAX_JSON_DEPTH, MAX_REQUEST_BYTES, MAX_REQUEST_ID_BYTES},
 };
 
+/// Release 0.2.0 stored filters in their normal form, which has up to three JSON levels for each level
+/// of the request. So the change feed can exceed the 128 levels that `serde_json` accepts by default.
+const MAX_RESPONSE_DEPTH: usize = 4 * MAX_JSON_DEPTH;
+
+/// Parses the body of a node's response.
+pub fn parse_response<T: DeserializeOwned>(body: &[u8]) -> serde_json::Result<T> {
+    // Measuring the depth takes another pass, so only a body that has failed is measured.
+    serde_json::from_slice(body).or_else(|error| {
+        if find_excessive_nesting(body, MAX_RESPONSE_DEPTH).next().is_some() {
+            return Err(error);
+        }
+        let mut deserializer = serde_json::Deserializer::from_slice(body);
+        deserializer.disable_recursion_limit();
+        let value = T::deserialize(&mut deserializer)?;
+        deserializer.end().map(|()| value)
+    })
+}
+
 /// A request body with rules beyond its JSON shape.
 pub trait Validate {
     /// Checks every rule and limit that does not depend on the tenant's rows or schema.

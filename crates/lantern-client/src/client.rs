@@ -393,7 +393,7 @@ impl Client {
             AttemptFailure { is_final, ..create_failure(Outcome::Unknown, message.into()) }
         };
         if status.is_success() {
-            return serde_json::from_slice(&body).map_err(reject_body);
+            return lantern_api::parse_response(&body).map_err(reject_body);
         }
         let error = match serde_json::from_slice::<ErrorResponse>(&body) {
             Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => ApiError::limit_exceeded(format!(

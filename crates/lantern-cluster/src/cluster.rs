@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::{
-    ClusterView, Health, NodeId, Peer, PeerReport, PeerTransport, Plan, TransportError,
-    VersionRange, bucket_health::BucketState, identity::load_or_create_database_id,
-    member_list::MemberList, partition::Outage, view::Observation,
+    ClusterView, Health, NodeId, Peer, PeerReport, PeerTransport, Plan, VersionRange,
+    bucket_health::BucketState, identity::load_or_create_database_id, member_list::MemberList,
+    partition::Outage, view::Observation,
 };
 
 /// A majority that has deposed this node evicts it within this time.
@@ -77,8 +77,10 @@ pub enum ClusterError {
         "the cluster writes protocol version {write_version}, which needs a newer Lantern; this one supports {supported}"
     )]
     UnsupportedWriteVersion { write_version: u8, supported: VersionRange },
-    #[error("{0}: upgrade through the releases in between, or stop all nodes first")]
-    IncompatibleMember(TransportError),
+    #[error(
+        "the node {address} is running at write version {write_version}, and this Lantern supports {supported}: stop all nodes first, or run the previous release on all of them until `lantern status` shows write version {}", supported.min
+    )]
+    IncompatibleMember { address: Arc<str>, write_version: u8, supported: VersionRange },
     #[error("cluster/members was not changed after {attempt_count} conflicting attempts")]
     Contention { attempt_count: u32 },
     #[error("this node has been evicted from cluster/members")]
@@ -116,7 +118,6 @@ pub(crate) struct Shared {
     pub transport: Arc<dyn PeerTransport>,
     pub state: Mutex<State>,
     pub poll_request: Notify,
-    pub eviction_notice_request: Notify,
     /// The start time of the latest finished refresh of the member list.
     pub refresh_start: tokio::sync::Mutex<Duration>,
     /// When the membership lease ends, on the monotonic clock and in Unix time.
@@ -194,7 +195,6 @@ impl Cluster {
             transport,
             state: Mutex::new(state),
             poll_request: Notify::new(),
-            eviction_notice_request: Notify::new(),
             refresh_start: tokio::sync::Mutex::default(),
             lease_end_times_ms: Default::default(),
             view: watch::Sender::default(),
@@ -210,9 +210,6 @@ impl Cluster {
             runtime.spawn_critical(Pool::Io, cluster.clone().run_poller()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_membership()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_view_updates()).abort_on_drop(),
-            runtime
-                .spawn_critical(Pool::Io, cluster.clone().run_eviction_notices())
-                .abort_on_drop(),
             runtime
                 .spawn_critical(Pool::Io, cluster.clone().run_write_version_updates())
                 .abort_on_drop(),

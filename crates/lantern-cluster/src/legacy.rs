@@ -25,15 +25,6 @@ pub(crate) fn decode_member_list_v1(fields: &[u8]) -> Result<MemberList, Malform
     Ok(MemberList { version, nonce, members, orphaned_streams, evicted_nodes, write_version: 1 })
 }
 
-/// Only the eviction notices for nodes of release 0.1 have this format.
-pub(crate) fn encode_member_list_v1(list: &MemberList) -> Vec<u8> {
-    let members =
-        list.members.iter().map(|member| (&member.peer, &member.stream, member.challenge));
-    let members = Vec::from_iter(members);
-    let fields = (list.version, list.nonce, members, &list.orphaned_streams, &list.evicted_nodes);
-    Encoding::Positional.encode_value(b"LNML\x01", &fields, &[])
-}
-
 fn compute_plan_v1_checksum(assignments: &BTreeMap<TenantName, Assignment>) -> u64 {
     match assignments.is_empty() {
         true => 0,

@@ -136,16 +136,6 @@ impl MemberList {
         }
     }
 
-    /// Evicts all members for one unreachable placeholder, so that none has a majority to rejoin.
-    pub fn replace_members(&mut self) {
-        let placeholder = Peer { id: NodeId(0), address: "".into() };
-        self.evict_members(|member| member.peer != placeholder);
-        self.add_member(
-            &placeholder,
-            VersionRange { min: self.write_version, max: self.write_version },
-        );
-    }
-
     /// Returns the highest version that all members support, if it is above the write version.
     pub fn find_next_write_version(&self) -> Option<u8> {
         let version = self.members.iter().map(|member| member.versions.max).min();
@@ -160,10 +150,7 @@ impl MemberList {
             Encoding::Tagged => TAGGED_FORMAT_VERSION,
         };
         let header = [MAGIC.as_slice(), &[format_version]].concat();
-        let mut bytes = match self.write_version {
-            1 => crate::legacy::encode_member_list_v1(self),
-            _ => encoding.encode_value(&header, self, &[]),
-        };
+        let mut bytes = encoding.encode_value(&header, self, &[]);
         bytes.extend(compute_checksum(&bytes));
         bytes.into()
     }
@@ -243,7 +230,7 @@ mod tests {
         fn encoding_round_trips_and_detects_any_changed_byte(
             peers in prop::collection::vec((any::<u64>(), ".{0,20}"), 0..5),
             version: u64,
-            write_version in 1..=5u8,
+            write_version in 2..=5u8,
             index: prop::sample::Index,
             mask in 1..=u8::MAX,
         ) {

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Cluster, TransportError};
 
-const UNSUPPORTED_TAG: u8 = u8::MAX;
+pub(crate) const UNSUPPORTED_TAG: u8 = u8::MAX;
 
 /// The size of the version and the channel, and the offset of a tagged header after its length.
 const ENVELOPE_BYTES: usize = 2;
@@ -36,8 +36,8 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    /// The versions of this release. The messages of Lantern 0.1 start with 0 or 1.
-    pub const CURRENT: Self = Self { min: 2, max: RELEASE_0_4_WRITE_VERSION };
+    /// The versions of this release. `min` is the highest version of the previous release.
+    pub const CURRENT: Self = Self { min: 4, max: RELEASE_0_4_WRITE_VERSION };
 
     pub(crate) fn contains(self, version: u8) -> bool {
         (self.min..=self.max).contains(&version)
@@ -159,9 +159,6 @@ impl Cluster {
         &self,
         message: &Bytes,
     ) -> Result<(Envelope, T, Bytes), Bytes> {
-        if let [0 | 1, ..] = **message {
-            self.0.eviction_notice_request.notify_waiters();
-        }
         let versions = self.0.options.versions;
         let refusal = [UNSUPPORTED_TAG, versions.min, versions.max];
         let envelope = (postcard::from_bytes::<Envelope>(message).ok())

@@ -1,46 +1,36 @@
-//! Joining a cluster whose members run other releases, and raising its write version.
+//! Joins a cluster whose members run another release, and raises its write version.
+//!
+//! A node runs beside the previous release only, at the highest write version of that release. A
+//! member list with a lower write version is *obsolete*. A node refuses to start while a member of
+//! such a list is running. Otherwise one write of the list evicts all members and raises the write
+//! version, after which no older release can start. An old process that was only paused is fenced by
+//! the log protocol, like any other evicted member.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lantern_runtime::Pool;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Cluster, ClusterError, Peer, TransportError,
+    Cluster, ClusterError, Peer,
     member_list::{Member, MemberList},
     membership::POLL_INTERVAL,
+    protocol::UNSUPPORTED_TAG,
 };
 
 /// The write version rises once all members have supported a higher one for this long. Until then,
 /// a node of the previous release can restart, and an upgrade can be rolled back.
 const WRITE_VERSION_DELAY: Duration = Duration::from_secs(600);
 
-/// An evicted member reads the list within one poll, and needs 2.75 s more to evict the placeholder.
-const EVICTION_NOTICE_TIME: Duration = Duration::from_secs(2);
-const MIN_EVICTION_NOTICE_INTERVAL: Duration = Duration::from_secs(60);
+/// A member of an obsolete list gets this long to answer a message or to clear a challenge.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Cluster {
-    /// Adds this node to the member list. If the list's write version is older than any that this
-    /// node supports, all earlier members should have been stopped, and are evicted.
+    /// Adds this node to the member list, in place of all members if that list is obsolete.
     pub(crate) async fn add_local_member(&self, stream: &str) -> Result<(), ClusterError> {
         let versions = self.0.options.versions;
-        let is_obsolete = |list: &MemberList| list.write_version < versions.min;
-        let (list, _) = self.read_list().await?;
-        let mut silent_peers = Vec::new();
-        if is_obsolete(&list) && !list.members.is_empty() {
-            silent_peers = self.check_members_stopped(&list).await?;
-            // A node of Lantern 0.1 that cannot read the list keeps its last view, and would stay
-            // ready. So its last view must show its eviction.
-            let replacement = self.update_list(|list| {
-                if is_obsolete(list) {
-                    list.replace_members();
-                }
-            });
-            replacement.await?;
-            sleep(EVICTION_NOTICE_TIME).await;
-        }
+        self.check_members_stopped().await?;
         let local = Member {
             peer: self.0.local.clone(),
             stream: Some(stream.to_owned()),
@@ -48,7 +38,7 @@ impl Cluster {
             versions,
         };
         let addition = self.join_list(local, |list| {
-            if is_obsolete(list) {
+            if self.is_obsolete(list) {
                 // A new database has no earlier release to roll back to. One whose list is lost
                 // may have objects of the highest version.
                 let is_unknown = list.write_version == 0;
@@ -56,67 +46,66 @@ impl Cluster {
                 list.write_version = if is_unknown { versions.max } else { versions.min };
             }
         });
-        addition.await?;
-        for peer in silent_peers {
-            self.0.runtime.spawn_critical(Pool::Io, self.clone().watch_silent_peer(peer));
+        addition.await
+    }
+
+    fn is_obsolete(&self, list: &MemberList) -> bool {
+        list.write_version < self.0.options.versions.min
+    }
+
+    /// Fails if the stored list is obsolete and one of its members is running.
+    async fn check_members_stopped(&self) -> Result<(), ClusterError> {
+        let (list, _) = self.read_list().await?;
+        if !self.is_obsolete(&list) || list.members.is_empty() {
+            return Ok(());
         }
+        let (write_version, supported) = (list.write_version, self.0.options.versions);
+        let running_peer = match self.find_replying_member(&list).await {
+            // This release cannot write a list that the nodes of write version 1 can read.
+            None if write_version > 1 => self.challenge_obsolete_members().await?,
+            peer => peer,
+        };
+        if let Some(Peer { address, .. }) = running_peer {
+            return Err(ClusterError::IncompatibleMember { address, write_version, supported });
+        }
+        let addresses = Vec::from_iter(list.members.iter().map(|member| &member.peer.address));
+        tracing::warn!(
+            ?addresses,
+            write_version,
+            "evicting the stopped members of an older release"
+        );
         Ok(())
     }
 
-    /// Waits until `peer`, which may be a paused node of Lantern 0.1, answers.
-    async fn watch_silent_peer(self, peer: Peer) {
-        let reply = loop {
-            sleep(POLL_INTERVAL).await;
+    /// Returns a member that answers an empty message, as the nodes of every release do.
+    async fn find_replying_member(&self, list: &MemberList) -> Option<Peer> {
+        let probes = list.members.iter().map(async |Member { peer, .. }| {
             let reply = self.0.transport.send(&peer.address, Bytes::new());
-            if let Ok(Ok(reply)) = timeout(POLL_INTERVAL, reply).await {
-                break reply;
+            match *timeout(LIVENESS_TIMEOUT, reply).await.ok()?.ok()? {
+                // An upgraded node has started at this address since `list` was read.
+                [UNSUPPORTED_TAG, min_version, ..] if min_version > list.write_version => None,
+                _ => Some(peer.clone()),
             }
-        };
-        // Every later release replies with the versions that it supports.
-        if reply.is_empty() {
-            self.0.eviction_notice_request.notify_waiters();
-        }
+        });
+        join_all(probes).await.into_iter().flatten().next()
     }
 
-    /// A node of Lantern 0.1 that was paused has missed its eviction. When one shows up, this stores
-    /// a list that it can read, for a moment. The members ignore that list.
-    pub(crate) async fn run_eviction_notices(self) {
-        loop {
-            self.0.eviction_notice_request.notified().await;
-            tracing::warn!("a node of Lantern 0.1 is running; stop it");
-            let replacement = self.update_list(|list| {
-                list.replace_members();
-                list.write_version = 1;
-            });
-            if let Err(error) = replacement.await {
-                tracing::warn!(%error, "cannot tell that node of its eviction");
-            }
-            sleep(EVICTION_NOTICE_TIME).await;
-            while let Err(error) = self.update_list(|list| list.nonce = !list.nonce).await {
-                tracing::warn!(%error, "cannot restore the member list");
-                sleep(POLL_INTERVAL).await;
-            }
-            sleep(MIN_EVICTION_NOTICE_INTERVAL).await;
-        }
-    }
-
-    /// Fails if a member reports that it is incompatible, so that one node of a release that is too
-    /// new does not evict a running cluster. Returns the members whose probe timed out.
-    async fn check_members_stopped(&self, list: &MemberList) -> Result<Vec<Peer>, ClusterError> {
-        let probes = list.members.iter().map(|member| self.send_probe(&member.peer));
-        let mut silent_peers = Vec::new();
-        for (member, reply) in list.members.iter().zip(join_all(probes).await) {
-            match reply {
-                Some(Err(error @ TransportError::Unsupported { .. })) => {
-                    return Err(ClusterError::IncompatibleMember(error));
+    /// Returns a member that clears a challenge in the bucket. That finds the members which this node
+    /// cannot reach, as with a wrong peer secret.
+    async fn challenge_obsolete_members(&self) -> Result<Option<Peer>, ClusterError> {
+        let nonce = self.0.runtime.random_u64();
+        let update = self.update_list(|list| {
+            if self.is_obsolete(list) {
+                for member in &mut list.members {
+                    member.challenge.get_or_insert(nonce);
                 }
-                Some(_) => {}
-                None => silent_peers.push(member.peer.clone()),
             }
-        }
-        let addresses: Vec<_> = list.members.iter().map(|member| &member.peer.address).collect();
-        tracing::warn!(?addresses, "evicting the members of an older release; stop any that run");
-        Ok(silent_peers)
+        });
+        let challenged_members = update.await?.members;
+        sleep(LIVENESS_TIMEOUT).await;
+        let (list, _) = self.read_list().await?;
+        let member = list.members.iter().find(|member| !challenged_members.contains(member));
+        Ok(member.filter(|_| self.is_obsolete(&list)).map(|member| member.peer.clone()))
     }
 
     /// Counts polls instead of reading a clock, so that a pause or a clock jump shortens no delay.

@@ -1,9 +1,6 @@
 //! The entry point: the state that all logs of one process share.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use lantern_api::TenantName;
 use lantern_bucket::{Bucket, Priority};
@@ -89,7 +86,6 @@ pub(crate) struct LogContext {
     pub(crate) max_request_rate: Mutex<f64>,
     pub(crate) tails: TailCache,
     pub(crate) blob_listing: SharedListing,
-    blob_hash_condition: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 /// Creates streams and tenants, and takes tenants over. A process has one; clones share it.
@@ -124,7 +120,6 @@ impl Log {
         let (counters, max_request_rate) = (Mutex::default(), Mutex::new(f64::INFINITY));
         Self(Arc::new(LogContext {
             blob_listing: SharedListing::new(store.bucket.clone(), "blobs/"),
-            blob_hash_condition: OnceLock::new(),
             store,
             runtime,
             identity,
@@ -161,16 +156,6 @@ impl Log {
     /// segments still start at once, and no record waits more than a second for its segment.
     pub fn set_max_request_rate(&self, request_rate: f64) {
         *self.0.max_request_rate.lock() = request_rate;
-    }
-
-    /// Makes segments store the key hashes of their blobs while `condition` holds. Only the first
-    /// call has an effect.
-    pub fn enable_blob_hashes(&self, condition: impl Fn() -> bool + Send + Sync + 'static) {
-        self.0.blob_hash_condition.get_or_init(|| Box::new(condition));
-    }
-
-    pub(crate) fn may_store_blob_hashes(&self) -> bool {
-        self.0.blob_hash_condition.get().is_some_and(|condition| condition())
     }
 
     /// Returns the totals since the start of the process.

@@ -13,7 +13,7 @@ use crate::{
     barrier::ProofDemand,
     collect::SWEEP_DELAY,
     end_record::{EndRecord, EndRecordVersion},
-    format::{StoredRecord, encode_segment},
+    format::encode_segment,
     mutation::Mutation,
     policy::FlushSchedule,
     queue::{QueueId, StreamQueue},
@@ -213,7 +213,7 @@ impl StreamWriter {
         }
         *is_upload_queued = true;
         *idle_segment_time = (first_unconfirmed_slot < slot).then_some(now + IDLE_SEGMENT_DELAY);
-        let mut batches = queue.start_segment(now, max_bytes);
+        let batches = queue.start_segment(now, max_bytes);
         let record_count = batches.iter().map(|batch| batch.records.len() as u64).sum();
         demand.record_segment(now, record_count);
         let plan = schedule.start_segment(now, record_count);
@@ -223,11 +223,6 @@ impl StreamWriter {
         let writer = self.clone();
         self.spawn_until_stopped(async move {
             let lease = AppendLease::start(writer.clone(), slot, previous_issue_time);
-            for record in batches.iter_mut().flat_map(|batch| &mut batch.records) {
-                if let StoredRecord::Blob(reference) = record {
-                    reference.key_hash.take_if(|_| !writer.log.may_store_blob_hashes());
-                }
-            }
             let body = encode_segment(writer.id, slot, first_unconfirmed_slot, batches);
             {
                 let mut counters = writer.log.0.counters.lock();

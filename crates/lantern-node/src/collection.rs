@@ -1,6 +1,7 @@
 //! Collects the streams and the tenants that former members have left behind.
 
 mod late_objects;
+mod migration;
 mod reminders;
 
 use std::{
@@ -47,6 +48,7 @@ impl Collector {
         let collector = Arc::new(Self { context, ownership, router });
         runtime.spawn_critical(Pool::Io, collector.clone().run_collection());
         runtime.spawn_critical(Pool::Io, collector.clone().run_reminders());
+        runtime.spawn_critical(Pool::Io, collector.clone().run_migration());
         runtime.spawn_critical(Pool::Io, collector.clone().run_daily_sweeps());
         runtime.spawn_critical(Pool::Io, collector.clone().run_blob_sweeps());
         runtime.spawn_critical(Pool::Io, collector.run_manifest_sweeps());

@@ -86,10 +86,10 @@ pub(crate) struct LoadReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum MoveReadiness {
     Warm,
-    /// It can serve the tenant, but its warming has failed or its cache has no space.
+    /// No node sends this. It keeps the indexes of the later variants in the positional encoding.
     Cold,
     Declined,
-    /// Replaces `Cold` from write version 3 on.
+    /// It can serve the tenant, but its cache lacks `missing_bytes`.
     Incomplete {
         missing_bytes: u64,
         is_downloading: bool,

@@ -30,9 +30,6 @@ use crate::{
     traffic::TrafficMeter,
 };
 
-/// The first write version whose segments have the key hashes of their blobs.
-const BLOB_HASH_WRITE_VERSION: u8 = 4;
-
 /// One node of a cluster. Its background tasks run for the life of the process.
 #[derive(Clone)]
 pub struct Node(pub(crate) Arc<NodeParts>);
@@ -85,8 +82,6 @@ impl Node {
         );
         let cluster = cluster.await?;
         cache.set_homes(Arc::new(HomeClient::new(cluster.clone(), runtime.clone())));
-        let membership = cluster.clone();
-        log.enable_blob_hashes(move || membership.get_write_version() >= BLOB_HASH_WRITE_VERSION);
         let membership = cluster.clone();
         let tenant_context = TenantContext::new(runtime.clone(), cache.clone(), tenant_options)
             .with_write_version(move || membership.get_write_version());

@@ -57,9 +57,6 @@ pub use part_data::{LogicalSize, PartData, PartSummary};
 pub use patch::{BulkPatch, RowPatch};
 pub use requests::{RequestKey, RequestRecord};
 pub use row::{Row, RowVectors, limit_fields_depth, split_fields};
-pub use schema::{
-    DeclaredField, FieldId, INDEXING_WRITE_VERSION, TenantSchema, TenantSchemaV1, TextField,
-    VectorField,
-};
+pub use schema::{DeclaredField, FieldId, TenantSchema, TenantSchemaV1, TextField, VectorField};
 pub use sizes::SizePrecision;
 pub use table::FilterUse;

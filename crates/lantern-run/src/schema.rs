@@ -12,8 +12,8 @@ use lantern_index::text::{Analyzer, AnalyzerVersion};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+pub use self::pending::DeclaredField;
 use self::pending::IndexingState;
-pub use self::pending::{DeclaredField, INDEXING_WRITE_VERSION};
 
 /// Identifies one declaration of a vector or text field. It is never reused, so a field that is
 /// dropped and declared again does not see its old index data.

@@ -317,8 +317,7 @@ async fn main() -> anyhow::Result<()> {
     let words = (1..50_000).map(create_word).collect();
     let generator = Generator { random, words, has_small_rows: arguments.small_rows };
     let declarations = json!({"vectors": {"embedding": {"dimensions": DIMENSION_COUNT}}, "text": {"body": {"language": "english"}}});
-    let schema =
-        TenantSchema::default().add_fields(&serde_json::from_value(declarations)?, &[], u8::MAX)?;
+    let schema = TenantSchema::default().add_fields(&serde_json::from_value(declarations)?, &[])?;
     let effects = vec![Effect::SetSchema(Arc::new(schema))];
     let declaration = [Change { position: Position(1), effects, request: None }];
     let store = create_store("first");

@@ -130,10 +130,8 @@ impl CheckpointState {
 
 /// Returns the checkpoint state of a new tenant with `schema`, which write version 4 can read.
 pub fn encode_initial_state(schema: &Schema) -> Result<Bytes, ApiError> {
-    let snapshot = encode_empty_state(
-        TenantSchema::default().add_fields(schema, &[], u8::MAX)?,
-        Encoding::Positional,
-    );
+    let snapshot =
+        encode_empty_state(TenantSchema::default().add_fields(schema, &[])?, Encoding::Positional);
     Ok(CheckpointState::new(snapshot, schema, StateTrailer::default()).encode())
 }
 

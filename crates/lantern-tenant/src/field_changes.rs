@@ -161,7 +161,6 @@ impl FieldChanges {
         additions: &Schema,
         generation: u64,
         schema: &TenantSchema,
-        write_version: u8,
     ) -> Result<Schema, ApiError> {
         let generation = generation.max(self.first_generation);
         let is_restored = schema.is_restored_after(generation);
@@ -178,10 +177,7 @@ impl FieldChanges {
             if !is_restored && !schema.is_field_changed_after(name, generation) {
                 selected.vectors.extend(addition.vectors);
                 selected.text.extend(addition.text);
-            } else if !schema
-                .add_fields(&addition, &[], write_version)
-                .is_ok_and(|new| new == *schema)
-            {
+            } else if !schema.add_fields(&addition, &[]).is_ok_and(|new| new == *schema) {
                 self.find_effect(effect, name, generation)?;
             }
         }

@@ -75,7 +75,8 @@ pub use field_changes::STALE_GENERATION_KEY;
 pub use head::hash_record_key;
 pub use history::{
     CopySource, ErasureScope, PreparedRestore, REMINDER_PREFIX, RestorePlan, format_copied_key,
-    has_history, is_retaining_tombstone, parse_reminder_key, report_required_purge,
+    has_history, is_retaining_tombstone, may_have_inherited_history, parse_reminder_key,
+    report_required_purge,
 };
 pub use options::TenantOptions;
 pub use policy::CompactionPolicy;

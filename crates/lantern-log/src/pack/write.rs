@@ -42,8 +42,7 @@ struct PackPlan {
 
 impl Stream {
     /// Makes the stream store packs, whose buffers are recorded in `account`. `choose_successor`
-    /// returns equal values for the tenants that one node would take over. Indexes have key hashes
-    /// only while `may_store_hashes` holds.
+    /// returns equal values for the tenants that one node would take over.
     ///
     /// # Panics
     ///
@@ -52,18 +51,16 @@ impl Stream {
         &self,
         account: MemoryAccount,
         choose_successor: impl Fn(&TenantName) -> Option<u64> + Send + 'static,
-        may_store_hashes: impl Fn() -> bool + Clone + Send + 'static,
     ) {
         let writer = self.get_writer().clone();
         writer.state.lock().queue.enable_packs(writer.log.0.options.hash_key);
-        let indexes =
-            writer.clone().store_interim_indexes(account.clone(), may_store_hashes.clone());
+        let indexes = writer.clone().store_interim_indexes(account.clone());
         self.get_writer().spawn_until_stopped(indexes);
         self.get_writer().spawn_until_stopped(async move {
             loop {
                 let end_slot = writer.wait_until_pack_is_due().await;
                 let plan = writer.plan_pack(end_slot, &choose_successor);
-                writer.store_pack(plan, &account, may_store_hashes()).await;
+                writer.store_pack(plan, &account).await;
                 writer.state.lock().queue.first_unpacked_slot = end_slot;
             }
         });
@@ -72,11 +69,7 @@ impl Stream {
 
 impl StreamWriter {
     /// Stores an index without payloads for a pack that waits for the link, or for an earlier pack.
-    async fn store_interim_indexes(
-        self: Arc<Self>,
-        account: MemoryAccount,
-        may_store_hashes: impl Fn() -> bool,
-    ) {
+    async fn store_interim_indexes(self: Arc<Self>, account: MemoryAccount) {
         let (store, mut indexed_pack) = (&self.log.0.store, Slot(0));
         loop {
             let confirmation = self.confirmation.notified();
@@ -90,12 +83,7 @@ impl StreamWriter {
                 if store.bucket.is_upload_congested() { 0 } else { store.pack_slot_count };
             match store.find_interim_slot(pack).filter(|_| pack > start_slot + upload_slot_count) {
                 Some(end_slot) => {
-                    self.store_pack(
-                        self.plan_interim_index(end_slot),
-                        &account,
-                        may_store_hashes(),
-                    )
-                    .await;
+                    self.store_pack(self.plan_interim_index(end_slot), &account).await;
                     indexed_pack = pack;
                     sleep(INTERIM_INDEX_INTERVAL).await;
                 }
@@ -193,13 +181,10 @@ impl StreamWriter {
     }
 
     #[lantern_runtime::boxed_future]
-    async fn store_pack(&self, plan: PackPlan, account: &MemoryAccount, has_hashes: bool) {
+    async fn store_pack(&self, plan: PackPlan, account: &MemoryAccount) {
         let PackPlan { mut index, queue_ids, new_records } = plan;
         if index.tenants.is_empty() {
             return;
-        }
-        for tenant in index.tenants.iter_mut().filter(|_| !has_hashes) {
-            tenant.fragments.iter_mut().for_each(|fragment| fragment.key_hashes = None);
         }
         // An interim index must not queue behind the pack that it stands in for.
         let priority = if queue_ids.is_empty() { Priority::Segment } else { Priority::Blob };

@@ -87,11 +87,8 @@ pub fn choose_group(tenant: &TenantName, group_count: u64) -> u64 {
 }
 
 pub fn start_packing(stream: &Stream, group_count: u64) {
-    stream.start_packing(
-        MemoryAccount::default(),
-        move |name| Some(choose_group(name, group_count)),
-        || true,
-    );
+    stream
+        .start_packing(MemoryAccount::default(), move |name| Some(choose_group(name, group_count)));
 }
 
 pub fn copy_bucket(bucket: &MemoryBucket) -> MemoryBucket {

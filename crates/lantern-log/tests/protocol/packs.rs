@@ -321,7 +321,6 @@ async fn segment_gives_the_key_hashes_of_its_blobs_and_the_download_finds_their_
         let hash_key = |record: &[u8]| record.first_chunk().copied();
         let options = LogOptions { hash_key, ..LogOptions::default() };
         let [old, new] = [1, 2].map(|id| TestNode::start(&bucket, id, options.clone()));
-        old.log.enable_blob_hashes(|| true);
         let log = old.create_tenant("t").await;
         commit_texts(&log, &[&"x".repeat(1 << 20), "small", &"y".repeat(1 << 20)]).await;
         let mut blob = bucket.inspect_object("blobs/t/1-3").unwrap().to_vec();

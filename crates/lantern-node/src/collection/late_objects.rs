@@ -40,13 +40,9 @@ impl Collector {
         }
     }
 
-    /// One node sweeps at the start of each UTC day, so restarts do not postpone it, and once
-    /// inherited histories can be separated.
+    /// One node sweeps at the start of each UTC day, so restarts do not postpone it.
     pub(super) async fn run_daily_sweeps(self: Arc<Self>) {
-        let get_period = || {
-            let day = self.context.runtime.get_unix_time().as_secs() / SWEEP_PERIOD.as_secs();
-            (day, self.context.tenant_context.supports_predecessors())
-        };
+        let get_period = || self.context.runtime.get_unix_time().as_secs() / SWEEP_PERIOD.as_secs();
         let mut swept_period = get_period();
         loop {
             tokio::time::sleep(SWEEP_DELAY).await;
@@ -77,8 +73,6 @@ impl Collector {
         let tenants = Vec::from_iter(&tenants_with_runs | &tenants_with_blobs);
         let manifests = self.context.read_manifests(&tenants, CHECKPOINT_CONCURRENCY).await;
         for manifest in manifests.iter().flatten().flatten() {
-            let separation = self.context.tenant_context.schedule_separation(manifest);
-            separation.await.map_err(create_retryable_error)?;
             if manifest.state == ManifestState::Deleted {
                 self.ownership.start_tombstone_collection(manifest);
             } else if tenants_with_blobs.contains(&manifest.tenant) {

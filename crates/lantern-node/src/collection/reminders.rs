@@ -6,7 +6,10 @@ use futures::{StreamExt, stream};
 use lantern_api::{ApiError, TenantName};
 use lantern_bucket::{BucketError, ListRequest, Priority};
 use lantern_log::ManifestState;
-use lantern_tenant::{REMINDER_PREFIX, TenantContext, is_retaining_tombstone, parse_reminder_key};
+use lantern_tenant::{
+    REMINDER_PREFIX, TenantContext, is_retaining_tombstone, may_have_inherited_history,
+    parse_reminder_key,
+};
 
 use super::{CHECKPOINT_CONCURRENCY, Collector, REMINDER_BODY};
 use crate::errors::convert_log_error;
@@ -94,7 +97,7 @@ impl Collector {
     ) -> Result<bool, ApiError> {
         match self.context.log.read_manifest(tenant).await.map_err(convert_log_error)? {
             Some(manifest) if manifest.state != ManifestState::Deleted => {
-                return Ok(self.checkpoint_tenants(vec![tenant.clone()], REMINDER_BODY).await);
+                Ok(self.checkpoint_tenants(vec![tenant.clone()], REMINDER_BODY).await)
             }
             Some(tombstone) => {
                 let context = &self.context.tenant_context;
@@ -102,13 +105,15 @@ impl Collector {
                 // A copy to this name that is still running has a later reminder.
                 let may_have_abandoned_copy =
                     !has_later_reminder && !is_retaining_tombstone(&tombstone);
+                // A damaged history is separated after its repair.
+                let is_separated = !may_have_inherited_history(tombstone.incarnation, &state);
                 if may_have_abandoned_copy || state != tombstone.checkpoint_state {
                     let expiry = self.ownership.expire_tombstone(&tombstone, state);
                     expiry.await.map_err(convert_log_error)?;
                 }
+                Ok(is_separated)
             }
-            None => {}
+            None => Ok(true),
         }
-        Ok(true)
     }
 }

@@ -38,13 +38,10 @@ impl SharedStream {
         let (ledger, cluster) =
             (self.context.tenant_context.get_ledger(), self.context.cluster.clone());
         let account = ledger.open_account(TenantKey::NODE, MemoryUse::Memtable);
-        let membership = cluster.clone();
         let choose_successor = move |tenant: &_| {
             Some(cluster.get_view().choose_successor(cluster.get_local(), tenant)?.id.0)
         };
-        // A node of version 2 takes the hash of a record with a timestamp for corruption.
-        stream
-            .start_packing(account, choose_successor, move || membership.get_write_version() >= 3);
+        stream.start_packing(account, choose_successor);
         if !is_registered {
             let registration =
                 self.context.cluster.register_stream(&stream.get_id().to_string()).await;

@@ -118,10 +118,7 @@ impl Placement {
             let message = Message::PrepareMove {
                 tenant: open.name.clone(),
                 has_queries: self.needs_cache(open, &self.context.cluster.get_view()),
-                max_wait: match self.reports_missing_bytes() {
-                    true => remaining_time.min(ANNOUNCEMENT_INTERVAL),
-                    false => remaining_time,
-                },
+                max_wait: remaining_time.min(ANNOUNCEMENT_INTERVAL),
             };
             let state = open.tenant.get_log().get_checkpoint_state();
             let reply = self.context.call_peer(target, &message, &state).await;
@@ -192,20 +189,14 @@ impl Placement {
         let status = self.warming_status.borrow();
         match result {
             Ok(true) => MoveReadiness::Warm,
-            _ if self.reports_missing_bytes() => MoveReadiness::Incomplete {
+            _ => MoveReadiness::Incomplete {
                 is_downloading: result.is_err(),
                 missing_bytes: match status.announcements.contains(&checksum) {
                     true => status.get_missing_bytes(&tenant),
                     false => u64::MAX,
                 },
             },
-            _ => MoveReadiness::Cold,
         }
-    }
-
-    /// Returns whether all members know [`MoveReadiness::Incomplete`].
-    fn reports_missing_bytes(&self) -> bool {
-        self.context.cluster.get_write_version() >= 3
     }
 
     /// Returns the checkpoints of the tenants that are about to move here.

@@ -223,8 +223,6 @@ async fn released_runs_answer_patterns_and_get_the_latest_analyzer_in_place() {
         let text = json!({"field": "body", "query": "comon ra", "match": "phrase", "prefix": true, "fuzzy": true});
         let search = json!({"type": "search", "text": text});
         assert_eq!(find_chunks(&node, "archive", None, search.clone()).await, [7, 207]);
-        // The write version rises after 10 minutes.
-        tokio::time::sleep(Duration::from_mins(12)).await;
         let schema = send(TenantOperation::Describe, json!({})).await["schema"].take();
         for is_pending in [true, false] {
             let description = send(TenantOperation::PutSchema, schema.clone()).await;
@@ -294,6 +292,26 @@ async fn deleted_rows_of_format_2_count_with_their_own_size() {
     assert_eq!(usage["logical_bytes"].as_u64().unwrap(), expected["logical_bytes"]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn text_field_of_format_2_accepts_arrays_after_it_is_declared_again() {
+    let node = open_fixture("format-2").await;
+    let send = async |operation, body| send_request(&node, "library", operation, body).await;
+    let upsert_row = async |id: &str, body: Value| {
+        let operations = json!([{"op": "upsert", "id": id, "fields": {"body": body}}]);
+        let commit = json!({"request_id": id, "operations": operations});
+        send(TenantOperation::Commit, commit).await["error"]["code"].take()
+    };
+    assert!(upsert_row("chunk:90", json!("CO<sub>2</sub>")).await.is_null());
+    assert_eq!(upsert_row("chunk:91", json!(["CO2"])).await, "invalid_request");
+    let scan = json!({"type": "scan", "filter": {"body": {"$match": "co2"}}});
+    assert!(find_chunks(&node, "library", None, scan.clone()).await.is_empty());
+
+    send(TenantOperation::PutSchema, json!({"text": {"body": {"language": "english"}}})).await;
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    assert!(upsert_row("chunk:91", json!(["CO2"])).await.is_null());
+    assert_eq!(find_chunks(&node, "library", None, scan).await, [90, 91]);
+}
+
 /// Only version 1 of the analyzer reads `C++` as `C`.
 #[tokio::test(start_paused = true)]
 async fn text_fields_of_version_0_1_keep_their_analyzer() {
@@ -303,11 +321,8 @@ async fn text_fields_of_version_0_1_keep_their_analyzer() {
     {
         let node = open_fixture(fixture).await;
         let send = async |operation, body| send_request(&node, tenant, operation, body).await;
-        let before = send(TenantOperation::Describe, json!({})).await;
-        let after = send(TenantOperation::PutSchema, before["schema"].clone()).await;
-        assert_eq!(after["position"].as_u64().unwrap(), before["position"]);
-
-        send(TenantOperation::PutSchema, json!({"text": {old_field: {}, "new": {}}})).await;
+        // Only a new declaration of the old field would give it the latest analyzer.
+        send(TenantOperation::PutSchema, json!({"text": {"new": {}}})).await;
         let fields = json!({old_field: "C++", "new": "C++"});
         let operations = json!([{"op": "upsert", "id": "chunk:900", "fields": fields}]);
         send(TenantOperation::Commit, json!({"request_id": "new", "operations": operations})).await;

@@ -9,7 +9,7 @@ use lantern_log::{
     format::{SlotObject, StoredRecord, decode_manifest},
     parse_manifest_key, parse_slot_key,
 };
-use lantern_node::{Layout, Node, NodeOptions};
+use lantern_node::{Layout, MemoryNetwork, Node, NodeOptions};
 use lantern_runtime::SimulatedProcess;
 use serde_json::json;
 
@@ -19,19 +19,19 @@ use crate::{
     traffic::Traffic,
 };
 
-fn create_options_of_version_2() -> NodeOptions {
+fn create_options_of_version(version: u8) -> NodeOptions {
     let mut options = create_options(Layout::Shared);
-    options.cluster.versions = VersionRange { min: 2, max: 2 };
+    options.cluster.versions = VersionRange { min: version, max: version };
     options
 }
 
 /// Returns the fields after the nonce of a list with one member.
-pub fn encode_list_of_version_1(member_id: u8, address: &str, evicted_ids: &[u8]) -> Vec<u8> {
+fn encode_list_of_version_1(member_id: u8, address: &str) -> Vec<u8> {
     let member = [&[member_id, address.len() as u8], address.as_bytes(), &[0, 0]].concat();
-    [&[1], &member[..], &[0, evicted_ids.len() as u8], evicted_ids].concat()
+    [&[1], &member[..], &[0, 0]].concat()
 }
 
-pub fn store_member_list(cluster: &TestCluster, format_version: u8, fields: &[u8]) {
+fn store_member_list(cluster: &TestCluster, format_version: u8, fields: &[u8]) {
     let mut bytes = [&b"LNML"[..], &[format_version, 1, 1], fields].concat();
     bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
     cluster.store.overwrite_object(MEMBER_LIST_KEY, Some(bytes.into()));
@@ -66,51 +66,91 @@ async fn new_database_starts_at_the_highest_version() {
 
 #[tokio::test(start_paused = true)]
 async fn two_rolling_upgrades_and_a_rollback_fail_no_commit() {
-    let mut cluster = TestCluster::start(3, create_options_of_version_2()).await;
+    let mut cluster = TestCluster::start(3, create_options_of_version(4)).await;
     let traffic = Traffic::start(&cluster, 4).await;
-    restart_node(&mut cluster, 0, [2, 3]).await;
-    restart_node(&mut cluster, 1, [2, 3]).await;
+    restart_node(&mut cluster, 0, [4, 5]).await;
+    restart_node(&mut cluster, 1, [4, 5]).await;
     sleep_seconds(610).await;
-    assert_eq!(get_versions(&cluster).await, (2, vec![3, 3, 2]));
+    assert_eq!(get_versions(&cluster).await, (4, vec![5, 5, 4]));
 
-    restart_node(&mut cluster, 2, [2, 3]).await;
+    restart_node(&mut cluster, 2, [4, 5]).await;
     sleep_seconds(60).await;
-    restart_node(&mut cluster, 2, [2, 2]).await;
-    restart_node(&mut cluster, 2, [2, 3]).await;
+    restart_node(&mut cluster, 2, [4, 4]).await;
+    restart_node(&mut cluster, 2, [4, 5]).await;
     sleep_seconds(590).await;
-    assert_eq!(get_versions(&cluster).await, (2, vec![3, 3, 3]));
+    assert_eq!(get_versions(&cluster).await, (4, vec![5, 5, 5]));
     sleep_seconds(20).await;
-    assert_eq!(get_versions(&cluster).await, (3, vec![3, 3, 3]));
-    let error = get_start_error(&cluster, [2, 2]).await;
-    assert!(error.contains("protocol version 3, which needs a newer Lantern"), "{error}");
+    assert_eq!(get_versions(&cluster).await, (5, vec![5, 5, 5]));
+    let error = get_start_error(&cluster, [4, 4]).await;
+    assert!(error.contains("protocol version 5, which needs a newer Lantern"), "{error}");
 
-    restart_node(&mut cluster, 1, [3, 4]).await;
-    assert_eq!(get_versions(&cluster).await, (3, vec![3, 4, 3]));
+    restart_node(&mut cluster, 1, [5, 6]).await;
+    assert_eq!(get_versions(&cluster).await, (5, vec![5, 6, 5]));
     finish_traffic(&cluster, traffic).await.assert_no_errors(2.0);
 }
 
 #[tokio::test(start_paused = true)]
 async fn node_that_skips_a_release_joins_only_after_all_others_have_stopped() {
-    let mut cluster = TestCluster::start(2, create_options_of_version_2()).await;
-    let traffic = Traffic::start(&cluster, 12).await;
-    sleep_seconds(1).await;
-    let error = get_start_error(&cluster, [3, 4]).await;
-    assert!(error.contains("protocol version 3; it supports 2 to 2: upgrade"), "{error}");
-    assert_eq!(get_versions(&cluster).await, (2, vec![2, 2]));
+    // With a highest version of 4, the nodes run the previous release, but still at write version 3.
+    for max in [3, 4] {
+        let mut cluster = TestCluster::start(2, create_options_of_version(3)).await;
+        let traffic = Traffic::start(&cluster, 12).await;
+        for index in 0..2 {
+            restart_node(&mut cluster, index, [2, max]).await;
+        }
+        let list = cluster.store.inspect_object(MEMBER_LIST_KEY);
+        let error = get_start_error(&cluster, [4, 5]).await;
+        assert!(
+            error.contains("running at write version 3, and this Lantern supports 4 to 5"),
+            "{error}"
+        );
+        assert_eq!(cluster.store.inspect_object(MEMBER_LIST_KEY), list);
+        assert_eq!(get_versions(&cluster).await, (3, vec![max, max]));
 
-    (0..2).for_each(|index| cluster.kill_node(index));
-    cluster.options.cluster.versions = VersionRange { min: 3, max: 4 };
-    cluster.start_nodes(0..2).await;
-    assert_eq!(get_versions(&cluster).await, (3, vec![4, 4]));
-    finish_traffic(&cluster, traffic).await;
+        (0..2).for_each(|index| cluster.kill_node(index));
+        cluster.options.cluster.versions = VersionRange { min: 4, max: 5 };
+        cluster.start_nodes(0..2).await;
+        assert_eq!(get_versions(&cluster).await, (4, vec![5, 5]));
+        finish_traffic(&cluster, traffic).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_evicts_no_running_member_of_an_older_release_that_it_cannot_reach() {
+    let mut cluster = TestCluster::start(2, create_options_of_version(3)).await;
+    let traffic = Traffic::start(&cluster, 12).await;
+    let network = std::mem::replace(&mut cluster.network, MemoryNetwork::new(1));
+    let error = get_start_error(&cluster, [4, 5]).await;
+    assert!(error.contains("running at write version 3"), "{error}");
+    cluster.network = network;
+    sleep_seconds(10).await;
+    assert_eq!(get_versions(&cluster).await, (3, vec![3, 3]));
+    let summary = finish_traffic(&cluster, traffic).await;
+    summary.assert_no_moves();
+    summary.assert_no_errors(1.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_node_of_an_older_release_refuses_requests_after_it_resumes() {
+    let mut cluster = TestCluster::start(1, create_options_of_version(3)).await;
+    cluster.create_tenant(0, "lab").await;
+    cluster.get_node(0).process.pause();
+    cluster.options.cluster.versions = VersionRange::CURRENT;
+    cluster.start_nodes([1]).await;
+    assert_eq!(cluster.commit_row(1, "lab", "first").await.body["position"], 1);
+    cluster.get_node(0).process.resume();
+    sleep_seconds(3).await;
+    assert!(!cluster.get_node(0).node.is_ready());
+    assert_eq!(cluster.commit_row(0, "lab", "stale").await.body["error"]["code"], "unavailable");
+    assert_eq!(cluster.commit_row(1, "lab", "second").await.body["position"], 2);
 }
 
 #[tokio::test(start_paused = true)]
 async fn node_that_was_paused_during_an_upgrade_refuses_requests_and_changes_nothing() {
-    let mut cluster = TestCluster::start(3, create_options_of_version_2()).await;
+    let mut cluster = TestCluster::start(3, create_options_of_version(4)).await;
     cluster.create_tenant(0, "lab").await;
-    restart_node(&mut cluster, 0, [2, 3]).await;
-    restart_node(&mut cluster, 1, [2, 3]).await;
+    restart_node(&mut cluster, 0, [4, 5]).await;
+    restart_node(&mut cluster, 1, [4, 5]).await;
     cluster.get_node(2).process.pause();
     sleep_seconds(620).await;
     let list = cluster.store.inspect_object(MEMBER_LIST_KEY);
@@ -119,7 +159,7 @@ async fn node_that_was_paused_during_an_upgrade_refuses_requests_and_changes_not
     assert!(!cluster.get_node(2).node.is_ready());
     assert_eq!(cluster.commit_row(2, "lab", "row").await.body["error"]["code"], "unavailable");
     assert_eq!(cluster.store.inspect_object(MEMBER_LIST_KEY), list);
-    assert_eq!(get_versions(&cluster).await, (3, vec![3, 3]));
+    assert_eq!(get_versions(&cluster).await, (5, vec![5, 5]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -128,77 +168,79 @@ async fn member_list_of_a_newer_format_fails_running_and_starting_nodes() {
     store_member_list(&cluster, 4, &[]);
     sleep_seconds(3).await;
     assert!(!cluster.get_node(0).node.is_ready());
-    let error = get_start_error(&cluster, [2, 2]).await;
+    let error = get_start_error(&cluster, [4, 4]).await;
     assert!(error.contains("member list format 4 needs a newer Lantern"), "{error}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn message_of_an_unknown_version_or_kind_gets_the_supported_versions() {
-    let cluster = TestCluster::start(1, create_options_of_version_2()).await;
+    let cluster = TestCluster::start(1, create_options_of_version(4)).await;
     let transport = cluster.network.get_transport("other");
     // The first two are the start of a probe of 0.1, and its request for a status.
-    for message in [&[0, 7, 1][..], &[1, 3], &[3, 1, 3], &[2, 9], &[2, 0, 99], &[2, 1, 99], &[]] {
+    for message in [
+        &[0, 7, 1][..],
+        &[1, 3],
+        &[2, 1, 3],
+        &[3, 1, 3],
+        &[5, 1, 3],
+        &[4, 9],
+        &[4, 0, 99],
+        &[4, 1, 99],
+        &[],
+    ] {
         let reply = transport.send(&get_address(0), Bytes::copy_from_slice(message)).await;
-        assert_eq!(reply.unwrap()[..], [0xff, 2, 2], "{message:?}");
+        assert_eq!(reply.unwrap()[..], [0xff, 4, 4], "{message:?}");
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn member_of_version_1_reads_of_its_eviction_and_then_cannot_read_the_list() {
-    let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
-    store_member_list(&cluster, 1, &encode_list_of_version_1(7, "old", &[]));
+/// Stores a member list of format 1, and returns the process of its only member.
+fn start_member_of_version_1(cluster: &TestCluster) -> SimulatedProcess {
+    store_member_list(cluster, 1, &encode_list_of_version_1(7, "old"));
+    let process = SimulatedProcess::new(7);
     // A node of 0.1 gives an empty reply to a message that it cannot decode.
-    cluster.network.add_listener("old", cluster.runtime.clone(), async |_| Bytes::new());
+    cluster.network.add_listener("old", process.get_runtime(), async |_| Bytes::new());
+    process
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_of_version_1_is_evicted_only_after_it_has_stopped() {
+    let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
+    let old_process = start_member_of_version_1(&cluster);
     let read_list = || cluster.store.inspect_object(MEMBER_LIST_KEY).unwrap();
-    let check_replacement = async {
-        for _ in 0..2 {
-            sleep_seconds(1).await;
-            let list = read_list();
-            assert!(list.starts_with(b"LNML\x01"), "{list:?}");
-            assert!(
-                list[..list.len() - 4].ends_with(&encode_list_of_version_1(0, "", &[7])),
-                "{list:?}"
-            );
-        }
-    };
-    tokio::join!(cluster.start_nodes(0..3), check_replacement);
+    let error = get_start_error(&cluster, [4, 5]).await;
+    assert!(error.contains("the node old is running at write version 1"), "{error}");
+    assert!(read_list().starts_with(b"LNML\x01"));
+
+    old_process.kill();
+    cluster.start_nodes(0..3).await;
     assert!(read_list().starts_with(b"LNML\x02"));
-    assert_eq!(get_versions(&cluster).await, (2, vec![VersionRange::CURRENT.max; 3]));
+    assert_eq!(get_versions(&cluster).await, (4, vec![VersionRange::CURRENT.max; 3]));
 
     // After the list was lost, an old node can write its own again. Running nodes ignore that one.
-    store_member_list(&cluster, 1, &encode_list_of_version_1(7, "old", &[]));
+    store_member_list(&cluster, 1, &encode_list_of_version_1(7, "old"));
     cluster.create_tenant(0, "lab").await;
     assert!(read_list().starts_with(b"LNML\x02"));
     cluster.assert_settled().await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn member_of_version_1_that_resumes_reads_of_its_eviction_and_disturbs_no_tenant() {
+async fn member_of_version_1_that_resumes_disturbs_no_tenant() {
     let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
-    store_member_list(&cluster, 1, &encode_list_of_version_1(7, "old", &[]));
-    let old_process = SimulatedProcess::new(7);
-    cluster.network.add_listener("old", old_process.get_runtime(), async |_| Bytes::new());
+    let old_process = start_member_of_version_1(&cluster);
     old_process.pause();
     cluster.start_nodes(0..3).await;
     let traffic = Traffic::start(&cluster, 9).await;
     sleep_seconds(60).await;
-    let check_notice = async || {
-        let mut format_versions = vec![2];
-        for _ in 0..70 {
-            sleep_seconds(1).await;
-            format_versions.push(cluster.store.inspect_object(MEMBER_LIST_KEY).unwrap()[4]);
-        }
-        format_versions.dedup();
-        assert_eq!(format_versions, [2, 1, 2]);
-    };
     old_process.resume();
-    check_notice().await;
-    // One that had been evicted before the upgrade is known only by its probes.
+    sleep_seconds(70).await;
     let transport = cluster.network.get_transport("evicted");
     for index in 0..3 {
         transport.send(&get_address(index), Bytes::from_static(&[0, 8, 1])).await.unwrap();
     }
-    check_notice().await;
+    for _ in 0..70 {
+        sleep_seconds(1).await;
+        assert_eq!(cluster.store.inspect_object(MEMBER_LIST_KEY).unwrap()[4], 2);
+    }
     let summary = finish_traffic(&cluster, traffic).await;
     summary.assert_no_moves();
     summary.assert_no_errors(1.0);
@@ -250,8 +292,7 @@ fn list_format_versions(key: &str, object: &Bytes) -> Vec<(String, u8)> {
 
 #[tokio::test(start_paused = true)]
 async fn no_newer_format_is_stored_while_the_write_version_is_4() {
-    let mut options = create_options(Layout::Shared);
-    options.cluster.versions.max = 4;
+    let mut options = create_options_of_version(4);
     options.log.pack_slot_count = 2;
     options.tenant.min_bulk_patch_row_count = 1;
     options.tenant.default_retention = std::time::Duration::from_secs(3600);

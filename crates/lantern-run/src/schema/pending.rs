@@ -12,11 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{FieldId, TenantSchema, TextField, VectorField};
 
-/// The first write version with pending declarations and analyzer version 3.
-pub const INDEXING_WRITE_VERSION: u8 = 3;
-/// The first write version with analyzer version 4.
-const ANALYZER_4_WRITE_VERSION: u8 = 4;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeclaredField {
     Vector(VectorField),
@@ -60,29 +55,14 @@ impl IndexingState {
 impl TenantSchema {
     /// Returns this schema with the fields of `additions`, of which rows use `used_names`. Declaring
     /// a field again in the same way only cancels another, pending declaration.
-    pub fn add_fields(
-        &self,
-        additions: &Schema,
-        used_names: &[&str],
-        write_version: u8,
-    ) -> Result<Self, ApiError> {
+    pub fn add_fields(&self, additions: &Schema, used_names: &[&str]) -> Result<Self, ApiError> {
         let id = FieldId(self.next_field_id);
         let vectors = additions.vectors.iter().map(|(name, field)| {
             let lantern_api::VectorField { dimensions, metric } = *field;
             (name, DeclaredField::Vector(VectorField { id, dimensions, metric }))
         });
-        // This node may learn of the write version later than the one that wrote the schema.
-        let is_upgraded = write_version >= INDEXING_WRITE_VERSION || self.has_extended_encoding();
-        let analyzer_version = match is_upgraded {
-            _ if write_version >= ANALYZER_4_WRITE_VERSION || self.has_analyzer_4() => {
-                AnalyzerVersion::V4
-            }
-            true => AnalyzerVersion::V3,
-            false => AnalyzerVersion::V2,
-        };
         let text = additions.text.iter().map(|(name, &lantern_api::TextField { language })| {
-            let old_field = self.text.get(name).filter(|_| !is_upgraded);
-            let analyzer_version = old_field.map_or(analyzer_version, |old| old.analyzer_version);
+            let analyzer_version = AnalyzerVersion::V4;
             (name, DeclaredField::Text(TextField { id, language, analyzer_version }))
         });
         let mut schema = self.clone();
@@ -97,13 +77,6 @@ impl TenantSchema {
         }
         for (name, field) in vectors.chain(text) {
             schema.declare_field(name, field, used_names.contains(&name.as_str()))?;
-            if !is_upgraded && (schema.has_extended_encoding() || name.contains('.')) {
-                let message = format!(
-                    "field {name:?} is a path, or is already used or declared; that needs write \
-                     version {INDEXING_WRITE_VERSION}, and the cluster has {write_version}"
-                );
-                return Err(ApiError::new(ErrorCode::SchemaConflict, message));
-            }
         }
         let pending_names = Vec::from_iter(schema.get_pending_fields().keys().map(String::as_str));
         schema.activate_fields(&pending_names).get_declarations().validate()?;

@@ -198,9 +198,7 @@ impl Model {
             "text": {"body": {}},
         });
         self.set_schema(
-            self.schema
-                .add_fields(&serde_json::from_value(additions).unwrap(), &[], u8::MAX)
-                .unwrap(),
+            self.schema.add_fields(&serde_json::from_value(additions).unwrap(), &[]).unwrap(),
         );
     }
 

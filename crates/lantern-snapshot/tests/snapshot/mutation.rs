@@ -35,11 +35,8 @@ impl SampleCheckpoint {
             let fixture = Fixture::new();
             let declarations =
                 json!({"vectors": {"embedding": {"dimensions": 3}}, "text": {"body": {}}});
-            let schema = TenantSchema::default().add_fields(
-                &serde_json::from_value(declarations).unwrap(),
-                &[],
-                u8::MAX,
-            );
+            let schema = TenantSchema::default()
+                .add_fields(&serde_json::from_value(declarations).unwrap(), &[]);
             let schema = Arc::new(schema.unwrap());
             let snapshot =
                 commit(&fixture.create_snapshot(), vec![Effect::SetSchema(schema.clone())]).await;

@@ -68,17 +68,17 @@ impl Checkpointer {
         self.progress.lock().inherited_deadline_ms
     }
 
-    /// Publishes the history's inherited part as a predecessor. Call before a change that shortens
+    /// Publishes the history's inherited part as predecessors. Call before a change that shortens
     /// the history, and that must not reach the name's earlier tenants.
     pub async fn separate_inherited_history(self: &Arc<Self>) -> Result<()> {
-        if self.get_inherited_deadline_ms().is_none() {
-            return Ok(());
+        while self.get_inherited_deadline_ms().is_some() {
+            let mut checkpoint = self.lock_checkpoint().await;
+            let pins = self.get_unexpired_pins();
+            let mut state = self.create_manifest_state(&mut checkpoint, &pins).await?;
+            state.separate_oldest_tenants(&self.scope).await?;
+            self.publish_state(&mut checkpoint, pins, state).await?;
         }
-        let mut checkpoint = self.lock_checkpoint().await;
-        let pins = self.get_unexpired_pins();
-        let mut state = self.create_manifest_state(&mut checkpoint, &pins).await?;
-        state.separate_inherited_history(&self.scope).await?;
-        self.publish_state(&mut checkpoint, pins, state).await
+        Ok(())
     }
 
     /// Publishes the result of [`update_predecessors`].

@@ -134,8 +134,7 @@ impl TenantContext {
     ) -> Result<Bytes> {
         let source_snapshot = self.load_source(source, request).await?;
         let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
-        // The target of a copy has no history to inherit.
-        let (settings, mut trailer, _) = self.inherit_name(&scope, Some(tombstone)).await?;
+        let (settings, mut trailer) = self.inherit_name(&scope, Some(tombstone)).await?;
         let schema = Arc::new(settings.restore_fields(source_snapshot.get_schema(), true));
         trailer.field_changes = Some(FieldChanges::start_incarnation(&schema));
         let (snapshot, needs_cleaning) =
@@ -182,21 +181,21 @@ impl TenantContext {
                 && self.is_in_future(predecessor.erasure_time_ms)
                 && predecessor.contains_point(position, time_ms)
         });
-        let recreation = match source.includes_predecessors {
-            true => None,
-            false => state.find_recreation(&scope).await?,
-        };
-        let history = match predecessor {
+        let may_be_inherited = state.get_inherited_deadline_ms().is_some();
+        let mut history = match predecessor {
             Some(predecessor) => predecessor.read_history(&reader).await?,
             None => state.history.ok_or_else(report_missing_history)?,
         };
+        if may_be_inherited && !source.includes_predecessors {
+            history.remove_inherited_part(&scope).await?;
+        }
         let sealed_time_ms = match source.manifest.state {
             ManifestState::Deleted => source.start_time_ms.max(history.get_last_time_ms()),
             // An owner of an earlier release stores none.
             _ => (state.trailer.and_then(|trailer| trailer.sealed_time_ms))
                 .unwrap_or(source.start_time_ms),
         };
-        let timeline = Timeline::new(&scope, history).hide_inherited(recreation);
+        let timeline = Timeline::new(&scope, history);
         let request = RestoreRequest { position, ..request.clone() };
         Ok(PreparedRestore::load(&timeline, request, sealed_time_ms).await?.source.snapshot)
     }

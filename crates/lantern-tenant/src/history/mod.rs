@@ -55,6 +55,7 @@ use self::{
 };
 pub use self::{
     copy::{CopySource, format_copied_key},
+    inherited::may_have_inherited_history,
     reminders::{REMINDER_PREFIX, parse_reminder_key},
     restore::{PreparedRestore, RestorePlan},
     tombstone::{ErasureScope, has_history, is_retaining_tombstone, report_required_purge},

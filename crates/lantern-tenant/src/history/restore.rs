@@ -389,7 +389,7 @@ impl TenantContext {
             .iter_mut()
             .for_each(|other| other.record_incarnation(tombstone.incarnation));
         // A copy raises the tombstone's position once the retention has ended by its node's clock.
-        let history = (state.history.clone())
+        let mut history = (state.history.clone())
             .filter(|history| history.get_last_position() == tombstone.checkpoint_position)
             .ok_or_else(report_missing_history)?;
         let restore = if request.position.is_none() && request.time.is_none() {
@@ -397,8 +397,10 @@ impl TenantContext {
             PreparedRestore::from_snapshot(request, source, state.snapshot.clone())
         } else {
             let sealed_time_ms = scope.get_unix_time_ms().max(history.get_last_time_ms());
-            let timeline =
-                Timeline::new(&scope, history).hide_inherited(state.find_recreation(&scope).await?);
+            if inherited_deadline_ms.is_some() {
+                history.remove_inherited_part(&scope).await?;
+            }
+            let timeline = Timeline::new(&scope, history);
             let restore = PreparedRestore::load(&timeline, request, sealed_time_ms).await?;
             restore.verify_source(&scope, &snapshot, true).await?;
             restore
@@ -426,8 +428,8 @@ impl TenantContext {
         let position =
             tombstone.map_or(Position(0), |tombstone| tombstone.checkpoint_position.next());
         let (scope, _guard) = self.create_scope(tenant, tombstone);
-        let (schema, trailer, inherited_history) = self.inherit_name(&scope, tombstone).await?;
-        let schema = schema.add_fields(declarations, &[], self.get_write_version())?;
+        let (schema, trailer) = self.inherit_name(&scope, tombstone).await?;
+        let schema = schema.add_fields(declarations, &[])?;
         let mut state = CheckpointState::new(
             encode_empty_state(schema.clone(), self.get_encoding()),
             declarations,
@@ -437,15 +439,9 @@ impl TenantContext {
             let (encoded_snapshot, time_ms) = (state.snapshot.clone(), scope.get_unix_time_ms());
             let root =
                 RootCandidate { position, schema: Arc::new(schema), encoded_snapshot, time_ms };
-            state.history = inherited_history;
-            match &mut state.history {
-                Some(history) => history.add_restoration(&scope, None, root).await?,
-                None => {
-                    // An object under a name without a manifest would look like a lost manifest.
-                    let value = ValueLocation::new_inline(&root.encoded_snapshot);
-                    state.history = Some(History::from_root(&scope, &root, value)?);
-                }
-            }
+            // An object under a name without a manifest would look like a lost manifest.
+            let value = ValueLocation::new_inline(&root.encoded_snapshot);
+            state.history = Some(History::from_root(&scope, &root, value)?);
         }
         Ok(state.encode_for_version(self.get_write_version()))
     }

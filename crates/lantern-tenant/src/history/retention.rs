@@ -5,12 +5,11 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use lantern_api::{ApiError, ChangesRequest, ErrorCode, HistoryRange, Position, format_time_ms};
 use lantern_log::TenantLog;
-use tokio::sync::{Mutex, MutexGuard, OnceCell};
+use tokio::sync::{Mutex, MutexGuard};
 
 use super::{
     History, Predecessor,
     archive::Archive,
-    inherited::Recreation,
     predecessor_copy::extend_predecessor_copy,
     timeline::{Timeline, report_missing_history},
 };
@@ -37,8 +36,6 @@ pub(crate) struct Retention {
     cursors: Arc<Cursors>,
     expiry_job: Job,
     purge_lock: Mutex<()>,
-    /// The end of the history's inherited part, which the first read looks up.
-    recreation: OnceCell<Option<Recreation>>,
 }
 
 impl Retention {
@@ -50,17 +47,8 @@ impl Retention {
         cursors: Arc<Cursors>,
     ) -> Arc<Self> {
         let expiry_job = Job::new("HistoryExpiry", &scope);
-        let (purge_lock, recreation) = Default::default();
-        Arc::new(Self {
-            scope,
-            log,
-            head,
-            checkpointer,
-            cursors,
-            expiry_job,
-            purge_lock,
-            recreation,
-        })
+        let purge_lock = Mutex::default();
+        Arc::new(Self { scope, log, head, checkpointer, cursors, expiry_job, purge_lock })
     }
 
     /// Returns the history up to at least the confirmed position.
@@ -72,17 +60,11 @@ impl Retention {
     async fn get_timeline_after(&self, position: Position) -> Result<Timeline<'_>> {
         // A separation is final, so a history that is taken after this check is at least as new.
         let may_be_inherited = self.checkpointer.get_inherited_deadline_ms().is_some();
-        let history = self.get_history_after(position)?;
-        let recreation = match may_be_inherited {
-            true => {
-                *self
-                    .recreation
-                    .get_or_try_init(|| Box::pin(history.find_recreation(&self.scope)))
-                    .await?
-            }
-            false => None,
-        };
-        Ok(Timeline::new(&self.scope, history).hide_inherited(recreation))
+        let mut history = self.get_history_after(position)?;
+        if may_be_inherited {
+            history.remove_inherited_part(&self.scope).await?;
+        }
+        Ok(Timeline::new(&self.scope, history))
     }
 
     fn get_history_after(&self, position: Position) -> Result<History, ApiError> {
@@ -224,10 +206,7 @@ impl Retention {
         let (mut collected_root_count, mut collection_time_ms) = (0, 0);
         while self.is_enabled() {
             let now_ms = self.scope.get_context().get_expiry_cutoff_ms();
-            if let Some(deadline_ms) = self.checkpointer.get_inherited_deadline_ms()
-                && (self.scope.get_context().supports_predecessors() || deadline_ms <= now_ms)
-                && let Err(error) = self.checkpointer.separate_inherited_history().await
-            {
+            if let Err(error) = self.checkpointer.separate_inherited_history().await {
                 self.scope.report_failure("HistorySeparation", &error);
             }
             oldest_record = (oldest_record.or(Some((self.log.get_confirmed_position(), now_ms))))

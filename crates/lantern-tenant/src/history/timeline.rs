@@ -10,7 +10,6 @@ use super::{
     History,
     archive::{Archive, DECODED_EFFECT_BYTES, decode_reserved_record, get_record_time_ms},
     index::Entry,
-    inherited::Recreation,
     store::ValueReader,
 };
 use crate::{
@@ -36,31 +35,18 @@ pub(crate) struct Timeline<'a> {
     reader: ValueReader,
     /// A state that was replaced before this time has expired, even if it is still stored.
     cutoff_ms: u64,
-    /// The states before it belong to earlier tenants of the name.
-    recreation: Recreation,
 }
 
 impl<'a> Timeline<'a> {
     pub fn new(scope: &'a TenantScope, history: History) -> Self {
         let cutoff_ms =
             scope.get_context().get_expiry_cutoff_ms().saturating_sub(history.retention_ms);
-        Self {
-            scope,
-            history,
-            reader: ValueReader::with_cache(scope),
-            cutoff_ms,
-            recreation: Recreation::default(),
-        }
+        Self { scope, history, reader: ValueReader::with_cache(scope), cutoff_ms }
     }
 
-    /// Makes the positions and times before `recreation` count as expired.
-    pub fn hide_inherited(self, recreation: Option<Recreation>) -> Self {
-        Self { recreation: recreation.unwrap_or_default(), ..self }
-    }
-
-    /// Returns the position and the time of the first root that is not hidden.
+    /// Returns the position and the time of the first root.
     pub fn get_start(&self) -> (Position, u64) {
-        self.history.get_start().max(self.recreation)
+        self.history.get_start()
     }
 
     pub fn get_last_position(&self) -> Position {
@@ -153,7 +139,7 @@ impl<'a> Timeline<'a> {
         end: Position,
     ) -> Result<(Vec<Archive>, Reservation)> {
         let History { tail, archives, .. } = &self.history;
-        if start < self.history.get_feed_start().max(self.recreation.0) {
+        if start < self.history.get_feed_start() {
             return Err(self.report_expiry(start).into());
         }
         let mut leaves = Vec::new();

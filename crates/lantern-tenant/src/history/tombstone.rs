@@ -138,15 +138,9 @@ impl TenantContext {
             }
             result => result?,
         };
-        let needs_separation =
-            state.get_inherited_deadline_ms().is_some_and(|deadline_ms| match scope {
-                ErasureScope::Expired => !self.is_in_future(deadline_ms),
-                ErasureScope::Tenant => true,
-                ErasureScope::Name => false,
-            });
-        if needs_separation && tombstone.incarnation.0 > 1 {
+        if scope == ErasureScope::Tenant {
             let (tenant_scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
-            Box::pin(state.separate_inherited_history(&tenant_scope)).await?;
+            state.separate_all_tenants(&tenant_scope, tombstone.incarnation).await?;
         }
         if let Some(trailer) = &mut state.trailer {
             trailer.predecessors.retain(|other| {
@@ -169,7 +163,7 @@ impl TenantContext {
         let encoded = self.encode_erased_state(tombstone, ErasureScope::Expired).await?;
         let mut state = CheckpointState::decode(&encoded)?;
         let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
-        let mut is_changed = Box::pin(state.separate_intact_history(&scope, tombstone)).await?;
+        let mut is_changed = state.separate_intact_history(&scope, tombstone.incarnation).await?;
         if let Some(history) = &mut state.history {
             is_changed |= history.shorten_intact(&scope).await?;
         }
@@ -179,28 +173,27 @@ impl TenantContext {
         Ok(if is_changed { state.encode_for_version(self.get_write_version()) } else { encoded })
     }
 
-    /// Returns the settings and the trailer of a tenant that is created in place of `tombstone`,
-    /// and the history that it must continue because some node would drop a predecessor.
+    /// Returns the settings and the trailer of a tenant that is created in place of `tombstone`.
     pub(super) async fn inherit_name(
         &self,
         scope: &TenantScope,
         tombstone: Option<&Manifest>,
-    ) -> Result<(TenantSchema, StateTrailer, Option<History>), RunError> {
+    ) -> Result<(TenantSchema, StateTrailer), RunError> {
         let (mut schema, mut trailer) = (TenantSchema::default(), StateTrailer::default());
         if let seconds @ 1.. = self.options.default_retention.as_secs() {
             schema.initialize_setting(SettingKey::RetentionSeconds, seconds);
         }
-        let Some(tombstone) = tombstone else { return Ok((schema, trailer, None)) };
+        let Some(tombstone) = tombstone else { return Ok((schema, trailer)) };
         let mut state = self.decode_unexpired_state(tombstone)?;
         // An earlier release has not done this for the deletion.
         Box::pin(state.add_final_root(scope)).await?;
-        Box::pin(state.separate_intact_history(scope, tombstone)).await?;
+        state.separate_intact_history(scope, tombstone.incarnation).await?;
         trailer.predecessors = state.get_predecessors().to_vec();
         trailer
             .predecessors
             .iter_mut()
             .for_each(|other| other.record_incarnation(tombstone.incarnation));
-        if let Some(mut history) = state.history.take_if(|_| self.supports_predecessors()) {
+        if let Some(mut history) = state.history.take() {
             let (position, time_ms) =
                 (tombstone.checkpoint_position.next(), scope.get_unix_time_ms());
             // If clocks differ, this record makes the times that may be the new tenant's ambiguous.
@@ -210,11 +203,6 @@ impl TenantContext {
                 .predecessors
                 .push(Predecessor::store(scope, &history, position, time_ms).await?);
         }
-        if let Some(history) = &state.history {
-            let retention_ms = history.retention_ms.max(schema.get_retention_ms());
-            schema.initialize_setting(SettingKey::RetentionSeconds, retention_ms / 1000);
-            trailer.inherited_deadline_ms = Some(history.get_erasure_time_ms());
-        }
-        Ok((copy_quotas(&self.decode_schema(&state.snapshot)?, schema), trailer, state.history))
+        Ok((copy_quotas(&self.decode_schema(&state.snapshot)?, schema), trailer))
     }
 }

@@ -85,19 +85,17 @@ impl Sequencer {
         additions: &Schema,
         drop_generation: u64,
     ) -> Result<(Position, Result<Option<TenantSchema>, ApiError>)> {
-        let write_version = self.scope.get_context().get_write_version();
         let (position, schema, additions) = {
             let state = self.head.lock_state();
             let (schema, changes) = (state.get_schema(), state.get_field_changes());
-            let additions =
-                changes.select_additions(additions, drop_generation, schema, write_version);
+            let additions = changes.select_additions(additions, drop_generation, schema);
             (state.get_position(), schema.clone(), additions)
         };
         let additions = &match additions {
             Ok(additions) => additions,
             Err(conflict) => return Ok((position, Err(conflict))),
         };
-        if schema.add_fields(additions, &[], write_version).is_ok_and(|new| new == *schema) {
+        if schema.add_fields(additions, &[]).is_ok_and(|new| new == *schema) {
             return Ok((position, Ok(None)));
         }
         let (view, _) = self.fork_head().await?;
@@ -108,7 +106,7 @@ impl Sequencer {
                 used_names.push(name.as_str());
             }
         }
-        let new_schema = schema.add_fields(additions, &used_names, write_version);
+        let new_schema = schema.add_fields(additions, &used_names);
         Ok((view.get_position(), new_schema.map(|new| (new != *schema).then_some(new))))
     }
 

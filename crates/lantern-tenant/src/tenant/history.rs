@@ -83,9 +83,13 @@ impl Tenant {
         self.engine.checkpointer.start_orphan_collection();
     }
 
-    /// Removes what has expired from the histories of the name's earlier tenants.
+    /// Separates the histories of the name's earlier tenants, and removes what has expired from them.
     pub async fn shorten_predecessors(&self) -> Result<()> {
-        self.run_task(|engine| async move { engine.checkpointer.update_predecessors().await }).await
+        self.run_task(|engine| async move {
+            engine.checkpointer.update_predecessors().await?;
+            engine.checkpointer.separate_inherited_history().await
+        })
+        .await
     }
 
     /// Returns a lower bound of the time since this incarnation was created.

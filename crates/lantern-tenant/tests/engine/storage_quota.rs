@@ -109,7 +109,7 @@ async fn stored_field_sizes_stay_exact_after_later_writes_and_takeovers() {
     for drops_field in [false, true] {
         let options =
             TenantOptions { max_inline_merge_bytes: 0, max_merge_count: 0, ..Default::default() };
-        let mut owner = Owner::create_with_write_version(options, 4).await;
+        let mut owner = Owner::create_with(options).await;
         let create_row = |index: usize| {
             upsert(&index.to_string(), json!({"n": index, "groups": vec![1; index % 7]}))
         };

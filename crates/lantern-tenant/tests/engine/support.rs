@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use lantern_api::*;
 use lantern_bucket::{Connectivity, FaultProfile, MemoryBucket};
 use lantern_cache::{Cache, CacheOptions};
+use lantern_encoding::Encoding;
+use lantern_index::text::AnalyzerVersion;
 use lantern_log::{Log, LogOptions, NodeIdentity};
+use lantern_run::TenantSchema;
 use lantern_runtime::{Runtime, SimulatedProcess};
+use lantern_snapshot::encode_empty_state;
 use lantern_tenant::{
     Recovery, Tenant, TenantContext, TenantError, TenantOptions, encode_initial_state,
 };
@@ -25,15 +30,13 @@ pub struct Owner {
     pub options: TenantOptions,
     cache_bytes: u64,
     index: u64,
-    /// A changed value applies from the next [`Self::take_over`] on.
-    pub write_version: u8,
 }
 
 fn get_name() -> TenantName {
     TenantName::new("lab").unwrap()
 }
 
-fn create_initial_schema() -> Value {
+pub fn create_initial_schema() -> Value {
     json!({
         "vectors": {"embedding": {"dimensions": 2, "metric": "cosine"}},
         "text": {"body": {"language": "english"}},
@@ -75,27 +78,32 @@ impl Owner {
     }
 
     pub async fn create_with_cache(options: TenantOptions, cache_bytes: u64) -> Self {
-        Self::open(&MemoryBucket::new(DELAYED, 1), options, cache_bytes, 1, u8::MAX).await
+        Self::open(&MemoryBucket::new(DELAYED, 1), options, cache_bytes, 1, None).await
     }
 
-    pub async fn create_with_write_version(options: TenantOptions, write_version: u8) -> Self {
+    /// Creates a tenant whose `text_fields` have `analyzer_version`, as an earlier release did.
+    pub async fn create_with_analyzer(
+        options: TenantOptions,
+        text_fields: Value,
+        analyzer_version: AnalyzerVersion,
+    ) -> Self {
+        let mut schema =
+            TenantSchema::default().add_fields(&parse(json!({"text": text_fields})), &[]).unwrap();
+        schema.text.values_mut().for_each(|field| field.analyzer_version = analyzer_version);
+        // In a checkpoint state of version 1, the last write position and two empty lists follow.
+        let state = postcard::to_extend(
+            &(encode_empty_state(schema, Encoding::Positional), [0u8; 3]),
+            vec![1],
+        )
+        .unwrap();
         let cache_bytes = CacheOptions::default().memory_limit;
-        let store = MemoryBucket::new(DELAYED, 1);
-        let owner = Self::open(&store, options, cache_bytes, 1, write_version).await;
-        owner.tenant.update_schema(parse(create_initial_schema())).await.unwrap();
-        owner
+        Self::open(&MemoryBucket::new(DELAYED, 1), options, cache_bytes, 1, Some(state.into()))
+            .await
     }
 
     /// Opens the tenant in a new process with an empty cache. This one goes on running.
     pub async fn take_over(&self) -> Self {
-        Self::open(
-            &self.client,
-            self.options.clone(),
-            self.cache_bytes,
-            self.index + 1,
-            self.write_version,
-        )
-        .await
+        Self::open(&self.client, self.options.clone(), self.cache_bytes, self.index + 1, None).await
     }
 
     /// Creates the tenant if it does not exist.
@@ -104,7 +112,7 @@ impl Owner {
         options: TenantOptions,
         cache_bytes: u64,
         index: u64,
-        write_version: u8,
+        initial_state: Option<Bytes>,
     ) -> Self {
         let process = SimulatedProcess::new(index);
         let runtime = process.get_runtime();
@@ -114,7 +122,7 @@ impl Owner {
         let cache_options = CacheOptions { memory_limit: cache_bytes, ..CacheOptions::default() };
         let cache = Cache::new(bucket.clone(), runtime.clone(), cache_options);
         let context = TenantContext::new(runtime.clone(), cache, options.clone())
-            .with_write_version(move || write_version);
+            .with_write_version(|| u8::MAX);
         let identity = NodeIdentity { address, instance_id: index };
         let log = Log::new(bucket, runtime, identity, LogOptions::default());
         let stream = log.create_stream();
@@ -138,9 +146,9 @@ impl Owner {
                 Tenant::start(recovered.open(&stream).await.unwrap(), recovery.unwrap())
             }
             tombstone => {
-                // `encode_initial_state` declares text fields in a format that needs write version 4.
-                let schema = if write_version < 4 { json!({}) } else { create_initial_schema() };
-                let state = encode_initial_state(&parse(schema)).unwrap();
+                let state = initial_state.unwrap_or_else(|| {
+                    encode_initial_state(&parse(create_initial_schema())).unwrap()
+                });
                 let name = get_name();
                 let created = log.create_tenant(&name, tombstone.as_ref(), state.clone(), &stream);
                 let log = created.await.unwrap();
@@ -149,16 +157,7 @@ impl Owner {
                 Tenant::start(log, recovery.unwrap())
             }
         };
-        Self {
-            tenant: tenant.unwrap(),
-            context,
-            process,
-            client,
-            options,
-            cache_bytes,
-            index,
-            write_version,
-        }
+        Self { tenant: tenant.unwrap(), context, process, client, options, cache_bytes, index }
     }
 
     pub fn get_runtime(&self) -> Runtime {

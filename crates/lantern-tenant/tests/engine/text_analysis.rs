@@ -1,5 +1,6 @@
 //! Which spellings of a word match, through the index.
 
+use lantern_index::text::AnalyzerVersion;
 use serde_json::{Value, json};
 
 use crate::support::{Owner, parse, sleep_seconds, upsert};
@@ -148,20 +149,21 @@ async fn accented_stop_word_is_optional_but_searchable() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn field_gets_analyzer_4_only_when_it_is_declared_in_write_version_4() {
-    let mut owner = Owner::create_with_write_version(Default::default(), 3).await;
+async fn field_gets_analyzer_4_only_when_it_is_declared_again() {
     let schema = json!({"text": {"title": {}}});
+    let owner = Owner::create_with_analyzer(
+        Default::default(),
+        schema["text"].clone(),
+        AnalyzerVersion::V3,
+    )
+    .await;
     let search = json!({"type": "search", "text": {"field": "title", "query": "NO2"}});
-    owner.tenant.update_schema(parse(schema.clone())).await.unwrap();
     owner.commit(json!([upsert("a", json!({"title": "$NO_2$"}))])).await;
     owner.tenant.checkpoint().await.unwrap();
-    owner.write_version = 4;
     let mut owner = owner.take_over().await;
     owner.commit(json!([upsert("b", json!({"title": "$NO_2$"}))])).await;
     assert!(find_ids(&owner, &search).await.is_empty());
-    // The second owner has not learned of write version 4 yet.
-    for write_version in [4, 3] {
-        owner.write_version = write_version;
+    for _ in 0..2 {
         owner = owner.take_over().await;
         owner.tenant.update_schema(parse(schema.clone())).await.unwrap();
         sleep_seconds(60).await;

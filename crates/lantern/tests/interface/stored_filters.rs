@@ -1,6 +1,6 @@
 //! The Rust client parses every filter of the change feed.
 
-use lantern_api::{ChangePage, Filter, Operation, Resolution};
+use lantern_api::{ChangePage, Filter, Operation, Resolution, parse_response};
 use serde_json::{Value, json};
 
 #[test]
@@ -70,13 +70,25 @@ fn deeply_nested_filter_of_a_resolution_keeps_its_terms() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the normal form exceeds the parser's depth")]
 fn deep_normal_form_of_an_earlier_build_is_parsed() {
     let filter =
         (0..50).fold(json!({"year": 0}), |filter, year| json!({"$not": filter, "year": year}));
-    let normal_form = Value::from(Filter::try_from(filter).unwrap());
+    let filter = Filter::try_from(filter).unwrap();
+    let normal_form = Value::from(filter.clone());
     let json =
         json!({"operation": {"op": "delete_where", "filter": normal_form}, "start": 0, "end": 0});
-    serde_json::from_str::<Resolution>(&json.to_string())
-        .expect("known issue: the normal form exceeds the parser's depth");
+    let resolution: Resolution = parse_response(json.to_string().as_bytes()).unwrap();
+    let Operation::DeleteWhere(delete) = resolution.operation else { unreachable!() };
+    assert_eq!(list_terms(&delete.filter), list_terms(&filter));
+}
+
+#[test]
+fn stored_filter_is_parsed_up_to_its_depth_limit() {
+    for (negation_count, is_accepted) in [(253, true), (254, false), (100_000, false)] {
+        let filter = r#"{"$not":"#.repeat(negation_count) + "{}" + &"}".repeat(negation_count);
+        let json = format!(
+            r#"{{"operation":{{"op":"delete_where","filter":{filter}}},"start":0,"end":0}}"#
+        );
+        assert_eq!(parse_response::<Resolution>(json.as_bytes()).is_ok(), is_accepted);
+    }
 }

@@ -53,9 +53,9 @@ async fn predecessor_can_be_repaired_after_the_erasure_of_its_successor() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn deleted_tenant_is_erased_although_its_predecessor_of_version_3_is_damaged() {
+async fn deleted_tenant_is_erased_although_its_predecessor_of_version_4_is_damaged() {
     let is_erased = async |is_damaged| {
-        let tenant = TestTenant::start_at_version(3).await;
+        let tenant = TestTenant::start_at_version(4).await;
         tenant.reuse_name().await;
         if is_damaged {
             tenant.replace_objects("runs/", None);
@@ -67,7 +67,7 @@ async fn deleted_tenant_is_erased_although_its_predecessor_of_version_3_is_damag
         !tenant.is_stored(NEW_ID)
     };
     assert!(is_erased(false).await);
-    assert!(is_erased(true).await, "a damaged predecessor of version 3 retains its successor");
+    assert!(is_erased(true).await, "a damaged predecessor of version 4 retains its successor");
 }
 
 fn find_history_key(tenant: &TestTenant) -> String {
@@ -175,25 +175,9 @@ async fn erase_successor_and_repair_predecessor(
     old_undelete_count: usize,
     new_undelete_count: usize,
 ) -> bool {
-    let mut tenant = TestTenant::start_at_version(2).await;
-    let mut old_positions = Vec::new();
-    tenant.call_operation(PutSchema, json!({})).await;
-    // Both tenants get runs, archives, roots and pages.
-    for id in [OLD_ID, NEW_ID] {
-        for index in 0..40 {
-            let upsert =
-                json!({"op": "upsert", "id": id, "fields": {"text": "x".repeat(20 * index)}});
-            let commit = json!({"request_id": format!("commit-{index}"), "operations": [upsert]});
-            let position =
-                tenant.call_operation(Commit, commit).await["position"].as_u64().unwrap();
-            old_positions.extend((id == OLD_ID).then_some(position));
-            tenant.restore_position(position).await;
-        }
-        if id == OLD_ID {
-            tenant.recreate().await;
-        }
-    }
-    tenant.restart_without_trailer(3).await;
+    // Both tenants have runs, archives, roots and pages.
+    let tenant = TestTenant::upgrade_fixture("restored_tenants", 66).await;
+    let old_positions = (1..80).step_by(2);
     sleep_seconds(700).await;
     tenant.call_operation(Checkpoint, json!({})).await;
     sleep_seconds(30).await;

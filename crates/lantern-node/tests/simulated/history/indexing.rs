@@ -1,7 +1,6 @@
 //! Past reads, restores, copies and the change feed around indexing in place.
 
 use lantern_api::TenantOperation::*;
-use lantern_cluster::VersionRange;
 use lantern_node::Layout;
 use serde_json::{Value, json};
 
@@ -93,34 +92,6 @@ async fn change_feed_reproduces_indexing_and_the_restores_that_undo_it() {
         tenant.restore_position(positions[restored_index]).await;
         assert_feed_reproduces(&tenant).await;
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn indexing_paths_and_arrays_wait_for_write_version_3() {
-    let mut options = create_options(Layout::Shared);
-    let versions =
-        std::mem::replace(&mut options.cluster.versions, VersionRange { min: 2, max: 2 });
-    let mut tenant = TestTenant { cluster: TestCluster::start(1, options).await, name: "tenant" };
-    let schema = json!({"text": {"text": {}}});
-    tenant.call_operation(PutSchema, schema.clone()).await;
-    tenant.upsert_row("a", "CO<sub>2</sub>").await;
-    for path in ["vector", "authors.name"] {
-        let code = tenant.get_error_code(PutSchema, json!({"text": {path: {}}})).await;
-        assert_eq!(code, "schema_conflict");
-    }
-    let upsert = json!({"op": "upsert", "id": "b", "fields": {"text": ["CO2"]}});
-    let commit = json!({"request_id": "array", "operations": [upsert]});
-    assert_eq!(tenant.get_error_code(Commit, commit).await, "invalid_request");
-    let scan = json!({"filter": {"text": {"$match": "co2"}}});
-    assert_eq!(tenant.list_ids(scan.clone()).await, json!([]));
-
-    tenant.cluster.options.cluster.versions = versions;
-    tenant.crash_node().await;
-    sleep_seconds(700).await;
-    tenant.call_operation(PutSchema, schema).await;
-    tenant.wait_for_indexing().await;
-    tenant.commit_operations([upsert]).await;
-    assert_eq!(tenant.list_ids(scan).await, json!(["a", "b"]));
 }
 
 #[tokio::test(start_paused = true)]

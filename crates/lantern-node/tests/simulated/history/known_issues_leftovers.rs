@@ -1,16 +1,10 @@
-//! Objects and nodes that are left over. Each test is expected to fail at its last assertion.
+//! Objects that are left over. Each test is expected to fail at its last assertion.
 
-use bytes::Bytes;
 use lantern_api::TenantOperation::*;
-use lantern_cluster::MEMBER_LIST_KEY;
-use lantern_node::Layout;
 use serde_json::{Value, json};
 
 use super::TestTenant;
-use crate::{
-    harness::{TestCluster, create_options, get_address, sleep_seconds},
-    upgrades::{encode_list_of_version_1, store_member_list},
-};
+use crate::harness::sleep_seconds;
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a damaged batch keeps the later segments of its stream")]
@@ -70,27 +64,4 @@ async fn late_run_of_an_emptied_prefix_leaves_its_name_usable() {
         Value::Null,
         "known issue: a run of an earlier database counts as a lost manifest"
     );
-}
-
-/// A node of 0.1 fails `/readyz` only after it has read a member list of format 1 without itself.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a resumed node of 0.1 gets no eviction notice")]
-async fn node_of_version_1_that_was_evicted_before_the_upgrade_gets_a_notice() {
-    let is_notified = async |peer_address: &str| {
-        let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
-        store_member_list(&cluster, 1, &encode_list_of_version_1(7, peer_address, &[8]));
-        cluster.start_nodes([0]).await;
-        sleep_seconds(10).await;
-        // Node 8 resumes: it answers messages, probes its former peer and polls the list.
-        cluster.network.add_listener("evicted", cluster.runtime.clone(), async |_| Bytes::new());
-        let (transport, mut has_notice) = (cluster.network.get_transport("evicted"), false);
-        for _ in 0..10 {
-            let _ = transport.send(peer_address, Bytes::from_static(&[0, 8, 1])).await;
-            sleep_seconds(1).await;
-            has_notice |= cluster.store.inspect_object(MEMBER_LIST_KEY).unwrap()[4] == 1;
-        }
-        has_notice
-    };
-    assert!(is_notified(&get_address(0)).await);
-    assert!(is_notified("old").await, "known issue: a resumed node of 0.1 gets no eviction notice");
 }

@@ -11,12 +11,13 @@ mod thresholds;
 
 use std::collections::BTreeSet;
 
-use lantern_api::{ApiError, ErrorCode, Position, QueryResponse};
+use lantern_api::{ApiError, Position, QueryResponse, Schema};
 use lantern_check::{ReferenceTenant, compare_responses};
+use lantern_index::text::AnalyzerVersion;
 use lantern_tenant::{TenantError, TenantOptions};
 use serde_json::{Value, json};
 
-use crate::support::{Owner, parse, remove_nulls};
+use crate::support::{Owner, create_initial_schema, parse, remove_nulls};
 use generator::{Generator, get_additional_schema};
 
 /// Those that return rows come first, so that the others can start from them.
@@ -61,10 +62,14 @@ fn is_first_difference_fused(
 
 impl Comparison {
     async fn create(seed: u64, id_count: usize) -> Self {
-        Self::create_with_write_version(seed, id_count, u8::MAX).await
+        Self::create_with_analyzer(seed, id_count, None).await
     }
 
-    async fn create_with_write_version(seed: u64, id_count: usize, write_version: u8) -> Self {
+    async fn create_with_analyzer(
+        seed: u64,
+        id_count: usize,
+        old_analyzer: Option<AnalyzerVersion>,
+    ) -> Self {
         let mut generator = Generator::new(seed, id_count);
         // Low thresholds bring frozen runs and background work into a short history.
         let options = TenantOptions {
@@ -76,8 +81,17 @@ impl Comparison {
             activation_delay: indexing::ACTIVATION_DELAY,
             ..TenantOptions::default()
         };
-        let owner = Owner::create_with_write_version(options, write_version).await;
-        owner.tenant.update_schema(parse(get_additional_schema())).await.unwrap();
+        let mut additions: Schema = parse(get_additional_schema());
+        let owner = match old_analyzer {
+            None => Owner::create_with(options).await,
+            Some(analyzer_version) => {
+                let mut schema: Schema = parse(create_initial_schema());
+                schema.text.append(&mut additions.text);
+                additions.vectors.append(&mut schema.vectors);
+                Owner::create_with_analyzer(options, json!(schema.text), analyzer_version).await
+            }
+        };
+        owner.tenant.update_schema(additions).await.unwrap();
         let description = owner.tenant.describe("").await.unwrap();
         let model = ReferenceTenant::new(description.schema, description.position);
         Self { seed, generator, owner, model, pinned_positions: Vec::new(), last_commit: None }
@@ -171,15 +185,7 @@ impl Comparison {
 
     async fn compare_declaration(&mut self, schema: Value) {
         let actual = unwrap_api_error(self.owner.tenant.update_schema(parse(schema.clone())).await);
-        let previous_model = (self.owner.write_version < 3).then(|| self.model.clone());
-        let mut expected = self.model.update_schema(&parse(schema.clone()));
-        // Indexing in place needs write version 3.
-        if let Some(model) = previous_model
-            && model.get_pending_schema() != self.model.get_pending_schema()
-        {
-            self.model = model;
-            expected = Err(ApiError::new(ErrorCode::SchemaConflict, "the field has values"));
-        }
+        let expected = self.model.update_schema(&parse(schema.clone()));
         let get_code = |error: ApiError| error.code;
         assert_eq!(
             actual.err().map(get_code),
@@ -339,11 +345,10 @@ fn small_tenant_matches_the_reference_model() {
 #[test]
 fn tenant_matches_the_reference_model_before_and_after_an_upgrade() {
     run_seeds((0..40).chain([303]), async |seed| {
-        let mut comparison = Comparison::create_with_write_version(seed, 30, 2).await;
+        let mut comparison =
+            Comparison::create_with_analyzer(seed, 30, Some(AnalyzerVersion::V2)).await;
         comparison.insert_data(80).await;
-        comparison.run_steps(100).await;
-        for write_version in [3, u8::MAX] {
-            comparison.owner.write_version = write_version;
+        for _ in 0..10 {
             let successor = comparison.owner.take_over().await;
             std::mem::replace(&mut comparison.owner, successor).tenant.stop();
             // The text fields keep their analyzer until they are declared again.
