@@ -43,7 +43,11 @@ A restore or a copy by a time that may still be in the future is refused unless 
 
 ## Tests
 
-`one_right_clock_bounds_the_time_whatever_the_others_do` checks the range through 100,000 random rounds. `one_right_clock_suffices_through_random_offsets_jumps_joins_and_leaves` checks reads of real nodes by position and by time.
+`one_right_clock_bounds_the_time_whatever_the_others_do` checks the range through 100,000 random rounds. `one_right_clock_suffices_through_random_offsets_jumps_joins_and_leaves` checks reads of real nodes by position and by time; seeds 1 to 96 passed. Neither test was run on the earlier code.
+
+Three node processes and `s3sim` also ran once with 30 writers in 12 tenants and a retention of 600 s. A preloaded library set the store and two nodes two hours behind, right, two hours ahead and right again, so the store rejected the
+right node, and one node was killed in each phase. All 22,905 commits succeeded. Of 667 recorded states, every position stayed readable, 269 times were exact, 398 were refused and none was wrong.
+All 146 times after the correction of the fast clocks were refused, which shows the cost of timestamps that never descend.
 
 ## Test changes
 
