@@ -92,6 +92,9 @@ def test_rendered_objects_refer_to_each_other():
     assert {constraint["topologyKey"]: constraint["labelSelector"] for constraint in constraints} == dict.fromkeys(
         ["topology.kubernetes.io/zone", "kubernetes.io/hostname"], objects["StatefulSet"]["spec"]["selector"]
     )
+    variables = {variable["name"]: variable for variable in template["spec"]["containers"][0]["env"]}
+    zone_source = variables["LANTERN_ZONE"]["valueFrom"]["fieldRef"]["fieldPath"]
+    assert zone_source in [f"metadata.labels['{constraint['topologyKey']}']" for constraint in constraints]
     assert objects["Service"]["metadata"]["name"] == objects["StatefulSet"]["spec"]["serviceName"]
     assert objects["ServiceAccount"]["metadata"]["name"] == template["spec"]["serviceAccountName"]
     assert objects["ServiceAccount"]["metadata"]["annotations"] == FULL_VALUES["serviceAccount"]["annotations"]

@@ -7,6 +7,7 @@ export interface ClusterStatus {
   reported_at_ms: number;
   write_version: number;
   verdict: { level: "healthy" | "degraded" | "down"; reason: string };
+  warnings: string[];
   traffic: { window_seconds: number; commits: RequestStatistics; queries: RequestStatistics };
   nodes: NodeStatus[];
   evicted_nodes: { url: string; failed_at_ms: number }[];
@@ -29,6 +30,7 @@ export interface NodeStatus {
   url: string;
   id: string;
   state: "healthy" | "draining" | "unreachable" | "failed";
+  zone: string | null;
   details: NodeDetails | null;
   bucket_error_percent: number | null;
 }

@@ -38,6 +38,11 @@ export function ClusterPage(): ReactNode {
   const silentHosts = status.nodes.filter(({ details }) => !details).map(({ url }) => formatHost(url));
   return (
     <Stack className={isStale ? "stale" : undefined}>
+      {status.warnings.map((warning) => (
+        <Alert key={warning} color="yellow" title="Warning">
+          {warning}
+        </Alert>
+      ))}
       {silentHosts.length > 0 && (
         <Alert color="gray">
           These figures are partial: they lack the requests and tenants of {silentHosts.join(", ")}.

@@ -13,6 +13,9 @@ pub struct ClusterStatus {
     /// The reporter's Unix time, in milliseconds.
     pub reported_at_ms: u64,
     pub verdict: Verdict,
+    /// Risks that do not affect the verdict yet, each as a sentence for an operator.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     pub traffic: TrafficStatus,
     /// The protocol version that all nodes write. It rises 10 minutes after all support a higher one.
     pub write_version: u8,
@@ -166,6 +169,8 @@ pub struct NodeStatus {
     /// Changes with every restart.
     pub id: String,
     pub state: NodeState,
+    /// Its `--zone`. Absent without that flag, and before write version 5.
+    pub zone: Option<String>,
     /// The oldest and the newest protocol version that the node supports.
     pub min_protocol_version: u8,
     pub max_protocol_version: u8,
@@ -186,6 +191,12 @@ pub struct NodeDetails {
     pub load: f64,
     pub commits_per_second: f64,
     pub queries_per_second: f64,
+    /// The cores that its tenants use, averaged over up to a minute.
+    #[serde(default, with = "crate::tagged_only")]
+    pub used_cores: f64,
+    /// The sum of `used_cores` and its idle cores. Other nodes report 0 before write version 5.
+    #[serde(default, with = "crate::tagged_only")]
+    pub available_cores: f64,
     /// Commits that this node has acknowledged as the owner.
     pub commit_count: u64,
     /// Queries that this node has answered as the owner.

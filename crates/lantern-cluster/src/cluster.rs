@@ -39,7 +39,7 @@ const SILENT_MEMBER_TIMEOUT: Duration = Duration::from_secs(40);
 /// A member that answers again this soon after it became unreachable was only slow.
 const MAX_CONGESTED_ABSENCE: Duration = Duration::from_secs(4);
 
-/// The timing of failure detection, and the versions that the node supports.
+/// The timing of failure detection, the versions that the node supports, and its zone.
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
     /// The time between two probes of one peer.
@@ -53,6 +53,8 @@ pub struct ClusterOptions {
     pub congested_probe_timeout: Duration,
     /// Only tests claim other versions than [`VersionRange::CURRENT`].
     pub versions: VersionRange,
+    /// The failure domain of this node. The cluster uses it from write version 5.
+    pub zone: Option<Arc<str>>,
 }
 
 impl Default for ClusterOptions {
@@ -62,6 +64,7 @@ impl Default for ClusterOptions {
             probe_timeout: Duration::from_millis(1500),
             congested_probe_timeout: Duration::from_millis(3000),
             versions: VersionRange::CURRENT,
+            zone: None,
         }
     }
 }

@@ -20,7 +20,7 @@ pub(crate) fn decode_member_list_v1(fields: &[u8]) -> Result<MemberList, Malform
         Encoding::Positional.decode_value(fields)?;
     let versions = VersionRange { min: 1, max: 1 };
     let members = (members.into_iter())
-        .map(|(peer, stream, challenge)| Member { peer, stream, challenge, versions })
+        .map(|(peer, stream, challenge)| Member { peer, stream, challenge, versions, zone: None })
         .collect();
     Ok(MemberList { version, nonce, members, orphaned_streams, evicted_nodes, write_version: 1 })
 }

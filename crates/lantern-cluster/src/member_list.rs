@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
-use lantern_api::NewerFormat;
+use lantern_api::{NewerFormat, RELEASE_0_4_WRITE_VERSION};
 use lantern_encoding::Encoding;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,8 @@ pub(crate) struct Member {
     /// The nonce of a challenge that nobody has cleared yet.
     pub challenge: Option<u64>,
     pub versions: VersionRange,
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub zone: Option<Arc<str>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,7 +123,17 @@ impl MemberList {
                 stream: None,
                 challenge: None,
                 versions,
+                zone: None,
             });
+        }
+    }
+
+    /// Records the `zone` of the member `id`, unless the write version cannot store it.
+    pub fn set_zone(&mut self, id: NodeId, zone: &Option<Arc<str>>) {
+        if self.write_version >= RELEASE_0_4_WRITE_VERSION
+            && let Some(member) = self.find_member_mut(id)
+        {
+            member.zone.clone_from(zone);
         }
     }
 
@@ -131,6 +143,7 @@ impl MemberList {
         let had_stream = (self.members.iter())
             .any(|other| other.peer.address == member.peer.address && other.stream.is_some());
         self.add_member(&member.peer, member.versions);
+        self.set_zone(member.peer.id, &member.zone);
         if let Some(added) = self.find_member_mut(member.peer.id).filter(|_| had_stream) {
             added.stream.clone_from(&member.stream);
         }

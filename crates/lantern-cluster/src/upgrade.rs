@@ -36,6 +36,7 @@ impl Cluster {
             stream: Some(stream.to_owned()),
             challenge: None,
             versions,
+            zone: self.0.options.zone.clone(),
         };
         let addition = self.join_list(local, |list| {
             if self.is_obsolete(list) {

@@ -45,6 +45,8 @@ pub struct MemberView {
     pub last_reply_time: Option<Duration>,
     pub stream: Option<String>,
     pub versions: VersionRange,
+    /// Its failure domain. A member without one shares a zone with no other member.
+    pub zone: Option<Arc<str>>,
     pub report: PeerReport,
 }
 
@@ -133,6 +135,7 @@ impl ClusterView {
                 last_reply_time: observation.last_reply_time,
                 stream: member.stream.clone(),
                 versions: member.versions,
+                zone: member.zone.clone(),
                 report: observation.report.clone(),
             }
         });

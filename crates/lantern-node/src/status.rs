@@ -1,6 +1,7 @@
 //! Assembles the cluster status from the reports of all members.
 
 mod verdict;
+mod zone_capacity;
 
 use std::{
     cmp::Reverse,
@@ -103,6 +104,7 @@ impl Node {
                 url,
                 id,
                 state,
+                zone: member.zone.as_deref().map(str::to_owned),
                 min_protocol_version: member.versions.min,
                 max_protocol_version: member.versions.max,
                 details,
@@ -137,6 +139,7 @@ impl Node {
             is_draining: self.0.context.is_draining(),
             has_bucket_stall: self.0.context.cluster.get_bucket_stall() >= MIN_BUCKET_STALL,
         };
+        status.warnings.extend(zone_capacity::find_capacity_warning(&status.nodes));
         status.verdict = compute_verdict(&status, reporter);
         status
     }
@@ -171,6 +174,7 @@ impl Node {
         };
         let metrics = self.get_metrics();
         let requests = metrics.bucket.requests;
+        let cpu_usage = self.0.placement.measure_cpu_usage();
         let details = NodeDetails {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             uptime_seconds: (self.0.context.runtime.now() - self.0.context.start_time).as_secs(),
@@ -178,6 +182,8 @@ impl Node {
             load: sum_rates(|tenant| tenant.load),
             commits_per_second: sum_rates(|tenant| tenant.commits_per_second),
             queries_per_second: sum_rates(|tenant| tenant.queries_per_second),
+            used_cores: cpu_usage.used_cores,
+            available_cores: cpu_usage.available_cores,
             commit_count: metrics.commits_total,
             query_count: metrics.queries_total,
             tail_bytes: metrics.tail_bytes,

@@ -34,6 +34,9 @@ pub struct ServeArguments {
     /// The URL at which peers and clients reach this node [default: the listen address]
     #[arg(long, env = "LANTERN_ADVERTISE", value_name = "URL")]
     advertise: Option<String>,
+    /// The availability zone of this node; a tenant's standby is in another zone than its owner
+    #[arg(long, env = "LANTERN_ZONE", value_name = "NAME", value_parser = parse_zone)]
+    zone: Option<String>,
     /// The directory of the disk cache; its content can be lost at any time
     #[arg(long, env = "LANTERN_CACHE_DIR", value_name = "DIR")]
     cache_dir: PathBuf,
@@ -195,6 +198,16 @@ impl Drop for LogFlushGuard {
     }
 }
 
+/// Accepts every value of a Kubernetes label. An empty `name`, as from a missing label, means no zone.
+fn parse_zone(name: &str) -> Result<String> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    ensure!(
+        name.len() <= 63 && name.bytes().all(is_allowed),
+        "expected up to 63 ASCII letters, digits, '.', '_' or '-'"
+    );
+    Ok(name.to_owned())
+}
+
 pub fn run_node(arguments: ServeArguments) -> Result<()> {
     let memory_limit =
         arguments.memory_limit.or_else(find_cgroup_memory_limit).unwrap_or(ByteSize::gib(4));
@@ -240,6 +253,8 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
             ..NodeOptions::default()
         },
     };
+    options.node_options.cluster.zone =
+        arguments.zone.filter(|zone| !zone.is_empty()).map(Into::into);
     options.node_options.log.shared_policy.segment_copies = match arguments.segment_copies {
         SegmentCopiesName::Auto => SegmentCopies::Auto,
         SegmentCopiesName::One => SegmentCopies::One,

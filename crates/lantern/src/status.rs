@@ -39,6 +39,9 @@ pub async fn print_status(arguments: StatusArguments) -> Result<()> {
 
 fn print_tables(status: &ClusterStatus) -> io::Result<()> {
     writeln!(io::stdout(), "{:?}: {}\n", status.verdict.level, status.verdict.reason)?;
+    for warning in &status.warnings {
+        writeln!(io::stdout(), "Warning: {warning}\n")?;
+    }
     print_table(
         ["requests", "succeeded/s", "failed/s", "overloaded/s", "p50 ms", "p99 ms"],
         [("commits", &status.traffic.commits), ("queries", &status.traffic.queries)]
@@ -57,6 +60,7 @@ fn print_tables(status: &ClusterStatus) -> io::Result<()> {
         [
             "node",
             "state",
+            "zone",
             "protocol",
             "version",
             "tenants",
@@ -64,6 +68,7 @@ fn print_tables(status: &ClusterStatus) -> io::Result<()> {
             "queries/s",
             "tail",
             "memory",
+            "cores",
         ],
         status.nodes.iter().map(format_node).chain(evicted_rows).chain(stopped_rows),
     )?;
@@ -140,6 +145,7 @@ fn format_node(node: &NodeStatus) -> Vec<String> {
     let mut cells = vec![
         node.url.clone(),
         state,
+        node.zone.clone().unwrap_or_else(|| "-".to_owned()),
         format!("{} to {}", node.min_protocol_version, node.max_protocol_version),
     ];
     if let Some(details) = &node.details {
@@ -154,6 +160,7 @@ fn format_node(node: &NodeStatus) -> Vec<String> {
                 ByteSize(details.memory_bytes),
                 ByteSize(details.memory_limit_bytes)
             ),
+            format!("{:.1} of {:.1}", details.used_cores, details.available_cores),
         ]);
     }
     cells

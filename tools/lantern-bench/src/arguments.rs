@@ -117,6 +117,9 @@ pub struct LocalArguments {
     /// Node processes [default: the workload's, or one for every two cores if that is fewer].
     #[arg(long, conflicts_with = "url")]
     pub nodes: Option<usize>,
+    /// Assigns the nodes to this many zones in turn [default: no zones].
+    #[arg(long, conflicts_with = "url", value_parser = clap::value_parser!(u16).range(1..))]
+    pub zones: Option<u16>,
     /// The simulator's fault profile.
     #[arg(long, default_value = "standard", value_parser = ["none", "standard", "slow", "hostile"])]
     pub profile: String,
@@ -287,6 +290,7 @@ impl BenchArguments {
         let mut parts = vec![format!("profile {}", self.local.profile)];
         parts.extend(self.resolve_profile_settings(settings)?.as_ref().map(Value::to_string));
         parts.extend(self.resolve_node_arguments(settings)?);
+        parts.extend(self.local.zones.map(|zone_count| format!("in {zone_count} zones")));
         if !self.local.node_cpus.is_empty() {
             parts.push(format!("on CPUs {}", self.local.node_cpus.join("/")));
         }
@@ -345,6 +349,15 @@ impl BenchArguments {
             }
             _ => ensure!(load.bulk_rows.is_none(), "--bulk-rows needs the `documents` workload"),
         }
+        let zone_count = local.zones.map_or(0, usize::from);
+        ensure!(
+            zone_count <= node_count,
+            "--zones {zone_count} needs {zone_count} nodes, found {node_count}"
+        );
+        ensure!(
+            zone_count >= 2 || !self.faults.fault.contains(&FaultKind::KillZone),
+            "--fault kill-zone needs --zones 2 or more"
+        );
         for fault in &self.faults.fault {
             fault.check_support(node_count, remote.url.is_empty())?;
         }

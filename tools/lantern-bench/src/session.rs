@@ -93,6 +93,7 @@ impl Session {
             }
             let options = ClusterOptions {
                 node_count: driver.settings.node_count,
+                zone_count: local.zones.map_or(0, usize::from),
                 profile: local.profile.clone(),
                 seed: driver.settings.seed,
                 simulator_arguments: local

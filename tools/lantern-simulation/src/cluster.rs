@@ -173,11 +173,14 @@ impl SimulatedCluster {
         let transport = self.network.get_transport(&address);
         let host = &mut self.hosts.lock()[node];
         host.instance = Some(instance);
-        let options = NodeOptions {
+        let mut options = NodeOptions {
             advertise_url: address,
             cache_directory: host.cache_directory.as_ref().map(|directory| directory.path().into()),
             ..self.configuration.node_options.clone()
         };
+        options.cluster.zone = node
+            .checked_rem(self.configuration.zone_count)
+            .map(|zone| format!("zone-{zone}").into());
         runtime.clone().spawn(async move {
             // A service manager restarts a node that cannot start.
             while sender.borrow().is_none() {

@@ -12,6 +12,8 @@ use crate::{recorder::Recorder, schedule::FaultKind};
 #[derive(Clone, Debug)]
 pub struct Configuration {
     pub node_count: usize,
+    /// Node `N` is in zone `N` modulo this count. With 0, nodes have no zone.
+    pub zone_count: usize,
     pub tenant_count: usize,
     /// The number of concurrent clients of each tenant; the first tenant can have more.
     pub client_count: usize,
@@ -47,6 +49,7 @@ impl Configuration {
     pub fn new(layout: Layout) -> Self {
         Self {
             node_count: 5,
+            zone_count: 0,
             tenant_count: 8,
             client_count: 1,
             first_tenant_client_count: 1,
@@ -92,6 +95,7 @@ impl Configuration {
         let max_jitter = random.draw_duration(2..1000);
         Self {
             node_count: random.choose(&[1, 2, 3, 3, 3, 3, 4, 5]),
+            zone_count: 0,
             tenant_count: random.draw(1..=4),
             client_count,
             first_tenant_client_count: client_count * random.choose(&[1, 1, 1, 3]),

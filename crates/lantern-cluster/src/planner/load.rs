@@ -1,5 +1,7 @@
 //! What each node reports to the planner.
 
+use std::sync::Arc;
+
 use lantern_api::{Epoch, TenantName};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +18,8 @@ const MIN_AVAILABLE_FRACTION: f64 = 0.25;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeLoad {
     pub host: HostId,
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub zone: Option<Arc<str>>,
     /// Whether it may get new roles and tenants. It keeps its present ones in any case.
     pub accepts_roles: bool,
     pub core_count: f64,
@@ -30,18 +34,42 @@ pub struct NodeLoad {
     pub reader_cores: Vec<(TenantName, f32)>,
 }
 
+/// The cores that the tenants of a node use, and the cores that are available to them.
+#[derive(Clone, Copy, Debug)]
+pub struct CpuUsage {
+    pub used_cores: f64,
+    pub available_cores: f64,
+}
+
+impl CpuUsage {
+    /// Each of `tenant_loads` has a tenant's cores for writes and for queries, and its request rate.
+    ///
+    /// Only the cores that tenants use and `idle_cores` count as available. A node without idle time
+    /// is then fully utilized, whether refusals, the kernel, other processes or the hypervisor take
+    /// the rest of `core_count`.
+    pub fn compute(
+        tenant_loads: impl Iterator<Item = [f32; 3]>,
+        idle_cores: f64,
+        core_count: f64,
+    ) -> Self {
+        let get_cores = |[write_cores, query_cores, request_rate]: [f32; 3]| {
+            f64::from(write_cores + query_cores) + f64::from(request_rate) * REQUEST_CPU_SECONDS
+        };
+        let used_cores = tenant_loads.map(get_cores).fold(0.0, |sum, cores| sum + cores);
+        let available_cores =
+            (idle_cores + used_cores).clamp(MIN_AVAILABLE_FRACTION * core_count, core_count);
+        Self { used_cores, available_cores }
+    }
+}
+
 impl NodeLoad {
-    /// Counts only the cores that tenants use, and `idle_cores`. A node without idle time is then
-    /// fully utilized, whether refusals, the kernel, other processes or the hypervisor take the rest.
+    /// Lowers `core_count` to [`CpuUsage::available_cores`].
     pub fn limit_core_count(self, idle_cores: f64) -> Self {
-        let owner_cores = self.tenants.iter().map(|tenant| {
-            f64::from(tenant.write_cores + tenant.query_cores)
-                + f64::from(tenant.request_rate) * REQUEST_CPU_SECONDS
-        });
-        let reader_cores = self.reader_cores.iter().map(|(_, cores)| f64::from(*cores));
-        let core_count = (idle_cores + owner_cores.chain(reader_cores).sum::<f64>())
-            .clamp(MIN_AVAILABLE_FRACTION * self.core_count, self.core_count);
-        Self { core_count, ..self }
+        let owner_loads = (self.tenants.iter())
+            .map(|tenant| [tenant.write_cores, tenant.query_cores, tenant.request_rate]);
+        let reader_loads = self.reader_cores.iter().map(|(_, cores)| [0.0, *cores, 0.0]);
+        let usage = CpuUsage::compute(owner_loads.chain(reader_loads), idle_cores, self.core_count);
+        Self { core_count: usage.available_cores, ..self }
     }
 }
 

@@ -7,6 +7,7 @@
 //!   off an overloaded node are unconditional. Every other change spends from one **download budget**, which is empty while a
 //!   host is absent or caches are cold.
 //! - Bytes are a constraint: a tenant or a further reader goes only where it fits.
+//! - A standby and a second reader are in another **zone** than the owner, if such a node exists.
 //!
 //! `roles` chooses standbys, readers and cache homes, and `moves` the owners. journal/planner.md
 //! has the measurements.
@@ -25,7 +26,7 @@ use std::{
 };
 
 use lantern_api::TenantName;
-pub use load::{NodeLoad, TenantLoad};
+pub use load::{CpuUsage, NodeLoad, TenantLoad};
 pub use moves::MIN_OVERLOAD_UTILIZATION;
 
 use self::model::ClusterModel;

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeSet,
     fmt,
     ops::{Add, Mul, Sub},
+    sync::Arc,
 };
 
 use super::load::NodeLoad;
@@ -54,6 +55,8 @@ impl Sub for Resources {
 
 pub(super) struct NodeModel {
     pub host: HostId,
+    /// `None` for a node without a zone, and for an absent host.
+    zone: Option<Arc<str>>,
     pub accepts_roles: bool,
     pub capacity: Resources,
     /// With every tenant on its planned owner.
@@ -75,6 +78,7 @@ impl NodeModel {
         let (used, fixed, standby_cache, is_cold, pending_download) = Default::default();
         Self {
             host,
+            zone: None,
             accepts_roles,
             capacity,
             used,
@@ -84,6 +88,10 @@ impl NodeModel {
             pending_download,
             core_share,
         }
+    }
+
+    pub fn has_same_zone(&self, other: &Self) -> bool {
+        self.zone.is_some() && self.zone == other.zone
     }
 
     /// Returns `amount` as fractions of this node.
@@ -122,6 +130,7 @@ impl ClusterModel {
             let capacity = Resources { cpu: load.core_count * core_share, cache };
             let pending_download = load.queried_cold_bytes as f64 / mean_cache_bytes;
             NodeModel {
+                zone: load.zone.clone(),
                 is_cold: pending_download > DOWNLOAD_BUDGET,
                 pending_download,
                 ..NodeModel::new(load.host, load.accepts_roles, capacity, core_share)

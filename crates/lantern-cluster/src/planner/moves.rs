@@ -134,7 +134,12 @@ impl MovePlanner<'_> {
         };
         let find_utilization = |node: usize| {
             let utilization = get_utilization(node, 1.0);
+            // An owner in the zone of its standby needs another standby, which is a second download.
+            let displaces_standby = (tenant.standby).is_some_and(|standby| {
+                standby != node && nodes[standby].has_same_zone(&nodes[node])
+            }) && !nodes[tenant.owner].has_same_zone(&nodes[node]);
             let is_candidate = node != tenant.owner
+                && !(displaces_standby && tolerance.needs_budget)
                 && nodes[node].accepts_roles
                 && !nodes[node].is_cold
                 && nodes[node].pending_download < MAX_PENDING_DOWNLOAD

@@ -10,6 +10,9 @@ use super::{
 /// download, and leaves the tenant without that role's cache meanwhile.
 const ROLE_CHANGE_PRICE: f64 = 0.5;
 
+/// A node with this price gets the role before all others, in whichever zone it is.
+const REQUIRED_NODE_PRICE: f64 = f64::NEG_INFINITY;
+
 /// The price of a standby with an index of the mean size, on a cache that it fills beyond
 /// [`MAX_PLANNED_FILL`]. The present standby has a higher limit, so that noise moves none.
 const OVERFLOW_PRICE: f64 = 3.0;
@@ -118,7 +121,7 @@ fn assign_cache_homes(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
         (!excludes_index_nodes || !has_index)
             .then(|| model.get_utilization(Resources { cpu: 0.0, cache }).cache)
     };
-    let homes = choose_nodes(cluster, count, &tenant.cache_homes, share, find_price);
+    let homes = choose_nodes(cluster, count, &tenant.cache_homes, share, None, find_price);
     tenant.reasons.extend(find_reason(
         &homes,
         &tenant.cache_homes,
@@ -185,7 +188,14 @@ fn assign_standby(
     // A lost standby is replaced by a reader, which has the index already.
     let incumbents =
         if tenant.standby.is_some() { tenant.standby.as_slice() } else { &tenant.readers };
-    let standby = choose_nodes(cluster, 1, incumbents, tenant.index_cache, find_price);
+    let standby = choose_nodes(
+        cluster,
+        1,
+        incumbents,
+        tenant.index_cache,
+        Some(tenant.planned_owner),
+        find_price,
+    );
     let previous_count = tenant.previous.standby.iter().count();
     tenant.reasons.extend(find_reason(
         &standby,
@@ -216,10 +226,17 @@ fn assign_readers(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
     let count = count.max(usize::from(tenant.is_divided() && tenant.standby.is_some()));
     let find_price = |node: usize, model: &NodeModel| match node {
         _ if node == tenant.planned_owner => None,
-        _ if tenant.standby == Some(node) => Some(f64::NEG_INFINITY),
+        _ if tenant.standby == Some(node) => Some(REQUIRED_NODE_PRICE),
         _ => find_reader_price(model, demand, tenant.readers.contains(&node)),
     };
-    let readers = choose_nodes(cluster, count, &tenant.readers, demand.cache, find_price);
+    let readers = choose_nodes(
+        cluster,
+        count,
+        &tenant.readers,
+        demand.cache,
+        Some(tenant.planned_owner),
+        find_price,
+    );
     tenant.reasons.extend(find_reason(
         &readers,
         &tenant.readers,
@@ -244,11 +261,15 @@ fn count_nodes(demand: f64, present_count: usize) -> usize {
 
 /// Returns the `count` cheapest nodes for a role that `incumbents` have now, or all that can have
 /// it. Each new one spends `cache` from the download budget, without which no incumbent is replaced.
+///
+/// If the role is a replica of `owner`, zones count before prices for the first
+/// [`ESSENTIAL_READER_COUNT`] nodes: each avoids the zone of `owner`, and then that of the other one.
 fn choose_nodes(
     cluster: &mut ClusterModel,
     count: usize,
     incumbents: &[usize],
     cache: f64,
+    owner: Option<usize>,
     find_price: impl Fn(usize, &NodeModel) -> Option<f64>,
 ) -> Vec<usize> {
     if count == 0 {
@@ -263,7 +284,24 @@ fn choose_nodes(
     let mut candidates: Vec<_> =
         cluster.nodes.iter().enumerate().filter_map(find_candidate).collect();
     candidates.sort_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
-    let nodes: Vec<_> = candidates.into_iter().take(count).map(|(_, _, node)| node).collect();
+    let mut nodes = Vec::new();
+    while let Some(owner) = owner
+        && nodes.len() < count.min(ESSENTIAL_READER_COUNT)
+        && let Some(index) = (0..candidates.len()).min_by_key(|index| {
+            let (lacks_budget, price, node) = candidates[*index];
+            let has_same_zone =
+                |other: &usize| cluster.nodes[node].has_same_zone(&cluster.nodes[*other]);
+            (
+                lacks_budget,
+                price > REQUIRED_NODE_PRICE,
+                has_same_zone(&owner),
+                nodes.iter().any(has_same_zone),
+            )
+        })
+    {
+        nodes.push(candidates.remove(index).2);
+    }
+    nodes.extend(candidates.into_iter().take(count - nodes.len()).map(|(_, _, node)| node));
     for node in nodes.iter().filter(|node| !incumbents.contains(node)) {
         cluster.record_download(*node, cache);
     }

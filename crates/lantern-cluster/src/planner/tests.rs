@@ -1,6 +1,7 @@
 //! Runs the planner against a model of a cluster that carries out each move within one round.
 
 mod cache_space;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +21,8 @@ struct ModelCluster {
     /// Each with its owner, and with the cores that it needs at speed 1.
     tenants: Vec<(TenantLoad, HostId)>,
     absent_hosts: BTreeSet<HostId>,
+    /// The zone of a node is its id modulo this count. With 0, nodes have no zone.
+    zone_count: u64,
     /// On each node.
     queried_cold_bytes: u64,
     planner: Planner,
@@ -73,6 +76,7 @@ impl ModelCluster {
         let create_load = |(&id, &core_speed): (&HostId, &f64)| {
             let load = NodeLoad {
                 host: id,
+                zone: id.0.checked_rem(self.zone_count).map(|zone| zone.to_string().into()),
                 accepts_roles: true,
                 queried_cold_bytes: self.queried_cold_bytes,
                 core_count: CORE_COUNT,

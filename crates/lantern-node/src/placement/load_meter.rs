@@ -7,6 +7,7 @@ use std::{
 };
 
 use lantern_api::TenantName;
+use lantern_cluster::CpuUsage;
 use lantern_scheduler::{Class, TenantKey};
 use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
@@ -124,6 +125,14 @@ impl LoadMeter {
     /// Returns the idle cores among those that the process may run on, or infinity if that is unknown.
     pub fn get_idle_cores(&self) -> f64 {
         self.measurements.lock().idle_cores.map_or(f64::INFINITY, |average| average.value)
+    }
+
+    pub fn measure_cpu_usage(&self) -> CpuUsage {
+        let (idle_cores, core_count) =
+            (self.get_idle_cores(), self.context.runtime.get_core_count());
+        let tenants = &self.measurements.lock().tenants;
+        let loads = tenants.values().map(|averages| averages.map(|average| average.value as f32));
+        CpuUsage::compute(loads, idle_cores, core_count as f64)
     }
 
     /// Returns `None` before the first calibration.

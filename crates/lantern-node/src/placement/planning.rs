@@ -7,7 +7,7 @@ use std::{
 
 use futures::future::join_all;
 use lantern_cluster::{
-    ChangeReason, ClusterView, Health, NodeId, NodeLoad, Peer, Plan, PlanUpdate, Planner,
+    ChangeReason, ClusterView, CpuUsage, Health, NodeId, NodeLoad, Peer, Plan, PlanUpdate, Planner,
     RoleChange, TenantLoad,
 };
 use lantern_encoding::Encoding;
@@ -146,6 +146,7 @@ impl Placement {
             .map(|(tenant, _)| (tenant.clone(), self.load_meter.get_tenant_load(tenant)[1]));
         let load = NodeLoad {
             host,
+            zone: self.context.options.cluster.zone.clone(),
             accepts_roles: true,
             core_count: self.context.runtime.get_core_count() as f64,
             core_speed: self.load_meter.find_core_speed()?,
@@ -156,6 +157,10 @@ impl Placement {
         };
         let load = load.limit_core_count(self.load_meter.get_idle_cores());
         Some(LoadReport { load, plan_checksum: view.plan.get_checksum() })
+    }
+
+    pub fn measure_cpu_usage(&self) -> CpuUsage {
+        self.load_meter.measure_cpu_usage()
     }
 
     fn measure_tenant(&self, open: &OpenTenant, view: &ClusterView) -> TenantLoad {

@@ -183,6 +183,7 @@ mod tests {
             url: String::new(),
             id: String::new(),
             state: NodeState::Healthy,
+            zone: None,
             min_protocol_version: 2,
             max_protocol_version: 2,
             details: Some(NodeDetails::default()),

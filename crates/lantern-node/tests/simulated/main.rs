@@ -37,3 +37,4 @@ mod tenants;
 mod traffic;
 mod upgrades;
 mod warnings;
+mod zones;

@@ -44,6 +44,9 @@ imagePullPolicy: {{ .Values.image.pullPolicy }}
 env:
   - name: POD_NAME
     valueFrom: { fieldRef: { fieldPath: metadata.name } }
+  # Kubernetes 1.35 and later copy this label from the host. Without it, the node has no zone.
+  - name: LANTERN_ZONE
+    valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
   - name: AWS_REGION
     value: {{ quote .Values.region }}
   {{- range .Values.extraEnv }}

@@ -32,6 +32,8 @@ pub struct ClusterOptions {
     /// Receives `bucket/`, `node-N/`, the log files and `cluster.json`.
     pub data_directory: PathBuf,
     pub node_count: usize,
+    /// Node `N` is in zone `N` modulo this count. With 0, nodes have no zone.
+    pub zone_count: usize,
     /// Node `N` listens on `first_port + N`; 0 selects free ports.
     pub first_port: u16,
     /// The simulator's fault profile.
@@ -56,6 +58,7 @@ impl ClusterOptions {
             executable: executable.into(),
             data_directory: data_directory.into(),
             node_count: 3,
+            zone_count: 0,
             first_port: 0,
             profile: "standard".to_owned(),
             seed: 0,
@@ -193,6 +196,7 @@ impl LocalCluster {
             .args(["serve", "--bucket", &self.bucket.uri, "--endpoint", &self.bucket.url])
             .args(["--listen", &listen_address.to_string(), "--cache-dir"])
             .arg(self.get_cache_directory(index))
+            .args(self.find_zone(index).map(|zone| format!("--zone=zone-{zone}")))
             .args(&self.options.node_arguments)
             .env("AWS_ACCESS_KEY_ID", self.get_access_key_id(index))
             .env("AWS_SECRET_ACCESS_KEY", &self.bucket.secret_access_key)
@@ -247,6 +251,11 @@ impl LocalCluster {
 
     pub fn get_node_count(&self) -> usize {
         self.nodes.len()
+    }
+
+    /// Returns the index of the zone of the node `index`.
+    pub fn find_zone(&self, index: usize) -> Option<usize> {
+        index.checked_rem(self.options.zone_count)
     }
 
     /// The URL that the node listens on, which bypasses its proxy.

@@ -78,7 +78,7 @@ fn select_victims(
     use FaultKind::*;
     let count = match fault.kind {
         BrownOut | RetryStorm | QuerySurge | RollingRestart | Scale => return Ok(Vec::new()),
-        KillAll => usize::MAX,
+        KillAll | KillZone => usize::MAX,
         KillThree => 3,
         _ => 1,
     };
@@ -98,6 +98,11 @@ fn select_victims(
     };
     nodes.sort_by_key(|node| Some(*node) != first);
     nodes.truncate(count);
+    if fault.kind == KillZone {
+        let cluster = session.get_cluster()?;
+        let zone = nodes.first().and_then(|victim| cluster.find_zone(*victim));
+        nodes.retain(|node| cluster.find_zone(*node) == zone);
+    }
     Ok(nodes)
 }
 
@@ -163,7 +168,7 @@ async fn run_process_fault(
     undo_at: Instant,
 ) -> Result<()> {
     match kind {
-        FaultKind::Kill | FaultKind::KillThree | FaultKind::KillSuccessor => {
+        FaultKind::Kill | FaultKind::KillThree | FaultKind::KillZone | FaultKind::KillSuccessor => {
             let cluster = session.get_cluster()?;
             let mut killed = nodes.to_vec();
             cluster.kill_nodes(&killed).await?;

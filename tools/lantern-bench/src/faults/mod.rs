@@ -51,6 +51,8 @@ pub enum FaultKind {
     Scale,
     /// One of the above, with a random victim and a duration up to --fault-duration.
     Random,
+    /// SIGKILL of every node in the victim's zone. Needs --zones.
+    KillZone,
     /// Sends three times the queries.
     QuerySurge,
     /// Injects nothing: measures the takeover whenever a node stops acknowledging commits.
@@ -143,8 +145,13 @@ impl Fault {
         }
         let mut kinds = FaultKind::value_variants().to_vec();
         kinds.retain(|kind| {
-            !matches!(kind, FaultKind::Random | FaultKind::QuerySurge | FaultKind::Observe)
-                && kind.get_min_node_count() <= node_count
+            !matches!(
+                kind,
+                FaultKind::Random
+                    | FaultKind::KillZone
+                    | FaultKind::QuerySurge
+                    | FaultKind::Observe
+            ) && kind.get_min_node_count() <= node_count
         });
         Self {
             kind: kinds.choose(random).copied().unwrap_or(FaultKind::KillAll),

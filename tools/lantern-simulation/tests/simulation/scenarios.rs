@@ -257,6 +257,26 @@ fn three_nodes_die_at_once() {
 }
 
 #[test]
+fn zone_loses_power() {
+    check_scenario(
+        |configuration| (configuration.node_count, configuration.zone_count) = (9, 3),
+        async |simulation| {
+            let (placement, (owner, _)) = (Placement::record(simulation), split_nodes(simulation));
+            let (failed_nodes, other_nodes): (Vec<_>, Vec<_>) =
+                (0..9).partition(|node| node % 3 == owner % 3);
+            for &node in &failed_nodes {
+                let fault = Fault::Crash { node, disk: DiskState::Empty, loses_power: true };
+                simulation.cluster.inject_fault(fault, FOREVER);
+            }
+            sleep(Duration::from_millis(1)).await;
+            simulation.check_liveness("the loss of a zone", &other_nodes).await;
+            sleep_seconds(20).await;
+            placement.assert_claims(simulation, &failed_nodes, 1);
+        },
+    );
+}
+
+#[test]
 fn all_nodes_restart_with_empty_disks() {
     check_scenario(
         |configuration| configuration.has_disk_caches = true,
