@@ -9,7 +9,7 @@ use crate::harness::sleep_seconds;
 #[tokio::test(start_paused = true)]
 async fn every_position_and_time_is_readable_across_roots_pages_and_a_crash() {
     // A tagged manifest also has the name of every field.
-    for (write_version, max_manifest_bytes) in [(4, 4096), (5, 4 * 4096)] {
+    for (write_version, max_manifest_bytes) in [(4, 4096), (5, 8192)] {
         let mut options = crate::harness::create_options(lantern_node::Layout::Shared);
         options.cluster.versions.max = write_version;
         check_every_position_and_time(
@@ -49,8 +49,7 @@ async fn check_every_position_and_time(tenant: TestTenant, max_manifest_bytes: u
     assert_eq!(tenant.list_ids(json!({"at_time": "yesterday"})).await, "invalid_request");
     let manifest_bytes =
         tenant.cluster.store.inspect_object("tenants/tenant/manifest").unwrap().len();
-    println!("the manifest has {manifest_bytes} bytes");
-    assert!(manifest_bytes < max_manifest_bytes);
+    assert!(manifest_bytes < max_manifest_bytes, "{manifest_bytes}");
 }
 
 #[tokio::test(start_paused = true)]
