@@ -132,8 +132,22 @@ def test_delete_selects_documents_by_ids_and_filter(tenant):
     store.delete(["log", "lease"], filter={"metadata.year": {"$gt": 2020}})
     store.delete(filter={"metadata.year": 2023})
     assert get_ids(store.get_by_ids(list(VECTORS))) == ["log", "sealed log"]
-    store.delete()
+    store.delete(delete_all=True)
     assert [row["id"] for row in tenant.query({"type": "scan"})["results"][0]["rows"]] == ["author"]
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [{}, {"ids": None}, {"filter": {}}, {"delete_all": "no"}, {"ids": ["log"], "delete_all": True}],
+    ids=str,
+)
+def test_delete_without_a_clear_selection_is_an_error(tenant, arguments):
+    store = create_store(tenant)
+    with pytest.raises(ValueError, match="delete_all=True"):
+        store.delete(**arguments)
+    with pytest.raises(ValueError, match="delete_all=True"):
+        asyncio.run(store.adelete(**arguments))
+    assert tenant.describe()["row_count"] == len(VECTORS)
 
 
 def test_filter_of_none_is_an_error(tenant):
@@ -220,6 +234,32 @@ def test_documents_without_ids_are_stored_once_if_they_are_added_again_after_an_
         assert tenant.describe()["row_count"] == 4
         store.add_texts(texts[2:])
         assert tenant.describe()["row_count"] == 6
+
+
+def add_texts_without_reply(cluster, tenant):
+    """Saves the texts of `VECTORS` through a store object whose call fails, and returns its error."""
+    with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        proxy.is_delayed = lambda body: True
+        with pytest.raises(UnknownOutcomeError) as failure:
+            LanternVectorStore.from_texts(list(VECTORS), TableEmbeddings(), tenant=client.get_tenant(tenant.name))
+        proxy.deliver_commits()
+    return failure.value
+
+
+def test_new_store_object_saves_a_batch_with_an_unknown_outcome_once(cluster, private_cluster, tenant):
+    add_texts_without_reply(cluster, tenant)
+    # The first of these has the same tenant name in another database.
+    for urls, copy_count in [(private_cluster.urls, 1), (cluster.urls, 1), (cluster.urls, 2)]:
+        with Client(urls, timeout=TIMEOUT_SECONDS) as client:
+            handle = client.get_tenant(tenant.name)
+            LanternVectorStore.from_texts(list(VECTORS), TableEmbeddings(), tenant=handle)
+            assert handle.describe()["row_count"] == copy_count * len(VECTORS)
+
+
+def test_error_lists_the_generated_ids_for_another_process(cluster, tenant):
+    ids = add_texts_without_reply(cluster, tenant).details["ids"]
+    documents = LanternVectorStore(tenant, TableEmbeddings()).get_by_ids(ids)
+    assert [document.page_content for document in documents] == list(VECTORS)
 
 
 def test_omitted_metric_is_that_of_a_pending_declaration(tenant):
@@ -421,7 +461,7 @@ def test_delete_with_a_filter_removes_documents_without_a_vector(tenant):
     store = create_store(tenant)
     LanternVectorStore(tenant, TableEmbeddings(), vector_field="second_embedding")
     tenant.load({"id": text, "text": text} for text in VECTORS)
-    store.delete()
+    store.delete(delete_all=True)
     assert tenant.describe()["row_count"] == len(VECTORS)
     store.delete(filter={"$id": "log"})
     assert get_ids(store.similarity_search("log", hybrid=True)) == ["sealed log"]

@@ -1,5 +1,6 @@
 """A LangChain vector store. It needs the extra `lantern-client[langchain]`."""
 
+import functools
 import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, Self, TypeVar
@@ -12,9 +13,9 @@ from langchain_core.vectorstores import VectorStore, VectorStoreRetriever
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
 from ._blocking import Tenant
-from ._document_ids import UnconfirmedIds
+from ._document_ids import UNCONFIRMED_IDS, UnconfirmedId
 from ._encoding import decode_vector, describe_operation, encode_json, encode_vector, reject_missing_restrictions
-from ._load_commits import LoadCommits, commit_batch, is_generation_error, resolve_failed_loads
+from ._load_commits import FINAL_ERROR_CODES, LoadCommits, commit_batch, is_generation_error, resolve_failed_loads
 from ._transaction import Transaction, generate_request_id
 from .errors import LanternError
 from .types import Filter, Metric, Row, ScanQuery, Schema, SearchQuery
@@ -23,7 +24,7 @@ T = TypeVar("T")
 
 MAX_ID_COUNT = 10_000
 DEFAULT_BATCH_SIZE = 500
-RETRY_ADVICE = "add them again from that index with this store object, or first resolve request_id"
+RETRY_ADVICE = "add them again from that index; another process must pass their ids, which details['ids'] lists"
 # The reciprocal rank fusion of a row that is first on both sides.
 MAX_FUSED_SCORE = 2 / 61
 
@@ -68,7 +69,6 @@ class LanternVectorStore(VectorStore):
         self._metadata_field = metadata_field
         self._expected_settings = {"dimensions": dimensions, "metric": metric, "language": language}
         self._schema: Schema | None = None
-        self._unconfirmed_ids = UnconfirmedIds()
         if create_schema:
             dimensions = dimensions or len(embedding.embed_query("dimensions"))
             if metric is None or language is None:
@@ -157,14 +157,15 @@ class LanternVectorStore(VectorStore):
                 raise type(error)(f"the document at index {index} is invalid: {error}{suffix}") from None
         commits = LoadCommits(self._tenant, self._tenant._look_up_incarnation())
         resolve_failed_loads(self._tenant, commits)
-        # The documents whose generated id is in a commit with an unknown outcome, of this call or an earlier one.
-        unconfirmed_indexes: set[int] = set()
+        documents = [(self._tenant.name, self._vector_field, fields) for fields in rows]
+        # By document index, the generated ids in a commit with an unknown outcome, of this call or an earlier one.
+        unconfirmed_ids: dict[int, UnconfirmedId] = {}
         saved_count = 0
         try:
-            for index, fields in enumerate(rows):
-                if not ids[index] and (earlier_id := self._unconfirmed_ids.take_id(fields)):
-                    row_ids[index] = earlier_id
-                    unconfirmed_indexes.add(index)
+            may_have_committed = functools.cache(self._may_have_committed)
+            for index, document in enumerate(documents):
+                if not ids[index] and (earlier_id := UNCONFIRMED_IDS.take_id(document, may_have_committed)):
+                    row_ids[index], unconfirmed_ids[index] = earlier_id.row_id, earlier_id
             for start in range(0, len(texts), batch_size):
                 indexes = range(start, min(start + batch_size, len(texts)))
                 vectors = self._embedding.embed_documents(texts[start : indexes.stop])
@@ -172,34 +173,40 @@ class LanternVectorStore(VectorStore):
                 for index, vector in zip(indexes, vectors, strict=True):
                     fields = {**rows[index], self._vector_field: np.asarray(vector, dtype=float)}
                     transaction.upsert(row_ids[index], fields)
-                new_indexes = {index for index in indexes if not ids[index]} - unconfirmed_indexes
-                unconfirmed_indexes |= new_indexes
+                new_indexes = [index for index in indexes if not ids[index] and index not in unconfirmed_ids]
+                for index in new_indexes:
+                    unconfirmed_ids[index] = UnconfirmedId(row_ids[index], transaction.request_id)
                 try:
                     commit_batch(self._tenant, commits, commits.bind_transaction(transaction))
                 except LanternError as error:
-                    if error.outcome != "unknown":
-                        unconfirmed_indexes -= new_indexes
+                    error.details["ids"] = row_ids
+                    if error.outcome == "unknown":
+                        error.add_note(RETRY_ADVICE)
+                    else:
+                        for index in new_indexes:
+                            del unconfirmed_ids[index]
                     raise
-                unconfirmed_indexes.difference_update(indexes)
+                for index in indexes:
+                    unconfirmed_ids.pop(index, None)
                 saved_count = indexes.stop
         except Exception as error:
-            if unconfirmed_indexes:
-                error.add_note(RETRY_ADVICE)
             subject = "operations[0] is" if isinstance(error, LanternError) else "the failed batch starts with"
             status = "may have been removed" if is_generation_error(error) else "are saved"
             error.add_note(f"{subject} the document at index {saved_count}; those before it {status}")
             raise
         finally:
             commits.record_unknown_outcomes()
-            for index in sorted(unconfirmed_indexes, reverse=True):
-                self._unconfirmed_ids.add_id(rows[index], row_ids[index])
+            for index in sorted(unconfirmed_ids, reverse=True):
+                UNCONFIRMED_IDS.add_id(documents[index], unconfirmed_ids[index])
         return row_ids
 
-    def delete(self, ids: Iterable[str] | None = None, **kwargs: Any) -> bool:
-        """Deletes the documents that are among `ids` and match the argument `filter`: all documents without either."""
+    def delete(self, ids: Iterable[str] | None = None, *, delete_all: bool = False, **kwargs: Any) -> bool:
+        """Deletes the documents that are among `ids` and match the argument `filter`, or all with `delete_all=True`."""
         _reject_arguments(kwargs.keys() - {"filter"})
         reject_missing_restrictions(kwargs)
         filter: Filter | None = kwargs.get("filter")
+        if delete_all is not (ids is None and not filter):
+            raise ValueError("delete() needs either delete_all=True, or else ids or a filter that is not empty")
         commits = LoadCommits(self._tenant, self._tenant._look_up_incarnation())
         resolve_failed_loads(self._tenant, commits)
 
@@ -311,6 +318,15 @@ class LanternVectorStore(VectorStore):
         vectors: list[Any] = [decode_vector(row["fields"][self._vector_field]) for row in rows]
         indexes = maximal_marginal_relevance(np.asarray(vector), vectors, lambda_mult, k)
         return [self._create_document(rows[index]) for index in indexes]
+
+    def _may_have_committed(self, request_id: str) -> bool:
+        """Decides `request_id`, and returns `False` if it has no effect in the tenant."""
+        try:
+            return self._tenant.resolve(request_id)["outcome"] == "committed"
+        except LanternError as error:
+            if error.code not in FINAL_ERROR_CODES:
+                raise
+            return True
 
     def _read_declarations(self) -> dict[str, Any]:
         """Returns the settings of both fields, also from a declaration that is still being indexed."""
