@@ -1,6 +1,6 @@
 # LangChain's generated ids outlive the store object
 
-**Problem.** `add_texts` without `ids` generates them. After an unknown outcome, [only the same store object](langchain-duplicated-batch.md) reused them.
+**Problem.** `add_texts` without `ids` generates them. After an unknown outcome, [only the same store object](bugs/langchain-duplicated-batch.md) reused them.
 A retry of `from_texts` always has a new object, and stored the batch twice.
 
 | Option | Verdict |

@@ -268,7 +268,8 @@ def test_history(create_client, cluster):
     tenant.copy(copy.name, position=position)
     assert tenant.get_usage()["history_bytes"] > 0
     assert tenant.query({"type": "count"})["results"][0]["count"] == 0
-    assert tenant.restore(position=position) == {"position": position + 2}
+    # The deletion and the copy have taken one position each.
+    assert tenant.restore(position=position) == {"position": position + 3}
     tenant.delete()
     tenant.restore()
     assert [reply["row_count"] for reply in (tenant.describe(), tenant.describe_at(position), copy.describe())] == [

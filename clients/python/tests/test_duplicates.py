@@ -13,7 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import numpy as np
 import pytest
 
-from lantern_client import Client, RefusedError, Transaction, UnknownOutcomeError
+from lantern_client import AbortedError, Client, RefusedError, Transaction, UnknownOutcomeError
 from local_cluster import TIMEOUT_SECONDS, start_cluster
 
 
@@ -360,6 +360,25 @@ def test_request_id_of_a_copy_is_resolved_in_its_target(proxy, tenant):
     proxy.refuses = False
     for get_status in (tenant.get_request_status, tenant.resolve, tenant.resolve):
         assert get_status(failure.value.request_id)["outcome"] == "committed"
+
+
+@pytest.mark.parametrize("request_id", ["job", None])
+def test_new_client_resolves_a_copy_through_its_source(create_client, cluster, other, request_id):
+    request_id = request_id or Transaction().request_id
+    position = other.copy(f"{other.name}-copy", request_id=request_id)["position"]
+    for method_name in ("get_request_status", "resolve", "resolve", "get_request_status"):
+        source = create_client(cluster.urls).get_tenant(other.name)
+        assert getattr(source, method_name)(request_id) == {"outcome": "committed", "position": position}
+        other.compact(purge=True)
+
+
+def test_copy_fails_after_its_source_has_aborted_the_request_id(other):
+    assert other.resolve("job")["outcome"] == "aborted"
+    for _ in range(2):
+        with pytest.raises(AbortedError, match="request_aborted"):
+            other.copy(f"{other.name}-copy", request_id="job")
+    other.copy(f"{other.name}-copy", request_id="second job")
+    assert not other.commit(Transaction("second job").upsert("a", {}))["replayed"]
 
 
 @pytest.mark.parametrize("ttls", [(3600, 600), (600, 3600)])

@@ -8,7 +8,7 @@
 export { Client, type ClientOptions } from "./client.js";
 export { decodeVector, encodeVector } from "./encoding.js";
 export * from "./errors.js";
-export { LoadError, type LoadOptions, type LoadProgress } from "./loading.js";
+export { LoadError, type LoadEdgesOptions, type LoadOptions, type LoadProgress } from "./loading.js";
 export { Tenant } from "./tenant.js";
 export { generateRequestId, type PatchOptions, Transaction } from "./transaction.js";
 export type * from "./types.js";

@@ -25,13 +25,16 @@ export interface LoadProgress {
   readonly edgeCount: number;
 }
 
-export interface LoadOptions {
-  /** Records with `source`, `label`, `target` and any fields. */
-  edges?: Records;
-  /** The key of a row's id; `id` by default. */
-  idField?: string;
+export interface LoadEdgesOptions {
   concurrency?: number;
   onProgress?: (progress: LoadProgress) => void;
+}
+
+export interface LoadOptions extends LoadEdgesOptions {
+  /** Records with `source`, `label`, `target` and any fields. An asynchronous source needs `loadEdges`. */
+  edges?: Iterable<Fields>;
+  /** The key of a row's id; `id` by default. */
+  idField?: string;
 }
 
 /**
@@ -98,7 +101,7 @@ const closedIterators = new WeakSet<Records>();
  */
 export async function startSource<T>(records: Records, load: (records: Records) => Promise<T>): Promise<T> {
   if (!(Symbol.asyncIterator in records)) return load(records);
-  if (closedIterators.has(records)) throw new TypeError("a failed load has closed `rows`; pass a new generator or stream");
+  if (closedIterators.has(records)) throw new TypeError("a failed load has closed this source; pass a new generator or stream");
   const iterator = (async function* () {
     yield* records;
   })();
@@ -124,8 +127,9 @@ export async function startSource<T>(records: Records, load: (records: Records) 
 
 async function* iterateBatches(
   rows: Records,
+  edges: Records,
   vectorFields: readonly string[],
-  { edges = [], idField = "id" }: LoadOptions,
+  { idField = "id" }: LoadOptions,
 ): AsyncGenerator<Batch> {
   let batch = new Batch();
   let yieldTime = performance.now() + YIELD_INTERVAL_MS;
@@ -166,7 +170,12 @@ function getRepeatCount(error: unknown): number {
 }
 
 /** @internal Batches that share a key never overlap in time, so the last record of a key wins. */
-export async function runLoad(commits: LoadCommits, rows: Records, options: LoadOptions): Promise<LoadProgress> {
+export async function runLoad(
+  commits: LoadCommits,
+  rows: Records,
+  edges: Records,
+  options: LoadOptions,
+): Promise<LoadProgress> {
   let { concurrency = DEFAULT_CONCURRENCY } = options;
   if (!(concurrency >= 1)) throw new RangeError(`concurrency is ${concurrency}; it must be at least 1`);
   const vectorFields = commits.generation.vector_fields ?? [];
@@ -187,7 +196,7 @@ export async function runLoad(commits: LoadCommits, rows: Records, options: Load
   };
   try {
     await commits.resolveFailedLoads();
-    for await (const batch of iterateBatches(rows, vectorFields, options)) {
+    for await (const batch of iterateBatches(rows, edges, vectorFields, options)) {
       while (window.length >= concurrency || window.some((sent) => batch.sharesKey(sent.batch))) await finishOldest();
       const commit = commits.commitTransaction(batch.transaction);
       // `finishOldest` reports the failure; until then it must not count as unhandled.

@@ -3,8 +3,10 @@
 import { ChangeSender } from "./changes.js";
 import type { Client } from "./client.js";
 import { encodeJson, encodeQueryVector, rejectMissingRestrictions } from "./encoding.js";
+import { LanternError } from "./errors.js";
 import { LoadCommits } from "./load-commits.js";
-import { type LoadOptions, type LoadProgress, type Records, runLoad, startSource } from "./loading.js";
+import { runLoad, startSource } from "./loading.js";
+import type { LoadEdgesOptions, LoadOptions, LoadProgress, Records } from "./loading.js";
 import { type Call, NODE_TIMEOUT_MS, type Router } from "./routing.js";
 import { addCopyTarget, addSnapshotPin, recordPinRenewal, removeSnapshotPin } from "./sessions.js";
 import type { PendingRequests, TenantGeneration, TenantSession } from "./sessions.js";
@@ -143,26 +145,33 @@ export class Tenant {
 
   /** Upserts any number of rows in parallel commits. Throws `LoadError`. */
   async load(rows: Records, options: LoadOptions = {}): Promise<LoadProgress> {
-    return startSource(rows, async (startedRows) => {
-      const generation = await this.#sendCall<TenantGeneration>("GET", "/incarnation");
-      this.#session.incarnation = generation.incarnation;
-      return runLoad(new LoadCommits(this, this.#router.listUrls(), generation), startedRows, options);
-    });
+    const { edges = [] } = options;
+    if (Symbol.asyncIterator in edges) {
+      throw new TypeError("`edges` is an async iterable, which could lose records while it waits; pass it to loadEdges");
+    }
+    return startSource(rows, (startedRows) => this.#loadRecords(startedRows, edges, options));
+  }
+
+  /** Upserts any number of edges in parallel commits. It starts an asynchronous source at once. Throws `LoadError`. */
+  async loadEdges(edges: Records, options: LoadEdgesOptions = {}): Promise<LoadProgress> {
+    return startSource(edges, (startedEdges) => this.#loadRecords([], startedEdges, options));
   }
 
   /** Decides `requestId`: unless it has committed, it is aborted and can never commit. */
   async resolve(requestId: string): Promise<api.RequestStatus> {
-    const tenant = this.#findRequestTenant(requestId);
-    const call = tenant.#createCall("POST", "/resolve", { body: encodeJson({ request_id: requestId }), requestId });
-    return tenant.#changes.sendWithIncarnation(call, requestId, tenant.#session.pendingRequests);
+    return this.#askRequestTenant(requestId, (tenant) => {
+      const call = tenant.#createCall("POST", "/resolve", { body: encodeJson({ request_id: requestId }), requestId });
+      return tenant.#changes.sendWithIncarnation(call, requestId, tenant.#session.pendingRequests);
+    });
   }
 
   /** Looks up `requestId` without deciding it. */
   async getRequestStatus(requestId: string): Promise<api.RequestStatus> {
-    const tenant = this.#findRequestTenant(requestId);
-    const incarnation = tenant.#session.pendingRequests.get(requestId);
-    const getHeaders = (): Record<string, string> => (incarnation ? { "lantern-incarnation": `${incarnation}` } : {});
-    return tenant.#sendCall("GET", `/requests/${encodePathSegment("requestId", requestId)}`, { getHeaders });
+    return this.#askRequestTenant(requestId, (tenant) => {
+      const incarnation = tenant.#session.pendingRequests.get(requestId);
+      const getHeaders = (): Record<string, string> => (incarnation ? { "lantern-incarnation": `${incarnation}` } : {});
+      return tenant.#sendCall("GET", `/requests/${encodePathSegment("requestId", requestId)}`, { getHeaders });
+    });
   }
 
   /** Runs `queries` at one position: the tracked one or a later one, unless `options` say otherwise. */
@@ -270,10 +279,23 @@ export class Tenant {
     return { position };
   }
 
-  /** Returns the tenant that records `requestId`, which for a copy is its target. */
-  #findRequestTenant(requestId: string): Tenant {
-    const target = this.#session.copyTargets?.get(requestId);
-    return target && !this.#session.pendingRequests.has(requestId) ? this.#client.getTenant(target) : this;
+  async #loadRecords(rows: Records, edges: Records, options: LoadOptions): Promise<LoadProgress> {
+    const generation = await this.#sendCall<TenantGeneration>("GET", "/incarnation");
+    this.#session.incarnation = generation.incarnation;
+    return runLoad(new LoadCommits(this, this.#router.listUrls(), generation), rows, edges, options);
+  }
+
+  /** Calls `getStatus` with the tenant that decides `requestId`, which for a copy is its target. */
+  async #askRequestTenant(
+    requestId: string,
+    getStatus: (tenant: Tenant) => Promise<api.RequestStatus>,
+  ): Promise<api.RequestStatus> {
+    const knownTarget = !this.#session.pendingRequests.has(requestId) && this.#session.copyTargets?.get(requestId);
+    return getStatus(knownTarget ? this.#client.getTenant(knownTarget) : this).catch((error: unknown) => {
+      const target = error instanceof LanternError && error.details.copy_target;
+      if (typeof target !== "string") throw error;
+      return getStatus(this.#client.getTenant(target));
+    });
   }
 
   /** Sends a request that replaces the state of this tenant. With `sourcePath`, it is a copy of that tenant. */

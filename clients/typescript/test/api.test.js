@@ -203,7 +203,8 @@ test("history", async () => {
   assert.ok((await tenant.getUsage()).history_bytes > 0);
   await assert.rejects(tenant.copy("history-copy"), { code: "tenant_exists" });
   assert.equal((await tenant.query([{ type: "count" }])).results[0].count, 0);
-  assert.deepEqual(await tenant.restore({ position }), { position: position + 2 });
+  // The deletion and the copy have taken one position each.
+  assert.deepEqual(await tenant.restore({ position }), { position: position + 3 });
   await tenant.delete();
   await tenant.restore();
   assert.deepEqual([(await tenant.describe()).row_count, (await tenant.describeAt(position + 1)).row_count], [1, 0]);

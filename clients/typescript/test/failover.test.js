@@ -193,6 +193,9 @@ test("the request id of a copy is resolved in its target", async (context) => {
   await tenant.copy("target", { requestId: "copy" });
   assert.equal((await tenant.resolve("copy")).outcome, "committed");
   assert.equal((await tenant.getRequestStatus("copy")).outcome, "committed");
+  const otherHandle = new Client(cluster.urls, { timeoutMs }).getTenant("notes");
+  assert.equal((await otherHandle.getRequestStatus("copy")).outcome, "committed");
+  assert.equal((await otherHandle.resolve("copy")).outcome, "committed");
 });
 
 test("the reply timeout includes concurrent uploads", async (context) => {

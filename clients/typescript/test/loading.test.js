@@ -180,7 +180,7 @@ test("a load keeps the leading lines of a readline interface", async () => {
   assert.equal((await tenant.load(parseRows(createInterface({ input })))).rowCount, 2);
 });
 
-test("known issue: a load loses the leading lines of a readline interface in edges", async () => {
+test("loadEdges keeps the leading lines of a readline interface", async () => {
   const tenant = await createTenant();
   const input = new Readable({ read() {} });
   async function* parseEdges(lines) {
@@ -188,12 +188,20 @@ test("known issue: a load loses the leading lines of a readline interface in edg
     for await (const target of lines) yield { source: "a", label: "cites", target };
   }
   input.push("b\nc\n");
-  const { edgeCount } = await tenant.load([], { edges: parseEdges(createInterface({ input })) });
-  // A strict expected failure: the inner assertion is the correct behavior.
-  assert.throws(() => assert.equal(edgeCount, 2), assert.AssertionError);
+  assert.deepEqual(await tenant.loadEdges(parseEdges(createInterface({ input }))), { rowCount: 0, edgeCount: 2 });
+  const [{ edges }] = (await tenant.query([{ type: "edges" }])).results;
+  assert.deepEqual(edges.map((edge) => edge.target), ["b", "c"]);
 });
 
-test("an asynchronous source of edges starts after the last row", async () => {
+test("a load refuses an asynchronous source of edges before it saves a row", async () => {
+  const tenant = await createTenant();
+  const edges = Readable.from([{ source: "a", label: "cites", target: "b" }]);
+  await assert.rejects(tenant.load([{ id: "a" }], { edges }), { name: "TypeError", message: /loadEdges/ });
+  assert.equal((await tenant.describe()).row_count, 0);
+  assert.equal((await tenant.loadEdges(edges)).edgeCount, 1);
+});
+
+test("a generator of edges starts after the last row", async () => {
   const seenIds = new Set();
   async function* generateRows() {
     for (const id of ["a", "b"]) {
@@ -202,7 +210,7 @@ test("an asynchronous source of edges starts after the last row", async () => {
       yield { id };
     }
   }
-  async function* filterEdges() {
+  function* filterEdges() {
     for (const source of ["b", "c", "a"]) if (seenIds.has(source)) yield { source, label: "cites", target: "a" };
   }
   const tenant = await createTenant();

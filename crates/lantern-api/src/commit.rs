@@ -233,6 +233,9 @@ pub struct CommitResponse {
     pub affected: Vec<u64>,
 }
 
+/// The key of an error that names the target of a copy, if its source is asked for the copy's outcome.
+pub const COPY_TARGET_KEY: &str = "copy_target";
+
 /// Settles a request id without its body.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -67,6 +67,9 @@ pub enum TenantOperation {
     GetHistory,
     /// `GET /history/{position}`: returns [`TenantDescription`].
     DescribeAt { position: Position },
+    /// Has no route. The target of a copy sends it to the source, from write version 5 on: takes
+    /// [`crate::CopyRequest`]; returns [`PositionResponse`].
+    RecordCopy,
 }
 
 /// The state of a tenant.

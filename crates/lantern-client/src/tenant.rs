@@ -7,10 +7,11 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{
-    CommitRequest, CommitResponse, CompactRequest, CompactResponse, DeletedPin, PinRequest,
-    PinnedSnapshot, Position, PositionResponse, QueryRequest, QueryResponse, RequestStatus,
-    ResolveRequest, SNAPSHOT_PIN_PREFIX, Schema, SettingsUpdate, SnapshotList, TenantDescription,
-    TenantGeneration, TenantIncarnation, TenantName, TenantSettings, TenantUsage,
+    COPY_TARGET_KEY, CommitRequest, CommitResponse, CompactRequest, CompactResponse, DeletedPin,
+    PinRequest, PinnedSnapshot, Position, PositionResponse, QueryRequest, QueryResponse,
+    RequestStatus, ResolveRequest, SNAPSHOT_PIN_PREFIX, Schema, SettingsUpdate, SnapshotList,
+    TenantDescription, TenantGeneration, TenantIncarnation, TenantName, TenantSettings,
+    TenantUsage,
 };
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -174,21 +175,39 @@ impl TenantClient {
 
     /// Settles `request_id`: unless it has committed, it is aborted and can never commit.
     pub async fn resolve(&self, request_id: &str) -> Result<RequestStatus, Error> {
-        let request = ResolveRequest { request_id: request_id.to_owned() };
-        let tenant = self.find_request_tenant(request_id);
-        let status = tenant.send_request("resolve", request_id, encode_body(&request)).await?;
-        Ok(tenant.observe_status(status))
+        let body = encode_body(&ResolveRequest { request_id: request_id.to_owned() });
+        let mut tenant = self.find_request_tenant(request_id);
+        let mut result = tenant.send_request("resolve", request_id, body.clone()).await;
+        if let Some(target) = self.find_copy_target(&result) {
+            result = target.send_request("resolve", request_id, body).await;
+            tenant = target;
+        }
+        Ok(tenant.observe_status(result?))
     }
 
     /// Looks up `request_id` without settling it.
     pub async fn get_request_status(&self, request_id: &str) -> Result<RequestStatus, Error> {
         check_path_segment("request_id", request_id)?;
-        let tenant = self.find_request_tenant(request_id);
-        let mut call = tenant.create_call(Method::GET, &["requests", request_id]);
+        let result = self.find_request_tenant(request_id).look_up_request(request_id).await;
+        match self.find_copy_target(&result) {
+            Some(target) => target.look_up_request(request_id).await,
+            None => result,
+        }
+    }
+
+    async fn look_up_request(&self, request_id: &str) -> Result<RequestStatus, Error> {
+        let mut call = self.create_call(Method::GET, &["requests", request_id]);
         call.conditions.incarnation =
-            (tenant.session.lock().pending_requests.get(request_id).copied())
-                .or(tenant.commit_generation.map(|generation| generation.incarnation));
-        Ok(tenant.observe_status(self.client.send(call).await?))
+            (self.session.lock().pending_requests.get(request_id).copied())
+                .or(self.commit_generation.map(|generation| generation.incarnation));
+        Ok(self.observe_status(self.client.send(call).await?))
+    }
+
+    /// Returns the target that `result` names, if this tenant was asked for the outcome of its copy.
+    fn find_copy_target(&self, result: &Result<RequestStatus, Error>) -> Option<Self> {
+        let Err(Error::Api(error)) = result else { return None };
+        let name = TenantName::new(error.details.get(COPY_TARGET_KEY)?.as_str()?).ok()?;
+        Some(self.client.get_tenant(name))
     }
 
     /// Returns the tenant that records `request_id`, which for a copy is its target.

@@ -42,7 +42,7 @@ pub(crate) fn classify_operation(operation: &TenantOperation) -> OperationClass 
         GetSettings | GetUsage | GetHistory | ListSnapshots => (Effect::None, CommitTimeout),
         Query | GetChanges | Checkpoint | Warm => (Effect::None, Unlimited),
         Compact => (Effect::None, Detached),
-        Commit | Resolve => (Effect::Request, CommitTimeout),
+        Commit | Resolve | RecordCopy => (Effect::Request, CommitTimeout),
         DropField { .. } | PutSettings => {
             (Effect::Change { may_create_tenant: false, ends_epoch: false }, CommitTimeout)
         }

@@ -6,6 +6,7 @@
 //! evaluation. Concurrent duplicates need no reservation: only the first passes the check.
 
 mod append_gate;
+mod copy_requests;
 mod indexing;
 mod load_commits;
 mod load_fence;
@@ -295,19 +296,27 @@ impl Sequencer {
         let decision = verify_corruption(&self.log, result).await?;
         let is_replay = decision.first_fingerprint.is_some();
         self.confirm_record(decision.position, is_replay).await.map_err(report_unknown_outcome)?;
+        self.check_copy_marker(request_id, Some(&decision)).await?;
         Ok(decision.get_status())
     }
 
     pub async fn get_request(&self, request_id: &str) -> Result<RequestStatus> {
         let barrier = self.log.take_barrier();
-        let result = self.find_decision(request_id, &RequestKey::new(request_id), None).await;
-        let Some(decision) = verify_corruption(&self.log, result).await?.0 else {
+        let decision = self.look_up_id(request_id).await?;
+        self.check_copy_marker(request_id, decision.as_ref()).await?;
+        let Some(decision) = decision else {
             barrier.await?;
             return Ok(RequestStatus::NotSeen);
         };
         self.log.wait_confirmed(decision.position).await?;
         barrier.await?;
         Ok(decision.get_status())
+    }
+
+    /// Returns the record of the request `id`, which may be unconfirmed.
+    async fn look_up_id(&self, id: &str) -> Result<Option<Decision>> {
+        let result = self.find_decision(id, &RequestKey::new(id), None).await;
+        Ok(verify_corruption(&self.log, result).await?.0)
     }
 
     /// Looks a request id up in every record. If it is new, the base keeps all later records.

@@ -5,10 +5,10 @@ mod history;
 use std::{sync::Arc, time::Duration};
 
 use lantern_api::{
-    ApiError, CommitRequest, CommitResponse, CompactResponse, DeletedPin, GenerationLookup,
-    PinRequest, PinnedSnapshot, Position, QueryRequest, QueryResponse, RequestStatus, Schema,
-    SettingsUpdate, SnapshotList, TenantDescription, TenantGeneration, TenantIncarnation,
-    TenantSettings, TenantUsage, check_limit, limits::MAX_ID_BYTES,
+    ApiError, CommitRequest, CommitResponse, CompactResponse, CopyRequest, DeletedPin,
+    GenerationLookup, PinRequest, PinnedSnapshot, Position, QueryRequest, QueryResponse,
+    RequestStatus, Schema, SettingsUpdate, SnapshotList, TenantDescription, TenantGeneration,
+    TenantIncarnation, TenantSettings, TenantUsage, check_limit, limits::MAX_ID_BYTES,
 };
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
@@ -125,6 +125,12 @@ impl Tenant {
     /// The second half of [`Self::commit`], which waits for the bucket.
     pub async fn confirm_commit(&self, commit: SequencedCommit) -> Result<CommitResponse> {
         self.engine.sequencer.confirm_commit(commit).await
+    }
+
+    /// Records that the request id of `copy`, whose source is this tenant, is decided in its target.
+    #[lantern_runtime::boxed_future]
+    pub async fn record_copy(&self, copy: &CopyRequest) -> Result<Position> {
+        self.engine.sequencer.record_copy(copy).await
     }
 
     /// Returns the outcome of `request_id`, and aborts the id if it has none.

@@ -59,6 +59,12 @@ class AsyncClient(BaseClient, AsyncInterface):
         self._pool = AsyncConnectionPool(self._tls_context)
 
     async def _send(self, call: Call[T]) -> T:
+        try:
+            return await self._send_attempts(call)
+        except LanternError as error:
+            return await self._send_attempts(call.follow_error(error))
+
+    async def _send_attempts(self, call: Call[T]) -> T:
         with RetryState(self._router, call, self.timeout) as state:
             while True:
                 while lookup := state.create_lookup():

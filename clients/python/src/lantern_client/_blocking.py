@@ -55,6 +55,12 @@ class Client(BaseClient, BlockingInterface):
         self._pool = ConnectionPool(self._tls_context)
 
     def _send(self, call: Call[T]) -> T:
+        try:
+            return self._send_attempts(call)
+        except LanternError as error:
+            return self._send_attempts(call.follow_error(error))
+
+    def _send_attempts(self, call: Call[T]) -> T:
         with RetryState(self._router, call, self.timeout) as state:
             while True:
                 while lookup := state.create_lookup():

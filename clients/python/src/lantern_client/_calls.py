@@ -277,18 +277,12 @@ class BaseTenant:
     @define_method
     def resolve(self, request_id: str) -> Call[RequestStatus]:
         """Decides `request_id`: unless it has committed, it is aborted and can never commit."""
-        tenant = self._find_request_tenant(request_id)
-        call = tenant._create_call("POST", "/resolve", encode_json({"request_id": request_id}))
-        call.kind, call.request_id, call.pending_requests = "request", request_id, tenant._session.pending_requests
-        return call
+        return self._create_status_call(request_id, "POST", "/resolve", encode_json({"request_id": request_id}))
 
     @define_method
     def get_request_status(self, request_id: str) -> Call[RequestStatus]:
         """Looks up `request_id` without deciding it."""
-        tenant = self._find_request_tenant(request_id)
-        call = tenant._create_call("GET", f"/requests/{encode_path_segment('request_id', request_id)}")
-        call.request_id, call.pending_requests = request_id, tenant._session.pending_requests
-        return call
+        return self._create_status_call(request_id, "GET", f"/requests/{encode_path_segment('request_id', request_id)}")
 
     @define_method
     def query(self, *queries: Query, **options: Unpack[QueryOptions]) -> Call[QueryResponse]:
@@ -376,10 +370,21 @@ class BaseTenant:
     def _look_up_incarnation(self) -> Call[dict[str, Any]]:
         return self._create_call("GET", "/incarnation")
 
-    def _find_request_tenant(self, request_id: str) -> "BaseTenant":
-        """Returns the tenant that records `request_id`, which for a copy is its target."""
-        target = self._session.copy_targets.get(request_id)
-        return BaseTenant(self._client, target) if target and request_id not in self._session.pending_requests else self
+    def _create_status_call(
+        self, request_id: str, method: Literal["GET", "POST"], path: str, body: bytes = b""
+    ) -> Call[RequestStatus]:
+        """Returns a call to the tenant that decides `request_id`, which for a copy is its target."""
+
+        def create_call(tenant: BaseTenant) -> Call[RequestStatus]:
+            call = tenant._create_call(method, path, body)
+            call.kind = "read" if method == "GET" else "request"
+            call.request_id, call.pending_requests = request_id, tenant._session.pending_requests
+            return call
+
+        target = None if request_id in self._session.pending_requests else self._session.copy_targets.get(request_id)
+        call = create_call(BaseTenant(self._client, target) if target else self)
+        call.create_target_call = lambda target: create_call(BaseTenant(self._client, target))
+        return call
 
     def _add_min_position(self, options: QueryOptions) -> QueryOptions:
         if options.get("at_position") is not None or options.get("at_time") or options.get("linearizable"):

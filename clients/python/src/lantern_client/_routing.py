@@ -76,6 +76,8 @@ class Call(Generic[T]):
     record_reply: Callable[[dict[str, Any]], None] | None = None
     # Runs if the call fails or is cancelled.
     record_failure: Callable[[], None] | None = None
+    # Returns the call that replaces this one if its error names the target of a copy.
+    create_target_call: "Callable[[str], Call[T]] | None" = None
     # The fields whose arrays `body` has as base64. Unless all are vector fields, `encode_for_schema` replaces `body`.
     array_fields: frozenset[str] = frozenset()
     encode_for_schema: Callable[[Collection[str]], bytes] | None = None
@@ -83,6 +85,12 @@ class Call(Generic[T]):
     generation: VectorFields | None = None
     # Whether a probe has reached a node during the latest attempt.
     has_reached_node: bool = False
+
+    def follow_error(self, error: LanternError) -> "Call[T]":
+        """Returns the call to send after this one has failed with `error`, or else raises that."""
+        if self.create_target_call and "copy_target" in error.details:
+            return self.create_target_call(error.details["copy_target"])
+        raise error
 
     def record_probe_status(self, status: int) -> None:
         """A proxy without a reachable node answers a probe with a 5xx `status`."""

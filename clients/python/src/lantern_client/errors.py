@@ -14,7 +14,7 @@ class LanternError(Exception):
     Attributes:
         code: The API's error code, or `transport` if the attempt got no valid reply.
         details: The whole `error` object, with keys such as `current_version`.
-        request_id: The id of the failed call, for `resolve`. That of a copy belongs to its target.
+        request_id: The id of the failed call, for `resolve`.
         trace_id: The id under which the node logged the attempt.
     """
 

@@ -333,6 +333,27 @@ async fn request_id_of_a_copy_is_resolved_in_its_target() {
 }
 
 #[tokio::test]
+async fn new_client_follows_the_source_of_a_copy_to_its_target() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let router = axum::Router::new().fallback(async |request: Parts, _body: String| {
+        let error = ApiError::new(ErrorCode::InvalidRequest, "").with_detail("copy_target", "b");
+        let (status, reply) = match Vec::from_iter(request.uri.path().split('/'))[3..5] {
+            [_, "incarnation"] => (StatusCode::OK, json!({"incarnation": 1})),
+            ["b", _] => (StatusCode::OK, json!({"outcome": "committed", "position": 7})),
+            _ => (StatusCode::BAD_REQUEST, json!({"error": error})),
+        };
+        (status, reply.to_string())
+    });
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let tenant = create_tenant(ClientOptions::new([url]));
+    for status in [tenant.resolve("x").await, tenant.get_request_status("x").await] {
+        assert_eq!(json!(status.unwrap()), json!({"outcome": "committed", "position": 7}));
+    }
+    assert_eq!(tenant.get_position().0, 0);
+}
+
+#[tokio::test]
 async fn outcome_stays_unknown_with_a_new_token() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());

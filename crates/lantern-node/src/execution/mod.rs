@@ -251,6 +251,10 @@ impl Executor {
                     self.admission.parse_body::<ResolveRequest>(request)?;
                 encode_response(&tenant.resolve(&resolve.request_id).await?)
             }
+            TenantOperation::RecordCopy => {
+                let (copy, _reservation) = self.admission.parse_body(request)?;
+                encode_response(&PositionResponse { position: tenant.record_copy(&copy).await? })
+            }
             TenantOperation::GetRequest { request_id } => {
                 check_request_id(request_id)?;
                 encode_response(&tenant.get_request(request_id).await?)

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use lantern_api::{
     ApiError, COPY_PIN_PREFIX, CopyRequest, Epoch, ErrorCode, Outcome, PinRequest, Position,
-    PositionResponse, RestoreRequest, Schema, TenantName, TenantOperation,
+    PositionResponse, RELEASE_0_4_WRITE_VERSION, RestoreRequest, Schema, TenantName,
+    TenantOperation,
 };
 use lantern_log::{Manifest, ManifestState, StoredManifest};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
@@ -124,7 +125,13 @@ impl Router {
             {
                 return Err(create_incarnation_error(&source.manifest.tenant, expected).into());
             }
-            self.copy_source(source, copy, tombstone).await.map(CreationPlan::Create)
+            let source_name = source.manifest.tenant.clone();
+            let creation = self.copy_source(source, copy, tombstone).await?;
+            if context.get_write_version() >= RELEASE_0_4_WRITE_VERSION {
+                let body = request.body.clone();
+                self.call_source(&source_name, TenantOperation::RecordCopy, body).await?;
+            }
+            Ok(CreationPlan::Create(creation))
         };
         let renew_pin = async {
             loop {
@@ -185,17 +192,27 @@ impl Router {
         }
     }
 
-    /// The future is boxed because it is a part of the one that it calls.
     fn call_pin(
         &self,
         tenant: &TenantName,
         operation: TenantOperation,
     ) -> BoxFuture<'_, Result<PositionResponse, ApiError>> {
         let body: Bytes = create_json_reply(&PinRequest { ttl_seconds: PIN_TTL_SECONDS }).body;
+        self.call_source(tenant, operation, body)
+    }
+
+    /// The future is boxed because it is a part of the one that it calls.
+    fn call_source(
+        &self,
+        tenant: &TenantName,
+        operation: TenantOperation,
+        body: Bytes,
+    ) -> BoxFuture<'_, Result<PositionResponse, ApiError>> {
         let request = NodeRequest::new(tenant.clone(), operation, body);
         async move {
             let reply = self.handle_request(request).await;
             match parse_error(&reply) {
+                Some(error) if error.code == ErrorCode::RequestAborted => Err(error),
                 Some(error) => Err(error.with_outcome(Outcome::Refused)),
                 None => Ok(serde_json::from_slice(&reply.body)
                     .unwrap_or(PositionResponse { position: Default::default() })),

@@ -12,13 +12,12 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_api::{ApiError, CommitRequest, ErrorCode, Outcome, abbreviate_text};
-use lantern_run::RequestKey;
 use lantern_runtime::AbortOnDrop;
 use lantern_scheduler::{MemoryUse, Reservation};
 use tokio::time::sleep;
 
 use super::{SequencedCommit, Sequencer, load_fence::Ticket};
-use crate::error::{Result, TenantError, verify_corruption};
+use crate::error::{Result, TenantError};
 
 /// Commits with higher tickets wait this long for a refused commit whose sender does not answer.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -67,8 +66,7 @@ impl Sequencer {
         let entry = Ticket::parse_text(&ticket_text)
             .and_then(|ticket| self.load_fence.admit_commit(ticket, request_id));
         let Some(entry) = entry else {
-            let lookup = self.find_decision(request_id, &RequestKey::new(request_id), None).await;
-            if let (Some(decision), _) = verify_corruption(&self.log, lookup).await? {
+            if let Some(decision) = self.look_up_id(request_id).await? {
                 return Ok(self.create_reply(&request, decision));
             }
             let commit = held_commit.unwrap_or_else(|| {
