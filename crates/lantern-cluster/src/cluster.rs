@@ -15,7 +15,7 @@ use tokio::sync::{Notify, watch};
 use crate::{
     ClusterView, Health, NodeId, Peer, PeerReport, PeerTransport, Plan, VersionRange,
     bucket_health::BucketState, identity::load_or_create_database_id, member_list::MemberList,
-    partition::Outage, view::Observation,
+    partition::Outage, stream_progress::StreamProgress, view::Observation,
 };
 
 /// A majority that has deposed this node evicts it within this time.
@@ -154,7 +154,8 @@ pub(crate) struct State {
     suspicion_times: BTreeMap<NodeId, Duration>,
     plan: Arc<Plan>,
     is_draining: bool,
-    first_unconfirmed_slot: u64,
+    pub first_unconfirmed_slot: u64,
+    pub stream_progress: StreamProgress,
     record_rate: u32,
     is_stopped: bool,
     tasks: Vec<AbortOnDrop<()>>,
@@ -162,6 +163,8 @@ pub(crate) struct State {
 
 pub(crate) struct PeerState {
     pub observation: Observation,
+    /// When this node received the report in `observation`.
+    report_time: Duration,
     /// Whether any probe has been answered. Until then the peer is only assumed to be reachable.
     pub has_replied: bool,
     /// Present while it is unreachable.
@@ -335,9 +338,12 @@ impl Cluster {
         self.broadcast_report(&mut state);
     }
 
-    /// Sets [`PeerReport::first_unconfirmed_slot`] for the next probes.
-    pub fn report_stream_progress(&self, first_unconfirmed_slot: u64) {
-        self.0.state.lock().first_unconfirmed_slot = first_unconfirmed_slot;
+    /// Returns a lower bound of the monotonic clock of `id` at this node's monotonic `time`. It is
+    /// too low by the transit time of that member's latest report.
+    pub fn convert_to_peer_time(&self, id: NodeId, time: Duration) -> Option<Duration> {
+        let state = self.0.state.lock();
+        let peer = state.peers.get(&id)?;
+        Some((peer.observation.report.monotonic_time? + time).saturating_sub(peer.report_time))
     }
 
     /// Sets [`PeerReport::record_rate`] for the next probes.
@@ -358,6 +364,7 @@ impl Cluster {
             is_draining: state.is_draining,
             first_unconfirmed_slot: state.first_unconfirmed_slot,
             record_rate: state.record_rate,
+            monotonic_time: Some(now),
         }
     }
 
@@ -396,6 +403,7 @@ impl Cluster {
                 let prober = self.clone().run_prober(member.peer.clone(), probe_request.clone());
                 PeerState {
                     observation: Observation::default(),
+                    report_time: Duration::ZERO,
                     has_replied: false,
                     outage: None,
                     has_other_reply: false,
@@ -410,6 +418,7 @@ impl Cluster {
         if list.find_next_write_version() != state.list.find_next_write_version() {
             state.next_write_version_age = Duration::ZERO;
         }
+        state.stream_progress.retain_listed_streams(&list);
         state.list = list;
         self.publish_view(&state);
     }
@@ -424,6 +433,7 @@ impl Cluster {
             self.0.poll_request.notify_one();
         }
         let (suspects, is_draining) = (report.suspects.clone(), report.is_draining);
+        peer.report_time = self.0.runtime.now();
         let previous = std::mem::replace(&mut peer.observation.report, report);
         if previous.suspects != suspects {
             peer.observation.suspicion_age = Duration::ZERO;

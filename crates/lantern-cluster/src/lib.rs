@@ -31,6 +31,7 @@ mod plan;
 mod planner;
 mod probe;
 mod protocol;
+mod stream_progress;
 mod transport;
 mod upgrade;
 mod view;

@@ -40,10 +40,14 @@ pub struct PeerReport {
     /// How long its bucket access has been working normally.
     pub bucket_uptime: Duration,
     pub is_draining: bool,
-    /// Of its shared stream. Its successors look for the end there first.
+    /// The successors look for the end of its shared stream near this slot. It may belong to an
+    /// earlier stream, so it proves nothing.
     pub first_unconfirmed_slot: u64,
     /// The log records that it writes in a second, if it has a request budget.
     pub record_rate: u32,
+    /// The sender's monotonic clock when it created this report.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub monotonic_time: Option<Duration>,
 }
 
 impl PeerReport {
@@ -74,6 +78,10 @@ pub(crate) struct ProbeMessage {
     /// In a reply, the stored form of the member list if the prober's is older. A node without the
     /// bucket needs it.
     list: Option<Bytes>,
+    /// The first unconfirmed slot of the sender's shared stream, with the id of that stream. A new
+    /// process also gets those of the orphaned streams, since it may be their successor.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    stream_progress: Vec<(String, u64)>,
 }
 
 /// Returns the wall time and the address in the `body` of a probe or of its reply.
@@ -98,7 +106,8 @@ impl Cluster {
                 {
                     clock.record_request_time(address, wall_time);
                 }
-                let reply = self.create_probe_message(probe.list_version);
+                self.0.state.lock().stream_progress.add_reports(probe.stream_progress);
+                let reply = self.create_probe_message(probe.sender, probe.list_version);
                 if probe.list_version > reply.list_version {
                     // The reply to a probe has the list, which saves each member a bucket read.
                     match self.get_view().find_member(probe.sender) {
@@ -132,10 +141,17 @@ impl Cluster {
         [&wall_time_ms.to_le_bytes(), self.0.local.address.as_bytes()].concat()
     }
 
-    fn create_probe_message(&self, receiver_list_version: u64) -> ProbeMessage {
+    fn create_probe_message(&self, receiver: NodeId, receiver_list_version: u64) -> ProbeMessage {
         let mut state = self.0.state.lock();
         state.report_count += 1;
+        let local_stream =
+            state.list.find_member(self.0.local.id).and_then(|local| local.stream.as_ref());
+        let is_new_process = state.peers.get(&receiver).is_none_or(|peer| !peer.has_replied);
+        let orphaned_streams = state.list.orphaned_streams.iter().filter(|_| is_new_process);
         ProbeMessage {
+            stream_progress: state
+                .stream_progress
+                .list_reports(orphaned_streams.chain(local_stream)),
             sender: self.0.local.id,
             report: self.create_local_report(&state),
             list_version: state.list.version,
@@ -153,6 +169,7 @@ impl Cluster {
                 Some(Ok(reply)) if reply.sender == peer.id => {
                     reset_count = 0;
                     self.record_report(peer.id, reply.report);
+                    self.0.state.lock().stream_progress.add_reports(reply.stream_progress);
                     self.record_reachability(peer.id, None);
                     if let Some(list) = reply.list {
                         // The next poll reports a list that this release cannot use.
@@ -181,7 +198,7 @@ impl Cluster {
         &self,
         peer: &Peer,
     ) -> Option<Result<ProbeMessage, TransportError>> {
-        let message = ClusterMessage::Probe(self.create_probe_message(u64::MAX));
+        let message = ClusterMessage::Probe(self.create_probe_message(peer.id, u64::MAX));
         let body = self.encode_wall_time();
         let mut reply = pin!(self.send_message(&peer.address, Channel::Cluster, &message, &body));
         let step = self.0.options.probe_timeout / WAKE_UP_COUNT;

@@ -173,9 +173,10 @@ impl<'a> Frontier<'a> {
     /// Searches for the newest segments, beginning near `estimated_end`. Holes can make it stop
     /// early, so the result needs a verification.
     pub(crate) async fn locate(&mut self, estimated_end: Slot) -> Result<(), LogError> {
-        let mut slots = match estimated_end > self.min_end {
+        let mut slots = match estimated_end > Slot(0) {
             true => {
-                ESTIMATE_PROBE_OFFSETS.map(|offset| Slot(estimated_end.0 - 1) + offset).to_vec()
+                let last_slot = Slot(estimated_end.max(self.min_end).0 - 1);
+                ESTIMATE_PROBE_OFFSETS.map(|offset| last_slot + offset).to_vec()
             }
             false => FIRST_PROBE_OFFSETS.map(|offset| self.min_end + offset).to_vec(),
         };

@@ -8,7 +8,7 @@ use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 
 use crate::{
-    FlushPolicy, KeyHasher, LogError, NodeIdentity, SharedListing, StoredManifest, Stream,
+    FlushPolicy, KeyHasher, LogError, NodeIdentity, SharedListing, Slot, StoredManifest, Stream,
     StreamId, store::Store, tail::TailCache,
 };
 
@@ -150,6 +150,16 @@ impl Log {
     pub fn create_dedicated_stream(&self) -> Stream {
         self.0.counters.lock().dedicated_stream_count += 1;
         Stream::start(self.clone(), StreamId::new(self.0.runtime.random_u128(), true))
+    }
+
+    /// Makes every seal start at `get_reported_slot(stream)` or later, so that the loss of an earlier
+    /// segment is corruption and not the end. The writer of that stream must have confirmed every
+    /// earlier slot. Only the first call has an effect.
+    pub fn use_reported_slots(
+        &self,
+        get_reported_slot: impl Fn(StreamId) -> Slot + Send + Sync + 'static,
+    ) {
+        self.0.tails.reported_slots.get_or_init(|| Box::new(get_reported_slot));
     }
 
     /// Limits each stream to `request_rate` PUTs a second, with probes counted at their price. Full

@@ -33,6 +33,8 @@ pub(crate) enum Mutation {
     IgnoreLaterObjects,
     DeleteAfterContradictedEnd,
     IgnoreRecordedMinEnd,
+    /// A seal starts before the slot that the writer has reported as its first unconfirmed one.
+    IgnoreReportedSlot,
     ConfirmWithoutAppendLease,
     SkipSealCheck,
     // Only the model has the mutations below.

@@ -256,7 +256,7 @@ impl SealedStream {
             };
             let (min_end, record_time) =
                 futures::try_join!(self.verify_end(slot, mode, &mut has_listing), seal_record)?;
-            start = min_end.max(get_min_end(version.record));
+            start = min_end.max(self.get_known_min_end()).max(get_min_end(version.record));
             let verification_time = self.runtime.now();
             let end = StreamEnd { slot, known_time, record_time, verification_time, has_listing };
             if start == slot || Mutation::SkipVerify.is_active() {

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -24,6 +24,7 @@ use crate::{
     LogError, Slot, StreamId,
     format::{Segment, SlotObject},
     frontier::StreamListing,
+    mutation::Mutation,
     pack::{DecodedRange, PackedTail},
     seal::StreamEnd,
     store::Store,
@@ -49,16 +50,20 @@ const MAX_IDLE_STREAM_COUNT: usize = 1024;
 
 pub(crate) type SharedResult<T> = Shared<BoxFuture<'static, Result<T, LogError>>>;
 
+/// The argument of [`crate::Log::use_reported_slots`].
+type ReportedSlots = Arc<OnceLock<Box<dyn Fn(StreamId) -> Slot + Send + Sync>>>;
+
 /// The streams that this process has sealed or read.
 pub(crate) struct TailCache {
     store: Store,
     runtime: Runtime,
     streams: Mutex<BTreeMap<StreamId, Arc<SealedStream>>>,
+    pub(crate) reported_slots: ReportedSlots,
 }
 
 impl TailCache {
     pub(crate) fn new(store: Store, runtime: Runtime) -> Self {
-        Self { store, runtime, streams: Mutex::default() }
+        Self { store, runtime, streams: Mutex::default(), reported_slots: Arc::default() }
     }
 
     pub(crate) fn get_stream(&self, id: StreamId) -> Arc<SealedStream> {
@@ -72,6 +77,7 @@ impl TailCache {
             runtime: self.runtime.clone(),
             known_trim: AtomicU64::new(0),
             known_min_end: AtomicU64::new(0),
+            reported_slots: self.reported_slots.clone(),
             estimated_end: Mutex::default(),
             end: Mutex::default(),
             seal_check: Mutex::default(),
@@ -90,6 +96,7 @@ pub(crate) struct SealedStream {
     known_trim: AtomicU64,
     /// A manifest or a later object has shown that every earlier slot held a segment.
     known_min_end: AtomicU64,
+    reported_slots: ReportedSlots,
     pub(crate) estimated_end: Mutex<Slot>,
     pub(crate) end: Mutex<Option<SharedResult<StreamEnd>>>,
     /// The last [`Self::check_seal`], and its slot.
@@ -121,7 +128,10 @@ impl SealedStream {
     }
 
     pub(crate) fn get_known_min_end(&self) -> Slot {
-        Slot(self.known_min_end.load(Ordering::Relaxed))
+        let reported_slots =
+            self.reported_slots.get().filter(|_| !Mutation::IgnoreReportedSlot.is_active());
+        let reported_slot = reported_slots.map_or(Slot(0), |get_slot| get_slot(self.id));
+        Slot(self.known_min_end.load(Ordering::Relaxed)).max(reported_slot)
     }
 
     pub(crate) fn record_min_end(&self, min_end: Slot) {

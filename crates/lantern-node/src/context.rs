@@ -20,8 +20,12 @@ use lantern_tenant::TenantContext;
 use serde::de::DeserializeOwned;
 
 use crate::{
-    NodeOptions, failure_log::FailureLog, listing::ListingLimiter, memory::MemoryLimit,
-    message::Message,
+    NodeOptions,
+    errors::EXPIRED_WRITE_REASON,
+    failure_log::FailureLog,
+    listing::ListingLimiter,
+    memory::MemoryLimit,
+    message::{AttemptResult, Message},
 };
 
 /// A node that has been unable to use the bucket for this long is not ready.
@@ -84,6 +88,12 @@ impl NodeContext {
 
     pub fn get_host(&self) -> HostId {
         self.get_local().into()
+    }
+
+    /// Returns the result of an attempt that must not go on, because `write_deadline` has passed.
+    pub fn refuse_expired_write(&self, write_deadline: Option<Duration>) -> Option<AttemptResult> {
+        (write_deadline? <= self.runtime.now())
+            .then(|| AttemptResult::Retry { reason: EXPIRED_WRITE_REASON.to_owned() })
     }
 
     pub fn is_draining(&self) -> bool {

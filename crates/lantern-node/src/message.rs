@@ -107,6 +107,10 @@ pub(crate) struct RoutingContext {
     pub fence: Fence,
     /// The time since the request reached the first node, which counts towards its timeout.
     pub request_age: Duration,
+    /// A write must not start from this time on. It is on the monotonic clock of the node that holds
+    /// this value, which in a message is the receiver.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub write_deadline: Option<Duration>,
 }
 
 /// Keeps a copy of a request that arrives late from taking effect. A fence without a value admits
@@ -208,7 +212,7 @@ mod tests {
                 operation: TenantOperation::GetRequest { request_id },
                 conditions: RequestConditions { incarnation: Some(Epoch(3)), ..Default::default() },
                 trace_id,
-                routing: RoutingContext { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None), request_age: Duration::from_millis(3) },
+                routing: RoutingContext { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None), request_age: Duration::from_millis(3), write_deadline: None },
             });
             let envelope = Envelope { version, channel: Channel::Node };
             let message = header.encode_request(envelope, &body);

@@ -7,7 +7,7 @@ use lantern_api::{ApiError, TenantList, TenantName, TenantOperation};
 use lantern_bucket::Bucket;
 use lantern_cache::{Cache, CacheOptions};
 use lantern_cluster::{Cluster, ClusterError, Envelope, NodeId, PeerTransport};
-use lantern_log::{Log, NodeIdentity};
+use lantern_log::{Log, NodeIdentity, Slot};
 use lantern_runtime::{Pool, Runtime};
 use lantern_scheduler::{MemoryAccount, MemoryLedger, Reservation};
 use lantern_tenant::TenantContext;
@@ -81,6 +81,8 @@ impl Node {
             transport,
         );
         let cluster = cluster.await?;
+        let membership = cluster.clone();
+        log.use_reported_slots(move |id| Slot(membership.get_reported_slot(&id.to_string())));
         cache.set_homes(Arc::new(HomeClient::new(cluster.clone(), runtime.clone())));
         let membership = cluster.clone();
         let tenant_context = TenantContext::new(runtime.clone(), cache.clone(), tenant_options)
@@ -128,9 +130,11 @@ impl Node {
     }
 
     /// Returns whether the node is a healthy member that the others have reached, reaches the bucket
-    /// and is not draining.
+    /// and is not draining. It is not ready while it refuses the writes that waited through a long pause.
     pub fn is_ready(&self) -> bool {
-        self.0.context.is_ready() && self.0.context.cluster.is_reached_by_members()
+        self.0.context.is_ready()
+            && self.0.context.cluster.is_reached_by_members()
+            && !self.0.router.is_discarding_backlog()
     }
 
     pub fn get_ledger(&self) -> &MemoryLedger {

@@ -51,7 +51,8 @@ pub struct NodeOptions {
     pub max_open_tenant_count: usize,
     /// How long a request waits for its tenant to get a reachable owner before it is refused.
     pub hold_timeout: Duration,
-    /// How long the owner works on a commit before it answers `timeout`.
+    /// A write gets its position within this time of its arrival on the first node, or never. If it
+    /// is not confirmed by then, the owner answers `timeout`.
     pub commit_timeout: Duration,
     /// After a pause of the process of this length, changes that waited through it are refused.
     /// No client or proxy is expected to abandon a request sooner.

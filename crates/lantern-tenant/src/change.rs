@@ -24,7 +24,8 @@ pub(crate) fn record_write() {
 
 impl Engine {
     /// Runs `change` in a task of its own. Its failure, also by the end of the epoch, is a refusal
-    /// only before its first [`record_write`].
+    /// only before its first [`record_write`]. The request's deadline limits only its start: the
+    /// generation or the order of a lock keeps a slow change from undoing a later one.
     pub async fn run_change<T, F>(
         self: &Arc<Self>,
         change: impl FnOnce(Arc<Self>) -> F,
@@ -33,6 +34,7 @@ impl Engine {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
+        self.scope.get_context().check_write_deadline()?;
         let has_written = Arc::new(AtomicBool::new(false));
         let change = HAS_WRITTEN.scope(has_written.clone(), change(self.clone()));
         let result = self.scope.spawn_task(Class::Log, change).await;

@@ -8,13 +8,13 @@ use std::{
     time::Duration,
 };
 
-use lantern_api::{ApiError, Position};
+use lantern_api::{ApiError, ErrorCode, Position};
 use lantern_cache::{Cache, StoredObject};
 use lantern_encoding::Encoding;
 use lantern_log::SharedListing;
 use lantern_run::RunStore;
 use lantern_runtime::{Pool, Runtime};
-use lantern_scheduler::{CpuScheduler, MemoryLedger, MemoryUse};
+use lantern_scheduler::{CpuScheduler, MemoryLedger, MemoryUse, WorkContext};
 use lantern_snapshot::{Snapshot, list_state_objects};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
@@ -143,6 +143,17 @@ impl TenantContext {
 
     pub fn get_ledger(&self) -> &MemoryLedger {
         &self.ledger
+    }
+
+    /// Refuses the current request if the deadline of its [`WorkContext`] has passed. Its sender may
+    /// have written newer values since, which it must not overwrite.
+    pub fn check_write_deadline(&self) -> Result<(), ApiError> {
+        if WorkContext::get_current().deadline.is_some_and(|time| time <= self.store.runtime.now())
+        {
+            let message = "the request was not sequenced within its timeout";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        Ok(())
     }
 
     /// Returns the Unix time up to which deadlines have expired. Every expiry compares with this.

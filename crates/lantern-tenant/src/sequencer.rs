@@ -601,6 +601,7 @@ impl Sequencer {
         mut record: Bytes,
         request_key: Option<RequestKey>,
     ) -> Result<Position> {
+        self.scope.get_context().check_write_deadline()?;
         // A change of the schema or of a quota may be what ends a backlog.
         let is_request = request_key.is_some();
         let extra_bytes = if is_request { 0 } else { self.scope.get_options().checkpoint_bytes };

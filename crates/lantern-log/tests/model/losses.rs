@@ -1,5 +1,5 @@
-//! The bucket loses a segment, a trim or a seal. Only segments that a stored header or the end record
-//! reveals are lost, since any other looks like an upload that never landed.
+//! The bucket loses a segment, a trim or a seal. Only segments that a stored header, the end record or
+//! a report reveals are lost, since any other looks like an upload that never landed.
 
 use crate::{state::*, steps::Successors};
 
@@ -28,10 +28,19 @@ impl Stream {
 impl Successors<'_> {
     pub fn add_loss_steps(&mut self, index: usize) {
         let stream = &self.state.streams[index];
+        // A report may have any earlier value of the writer, and may arrive at any time.
+        for slot in stream.reported_slot + 1..=stream.first_unconfirmed_slot {
+            if self.protocol.has_reports {
+                self.add("receive_report", (index, slot.into()), |next| {
+                    next.streams[index].reported_slot = slot;
+                });
+            }
+        }
         if self.state.budget.losses == 0 {
             return;
         }
-        let min_end = stream.find_min_end().max(stream.end_record.min_end);
+        let min_end =
+            stream.find_min_end().max(stream.end_record.min_end).max(stream.reported_slot);
         for slot in (0..SLOT_COUNT).filter(|_| self.protocol.has_end_records) {
             if stream.slots[slot] == SlotContent::Seal {
                 self.add("lose_seal", (index, slot), |next| {

@@ -39,6 +39,8 @@ struct Protocol {
     has_retention: bool,
     /// Without them, the nodes act like those of an earlier release.
     has_end_records: bool,
+    /// Whether a writer reports its first unconfirmed slot to the other nodes.
+    has_reports: bool,
     goal: fn(&State) -> bool,
     mutation: Option<Mutation>,
 }
@@ -114,6 +116,7 @@ const BASE: Protocol = Protocol {
     has_trim_damage: false,
     has_retention: false,
     has_end_records: false,
+    has_reports: false,
     goal: |_| false,
     mutation: None,
 };
@@ -299,6 +302,22 @@ fn lost_objects_never_end_a_stream() {
     };
     protocol.assert_safe("lost objects");
     protocol.assert_detects(&[Mutation::IgnoreLaterObjects, Mutation::DeleteAfterContradictedEnd]);
+}
+
+/// The bucket loses the newest segment, of which only the writer's report is evidence.
+#[test]
+fn reported_slot_reveals_the_loss_of_the_newest_segment() {
+    let takeovers = [[0, 0], [1, 0], [0, 0]];
+    let protocol = Protocol {
+        budget: Budget { segments: [2, 0, 0], takeovers, checkpoints: 1, losses: 2, ..NO_BUDGET },
+        has_reports: true,
+        goal: |State { streams: [stream, ..], sealers, .. }| {
+            stream.lost_slots[1] && matches!(sealers[1][0], Sealer::Done { end: 2, .. })
+        },
+        ..BASE
+    };
+    protocol.assert_safe("reported slots");
+    protocol.assert_detects(&[Mutation::IgnoreReportedSlot]);
 }
 
 /// The bucket also loses seals, and segments or a trim that only the end record reveals.

@@ -152,6 +152,8 @@ pub struct Stream {
     pub lost_slots: [bool; SLOT_COUNT],
     pub lost_trim: u8,
     pub end_record: EndRecord,
+    /// The highest first unconfirmed slot that the other nodes have heard from the writer.
+    pub reported_slot: u8,
     /// The end record was sealed more than one append lease ago.
     pub has_append_lease_expired: bool,
     pub pack: Pack,

@@ -147,7 +147,8 @@ impl Successors<'_> {
         let trim = usize::from(stream.trim);
         let is_finished = stream.slots[trim] == SlotContent::Seal
             && self.check_seal(stream, stream.trim).is_some()
-            && (stream.find_min_end().max(stream.end_record.min_end) <= stream.trim
+            && (stream.find_min_end().max(stream.end_record.min_end).max(stream.reported_slot)
+                <= stream.trim
                 || self.is_mutated(Mutation::DeleteAfterContradictedEnd));
         slot < trim
             || (is_finished && (slot > trim || self.is_mutated(Mutation::DeleteSeal)))

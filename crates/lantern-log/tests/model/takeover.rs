@@ -90,6 +90,9 @@ impl Successors<'_> {
                 if !self.is_mutated(Mutation::IgnoreRecordedMinEnd) {
                     min_end = min_end.max(stream.end_record.min_end);
                 }
+                if !self.is_mutated(Mutation::IgnoreReportedSlot) {
+                    min_end = min_end.max(stream.reported_slot);
+                }
                 let is_verified =
                     (has_seal && min_end <= end) || self.is_mutated(Mutation::SkipVerify);
                 self.add("verify", (node, index), |next| match is_verified {

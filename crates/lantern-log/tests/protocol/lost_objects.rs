@@ -270,3 +270,21 @@ async fn one_idle_segment_reveals_the_loss_of_a_slow_segment() {
     assert_eq!(recover_records(&new, "t").await.unwrap(), ["a", "b", "c"]);
     assert_eq!(old.log.get_counters().segment_count, 4);
 }
+
+#[tokio::test(start_paused = true)]
+async fn reported_slot_reveals_a_lost_newest_segment_and_never_an_intact_one() {
+    for (reported_slot, is_lost) in [(10, true), (10, false), (7, false), (2, false)] {
+        let bucket = MemoryBucket::default();
+        let [old, new] = start_nodes(&bucket);
+        let log = old.create_tenant("t").await;
+        write_and_trim_slots(&log, 5).await;
+        let records = commit_records(&log, 5).await;
+        old.process.kill();
+        bucket.overwrite_object(&old.stream.get_id().get_end_record_key(), None);
+        if is_lost {
+            bucket.overwrite_object(&old.get_slot_key(9), None);
+        }
+        new.log.use_reported_slots(move |_| lantern_log::Slot(reported_slot));
+        assert_eq!(recover_records(&new, "t").await, (!is_lost).then_some(records));
+    }
+}

@@ -85,6 +85,7 @@ impl Executor {
     ) -> Result<Position, TenantError> {
         let scope = get_erasure_scope(request);
         open.tenant.prepare_deletion(scope).await?;
+        self.context.tenant_context.check_write_deadline()?;
         let transition = self.ownership.begin_closing(open).ok_or(TenantError::NotOwner)?;
         let (ownership, open) = (self.ownership.clone(), open.clone());
         // A detached task finishes the deletion even if the client disconnects.

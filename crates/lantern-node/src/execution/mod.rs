@@ -65,9 +65,15 @@ impl Executor {
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
         arrival_time: Duration,
+        write_deadline: Option<Duration>,
     ) -> Option<AttemptResult> {
+        if let Some(refusal) = self.context.refuse_expired_write(write_deadline) {
+            return Some(refusal);
+        }
         let _running_request = open.begin_request();
-        let max_wait = self.context.options.commit_timeout;
+        let reply_deadline = classify_operation(&request.operation)
+            .has_commit_timeout()
+            .then(|| arrival_time + self.context.options.commit_timeout);
         let context = WorkContext {
             class: if request.operation == TenantOperation::Query {
                 Class::Query
@@ -75,9 +81,7 @@ impl Executor {
                 Class::Commit
             },
             tenant: TenantKey::from_name(open.name.as_str()),
-            deadline: classify_operation(&request.operation)
-                .has_commit_timeout()
-                .then(|| arrival_time + max_wait),
+            deadline: reply_deadline.map(|time| time.min(write_deadline.unwrap_or(time))),
         };
         let mut clock = None;
         let execution = self.run_conditionally(open, request, &mut clock, || {
@@ -90,7 +94,7 @@ impl Executor {
             _ => execution.right_future(),
         };
         let Some(result) = self
-            .run_until_departure(open, &request.operation, context.deadline, pin!(execution))
+            .run_until_departure(open, &request.operation, reply_deadline, pin!(execution))
             .await
         else {
             self.ownership.remove_deposed_tenant(open);

@@ -100,7 +100,10 @@ impl Ownership {
         self.bound_dedicated_tails(tenants);
         let stream = self.shared_stream.get_current().filter(|stream| !stream.is_stopped());
         let tail = stream.as_ref().map(Stream::get_tail).unwrap_or_default();
-        self.context.cluster.report_stream_progress(tail.first_unconfirmed_slot.0);
+        if let Some(stream) = &stream {
+            let (id, slot) = (stream.get_id().to_string(), tail.first_unconfirmed_slot);
+            self.context.cluster.report_stream_progress(id, slot.0);
+        }
         let free_tail_bytes =
             stream.map_or(u64::MAX, |stream| self.bound_shared_tail(&stream, &tail));
         let memtable_bytes = self.context.tenant_context.get_metrics().memtable_bytes;

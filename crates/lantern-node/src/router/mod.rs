@@ -4,10 +4,11 @@
 //! waited through one of the node's `pauses`, does nothing. `routing` picks a node, and repeats that
 //! until one serves the request. It is the only loop between nodes, and it remembers whether any
 //! attempt has an unknown outcome. `serving` runs on the picked node, and `detached` lets a retry
-//! join a long attempt there.
+//! join a long attempt there. `deadlines` keeps a write from taking effect after its timeout.
 
 mod absent_tenants;
 mod creation;
+mod deadlines;
 mod detached;
 mod fencing;
 mod forwarding;

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::Router;
 use crate::{
     NodeReply, NodeRequest,
-    errors::create_unavailable_error,
+    errors::{EXPIRED_WRITE_REASON, create_unavailable_error},
     execution::read_query_timeout,
     message::{AttemptResult, Fence, Message, RoutingContext},
     operation::{Effect, TimeLimit, classify_operation},
@@ -38,7 +38,8 @@ impl Router {
             if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival_time) {
                 return error.into();
             }
-            match self.executor.execute_request(&open, &request, arrival_time).await {
+            let deadline = self.compute_write_deadline(&request, arrival_time, Duration::ZERO);
+            match self.executor.execute_request(&open, &request, arrival_time, deadline).await {
                 Some(AttemptResult::Reply(reply)) => return reply,
                 attempt => first_attempt = attempt,
             }
@@ -137,6 +138,11 @@ impl Router {
             if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival_time) {
                 break error.into();
             }
+            let write_deadline =
+                self.compute_write_deadline(&request, arrival_time, Duration::ZERO);
+            if self.context.refuse_expired_write(write_deadline).is_some() {
+                break create_unavailable_error(&request.tenant, EXPIRED_WRITE_REASON).into();
+            }
             // Nodes request checkpoints themselves, so one is no sign of a client.
             if let Some(owner) = routing.unusable_owner.filter(|_| routing.is_successor)
                 && request.operation != TenantOperation::Checkpoint
@@ -146,7 +152,7 @@ impl Router {
                 break create_unavailable_error(&request.tenant, reason).into();
             }
             let request_age = self.context.runtime.now().saturating_sub(arrival_time);
-            let routing = RoutingContext { fence, request_age, ..routing };
+            let routing = RoutingContext { fence, request_age, write_deadline, ..routing };
             let result = if target.id == self.context.get_local().id {
                 Box::pin(self.serve_request(&request, routing)).await
             } else {

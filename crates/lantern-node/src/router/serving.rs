@@ -42,6 +42,8 @@ impl Router {
     ) -> AttemptResult {
         let ForwardedRequest { tenant, operation, conditions, trace_id, routing } = header;
         let request = NodeRequest { tenant, operation, body, conditions, trace_id };
+        let write_deadline = self.compute_forwarded_deadline(&request, routing);
+        let routing = RoutingContext { write_deadline, ..routing };
         match self.admission.reserve_request(&request.tenant, request.body.len()) {
             Ok(account) => {
                 // The sender has fenced a commit already.
@@ -107,8 +109,9 @@ impl Router {
                 self.ownership.remove_deposed_tenant(&open);
                 return AttemptResult::Fenced(value);
             }
-            if let Some(attempt) = self.executor.execute_request(&open, request, arrival_time).await
-            {
+            let execution =
+                self.executor.execute_request(&open, request, arrival_time, routing.write_deadline);
+            if let Some(attempt) = execution.await {
                 return attempt;
             }
         }
@@ -145,6 +148,9 @@ impl Router {
                 format!("{} is still opening or moving it", self.context.get_local().address);
             return Some(AttemptResult::Retry { reason });
         };
+        if let Some(refusal) = self.context.refuse_expired_write(routing.write_deadline) {
+            return Some(refusal);
+        }
         match result {
             Acquisition::Opened(_) | Acquisition::Changed => None,
             // Only a manifest read that was issued after the request arrived is a read barrier.
@@ -261,7 +267,7 @@ impl Router {
                     // The new tenant has the outcome of the request id.
                     let attempt = self
                         .executor
-                        .execute_request(&open, request, self.context.runtime.now())
+                        .execute_request(&open, request, self.context.runtime.now(), None)
                         .await;
                     let attempt = attempt.filter(|attempt| matches!(attempt, AttemptResult::Reply(reply) if reply.status == 200));
                     return attempt.or(Some(AttemptResult::Interrupted {
@@ -273,7 +279,7 @@ impl Router {
                 Some(
                     match self
                         .executor
-                        .execute_request(&open, &request, self.context.runtime.now())
+                        .execute_request(&open, &request, self.context.runtime.now(), None)
                         .await
                     {
                         Some(AttemptResult::Reply(reply)) if reply.status == 200 => {

@@ -17,7 +17,7 @@ use lantern_run::RequestKey;
 use lantern_runtime::{AbortOnDrop, Runtime};
 use lantern_scheduler::{Class, TaskSize, WorkContext};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::timeout};
+use tokio::{sync::watch, task::yield_now, time::timeout};
 
 use super::{SequencedCommit, Sequencer, load_fence::QueueEntry};
 use crate::error::Result;
@@ -51,11 +51,15 @@ enum Phase {
 
 /// Shared by the task of a commit and its attempts.
 #[derive(Clone, Default)]
-pub(super) struct EvaluationState(watch::Sender<Phase>);
+pub(super) struct EvaluationState {
+    phase: watch::Sender<Phase>,
+    /// The deadline of the latest attempt, after which the commit must not be appended.
+    deadline: Arc<Mutex<Option<Duration>>>,
+}
 
 impl EvaluationState {
     pub fn start_evaluation(&self, start_time: Duration) {
-        self.0.send_replace(Phase::Evaluating { start_time });
+        self.phase.send_replace(Phase::Evaluating { start_time });
     }
 
     /// Waits until the commit has an attempt, and returns whether that is a retry.
@@ -65,9 +69,17 @@ impl EvaluationState {
             if let Some(phase) =
                 self.replace_phase_if(Phase::Cancellable, |phase| phase != Phase::Detached)
             {
+                // The next poll has the deadline of the attempt instead of the postponed one.
+                if WorkContext::get_current().deadline != *self.deadline.lock() {
+                    yield_now().await;
+                }
                 return phase == Phase::Resumed;
             }
         }
+    }
+
+    fn adopt_current_deadline(&self) {
+        *self.deadline.lock() = WorkContext::get_current().deadline;
     }
 
     async fn run_with_postponed_deadline<T>(
@@ -78,10 +90,12 @@ impl EvaluationState {
         let start_time = runtime.now();
         poll_fn(|task_context| {
             let mut context = WorkContext::get_current();
-            if *self.0.borrow() != Phase::Cancellable {
+            if *self.phase.borrow() != Phase::Cancellable {
                 let excess = runtime.now().saturating_sub(start_time + FIXED_DEADLINE_DURATION);
                 context.deadline =
                     context.deadline.map(|time| time + excess * DEADLINE_DELAY_FACTOR);
+            } else {
+                context.deadline = *self.deadline.lock();
             }
             pin!(context.attach_to(&mut future)).poll(task_context)
         })
@@ -95,7 +109,7 @@ impl EvaluationState {
         condition: impl FnOnce(Phase) -> bool,
     ) -> Option<Phase> {
         let mut old_phase = None;
-        self.0.send_if_modified(|phase| {
+        self.phase.send_if_modified(|phase| {
             old_phase = condition(*phase).then(|| std::mem::replace(phase, new_phase));
             old_phase.is_some()
         });
@@ -103,7 +117,7 @@ impl EvaluationState {
     }
 
     async fn wait_for_phase(&self, condition: impl Fn(Phase) -> bool) {
-        let mut receiver = self.0.subscribe();
+        let mut receiver = self.phase.subscribe();
         receiver.wait_for(|phase| condition(*phase)).await.expect("self is a sender");
     }
 
@@ -182,6 +196,7 @@ impl Sequencer {
         self.scope.admit_task(Class::Commit, TaskSize::Unbounded)?;
         let start_record_bytes = self.head.lock_state().get_record_bytes();
         let (state, queue_entry) = (EvaluationState::default(), Arc::<Mutex<_>>::default());
+        state.adopt_current_deadline();
         let (weak_request, sequencer, task_state, task_entry) =
             (Arc::downgrade(&request), self.clone(), state.clone(), queue_entry.clone());
         let decide = async move {
@@ -212,7 +227,8 @@ impl Sequencer {
             task.drop_generation == drop_generation
                 && task.request.upgrade().is_some_and(|first_request| *first_request == *request)
         })?;
-        tasks[index].state.0.send_replace(Phase::Resumed);
+        tasks[index].state.adopt_current_deadline();
+        tasks[index].state.phase.send_replace(Phase::Resumed);
         Some(tasks.remove(index))
     }
 

@@ -2,6 +2,8 @@
 
 use futures::future::join_all;
 use lantern_api::*;
+use lantern_scheduler::WorkContext;
+use lantern_tenant::TenantError;
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -166,4 +168,24 @@ async fn concurrent_document_replacements_leave_one_revision_each() {
     let deleted_counts = join_all((0..1000).map(replace_document)).await;
     assert_eq!(deleted_counts.iter().sum::<u64>(), 16 * 980);
     assert_eq!(owner.tenant.describe("node").await.unwrap().row_count, 16 * 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_gets_no_position_after_its_deadline() {
+    let owner = Owner::create().await;
+    let operations = [
+        upsert("a", json!({"tag": "x"})),
+        json!({"op": "patch", "id": "a", "set": {"tag": "y"}}),
+        json!({"op": "delete_where", "filter": {"tag": "y"}}),
+    ];
+    for (position, operation) in (1..).zip(operations) {
+        let request = json!({"request_id": position.to_string(), "operations": [operation]});
+        let commit = || owner.tenant.commit(serde_json::from_str(&request.to_string()).unwrap());
+        let context = WorkContext { deadline: Some(Default::default()), ..WorkContext::NODE };
+        let Err(TenantError::Api(error)) = context.attach_to(commit()).await else {
+            panic!("the expired commit was not refused: {request}");
+        };
+        assert_eq!((error.outcome, error.retryable), (Outcome::Refused, true));
+        assert_eq!(commit().await.unwrap().position, Position(position));
+    }
 }

@@ -1,0 +1,144 @@
+//! A write that has outlived its timeout never takes effect, wherever it has waited.
+
+use std::time::Duration;
+
+use lantern_api::{Epoch, RequestConditions, TenantOperation::*};
+use lantern_bucket::Connectivity;
+use lantern_node::Layout;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::{
+    failures::{finish_traffic, start_loaded_cluster},
+    harness::*,
+};
+
+const TENANT: &str = "library";
+
+/// Returns a cluster with one tenant, its owner, and a node that has a route to that owner.
+async fn start_cluster(node_count: usize) -> (TestCluster, usize, usize) {
+    let cluster = TestCluster::start(node_count, create_options(Layout::Shared)).await;
+    let owner = cluster.create_tenant(0, TENANT).await;
+    let other = (owner + 1) % node_count;
+    assert_eq!(write_value(&cluster, other, "first").await.status, 200);
+    sleep_seconds(3).await;
+    (cluster, owner, other)
+}
+
+/// Sends the incarnation as the SDKs do, so that only its deadline can stop the commit.
+async fn write_value(cluster: &TestCluster, index: usize, value: &str) -> Reply {
+    let upsert = json!({"op": "upsert", "id": "row", "fields": {"value": value}});
+    let commit = json!({"request_id": value, "operations": [upsert]});
+    let conditions = RequestConditions { incarnation: Some(Epoch(1)), ..Default::default() };
+    cluster.send_conditional_request(index, TENANT, Commit, &commit, conditions).await.unwrap()
+}
+
+async fn count_rows(cluster: &TestCluster, index: usize, value: &str) -> Value {
+    let query = json!({"queries": [{"type": "count", "filter": {"value": value}}]});
+    let mut reply = cluster.send_request(index, TENANT, Query, &query).await.unwrap();
+    reply.body["results"][0]["count"].take()
+}
+
+#[tokio::test(start_paused = true)]
+async fn f1_p2_resumed_writer_does_not_forward_its_batch_over_newer_rows() {
+    for stops_clock in [false, true] {
+        let (cluster, owner, other) = start_cluster(3).await;
+        let TestNode { process, store, .. } = cluster.get_node(owner);
+        store.set_connectivity(Connectivity::RequestsLost);
+        let (reply, ()) = tokio::join!(write_value(&cluster, owner, "old"), async {
+            sleep(Duration::from_millis(300)).await;
+            if stops_clock {
+                process.pause_with_stopped_clock()
+            } else {
+                process.pause()
+            }
+            sleep_seconds(30).await;
+            assert_eq!(write_value(&cluster, other, "new").await.status, 200);
+            store.set_connectivity(Connectivity::Connected);
+            process.resume();
+        });
+        sleep_seconds(10).await;
+        assert_eq!(count_rows(&cluster, other, "new").await, 1, "stops_clock: {stops_clock}");
+        assert_eq!(reply.body["error"]["outcome"], "unknown", "{reply:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_that_waited_in_a_paused_node_expires_at_any_step() {
+    for is_owner_paused in [true, false] {
+        // After no poll, the request is still in the socket buffer.
+        for poll_count in 0..8 {
+            let (cluster, owner, other) = start_cluster(3).await;
+            let (paused, live) = if is_owner_paused { (owner, other) } else { (other, owner) };
+            let process = cluster.get_node(paused).process;
+            process.pause_after_polls(poll_count);
+            tokio::join!(write_value(&cluster, paused, "old"), async {
+                sleep_seconds(30).await;
+                assert_eq!(write_value(&cluster, live, "new").await.status, 200);
+                process.resume();
+            });
+            sleep_seconds(10).await;
+            assert_eq!(count_rows(&cluster, live, "new").await, 1, "poll_count: {poll_count}");
+            assert_eq!(write_value(&cluster, paused, "last").await.status, 200);
+            (0..3).for_each(|index| cluster.kill_node(index));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn buffered_commit_is_as_old_as_all_pauses_that_may_have_delayed_it() {
+    // The last node runs long enough between its pauses to read its sockets.
+    for (pause_count, running_seconds, expected_status) in [(1, 1, 200), (3, 1, 503), (3, 4, 200)] {
+        let (cluster, owner, _) = start_cluster(1).await;
+        let process = cluster.get_node(owner).process;
+        for _ in 0..pause_count {
+            sleep_seconds(running_seconds).await;
+            process.pause();
+            sleep_seconds(8).await;
+            process.resume();
+        }
+        let reply = write_value(&cluster, owner, "old").await;
+        assert_eq!(reply.status, expected_status, "{reply:?}");
+        sleep_seconds(4).await;
+        assert_eq!(count_rows(&cluster, owner, "old").await, u64::from(reply.status == 200));
+        assert_eq!(write_value(&cluster, owner, "old").await.status, 200, "the retry");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forwarded_commit_expires_in_the_network() {
+    let (cluster, owner, other) = start_cluster(3).await;
+    // The forwarder stops before it can send the commit on another path.
+    cluster.network.block_link(&get_address(other), &get_address(owner));
+    let process = cluster.get_node(other).process;
+    tokio::join!(write_value(&cluster, other, "old"), async {
+        sleep(Duration::from_millis(100)).await;
+        process.pause();
+        sleep_seconds(22).await;
+        assert_eq!(write_value(&cluster, owner, "new").await.status, 200);
+        cluster.network.heal_partitions();
+        sleep_seconds(2).await;
+        process.resume();
+    });
+    assert_eq!(count_rows(&cluster, owner, "new").await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumed_node_refuses_no_commit_once_it_is_ready() {
+    for layout in LAYOUTS {
+        let (cluster, traffic) = start_loaded_cluster(3, 1, layout).await;
+        let TestNode { node, process, .. } = cluster.get_node(0);
+        process.pause();
+        sleep_seconds(30).await;
+        process.resume();
+        let resume_time = cluster.runtime.now();
+        while !node.is_ready() {
+            assert!(cluster.runtime.now() - resume_time < Duration::from_secs(5));
+            sleep(Duration::from_millis(1)).await;
+        }
+        traffic.set_ingress_nodes(0..3);
+        let summary = finish_traffic(&cluster, traffic).await;
+        summary.assert_taken_over(&[0], 5.0);
+        summary.assert_no_errors(5.0);
+    }
+}

@@ -1,0 +1,66 @@
+//! The probes of a stream's writer are evidence of its newest segments.
+
+use lantern_api::TenantOperation::Describe;
+use lantern_bucket::Connectivity;
+use lantern_log::parse_slot_key;
+use lantern_node::Layout;
+
+use crate::harness::*;
+
+const TENANT: &str = "library";
+
+/// Returns a cluster whose tenant has ten rows in ten segments, and the owner of that tenant.
+async fn start_cluster(node_count: usize) -> (TestCluster, usize) {
+    let cluster = TestCluster::start(node_count, create_options(Layout::Shared)).await;
+    let owner = cluster.create_tenant(0, TENANT).await;
+    for index in 0..10 {
+        assert_eq!(cluster.commit_row(owner, TENANT, &format!("row{index}")).await.status, 200);
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(400)).await;
+    (cluster, owner)
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_a_segment_that_was_acknowledged_just_before_a_crash_is_found() {
+    // The restarted process has had no probe from its predecessor.
+    for (node_count, is_restarted) in [(3, false), (2, false), (2, true), (3, true)] {
+        let (cluster, owner) = start_cluster(node_count).await;
+        cluster.kill_node(owner);
+        let keys = cluster.store.inspect_keys("streams/");
+        let key = keys.iter().max_by_key(|key| parse_slot_key(key)).unwrap();
+        let segment = cluster.store.inspect_object(key);
+        cluster.store.overwrite_object(key, None);
+        if is_restarted {
+            cluster.start_nodes([owner]).await;
+        }
+        sleep_seconds(10).await;
+        let other = (owner + 1) % node_count;
+        let reply = cluster.call_operation(other, TENANT, Describe).await;
+        assert_eq!(reply.body["error"]["code"], "corruption", "{node_count} nodes: {reply:?}");
+
+        cluster.store.overwrite_object(key, segment);
+        sleep_seconds(60).await;
+        let reply = cluster.call_operation(other, TENANT, Describe).await;
+        assert_eq!(reply.body["position"], 10, "after the repair: {reply:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn report_of_an_earlier_stream_is_no_evidence_for_the_next_one() {
+    let (cluster, owner) = start_cluster(3).await;
+    let store = cluster.get_node(owner).store;
+    store.set_connectivity(Connectivity::RequestsLost);
+    sleep_seconds(15).await;
+    store.set_connectivity(Connectivity::Connected);
+    sleep_seconds(30).await;
+    for tenant in (0..50).map(|index| format!("tenant{index}")) {
+        if cluster.create_tenant(owner, &tenant).await == owner {
+            // The new stream of that process has one segment, and its first had ten.
+            assert_eq!(cluster.commit_row(owner, &tenant, "first").await.status, 200);
+            cluster.kill_node(owner);
+            let reply = cluster.commit_row((owner + 1) % 3, &tenant, "second").await;
+            return assert_eq!(reply.body["position"], 2, "{reply:?}");
+        }
+    }
+    panic!("node{owner} got no tenant");
+}
