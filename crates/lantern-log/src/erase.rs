@@ -1,17 +1,14 @@
 //! Deletes a tenant that cannot be recovered.
 //!
 //! A tombstone must cover every batch of its tenant, and lie above every position and epoch that a
-//! client has seen. Damage hides the last ones, so the tombstone starts a new *era*: a range of
-//! positions and epochs above all that the name can have used. Each era is reserved by an object of
-//! its own, so the sequence of eras outlasts the manifest. A restore from a backup enters the era of
-//! the present time without such an object, so a name without a manifest counts all those as used.
+//! client has seen. Damage hides the last ones, so `position_bound` supplies a bound for them.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use lantern_api::{Epoch, Position, TenantName};
-use lantern_bucket::{CasOutcome, CreateOutcome, Etag, Priority};
+use lantern_bucket::{CasOutcome, Etag, Priority};
 use lantern_encoding::Encoding;
 use tokio::time::sleep;
 
@@ -24,21 +21,12 @@ use crate::{
     mutation::Mutation,
 };
 
-/// A tenant needs 12 years at 25,000 commits a second to use up an era. The first 900 eras end
-/// below 2^53, which every JSON parser keeps exact.
-pub(crate) const POSITIONS_PER_ERA: u64 = 10_000_000_000_000;
-
-/// That is one takeover a second for 31 years.
-pub(crate) const EPOCHS_PER_ERA: u64 = 1_000_000_000;
-
-/// S3 rejects the requests of a host whose clock is more than 15 minutes off.
-const MAX_CLOCK_ERROR: Duration = Duration::from_secs(3600);
-
 /// The right to replace a damaged manifest with a tombstone. No earlier owner can write it any more.
 pub struct PlaceholderClaim {
     log: Log,
     tenant: TenantName,
     etag: Etag,
+    claim_time: Duration,
 }
 
 impl Log {
@@ -51,13 +39,13 @@ impl Log {
         checkpoint_state: Bytes,
     ) -> Result<StoredManifest, LogError> {
         let claimed = self.claim(manifest).await?.manifest;
+        let claim_time = self.0.runtime.now();
         if let Some(binding) = claimed.binding {
             self.fence_writer(binding.stream, binding.first_slot).await?;
         }
-        let last_era = (claimed.checkpoint_position.0 / POSITIONS_PER_ERA)
-            .max(claimed.epoch.0 / EPOCHS_PER_ERA);
-        let mut tombstone =
-            self.reserve_era(&claimed.tenant, claimed.incarnation, last_era).await?;
+        let origin =
+            self.0.store.reserve_tombstone_position(&claimed.tenant, Some(&claimed), claim_time);
+        let mut tombstone = create_tombstone(&claimed.tenant, claimed.incarnation, origin.await?);
         tombstone.checkpoint_state = checkpoint_state;
         if Mutation::EraseAtCheckpoint.is_active() {
             tombstone.checkpoint_position = claimed.checkpoint_position;
@@ -85,7 +73,9 @@ impl Log {
             let write =
                 bucket.compare_and_swap(&key, Some(&object.etag), placeholder, Priority::Log);
             if let CasOutcome::Won(etag) = write.await? {
-                return Ok(PlaceholderClaim { log: self.clone(), tenant: tenant.clone(), etag });
+                let (log, tenant, claim_time) =
+                    (self.clone(), tenant.clone(), self.0.runtime.now());
+                return Ok(PlaceholderClaim { log, tenant, etag, claim_time });
             }
         }
         Err(LogError::Superseded { tenant: tenant.clone() })
@@ -111,55 +101,26 @@ impl Log {
         }
         Ok(())
     }
+}
 
-    /// Returns the last era that a restore from a backup can have entered so far.
-    fn get_clock_era(&self) -> u64 {
-        (self.get_recovery_origin().0.0 + MAX_CLOCK_ERROR.as_micros() as u64) / POSITIONS_PER_ERA
-    }
-
-    /// Returns whether `tenant` had not used `era` before.
-    async fn create_era_object(&self, tenant: &TenantName, era: u64) -> Result<bool, LogError> {
-        let (bucket, key) = (&self.0.store.bucket, format!("eras/{tenant}/{era}"));
-        Ok(bucket.create(&key, Bytes::new(), Priority::Log).await? != CreateOutcome::Exists)
-    }
-
-    /// Call before `tenant` takes `position` from another name or another bucket.
-    pub(crate) async fn reserve_eras_until(
-        &self,
-        tenant: &TenantName,
-        position: Position,
-    ) -> Result<(), LogError> {
-        for era in self.get_clock_era() + 1..=position.0 / POSITIONS_PER_ERA {
-            self.create_era_object(tenant, era).await?;
-        }
-        Ok(())
-    }
-
-    /// Reserves the first unused era after `last_era`, and returns the tombstone that starts it.
-    async fn reserve_era(
-        &self,
-        tenant: &TenantName,
-        incarnation: Epoch,
-        last_era: u64,
-    ) -> Result<Manifest, LogError> {
-        let mut era = last_era + 1;
-        while !self.create_era_object(tenant, era).await? {
-            era += 1;
-        }
-        Ok(Manifest {
-            tenant: tenant.clone(),
-            counter: 0,
-            nonce: 0,
-            epoch: Epoch(era * EPOCHS_PER_ERA),
-            incarnation,
-            next_incarnation: None,
-            owner: None,
-            state: ManifestState::Deleted,
-            binding: None,
-            closed_extents: Vec::new(),
-            checkpoint_position: Position(era * POSITIONS_PER_ERA),
-            checkpoint_state: Bytes::new(),
-        })
+fn create_tombstone(
+    tenant: &TenantName,
+    incarnation: Epoch,
+    (checkpoint_position, epoch): (Position, Epoch),
+) -> Manifest {
+    Manifest {
+        tenant: tenant.clone(),
+        counter: 0,
+        nonce: 0,
+        epoch,
+        incarnation,
+        next_incarnation: None,
+        owner: None,
+        state: ManifestState::Deleted,
+        binding: None,
+        closed_extents: Vec::new(),
+        checkpoint_position,
+        checkpoint_state: Bytes::new(),
     }
 }
 
@@ -174,12 +135,13 @@ impl PlaceholderClaim {
         mut streams: BTreeSet<StreamId>,
         checkpoint_state: Bytes,
     ) -> Result<StoredManifest, LogError> {
-        let Self { log, tenant, etag } = self;
+        let Self { log, tenant, etag, claim_time } = self;
         streams.extend(log.0.store.read_bound_streams(&tenant).await?);
         streams.extend(log.list_unreferenced_streams().await?);
         try_join_all(streams.into_iter().map(|stream| log.fence_writer(stream, Slot(0)))).await?;
-        let manifest = log.reserve_era(&tenant, incarnation, log.get_clock_era()).await?;
-        let manifest = Manifest { checkpoint_state, ..manifest };
+        let origin = log.0.store.reserve_tombstone_position(&tenant, None, claim_time).await?;
+        let manifest =
+            Manifest { checkpoint_state, ..create_tombstone(&tenant, incarnation, origin) };
         let placeholder =
             StoredManifest { manifest: manifest.clone(), etag, encoding: Encoding::Positional };
         let tombstone = log.replace_manifest(Some(&placeholder), manifest).await?;

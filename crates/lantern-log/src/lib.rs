@@ -58,6 +58,7 @@ mod manifest;
 mod mutation;
 mod pack;
 mod policy;
+mod position_bound;
 mod queue;
 mod reader;
 mod replay;

@@ -25,6 +25,8 @@ pub(crate) enum Mutation {
     LeaseOutsidePrefix,
     EraseAtCheckpoint,
     EraseWithoutFence,
+    EraseAheadOfClock,
+    SkipPositionRecord,
     TrimReferencedDamage,
     EndAtPack,
     SkipUnreadableFragment,
@@ -33,7 +35,6 @@ pub(crate) enum Mutation {
     IgnoreLaterObjects,
     DeleteAfterContradictedEnd,
     IgnoreRecordedMinEnd,
-    /// A seal starts before the slot that the writer has reported as its first unconfirmed one.
     IgnoreReportedSlot,
     ConfirmWithoutAppendLease,
     SkipSealCheck,

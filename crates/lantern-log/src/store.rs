@@ -66,7 +66,7 @@ pub(crate) struct Store {
     pub(crate) records_creations: bool,
     /// The encoder of positional manifests.
     pub(crate) encode_manifest: fn(&Manifest) -> Bytes,
-    runtime: Runtime,
+    pub(crate) runtime: Runtime,
 }
 
 fn decode_stored_manifest(tenant: &TenantName, object: Object) -> Result<StoredManifest, LogError> {
@@ -158,6 +158,18 @@ impl Store {
         let key = get_manifest_key(&next.tenant);
         let expected = current.map(|current| &current.etag);
         let mut backoff = Backoff::new(&self.runtime);
+        // The manifests of a backup have no owner, and need no position record.
+        if let Some(current) = current.filter(|old| old.owner.is_some() || next.owner.is_some()) {
+            let (previous, position) = (current.checkpoint_position, next.checkpoint_position);
+            while let Err(error) =
+                Box::pin(self.record_position(&next.tenant, previous, position)).await
+            {
+                if !matches!(&error, LogError::Bucket(error) if error.is_retryable()) {
+                    return Err(error);
+                }
+                backoff.wait_before_retry().await;
+            }
+        }
         let is_new = self.records_creations && next.counter == CREATION_COUNTER + 1;
         loop {
             match self.bucket.compare_and_swap(&key, expected, bytes.clone(), priority).await {

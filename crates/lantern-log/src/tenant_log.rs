@@ -21,6 +21,7 @@ use crate::{
     format::{BlobReference, StoredRecord, encode_blob},
     get_blob_key,
     mutation::Mutation,
+    position_bound::POSITION_RECORD_INTERVAL,
     queue::{QueueId, TenantProgress},
     store::{Backoff, ManifestWrite},
     stream::StreamWriter,
@@ -158,6 +159,8 @@ impl TenantLog {
         }
         if queue.unconfirmed_bytes >= options.max_tenant_unconfirmed_bytes
             || stream_bytes >= options.max_stream_unconfirmed_bytes
+            // An erasure relies on this bound, which the limit of a memtable keeps out of reach.
+            || self.get_last_position().0 >= self.get_checkpoint_position().0 + POSITION_RECORD_INTERVAL
         {
             return Err(LogError::Overloaded { tenant: tenant(), unconfirmed_bytes: stream_bytes });
         }

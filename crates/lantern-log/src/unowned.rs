@@ -7,9 +7,8 @@ use bytes::Bytes;
 use lantern_api::{Epoch, Position, TenantName};
 
 use crate::{
-    Log, LogError, Manifest, ManifestState, StoredManifest,
-    erase::{EPOCHS_PER_ERA, POSITIONS_PER_ERA},
-    format::encode_backup_manifest,
+    Log, LogError, Manifest, ManifestState, StoredManifest, format::encode_backup_manifest,
+    position_bound::POSITIONS_PER_ERA,
 };
 
 impl Log {
@@ -21,7 +20,7 @@ impl Log {
     pub const POSITIONS_PER_ERA: u64 = POSITIONS_PER_ERA;
 
     /// The ratio of an era's first position to its first epoch.
-    pub const POSITIONS_PER_EPOCH: u64 = POSITIONS_PER_ERA / EPOCHS_PER_ERA;
+    pub const POSITIONS_PER_EPOCH: u64 = 10_000;
 
     /// Writes a tombstone at `min_position` or later in place of `tombstone`, or for an unused name.
     /// Objects of the next epoch can then be stored without being taken for those of a lost manifest.
@@ -40,9 +39,7 @@ impl Log {
             let reason = "the manifest to replace is not a tombstone".to_owned();
             return Err(LogError::InvalidArgument { tenant: tenant.clone(), reason });
         }
-        if min_position > position {
-            self.reserve_eras_until(tenant, min_position).await?;
-        }
+        self.0.store.record_position(tenant, position, min_position).await?;
         let manifest = Manifest {
             tenant: tenant.clone(),
             counter: 0,

@@ -7,7 +7,7 @@ mod segment;
 
 use bytes::Bytes;
 use lantern_api::TenantName;
-use lantern_api::{NewerFormat, check_format_version};
+use lantern_api::{NewerFormat, Position, check_format_version};
 use lantern_encoding::{Encoding, MalformedValue};
 pub(crate) use pack::PACK_HEADER_BYTES;
 pub use pack::{Fragment, PackIndex, PackedTenant, PayloadLocation, encode_pack};
@@ -49,6 +49,8 @@ const VERSION_RECORD_FORMAT: Format =
 const END_RECORD_FORMAT: Format = Format { name: "end record", magic: *b"LNER", version: 1 };
 const BINDING_RECORD_FORMAT: Format =
     Format { name: "binding record", magic: *b"LNBR", version: 1 };
+const POSITION_RECORD_FORMAT: Format =
+    Format { name: "position record", magic: *b"LNPR", version: 1 };
 
 const PLACEHOLDER_MAGIC: &[u8] = b"LNPH";
 
@@ -201,6 +203,18 @@ pub(crate) fn decode_binding_record(
 ) -> Result<BindingRecord, DecodeError> {
     let (name, record): (TenantName, _) = decode_value(BINDING_RECORD_FORMAT, object)?;
     if name == *tenant { Ok(record) } else { Err(DecodeError::Misplaced) }
+}
+
+pub(crate) fn encode_position_record(tenant: &TenantName, position: Position) -> Bytes {
+    wrap_payload(POSITION_RECORD_FORMAT, &serialize_value(&(tenant, position))).into()
+}
+
+pub(crate) fn decode_position_record(
+    tenant: &TenantName,
+    object: &[u8],
+) -> Result<Position, DecodeError> {
+    let (name, position): (TenantName, _) = decode_value(POSITION_RECORD_FORMAT, object)?;
+    if name == *tenant { Ok(position) } else { Err(DecodeError::Misplaced) }
 }
 
 /// Encodes an end record. Its fields only rise, so its bytes never repeat and need no nonce.

@@ -10,6 +10,7 @@ mod losses;
 #[path = "../../src/mutation.rs"]
 mod mutation;
 mod packs;
+mod positions;
 mod properties;
 mod restore;
 mod state;

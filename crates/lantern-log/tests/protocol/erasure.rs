@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use lantern_api::Epoch;
-use lantern_bucket::simulated::MemoryBucket;
-use lantern_log::{LogError, StoredManifest};
+use lantern_api::{Epoch, Position};
+use lantern_bucket::{Priority, simulated::MemoryBucket};
+use lantern_log::{Log, LogError, Manifest, StoredManifest, TenantLog};
 use tokio::time::sleep;
 
 use crate::{harness::*, newer_formats::set_format_version};
@@ -111,4 +111,85 @@ async fn intact_or_newer_manifest_is_not_claimed_as_damaged() {
         let result = new.log.claim_damaged_manifest(&parse_name("t")).await;
         assert!(matches!(result, Err(LogError::Superseded { .. })));
     }
+}
+
+/// Erases the tenant of `log`, and checks that the tombstone is above its position and its epoch.
+async fn erase_tenant(node: &TestNode, log: &TenantLog, has_manifest: bool) -> StoredManifest {
+    let tombstone = if has_manifest {
+        node.log.erase_tenant(node.read_manifest("t").await, Default::default()).await
+    } else {
+        let object = node.bucket.get(MANIFEST_KEY, Priority::Log).await.unwrap().unwrap();
+        let (etag, damage) = (Some(&object.etag), "damaged".into());
+        node.bucket.compare_and_swap(MANIFEST_KEY, etag, damage, Priority::Log).await.unwrap();
+        let claim = node.log.claim_damaged_manifest(log.get_tenant()).await.unwrap();
+        claim.erase_tenant(Epoch(0), [log.get_stream().get_id()].into(), Default::default()).await
+    };
+    let tombstone = tombstone.unwrap();
+    assert!(tombstone.covers(log.get_last_position()) && tombstone.epoch > log.get_epoch());
+    tombstone
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_erasures_of_a_restored_name_stay_behind_the_clock() {
+    let nodes: [_; 5] = start_nodes(&MemoryBucket::default());
+    let (position, epoch) = nodes[0].log.get_recovery_origin();
+    nodes[0].log.reserve_name(&parse_name("t"), None, position, epoch).await.unwrap();
+    for (pair, has_manifest) in nodes.windows(2).zip([true, false, false, true]) {
+        let log = pair[0].create_tenant("t").await;
+        commit_text(&log, "record").await.unwrap();
+        // This bucket has no latency, so the creation and the commit were faster than the clock.
+        sleep(Duration::from_millis(50)).await;
+        let tombstone = erase_tenant(&pair[1], &log, has_manifest).await;
+        let (position, epoch) = pair[1].log.get_recovery_origin();
+        assert!(tombstone.checkpoint_position <= position && tombstone.epoch <= epoch);
+    }
+}
+
+/// A restore by a host with a wrong clock has put the name ahead, or the clock has stepped back.
+#[tokio::test(start_paused = true)]
+async fn name_ahead_of_the_clock_repeats_no_position_and_gains_no_lead() {
+    for lead in [3_600_000_000, 3 * Log::POSITIONS_PER_ERA] {
+        let [old, new] = start_nodes(&MemoryBucket::default());
+        let position = old.log.get_recovery_origin().0.0 + lead;
+        let epoch = Epoch(position / Log::POSITIONS_PER_EPOCH);
+        old.log.reserve_name(&parse_name("t"), None, Position(position), epoch).await.unwrap();
+        let tombstone = erase_tenant(&new, &old.create_tenant("t").await, false).await;
+        assert!(tombstone.checkpoint_position.0 <= new.log.get_recovery_origin().0.0 + lead);
+    }
+}
+
+/// Writes a tombstone without a position record, as an earlier release does.
+async fn write_unrecorded_tombstone(node: &TestNode, position: u64) {
+    let reserved =
+        node.log.reserve_name(&parse_name("t"), None, Position(0), Epoch(0)).await.unwrap();
+    let (checkpoint_position, epoch) =
+        (Position(position), Epoch(position / Log::POSITIONS_PER_EPOCH));
+    let tombstone = Manifest { checkpoint_position, epoch, ..Manifest::clone(&reserved) };
+    node.log.write_unowned_manifest(Some(&reserved), tombstone).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_passes_the_eras_that_an_earlier_release_has_entered() {
+    for era_count in 1..=3 {
+        let bucket = MemoryBucket::default();
+        let [old, new] = start_nodes(&bucket);
+        let clock_era = old.log.get_recovery_origin().0.0 / Log::POSITIONS_PER_ERA;
+        for era in clock_era + 1..=clock_era + era_count {
+            bucket.overwrite_object(&format!("eras/t/{era}"), Some(Default::default()));
+        }
+        let era_start = (clock_era + era_count) * Log::POSITIONS_PER_ERA;
+        write_unrecorded_tombstone(&old, era_start + Log::POSITIONS_PER_ERA / 2).await;
+        erase_tenant(&new, &old.create_tenant("t").await, false).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoint_that_passes_a_multiple_of_five_million_is_recorded() {
+    let [old, new] = start_nodes(&MemoryBucket::default());
+    let position = (old.log.get_recovery_origin().0.0 + 3_600_000_000).next_multiple_of(5_000_000);
+    write_unrecorded_tombstone(&old, position - 2).await;
+    let log = old.create_tenant("t").await;
+    commit_text(&log, "record").await.unwrap();
+    checkpoint_all(&log).await;
+    erase_tenant(&new, &log, false).await;
 }

@@ -82,14 +82,13 @@ async fn repaired_name_stays_ahead_in_a_database_restored_from_another_tenant() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: positions fall")]
 async fn restore_starts_above_the_positions_of_a_repair_after_the_last_backup() {
     let (mut tenant, backup) = (TestTenant::start(0).await, &MemoryBucket::default());
     tenant.repair_damaged_manifest(backup).await;
     let seen_position = tenant.upsert_row("a", "x").await;
     tenant.lose_bucket(backup).await;
     let position = tenant.upsert_row("b", "x").await;
-    assert!(position > seen_position, "known issue: positions fall");
+    assert!(position > seen_position, "{position} after {seen_position}");
 }
 
 #[tokio::test(start_paused = true)]
