@@ -308,8 +308,8 @@ async fn text_field_of_format_2_accepts_arrays_after_it_is_declared_again() {
 
     send(TenantOperation::PutSchema, json!({"text": {"body": {"language": "english"}}})).await;
     tokio::time::sleep(Duration::from_secs(60)).await;
-    assert!(upsert_row("chunk:91", json!(["CO2"])).await.is_null());
-    assert_eq!(find_chunks(&node, "library", None, scan).await, [90, 91]);
+    assert!(upsert_row("chunk:92", json!(["CO2"])).await.is_null());
+    assert_eq!(find_chunks(&node, "library", None, scan).await, [90, 92]);
 }
 
 /// Only version 1 of the analyzer reads `C++` as `C`.
