@@ -295,11 +295,14 @@ async fn tenant_does_not_open_with_a_key_hash_from_a_damaged_blob() {
         let bucket = MemoryBucket::default();
         let hash_key = |record: &[u8]| record.first_chunk().copied();
         let options = LogOptions { pack_slot_count: 4, hash_key, ..LogOptions::default() };
-        let [old, new] = [1, 2].map(|id| TestNode::start(&bucket, id, options.clone()));
+        // Like a segment of release 0.2.0, the last one has no hash of its blob.
+        let hash_key = |record: &[u8]| record.first_chunk().copied().filter(|key| key != b"yyyy");
+        let old = TestNode::start(&bucket, 1, LogOptions { hash_key, ..options.clone() });
+        let new = TestNode::start(&bucket, 2, options);
         start_packing(&old.stream, 1);
         let logs = [old.create_tenant("t").await];
-        let large_text = "x".repeat(1 << 20);
-        commit_texts(&logs[0], &[large_text.as_str(); 5]).await;
+        commit_texts(&logs[0], &["x".repeat(1 << 20).as_str(); 4]).await;
+        commit_texts(&logs[0], &[&"y".repeat(1 << 20)]).await;
         wait_until_settled().await;
         let mut blob = bucket.inspect_object("blobs/t/1-5").unwrap().to_vec();
         blob[12] ^= u8::from(is_damaged);

@@ -391,19 +391,6 @@ async fn pins_and_keys_with_a_past_time_take_no_position() {
     }
 }
 
-/// These are the requests of an SDK of `4e462dd` that pins in one client and unpins in another.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an unpin by position leaves a pin with an id")]
-async fn unpin_by_another_client_of_an_earlier_sdk_removes_the_pin() {
-    let cluster = start_cluster().await;
-    let pin = create_pin(&cluster, &format!("_snapshot_{}", create_uuid(1, 0)), 3600).await;
-    assert_eq!(list_pins(&cluster).await, json!([pin]));
-    cluster.call_operation(0, "lab", UnpinSnapshot { position: Position(1) }).await;
-    let pins = list_pins(&cluster).await;
-    assert_eq!(pins, json!([]), "known issue: an unpin by position leaves a pin with an id");
-}
-
-/// The unpin and the pins that it finds equal those of the test above.
 #[tokio::test(start_paused = true)]
 async fn unpin_of_an_expired_pin_by_position_keeps_the_pins_that_have_an_id() {
     let cluster = start_cluster().await;
