@@ -25,6 +25,7 @@ use crate::{
     cursors::CursorRegistry,
     memory::MEMTABLE_MEMORY_FACTOR,
     objects::{DeletionQueue, delete_queued_objects},
+    sequencer::{NODE_HOLD_DIVISOR, create_hold_budget},
 };
 
 /// Totals of all tenants of a node.
@@ -67,6 +68,8 @@ pub struct TenantContext {
     pub(crate) long_merge_permits: Arc<Semaphore>,
     /// One for each of those merges that may run only to add an index.
     pub(crate) indexing_permits: Arc<Semaphore>,
+    /// One for each byte of the refused load commits that this node may hold for their confirmations.
+    pub(crate) held_byte_permits: Arc<Semaphore>,
     /// It has a receiver for each tenant whose deferred records are being downloaded.
     pub(crate) tail_downloads: watch::Sender<()>,
     /// The replays that [`Self::wait_for_replay_memory`] has admitted within the budget.
@@ -99,6 +102,7 @@ impl TenantContext {
             cpu: CpuScheduler::new(store.runtime.clone()),
             object_listing: Arc::new(SharedListing::new(store.cache.get_bucket().clone(), "runs/")),
             store,
+            held_byte_permits: create_hold_budget(&options, NODE_HOLD_DIVISOR),
             cursors: CursorRegistry::start(&ledger),
             ledger,
             options: Arc::new(options),

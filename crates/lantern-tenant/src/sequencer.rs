@@ -37,7 +37,8 @@ use lantern_threshold::Threshold;
 
 use self::append_gate::{AppendGate, ExclusiveGuard};
 use self::indexing::Indexing;
-use self::load_commits::Holds;
+use self::load_commits::{Holds, TENANT_HOLD_DIVISOR};
+pub(crate) use self::load_commits::{NODE_HOLD_DIVISOR, create_hold_budget};
 use self::load_fence::{LoadFence, QueueEntry};
 use self::long_evaluation::{CommitTask, EvaluationState, report_discarded_evaluation};
 use self::revalidation::{
@@ -158,6 +159,8 @@ pub(crate) struct Sequencer {
     has_new_patches: AtomicBool,
     load_fence: LoadFence,
     holds: parking_lot::Mutex<Holds>,
+    /// One for each byte of the commits in `holds` that the tenant may have.
+    held_byte_permits: Arc<tokio::sync::Semaphore>,
     detached_tasks: parking_lot::Mutex<Vec<CommitTask>>,
 }
 
@@ -175,6 +178,7 @@ impl Sequencer {
             indexing: Indexing::new(&scope),
             measurement_job: Job::new("FieldSizes", &scope),
             has_new_patches: true.into(),
+            held_byte_permits: create_hold_budget(scope.get_options(), TENANT_HOLD_DIVISOR),
             load_fence: LoadFence::new(log.get_epoch()),
             scope,
             log,
@@ -197,10 +201,10 @@ impl Sequencer {
         self: &Arc<Self>,
         request: CommitRequest,
         drop_generation: u64,
-        parsed_bytes: usize,
+        body: &[u8],
     ) -> Result<SequencedCommit> {
         if request.load_ticket.is_some() {
-            return self.sequence_load_commit(request, drop_generation, parsed_bytes).boxed().await;
+            return self.sequence_load_commit(request, drop_generation, body).boxed().await;
         }
         self.dispatch_commit(request, drop_generation, None).await
     }

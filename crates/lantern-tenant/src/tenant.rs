@@ -107,19 +107,23 @@ impl Tenant {
 
     /// Runs a validated transaction, or replays the outcome of its request id. It has no timeout.
     pub async fn commit(&self, request: CommitRequest) -> Result<CommitResponse> {
-        self.confirm_commit(self.sequence_commit(request, u64::MAX, 0).await?).await
+        let body = match request.load_ticket {
+            Some(_) => serde_json::to_vec(&request).expect("a request has only string keys"),
+            None => Vec::new(),
+        };
+        self.confirm_commit(self.sequence_commit(request, u64::MAX, &body).await?).await
     }
 
     /// The first half of [`Self::commit`], which takes nearly all of its CPU time. A new request is
-    /// refused if a field was dropped after `drop_generation`. If it is held for a confirmation,
-    /// `parsed_bytes` stay charged to the memory ledger.
+    /// refused if a field was dropped after `drop_generation`. `body` is the JSON of `request`, which
+    /// is held for a confirmation if its `load_ticket` is refused.
     pub async fn sequence_commit(
         &self,
         request: CommitRequest,
         drop_generation: u64,
-        parsed_bytes: usize,
+        body: &[u8],
     ) -> Result<SequencedCommit> {
-        self.engine.sequencer.sequence_commit(request, drop_generation, parsed_bytes).await
+        self.engine.sequencer.sequence_commit(request, drop_generation, body).await
     }
 
     /// The second half of [`Self::commit`], which waits for the bucket.

@@ -218,7 +218,9 @@ class LanternVectorStore(VectorStore):
 
         if ids is None:
             # After this commit, a late commit of a failed call either precedes the scan or is refused.
-            commit_transaction(Transaction())
+            # It deletes nothing, but an owner that runs release 0.3.0 needs its filter to refuse such commits.
+            barrier_filter = {"$and": [{"$id": {"$in": []}}, self._create_deletion_filter(filter)]}
+            commit_transaction(Transaction().delete_where(barrier_filter))
         for batch in self._iterate_id_batches(ids, filter):
             transaction = Transaction()
             if filter is None:

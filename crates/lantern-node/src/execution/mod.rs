@@ -189,8 +189,7 @@ impl Executor {
     ) -> Result<(SequencedCommit, Reservation), TenantError> {
         let (commit, reservation) = self.admission.parse_body::<CommitRequest>(request)?;
         let drop_generation = request.conditions.drop_generation.unwrap_or(u64::MAX);
-        let parsed_bytes = reservation.get_bytes() as usize;
-        Ok((tenant.sequence_commit(commit, drop_generation, parsed_bytes).await?, reservation))
+        Ok((tenant.sequence_commit(commit, drop_generation, &request.body).await?, reservation))
     }
 
     async fn execute_query(

@@ -2,22 +2,33 @@
 //!
 //! [`super::load_fence`] refuses a commit with an outdated ticket, and its sender proves that it still
 //! runs by returning the renewed ticket. A second upload of the commit could take longer than other
-//! loads should wait. So the owner keeps the parsed commit, and names it by a random
+//! loads should wait. So the owner keeps the commit's body, and names it by a random
 //! `confirmation_token` in the refusal. A *confirmation* is a request with that token and no operations.
 //! The owner substitutes the held commit, and treats the request exactly like a second upload.
 //!
 //! Holding a commit is only an optimization. If the token is unknown, for example after a takeover, the
 //! sender uploads the commit again. That also replays the outcome if a confirmation's reply was lost.
+//! Held commits must leave the memory that their confirmations and other requests need. So they are kept
+//! as JSON, which is many times smaller than the parsed form, and a refusal beyond their budget has no token.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use lantern_api::{ApiError, CommitRequest, ErrorCode, Outcome, abbreviate_text};
+use lantern_api::{
+    ApiError, CommitRequest, ErrorCode, Outcome, abbreviate_text, estimate_parsed_bytes,
+    parse_request,
+};
 use lantern_runtime::AbortOnDrop;
-use lantern_scheduler::{MemoryUse, Reservation};
-use tokio::time::sleep;
+use lantern_scheduler::{Class, MemoryAccount, MemoryUse, Reservation, TaskSize};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::sleep,
+};
 
 use super::{SequencedCommit, Sequencer, load_fence::Ticket};
-use crate::error::{Result, TenantError};
+use crate::{
+    TenantOptions,
+    error::{Result, TenantError},
+};
 
 /// Commits with higher tickets wait this long for a refused commit whose sender does not answer.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,17 +37,25 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
 /// The memory of a [`Hold`], its task and its reservation in the queue.
 const HOLD_OVERHEAD_BYTES: usize = 2048;
+/// The ledger's capacity divided by these limits the held commits of a node, and those of one tenant.
+pub(crate) const NODE_HOLD_DIVISOR: u64 = 8;
+pub(super) const TENANT_HOLD_DIVISOR: u64 = 24;
+
+/// Returns a semaphore with one permit for each byte of the ledger's capacity divided by `divisor`.
+pub(crate) fn create_hold_budget(options: &TenantOptions, divisor: u64) -> Arc<Semaphore> {
+    Arc::new(Semaphore::new((options.ledger_capacity_bytes / divisor) as usize))
+}
 
 /// A commit whose memory is charged to the ledger after its request has ended.
 struct HeldCommit {
-    request: Arc<CommitRequest>,
+    body: Box<[u8]>,
     drop_generation: u64,
-    _memory: Reservation,
+    _memory: (Reservation, [OwnedSemaphorePermit; 2]),
 }
 
 /// The state of one refusal. The refusals of a commit's confirmations share its [`HeldCommit`].
 pub(super) struct Hold {
-    commit: Arc<HeldCommit>,
+    commit: Option<Arc<HeldCommit>>,
     _memory: Reservation,
     /// It owns the reservation in the queue, and removes this hold after [`HOLD_TIMEOUT`].
     _expiry_task: AbortOnDrop<()>,
@@ -46,49 +65,68 @@ pub(super) struct Hold {
 pub(super) type Holds = BTreeMap<String, BTreeMap<String, Hold>>;
 
 impl Sequencer {
-    /// Sequences `request`, which has a `load_ticket` and occupies `parsed_bytes` of memory.
+    /// Sequences `request`, which has a `load_ticket` and was parsed from `body`.
     pub(super) async fn sequence_load_commit(
         self: &Arc<Self>,
         mut request: CommitRequest,
         drop_generation: u64,
-        parsed_bytes: usize,
+        body: &[u8],
     ) -> Result<SequencedCommit> {
         // Without its ticket, a retry equals the request whose evaluation it may resume.
         let ticket_text = request.load_ticket.take().unwrap_or_default();
         let held_commit = (request.confirmation_token.as_deref())
             .map(|token| self.find_held_commit(&request.request_id, token))
             .transpose()?;
-        let (request, drop_generation) = match &held_commit {
-            Some(commit) => (commit.request.clone(), commit.drop_generation.min(drop_generation)),
-            None => (Arc::new(request), drop_generation),
-        };
-        let request_id = &request.request_id;
+        let request_id = &request.request_id.clone();
         let entry = Ticket::parse_text(&ticket_text)
             .and_then(|ticket| self.load_fence.admit_commit(ticket, request_id));
-        let Some(entry) = entry else {
-            if let Some(decision) = self.look_up_id(request_id).await? {
-                return Ok(self.create_reply(&request, decision));
+        let mut earlier_decision = None;
+        if let Some(entry) = &entry {
+            entry.wait_for_predecessors().await;
+        } else {
+            earlier_decision = self.look_up_id(request_id).await?;
+            if earlier_decision.is_none() {
+                let commit = held_commit.or_else(|| self.hold_body(body, drop_generation));
+                return Err(self.refuse_commit(request_id.clone(), commit, &ticket_text).into());
             }
-            let commit = held_commit.unwrap_or_else(|| {
-                let _memory = self.record_memory(parsed_bytes);
-                Arc::new(HeldCommit { request, drop_generation, _memory })
-            });
-            return Err(self.hold_commit(commit, &ticket_text).into());
+        }
+        let (request, drop_generation, _memory) = match held_commit {
+            Some(commit) => {
+                let drop_generation = commit.drop_generation.min(drop_generation);
+                let (request, memory) = self.parse_held_commit(commit).await?;
+                (request, drop_generation, Some(memory))
+            }
+            None => (request, drop_generation, None),
         };
-        entry.wait_for_predecessors().await;
-        let result = self.dispatch_commit(request.clone(), drop_generation, Some(entry)).await;
-        if !matches!(&result, Err(TenantError::Api(error)) if error.retryable)
-            && let Some(holds) = self.holds.lock().remove(request_id)
-        {
-            let commits = Vec::from_iter(holds.into_values().map(|hold| hold.commit));
-            self.scope.drop_in_background((commits, held_commit, request));
+        let result = match earlier_decision {
+            Some(decision) => Ok(self.create_reply(&request, decision)),
+            None => self.dispatch_commit(request, drop_generation, entry).await,
+        };
+        if !matches!(&result, Err(TenantError::Api(error)) if error.retryable) {
+            self.holds.lock().remove(request_id);
         }
         result
     }
 
+    /// Returns the request of `commit`, without its ticket, and the reservation of its memory.
+    async fn parse_held_commit(
+        &self,
+        commit: Arc<HeldCommit>,
+    ) -> Result<(CommitRequest, Reservation)> {
+        let parse = async move {
+            let memory =
+                MemoryAccount::get_current().reserve_bytes(estimate_parsed_bytes(&commit.body))?;
+            Ok((CommitRequest { load_ticket: None, ..parse_request(&commit.body)? }, memory))
+        };
+        self.scope.spawn_request_task(Class::Commit, TaskSize::Bulk, parse).await
+    }
+
     fn find_held_commit(&self, request_id: &str, token: &str) -> Result<Arc<HeldCommit>, ApiError> {
-        if let Some(hold) = self.holds.lock().get(request_id).and_then(|holds| holds.get(token)) {
-            return Ok(hold.commit.clone());
+        let holds = self.holds.lock();
+        if let Some(commit) =
+            holds.get(request_id).and_then(|holds| holds.get(token)?.commit.clone())
+        {
+            return Ok(commit);
         }
         let message = format!(
             "no commit is held for confirmation_token {:?}; send the whole commit again",
@@ -98,9 +136,24 @@ impl Sequencer {
         Err(ApiError::new(ErrorCode::PreconditionFailed, message).with_outcome(Outcome::Unknown))
     }
 
-    /// Holds `commit`, which has arrived with the outdated `ticket_text`, and returns its refusal.
-    fn hold_commit(self: &Arc<Self>, commit: Arc<HeldCommit>, ticket_text: &str) -> ApiError {
-        let (runtime, request_id) = (self.scope.get_runtime(), commit.request.request_id.clone());
+    /// Returns a copy of `body`, unless that exceeds the tenant's or the node's budget.
+    fn hold_body(&self, body: &[u8], drop_generation: u64) -> Option<Arc<HeldCommit>> {
+        let byte_count = u32::try_from(body.len()).ok()?;
+        let [tenant_permit, node_permit] =
+            [&self.held_byte_permits, &self.scope.get_context().held_byte_permits]
+                .map(|permits| permits.clone().try_acquire_many_owned(byte_count).ok());
+        let _memory = (self.record_memory(body.len()), [tenant_permit?, node_permit?]);
+        Some(Arc::new(HeldCommit { body: body.into(), drop_generation, _memory }))
+    }
+
+    /// Renews the outdated `ticket_text` of `request_id`, keeps `commit`, and returns the refusal.
+    fn refuse_commit(
+        self: &Arc<Self>,
+        request_id: String,
+        commit: Option<Arc<HeldCommit>>,
+        ticket_text: &str,
+    ) -> ApiError {
+        let (runtime, is_held) = (self.scope.get_runtime(), commit.is_some());
         self.head.lock_state().refund_commit(runtime);
         let (renewed_ticket, reservation) =
             self.load_fence.renew_ticket(Ticket::parse_text(ticket_text), &request_id);
@@ -126,20 +179,20 @@ impl Sequencer {
         };
         holds.entry(request_id).or_default().insert(token.clone(), hold);
         let message = format!(
-            "load_ticket {:?} precedes another load or a change of the owner; confirm the commit with \
-             this error's load_ticket and confirmation_token",
+            "load_ticket {:?} precedes another load or a change of the owner; confirm the commit, or \
+             send it again, with this error's load_ticket",
             abbreviate_text(ticket_text)
         );
-        ApiError::new(ErrorCode::PreconditionFailed, message)
+        let error = ApiError::new(ErrorCode::PreconditionFailed, message)
             .with_outcome(Outcome::Refused)
-            .with_detail("load_ticket", renewed_ticket.to_string())
-            .with_detail("confirmation_token", token)
+            .with_detail("load_ticket", renewed_ticket.to_string());
+        if is_held { error.with_detail("confirmation_token", token) } else { error }
     }
 
     fn remove_hold(&self, request_id: &str, token: &str) {
         let mut holds = self.holds.lock();
         let Some(request_holds) = holds.get_mut(request_id) else { return };
-        self.scope.drop_in_background(request_holds.remove(token));
+        request_holds.remove(token);
         if request_holds.is_empty() {
             holds.remove(request_id);
         }

@@ -5,7 +5,7 @@ use std::{cell::RefCell, time::Duration};
 use futures::future::join_all;
 use lantern_api::{ApiError, CommitResponse, ErrorCode, Outcome};
 use lantern_scheduler::MemoryUse;
-use lantern_tenant::TenantError;
+use lantern_tenant::{TenantError, TenantOptions};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
@@ -263,7 +263,9 @@ async fn held_commit_keeps_its_drop_generation() {
     let commit = create_commit(&owner, write_revision(1)).await;
     let generation = owner.tenant.read_generation().await.unwrap().drop_generation;
     run_load(&owner, write_revision(2)).await;
-    let result = owner.tenant.sequence_commit(parse(commit.clone()), generation, 0).await;
+    let body = commit.to_string();
+    let result =
+        owner.tenant.sequence_commit(parse(commit.clone()), generation, body.as_bytes()).await;
     let confirmation = create_confirmation(&commit, &get_api_error(result.map(drop)));
     owner.tenant.drop_field("revision").await.unwrap();
     assert_eq!(get_api_error(owner.send(confirmation).await).code, ErrorCode::SchemaConflict);
@@ -274,11 +276,9 @@ async fn held_commit_is_charged_to_the_ledger_until_its_confirmation_or_expiry()
     for is_confirmed in [true, false] {
         let owner = Owner::create().await;
         let get_request_bytes = || owner.context.get_ledger().get_bytes(MemoryUse::Request);
-        let commit = create_commit(&owner, write_revision(1)).await;
-        run_load(&owner, json!([])).await;
-        let result = owner.tenant.sequence_commit(parse(commit.clone()), u64::MAX, 1 << 20).await;
-        let confirmation = create_confirmation(&commit, &get_api_error(result.map(drop)));
-        assert!(get_request_bytes() >= 1 << 20);
+        let row = upsert("a", json!({"padding": "x".repeat(1_000_000)}));
+        let (_, confirmation) = hold_commit(&owner, json!([row])).await;
+        assert!(get_request_bytes() >= 1_000_000);
         if is_confirmed {
             owner.send(confirmation).await.unwrap();
         } else {
@@ -302,6 +302,44 @@ async fn ticket_that_this_epoch_has_not_issued_is_renewed_and_then_fences_earlie
         send_refused_commit(&owner, &late_commit).await;
     }
     assert_eq!(owner.read_rows().await, json!({"a": {"revision": 2}}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_beyond_the_budget_of_held_commits_has_a_reservation_but_no_token() {
+    let options = TenantOptions { ledger_capacity_bytes: 64 << 20, ..Default::default() };
+    let owner = Owner::create_with(options).await;
+    let operations = json!([upsert("a", json!({"padding": "x".repeat(1_000_000)}))]);
+    let (mut commit, confirmation) = hold_commit(&owner, operations).await;
+    for held_count in 1..8 {
+        commit["request_id"] = owner.create_request_id().into();
+        let refusal = get_api_error(owner.send(commit.clone()).await);
+        assert_eq!(refusal.details.contains_key("confirmation_token"), held_count < 2);
+    }
+    assert!(owner.context.get_ledger().get_bytes(MemoryUse::Request) < 3_000_000);
+    commit["load_ticket"] = confirmation["load_ticket"].clone();
+    tokio::join!(run_load(&owner, write_revision(2)), async {
+        sleep_seconds(4).await;
+        owner.send(commit).await.unwrap();
+    });
+    assert_eq!(owner.read_rows().await, json!({"a": {"revision": 2}}));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn load_completes_although_each_confirmation_takes_six_seconds() {
+    let owner = Owner::create().await;
+    let (commit, mut confirmation) = hold_commit(&owner, write_revision(1)).await;
+    for _ in 1..32 {
+        let (_, result) = tokio::join!(run_load(&owner, json!([])), async {
+            sleep_seconds(6).await;
+            owner.send(confirmation.clone()).await
+        });
+        if result.is_ok() {
+            return;
+        }
+        confirmation = create_confirmation(&commit, &get_api_error(result));
+    }
+    panic!("known issue: each confirmation misses its reservation");
 }
 
 /// A network that delays, duplicates and cancels requests, between loads and successive owners.
