@@ -18,7 +18,7 @@
 //! tombstone. If either finds another tenant, the command fails and leaves both tenants as they are.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use lantern_api::{Epoch, Position, TenantName};
+use lantern_api::{Epoch, Position, TenantName, format_time_ms};
 use lantern_log::{Manifest, ManifestState};
 use serde::{Deserialize, Serialize};
 
@@ -32,10 +32,14 @@ use crate::{
 /// Step 3 starts again if the staging tenant's owner has merged runs, or a node has rewritten the tombstone.
 const MAX_COPY_ATTEMPT_COUNT: usize = 10;
 
+/// After this time, the same command may be a new request for the newest state instead of a rerun.
+const MAX_SELECTION_AGE_MS: u64 = 24 * 60 * 60 * 1000;
+
 /// How much of the tenant's name a staging name has, which leaves room for its suffix in 128 bytes.
 const MAX_STAGING_PREFIX_LENGTH: usize = 100;
 
-/// The calls that a replacement sends to a node of the target's cluster.
+/// The calls that a replacement sends to a node of the target's cluster. They need `admin` on all
+/// tenants: any other purge leaves the history of the name's earlier tenants, which fails step 3.
 pub trait ClusterConnection {
     /// Returns the incarnation that a purge of `name` needs, or `None` if the name has neither a
     /// tenant nor a history. A tenant with an unreadable manifest has incarnation 0.
@@ -99,7 +103,6 @@ pub async fn replace_tenant(
         target.has_had_node().await?,
         "--replace needs a running cluster, but no node has started on --bucket"
     );
-    cluster.find_incarnation(name).await.context("--replace needs a node at --url")?;
     let command_hash = format_hash(&(backup_location, source_name, options.time_ms))?;
     let old_entry = target.read_pending_restores().await?.replacements.remove(name);
     let mut interrupted = old_entry.map(|entry| Replacement { target, cluster, name, entry });
@@ -183,10 +186,14 @@ impl<C: ClusterConnection> Replacement<'_, C> {
                     self.cluster.purge_tenant(&staging_name, incarnation).await?;
                 }
             }
-            self.write_entry(Some(&self.entry), None).await
+            anyhow::Ok(())
         };
         cleanup.await.map_err(|error| {
             anyhow!("{error:#}\ntenant {name} is replaced; repeat this command to purge tenant {staging_name}")
+        })?;
+        // A failed write may have taken effect, and a rerun is then a new replacement.
+        self.write_entry(Some(&self.entry), None).await.map_err(|error| {
+            anyhow!("{error:#}\nrepeat this command before you start the writers of tenant {name}, because it may replace the tenant again")
         })
     }
 
@@ -203,6 +210,13 @@ impl<C: ClusterConnection> Replacement<'_, C> {
                 || is_damaged
                 || self.is_restored_at(self.entry.old_position).await?,
             self.format_recreation()
+        );
+        let PendingReplacement { start_time_ms, staging_name, .. } = &self.entry;
+        ensure!(
+            self.target.get_unix_time_ms() < start_time_ms + MAX_SELECTION_AGE_MS,
+            "this replacement selected its copy more than a day ago, at {}, so tenant {name} is unchanged; before you repeat it, purge tenant {staging_name} to select a copy again, or tenant {name} to use that one",
+            format_time_ms(*start_time_ms),
+            name = self.name
         );
         self.cluster.purge_tenant(self.name, incarnation).await
     }

@@ -2,7 +2,7 @@
 
 use std::{io::Write, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
@@ -13,6 +13,7 @@ use lantern_backup::{
 };
 use lantern_client::Client;
 use lantern_runtime::Runtime;
+use serde::de::IgnoredAny;
 
 use crate::{connection::ConnectionArguments, serve::BucketArguments};
 
@@ -118,6 +119,8 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         }
         progress.set_length(1);
         let cluster = ClientConnection(connection.create_client()?);
+        (cluster.0.get_cluster_status::<IgnoredAny>().await)
+            .context("--replace needs a node at --url, and admin on all tenants")?;
         replace_tenant(source, &location, target, &cluster, &options).await.map(format_replacement)
     })
     .await

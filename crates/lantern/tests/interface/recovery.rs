@@ -73,21 +73,47 @@ async fn only_admin_on_all_tenants_copies_the_data_of_a_reused_name() {
     assert_eq!(copy["row_count"], 1);
 }
 
+async fn run_bucket_command(cluster: &TestCluster, arguments: &str) -> Result<String, String> {
+    let (bucket, mut command) = (cluster.processes.get_bucket(), cluster.create_command(arguments));
+    command.envs([("LANTERN_BUCKET", &bucket.uri), ("LANTERN_ENDPOINT", &bucket.url)]);
+    command.envs([
+        ("AWS_ACCESS_KEY_ID", "backup"),
+        ("AWS_SECRET_ACCESS_KEY", &bucket.secret_access_key),
+    ]);
+    run_command(&mut command).await
+}
+
+/// A token for the prefix can purge the present tenant, but not the earlier one, which keeps the name in use.
+#[tokio::test]
+async fn replacement_without_admin_on_all_tenants_changes_nothing() {
+    let cluster = start_secured_cluster(vec!["--retention=1h".into()]).await;
+    let root_token = create_token(&cluster, "--all-tenants --scopes read,admin").await;
+    for route in ["PUT /v1/tenants/a", "DELETE /v1/tenants/a", "PUT /v1/tenants/a"] {
+        assert!(call_with_token(&cluster, &root_token, route, json!({})).await.0 < 300, "{route}");
+    }
+    run_bucket_command(&cluster, "backup --to s3://backups/daily --listing-lag 0").await.unwrap();
+    let replace_tenant = async |token: &str| {
+        let arguments =
+            format!("restore --from s3://backups/daily --tenant a --replace --token {token}");
+        run_bucket_command(&cluster, &arguments).await
+    };
+    for tenants in ["--tenant-prefix a", "--tenants a"] {
+        let token = create_token(&cluster, &format!("{tenants} --scopes read,write,admin")).await;
+        let message = replace_tenant(&token).await.unwrap_err();
+        let names = cluster.run_lantern(&format!("tenants --token {root_token}")).await.unwrap();
+        assert_eq!(names, "a", "{message}");
+        assert!(message.contains("admin on all tenants"), "{message}");
+    }
+    assert!(replace_tenant(&root_token).await.unwrap().starts_with("the tenant is replaced"));
+}
+
 #[tokio::test]
 async fn backup_is_verified_and_brings_a_deleted_tenant_back() {
     let cluster = TestCluster::start().await;
     cluster.write_file("rows.jsonl", create_rows(3));
     cluster.run_lantern("import --tenant a rows.jsonl").await.unwrap();
-    let bucket = cluster.processes.get_bucket();
-    let run_on_bucket = async |arguments: &str| {
-        let mut command = cluster.create_command(arguments);
-        command.envs([("LANTERN_BUCKET", &bucket.uri), ("LANTERN_ENDPOINT", &bucket.url)]);
-        command.envs([
-            ("AWS_ACCESS_KEY_ID", "backup"),
-            ("AWS_SECRET_ACCESS_KEY", &bucket.secret_access_key),
-        ]);
-        run_command(&mut command).await.unwrap()
-    };
+    let run_on_bucket =
+        async |arguments: &str| run_bucket_command(&cluster, arguments).await.unwrap();
     assert!(
         run_on_bucket("backup --to s3://backups/daily --listing-lag 0")
             .await

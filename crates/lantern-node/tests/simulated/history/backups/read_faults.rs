@@ -1,6 +1,13 @@
 //! A store whose GET responses a test delays or changes.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicI32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use lantern_backup::Database;
 use lantern_bucket::{
@@ -16,6 +23,8 @@ pub(super) enum ReadFault {
     Delay(&'static str, Instant),
     /// Allows only reads.
     DenyWrites,
+    /// This many PUTs succeed. Each later one takes effect, but returns an error.
+    FailAfterWrites(AtomicI32),
     /// Changes each response.
     Change(Box<dyn Fn(&mut Object) + Send + Sync>),
 }
@@ -46,7 +55,13 @@ impl Backend for FaultyBackend {
         if let ReadFault::DenyWrites = self.1 {
             return Err(BackendError::new(ErrorKind::Rejected, "access denied"));
         }
-        self.0.put(key, payload, condition).await
+        let etag = self.0.put(key, payload, condition).await?;
+        if let ReadFault::FailAfterWrites(remaining_count) = &self.1
+            && remaining_count.fetch_sub(1, Relaxed) <= 0
+        {
+            return Err(BackendError::new(ErrorKind::Rejected, "the response was lost"));
+        }
+        Ok(etag)
     }
 
     async fn get(

@@ -384,3 +384,59 @@ async fn replacement_takes_a_deleted_unused_or_other_name_from_another_database(
         assert_eq!(tenant.with_name(name).list_ids(json!({})).await, json!(["a"]));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn staging_tenant_from_an_earlier_day_replaces_no_tenant_until_one_of_them_is_purged() {
+    for (purges_staging_tenant, expected_id) in [(true, "b"), (false, "a")] {
+        let ((tenant, backup, _), other) =
+            (create_changed_tenant().await, TestTenant::start(0).await);
+        let connection = NodeConnection { cluster: &other.cluster, stops_after_purge: false };
+        tenant.replace_through(connection, &backup, &create_options(None, None)).await.unwrap_err();
+        other.cluster.kill_node(0);
+        tenant.expire_replaced_states(&backup).await;
+        let message = tenant.replace_from(&backup).await.unwrap_err();
+        assert!(message.contains("more than a day ago"), "{message}");
+        assert_eq!(tenant.list_ids(json!({})).await, json!(["b"]));
+        let staging = tenant.list_staging_tenants().await.remove(0);
+        let purged = if purges_staging_tenant { &staging } else { &tenant };
+        purged.call_operation(Delete, json!({"purge": true})).await;
+        tenant.replace_from(&backup).await.unwrap();
+        assert_eq!(tenant.list_ids(json!({})).await, json!([expected_id]));
+        tenant.cluster.kill_node(0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rerun_that_is_advised_only_for_the_cleanup_keeps_later_commits() {
+    let mut warning_count = 0;
+    for write_count in 0.. {
+        let (tenant, backup, _) = create_changed_tenant().await;
+        let fault = ReadFault::FailAfterWrites(write_count.into());
+        let target = tenant.open_with_fault(&tenant.cluster.store, fault);
+        let ([_, source], options) = (tenant.open_databases(&backup), create_options(None, None));
+        let connection = NodeConnection { cluster: &tenant.cluster, stops_after_purge: false };
+        let replacement = replace_tenant(&source, "backup", &target, &connection, &options);
+        let Err(error) = Box::pin(replacement).await else { break };
+        let mut expected_ids = vec!["a"];
+        if format!("{error:#}").contains("is replaced; repeat this command to purge") {
+            tenant.upsert_row("later", "x").await;
+            expected_ids.push("later");
+        }
+        warning_count += usize::from(format!("{error:#}").contains("may replace the tenant again"));
+        tenant.replace_from(&backup).await.unwrap();
+        assert_eq!(tenant.list_ids(json!({})).await, json!(expected_ids), "{error:#}");
+        tenant.cluster.kill_node(0);
+    }
+    assert!(warning_count > 0, "no write_count has failed the last PUT");
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_above_the_write_version_of_the_cluster_purges_nothing() {
+    let (_, backup) = create_backup(0).await;
+    let tenant = TestTenant::start_at_version(4).await.with_name("tenant");
+    tenant.create_with_row("tenant", "b").await;
+    let message = tenant.replace_from(&backup).await.unwrap_err();
+    assert!(message.contains("the target has 4"), "{message}");
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["b"]));
+    assert!(tenant.list_staging_tenants().await.is_empty());
+}
