@@ -11,6 +11,10 @@ use tokio::{sync::oneshot, time::timeout};
 
 use crate::tenant_listing::is_unlisted_directory;
 
+/// A page starts this many waiting prefixes before the one that is due. Otherwise the first few
+/// prefixes in key order would each need a page of their own. A page holds this many tenants of 60 objects.
+const PRECEDING_WAITER_COUNT: usize = 16;
+
 #[derive(Default)]
 struct Waiters {
     next_id: u64,
@@ -48,9 +52,13 @@ impl SharedListing {
             return Ok(sizes);
         }
         self.waiters.lock().senders.retain(|_, sender| !sender.is_closed());
-        let has_followers = self.waiters.lock().senders.range(&key..).nth(1).is_some();
+        let first_key = (self.waiters.lock().senders.range(..&key).rev())
+            .take(PRECEDING_WAITER_COUNT)
+            .last()
+            .map_or_else(|| key.clone(), |(first_key, _)| first_key.clone());
+        let has_followers = self.waiters.lock().senders.range(&first_key..).nth(1).is_some();
         if has_followers {
-            self.distribute_page(prefix).await?;
+            self.distribute_page(&first_key.0).await?;
         }
         if let Ok(sizes) = receiver.try_recv() {
             return Ok(sizes);
