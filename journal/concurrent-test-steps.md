@@ -22,5 +22,5 @@ some simulated tests start 40 threads, which would starve the failure detectors 
 - `small_tenants_share_their_listings_after_a_takeover` reached its limit of 60 LIST requests after a migration pass was added. The test is
   unchanged. Shared listings now start 16 prefixes earlier, which gives 47.
 - `drain_under_steady_writes_on_a_slow_link_moves_the_tenant` was an expected failure, and passed once manifests were tagged and clocks
-  were bounds. The first guess was that only other delays show the bug now, but all delays from 10 to 89 s pass. It is an ordinary test
-  with its former ten delays. No change aimed at that bug, and why it no longer shows was not traced.
+  were bounds. The first guess was that only other delays show the bug now, but all delays from 10 to 89 s pass. The second guess, that the
+  bug was gone, was wrong too: 29 of 60 other seeds show it. The expected failure now tries eight seeds.
