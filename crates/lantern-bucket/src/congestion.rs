@@ -58,6 +58,11 @@ const MAX_OVERDUE_DELAY: Duration = Duration::from_secs(2);
 pub(crate) const SLOWEST_BYTES_PER_SECOND: f64 = 32e3;
 const MAX_SLOW_TRANSFER_TIME: Duration = Duration::from_secs(30);
 
+/// Returns the time that `size` bytes may take on a very slow link.
+pub(crate) fn compute_slow_transfer_time(size: u64) -> Duration {
+    Duration::from_secs_f64(size as f64 / SLOWEST_BYTES_PER_SECOND).min(MAX_SLOW_TRANSFER_TIME)
+}
+
 /// Returns the overdue delay for `size` bytes if their expected latency is `latency`, and the
 /// store's own is `round_trip_time`.
 pub(crate) fn compute_overdue_delay(
@@ -65,9 +70,8 @@ pub(crate) fn compute_overdue_delay(
     latency: Duration,
     round_trip_time: Duration,
 ) -> Duration {
-    let slow_transfer_time = Duration::from_secs_f64(size as f64 / SLOWEST_BYTES_PER_SECOND);
     let max_delay = MAX_OVERDUE_DELAY.max(2 * round_trip_time);
-    (2 * latency).min(max_delay + slow_transfer_time.min(MAX_SLOW_TRANSFER_TIME))
+    (2 * latency).min(max_delay + compute_slow_transfer_time(size))
         + Duration::from_secs_f64(size as f64 / MIN_BYTES_PER_SECOND)
 }
 

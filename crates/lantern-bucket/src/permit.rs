@@ -169,6 +169,7 @@ impl Permit {
     fn record_response(&mut self) {
         let Grant { demand, size, start_time, concurrent_bytes, .. } = self.grant;
         let now = self.bucket.0.runtime.now();
+        let is_timely_read = demand.kind == RequestKind::Get && !self.is_released;
         let sample = TransferSample {
             size,
             start_time,
@@ -178,7 +179,10 @@ impl Permit {
         };
         self.release_with(|scheduler| {
             if size <= SMALL_TRANSFER_BYTES && demand.service_time.is_zero() {
-                scheduler.record_round_trip(RoundTrip { start_time, latency: sample.latency });
+                scheduler.record_round_trip(
+                    RoundTrip { start_time, latency: sample.latency },
+                    is_timely_read,
+                );
             }
             scheduler.get_budget(demand.kind).record_response(false);
             if demand.priority != Priority::Log && demand.service_time.is_zero() {

@@ -6,7 +6,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     BackendError, Bucket, BucketError, ErrorKind, Permit, Priority, RequestKind,
-    congestion::SMALL_TRANSFER_BYTES, scheduler::Demand,
+    congestion::{SMALL_TRANSFER_BYTES, compute_slow_transfer_time},
+    scheduler::Demand,
 };
 
 /// The timeout of a hedge. It bounds how long an operation stays stuck after a partition heals.
@@ -24,6 +25,9 @@ const MAX_CONFLICT_DELAY: Duration = Duration::from_secs(3);
 /// Checkpoints, warming and merges get one connection's share of a slow link beside those of the
 /// log, so their hedges wait this many overdue delays.
 const BULK_HEDGE_FACTOR: u32 = 4;
+
+/// The least time between two reads that check whether overdue transfers still saturate the link.
+const SATURATION_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Bucket {
     /// Makes one attempt.
@@ -144,6 +148,10 @@ impl Bucket {
     /// A large transfer may be overdue because the link is slower, or the object larger, than was
     /// assumed. Reads one byte of `key` to measure both, and waits until the transfer that began at
     /// `start_time` is overdue by those measurements too. Returns the size of the transfer.
+    ///
+    /// The window of a stalled link says little about its bandwidth. If that byte waits in a queue,
+    /// the overdue transfers are still moving, and a hedge would only take bandwidth from them. The
+    /// read is then repeated until the queue is gone, or even the slowest link would have finished.
     async fn wait_for_slow_transfer(
         &self,
         key: &str,
@@ -152,15 +160,35 @@ impl Bucket {
     ) -> Option<u64> {
         // Meanwhile the transfer counts against the budget again.
         let _transfer_permit = self.acquire_permit(demand).await;
-        let permit =
-            self.acquire_permit(Demand::new(RequestKind::Get, Priority::Log, Some(1))).await;
-        let probe = permit.run_attempt(HEDGE_TIMEOUT, pin!(self.send_get(key, Some(0..1)))).await;
-        let size = demand.size.or(probe.ok().flatten().map(|object| object.size))?;
-        let delay = self.0.scheduler.lock().get_budget(demand.kind).window.get_overdue_delay(size);
-        let delay =
-            if demand.priority >= Priority::Checkpoint { delay * BULK_HEDGE_FACTOR } else { delay };
-        sleep((start_time + delay).saturating_sub(self.0.runtime.now())).await;
-        Some(size)
+        loop {
+            let permit =
+                self.acquire_permit(Demand::new(RequestKind::Get, Priority::Log, Some(1))).await;
+            let probe_start_time = self.0.runtime.now();
+            let probe =
+                permit.run_attempt(HEDGE_TIMEOUT, pin!(self.send_get(key, Some(0..1)))).await;
+            let now = self.0.runtime.now();
+            let is_answered =
+                probe.as_ref().err().is_none_or(|error| error.kind == ErrorKind::Throttled);
+            let size = demand.size.or(probe.ok().flatten().map(|object| object.size))?;
+            let (delay, is_saturated) = {
+                let mut scheduler = self.0.scheduler.lock();
+                let has_queued =
+                    is_answered && scheduler.is_queued_read(now.saturating_sub(probe_start_time));
+                let window = &scheduler.get_budget(demand.kind).window;
+                (window.get_overdue_delay(size), window.is_stalled() && has_queued)
+            };
+            let delay = if demand.priority >= Priority::Checkpoint {
+                delay * BULK_HEDGE_FACTOR
+            } else {
+                delay
+            };
+            let remaining_time = (start_time + delay).saturating_sub(now);
+            if !is_saturated || now >= start_time + compute_slow_transfer_time(size) {
+                sleep(remaining_time).await;
+                return Some(size);
+            }
+            sleep(remaining_time.max(SATURATION_PROBE_INTERVAL)).await;
+        }
     }
 
     /// Sleeps for a randomized, exponentially growing time after `failure_count` earlier failures.

@@ -347,14 +347,29 @@ impl Channel {
 pub(crate) struct Scheduler {
     /// Indexed by [`RequestKind::is_write`].
     channels: [Channel; 2],
+    /// A moving average over the small GETs of all priorities that ended on an idle link. One that
+    /// was overdue does not count, since the others that delayed it have left the budget too.
+    usual_read_latency: Option<Duration>,
 }
 
 impl Scheduler {
     /// A request in either direction crosses the link in both.
-    pub(crate) fn record_round_trip(&mut self, round_trip: RoundTrip) {
+    pub(crate) fn record_round_trip(&mut self, round_trip: RoundTrip, is_timely_read: bool) {
+        let is_idle = |Channel { budget, .. }: &Channel| {
+            !budget.window.is_stalled() && budget.request_counts.iter().all(|count| *count == 0)
+        };
+        if is_timely_read && self.channels.iter().all(is_idle) {
+            let mean = self.usual_read_latency.unwrap_or(round_trip.latency);
+            self.usual_read_latency = Some((mean * 15 + round_trip.latency.min(2 * mean)) / 16);
+        }
         for channel in &mut self.channels {
             channel.budget.window.record_round_trip(round_trip);
         }
+    }
+
+    /// Returns whether a small GET that took `latency` has probably waited behind other transfers.
+    pub(crate) fn is_queued_read(&self, latency: Duration) -> bool {
+        self.usual_read_latency.is_some_and(|mean| latency > 2 * mean)
     }
 
     /// Admits the waiters for `kind` that fit.

@@ -310,3 +310,29 @@ async fn store_latency_above_2_seconds_does_not_stall_the_link() {
         assert!(efficiency > 0.5, "the efficiency at {latency_ms} ms is {efficiency:.2}");
     }
 }
+
+/// A successor reads the packs of a tail like this, before it has measured its link.
+#[tokio::test(start_paused = true)]
+async fn first_reads_that_saturate_a_slow_link_are_not_delayed_by_their_hedges() {
+    let profile = FaultProfile { link_bytes_per_second: 500e3, ..FaultProfile::STANDARD };
+    let sizes = [160_000, 640_000, 480_000, 480_000, 480_000];
+    let min_seconds = sizes.iter().sum::<u64>() as f64 / profile.link_bytes_per_second;
+    let mut slow_runs = Vec::new();
+    for seed in 0..100 {
+        let store = MemoryBucket::new(profile, seed);
+        store.overwrite_object("object", Some(vec![0; 640_000].into()));
+        let bucket = store.create_client("node").open_bucket(&Runtime::new_simulated(seed));
+        for _ in 0..30 {
+            bucket.get_range("object", 0..100, Priority::Log).await.unwrap();
+        }
+        // The segments after the last pack queue behind each other, and must not count as usual.
+        join_all((0..20).map(|_| bucket.get_range("object", 0..20_000, Priority::Log))).await;
+        sleep(Duration::from_secs(2)).await;
+        let start_time = Instant::now();
+        let reads = sizes.map(|size| bucket.get_range("object", 0..size, Priority::Blob));
+        assert!(join_all(reads).await.iter().all(Result::is_ok));
+        let seconds = start_time.elapsed().as_secs_f64();
+        slow_runs.extend((seconds > 1.15 * min_seconds).then_some((seed, seconds)));
+    }
+    assert!(slow_runs.is_empty(), "{} slow runs: {slow_runs:?}", slow_runs.len());
+}
