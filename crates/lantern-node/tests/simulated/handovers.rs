@@ -86,7 +86,13 @@ async fn restore_under_steady_writes_ends_within_a_minute() {
 const STEADY_LINK_BYTES_PER_SECOND: f64 = 2.5e6;
 
 async fn start_steady_write_cluster(link_bytes_per_second: f64) -> SlowLinkCluster {
-    let mut fixture = SlowLinkCluster::start(1, 3600).await;
+    add_steady_write_nodes(SlowLinkCluster::start(1, 3600).await, link_bytes_per_second).await
+}
+
+async fn add_steady_write_nodes(
+    mut fixture: SlowLinkCluster,
+    link_bytes_per_second: f64,
+) -> SlowLinkCluster {
     fixture.cluster.options.min_link_bytes_per_second = link_bytes_per_second;
     fixture.limit_links(3).await;
     let profile = FaultProfile { link_bytes_per_second, ..FaultProfile::STANDARD };
@@ -153,8 +159,11 @@ async fn restore_under_steady_writes_of_eight_connections_fails_no_commit() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: ")]
 async fn drain_under_steady_writes_on_a_slow_link_moves_the_tenant() {
-    for delay_seconds in 10..20 {
-        let fixture = start_steady_write_cluster(LINK_BYTES_PER_SECOND).await;
+    // About half of all seeds fail, so one seed would pass by chance after an unrelated change.
+    let seeds = (crate::harness::read_seed()..).take(8);
+    for (seed, delay_seconds) in seeds.flat_map(|seed| (10..20).map(move |delay| (seed, delay))) {
+        let fixture = SlowLinkCluster::start_with_seed(1, 3600, seed).await;
+        let fixture = add_steady_write_nodes(fixture, LINK_BYTES_PER_SECOND).await;
         let (node, drain) =
             (fixture.cluster.get_node(0).node, fixture.cluster.drain_and_stop_node(0));
         let failure_count = run_under_steady_writes(&fixture, delay_seconds, drain).await.len();

@@ -9,7 +9,7 @@ use lantern_node::Layout;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{TestCluster, create_options, sleep_seconds};
+use crate::harness::{TestCluster, create_options, read_seed, sleep_seconds};
 
 pub const MAX_OUTAGE: Duration = Duration::from_secs(10);
 pub const LINK_BYTES_PER_SECOND: f64 = 500e3;
@@ -31,12 +31,17 @@ pub fn create_reading_write() -> Value {
 impl SlowLinkCluster {
     /// Starts one node, whose link has no limit yet.
     pub async fn start(tenant_count: usize, retention_seconds: u64) -> Self {
+        Self::start_with_seed(tenant_count, retention_seconds, read_seed()).await
+    }
+
+    pub async fn start_with_seed(tenant_count: usize, retention_seconds: u64, seed: u64) -> Self {
         let mut options = create_options(Layout::Shared);
         options.min_link_bytes_per_second = LINK_BYTES_PER_SECOND;
         options.log.min_blob_bytes /= 25;
         options.tenant.default_retention = Duration::from_secs(retention_seconds);
         let tenants = (0..tenant_count).map(|index| format!("tenant{index}")).collect();
-        let fixture = Self { cluster: TestCluster::start(1, options).await, tenants };
+        let fixture =
+            Self { cluster: TestCluster::start_with_seed(1, options, seed).await, tenants };
         fixture.call_each_tenant(PutSchema, json!({})).await;
         fixture
     }
