@@ -60,6 +60,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Faults that leave a node partly working](partial-failures.md)
 - [Moving tenants by load](placement.md)
 - [One planner](planner.md)
+- [Zones](zones.md)
+- [Tagged fields in metadata and peer messages](tagged-fields.md)
 - [Standbys](standbys.md)
 - [Executing one tenant's queries on several nodes](readers.md)
 - [Cache homes](cache-homes.md)
