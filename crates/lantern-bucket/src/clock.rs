@@ -170,12 +170,21 @@ impl StoreClock {
     }
 
     /// Records the `wall_time` in a request of the node at `address`, if the store may reject that
-    /// node for its clock. Such a node is evicted and no longer probed, although its clock may be
-    /// the right one. A smaller offset is ignored, since the request may just have been delayed.
+    /// node for its clock. A process that starts after its eviction does not probe it, although its
+    /// clock may be the right one. A smaller offset is ignored, since the request may have been delayed.
     pub fn record_request_time(&self, address: &str, wall_time: Duration) {
-        if wall_time.abs_diff(self.get_store_time()) >= MIN_REJECTED_OFFSET {
+        // After a backward jump, a server's cached `Date` can differ from the clock that checks signatures.
+        let known_times = [self.get_store_time(), self.runtime.get_unix_time()];
+        if known_times.iter().any(|time| time.abs_diff(wall_time) >= MIN_REJECTED_OFFSET) {
             self.record_reply_time(address, wall_time, Duration::ZERO);
         }
+    }
+
+    /// Returns whether the node at `address` has a recent reading that differs from the wall clock.
+    pub fn has_peer_offset(&self, address: &str) -> bool {
+        let (state, now) = (self.state.lock(), self.read_local_time());
+        let reading = state.peer_readings.get(address);
+        reading.is_some_and(|reading| reading.compute_bounds(now) != [now.wall_time; 2])
     }
 
     fn read_local_time(&self) -> LocalTime {

@@ -157,7 +157,7 @@ pub(crate) struct State {
     pub first_unconfirmed_slot: u64,
     pub stream_progress: StreamProgress,
     record_rate: u32,
-    is_stopped: bool,
+    pub is_stopped: bool,
     tasks: Vec<AbortOnDrop<()>>,
 }
 
@@ -419,7 +419,12 @@ impl Cluster {
             state.next_write_version_age = Duration::ZERO;
         }
         state.stream_progress.retain_listed_streams(&list);
-        state.list = list;
+        for member in std::mem::replace(&mut state.list, list).members {
+            if self.is_evicted_with_offset(&state.list, &member.peer) {
+                let prober = self.clone().run_evicted_peer_prober(member.peer);
+                self.0.runtime.spawn_critical(Pool::Io, prober);
+            }
+        }
         self.publish_view(&state);
     }
 

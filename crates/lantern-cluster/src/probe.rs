@@ -11,7 +11,7 @@ use tokio::{
 
 use crate::{
     Channel, Cluster, Envelope, NodeId, Peer, PeerMessage, TransferTest, TransportError,
-    partition::Outage,
+    member_list::MemberList, partition::Outage,
 };
 
 /// A connection that is reset this many times in a row counts as unreachable.
@@ -75,7 +75,7 @@ pub(crate) struct ProbeMessage {
     sender: NodeId,
     report: PeerReport,
     list_version: u64,
-    /// In a reply, the stored form of the member list if the prober's is older. A node without the
+    /// The stored form of the member list, if the receiver's is known to be older. A node without the
     /// bucket needs it.
     list: Option<Bytes>,
     /// The first unconfirmed slot of the sender's shared stream, with the id of that stream. A new
@@ -107,6 +107,9 @@ impl Cluster {
                     clock.record_request_time(address, wall_time);
                 }
                 self.0.state.lock().stream_progress.add_reports(probe.stream_progress);
+                if let Some(list) = probe.list {
+                    let _ = self.load_list(&list);
+                }
                 let reply = self.create_probe_message(probe.sender, probe.list_version);
                 if probe.list_version > reply.list_version {
                     // The reply to a probe has the list, which saves each member a bucket read.
@@ -122,7 +125,7 @@ impl Cluster {
                 envelope.encode_message(&reply, &self.encode_wall_time())
             }
             ClusterMessage::ProbeSender(peer) => {
-                let reply = self.send_probe(&peer).await;
+                let reply = self.send_probe(&peer, u64::MAX).await;
                 let is_reachable = matches!(reply, Some(Ok(reply)) if reply.sender == peer.id);
                 envelope.encode_message(&is_reachable, &[])
             }
@@ -165,7 +168,7 @@ impl Cluster {
         loop {
             // If this probe fails, the link broke before its reply was due.
             let due_time = self.0.runtime.now() + self.0.options.probe_timeout / WAKE_UP_COUNT;
-            match self.send_probe(&peer).await {
+            match self.send_probe(&peer, u64::MAX).await {
                 Some(Ok(reply)) if reply.sender == peer.id => {
                     reset_count = 0;
                     self.record_report(peer.id, reply.report);
@@ -191,14 +194,41 @@ impl Cluster {
         }
     }
 
+    /// Returns whether `peer` is no member, and its clock differs from this node's.
+    pub(crate) fn is_evicted_with_offset(&self, list: &MemberList, peer: &Peer) -> bool {
+        list.find_member(peer.id).is_none()
+            && self.0.bucket.get_clock().is_some_and(|clock| clock.has_peer_offset(&peer.address))
+    }
+
+    /// Probes `peer` while [`Self::is_evicted_with_offset`] holds, because its clock may be the only
+    /// right one. It may be unable to read the member list, so the probes carry that, and it then
+    /// probes the members that have joined since.
+    pub(crate) async fn run_evicted_peer_prober(self, peer: Peer) {
+        let needs_probe = || {
+            let state = self.0.state.lock();
+            !state.is_stopped && self.is_evicted_with_offset(&state.list, &peer)
+        };
+        let mut peer_list_version = u64::MAX;
+        while needs_probe() {
+            peer_list_version = match self.send_probe(&peer, peer_list_version).await {
+                Some(Ok(reply)) if reply.sender == peer.id => reply.list_version,
+                // Another process has the address.
+                Some(Ok(_)) => return,
+                _ => u64::MAX,
+            };
+            sleep(self.0.options.probe_interval).await;
+        }
+    }
+
     /// Returns `None` on a timeout. The timeout is a count of this process's own timer wake-ups, so
     /// a process that was paused or starved of CPU does not blame its peers for the delay. A reply
     /// to any other message restarts it.
     pub(crate) async fn send_probe(
         &self,
         peer: &Peer,
+        peer_list_version: u64,
     ) -> Option<Result<ProbeMessage, TransportError>> {
-        let message = ClusterMessage::Probe(self.create_probe_message(peer.id, u64::MAX));
+        let message = ClusterMessage::Probe(self.create_probe_message(peer.id, peer_list_version));
         let body = self.encode_wall_time();
         let mut reply = pin!(self.send_message(&peer.address, Channel::Cluster, &message, &body));
         let step = self.0.options.probe_timeout / WAKE_UP_COUNT;

@@ -189,6 +189,14 @@ async fn peer_that_the_store_rejects_counts_while_it_sends_probes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn peer_that_the_store_rejects_counts_although_the_date_has_stopped() {
+    let test = TestClock::new();
+    test.read_clocks(-60, -7200, &[]).await;
+    test.clock.record_request_time("evicted", test.get_time(0));
+    assert_eq!(test.measure_range(), [-7200, 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn delayed_messages_of_right_clocks_leave_the_time_exact() {
     let test = TestClock::new();
     let delay = Duration::from_secs(30);

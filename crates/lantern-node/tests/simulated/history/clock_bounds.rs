@@ -171,6 +171,47 @@ async fn right_clock_of_an_evicted_node_counts_while_the_store_is_hours_off() {
     }
 }
 
+/// The right node cannot read the member list, so only a peer can tell it of the nodes that join.
+#[tokio::test(start_paused = true)]
+async fn right_clock_of_a_rejected_node_counts_on_nodes_that_join_later() {
+    for offset_seconds in [7200, -7200] {
+        let scenario = Scenario::start(1, 1).await;
+        let cluster = &scenario.tenant.cluster;
+        let mut states = vec![scenario.commit_row("a").await, scenario.commit_row("b").await];
+        cluster.start_nodes([1]).await;
+        cluster.drain_and_stop_node(0).await;
+        sleep_seconds(10).await;
+        cluster.get_node(1).store.set_connectivity(Connectivity::Unreachable);
+        scenario.set_offset(None, offset_seconds);
+        // Node 2 evicts the right node, and node 0 never has it in its member list.
+        for index in [2, 0] {
+            cluster.start_nodes([index]).await;
+            sleep_seconds(60).await;
+        }
+        cluster.drain_and_stop_node(2).await;
+        for id in ["c", "d"] {
+            states.push(scenario.commit_row(id).await);
+        }
+        assert!(scenario.check_states(&states).await > 0);
+
+        cluster.kill_node(1);
+        sleep_seconds(60).await;
+        assert!(cluster.get_node(0).node.get_cluster_status().await.clock_offsets.is_empty());
+    }
+}
+
+/// A probe of the evicted node does not prove so small an offset, and one of release 0.3.0 proves none.
+#[tokio::test(start_paused = true)]
+async fn right_clock_of_an_evicted_node_counts_while_the_others_are_minutes_behind() {
+    let scenario = Scenario::start(2, 1).await;
+    scenario.set_offset(None, -300);
+    scenario.set_offset(Some(0), -300);
+    scenario.tenant.cluster.get_node(1).store.set_connectivity(Connectivity::Unreachable);
+    sleep_seconds(60).await;
+    let states = [scenario.commit_row("a").await, scenario.commit_row("b").await];
+    assert!(scenario.check_states(&states).await > 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn clock_that_is_a_year_off_is_reported_and_delays_no_expiry_after_its_correction() {
     for (node_count, clock, offset_seconds, expected) in [
