@@ -45,6 +45,14 @@ async fn copy_by_time_is_exact_on_a_node_whose_clock_is_ahead() {
     assert_eq!(source.list_ids(json!({"at_time": time})).await, "invalid_request");
     let later_time = format_time_ms(now.as_millis() as u64 + 120_000);
     assert_eq!(source.list_ids(json!({"at_time": later_time})).await, json!(["row"]));
+    // Once all clocks have passed `later_time`, each node must accept it, and omit a later commit.
+    sleep_seconds(120).await;
+    source.upsert_row("later", "text").await;
+    for target in ["a", "b", "c", "d", "e", "f", "g", "h"].map(|name| source.with_name(name)) {
+        let copy = json!({"request_id": "later", "target": target.name, "time": later_time});
+        target.call_operation(CopyFrom { source: source.name.parse().unwrap() }, copy).await;
+        assert_eq!(target.list_ids(json!({})).await, json!(["row"]));
+    }
 }
 
 /// Commits a row after the runnable tasks, without an advance of the virtual clock.

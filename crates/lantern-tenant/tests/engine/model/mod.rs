@@ -25,6 +25,8 @@ const QUERY_TYPES: [&str; 6] = ["get", "search", "scan", "traverse", "edges", "c
 const MAX_PAGE_COUNT: usize = 6;
 
 struct Comparison {
+    /// Declaring a text field again would update its analyzer, which the model does not know.
+    has_old_analyzers: bool,
     seed: u64,
     generator: Generator,
     owner: Owner,
@@ -94,7 +96,15 @@ impl Comparison {
         owner.tenant.update_schema(additions).await.unwrap();
         let description = owner.tenant.describe("").await.unwrap();
         let model = ReferenceTenant::new(description.schema, description.position);
-        Self { seed, generator, owner, model, pinned_positions: Vec::new(), last_commit: None }
+        Self {
+            has_old_analyzers: old_analyzer.is_some(),
+            seed,
+            generator,
+            owner,
+            model,
+            pinned_positions: Vec::new(),
+            last_commit: None,
+        }
     }
 
     async fn run_steps(&mut self, step_count: usize) {
@@ -179,6 +189,8 @@ impl Comparison {
         if self.generator.draw_chance(80) {
             let position = self.owner.tenant.drop_field(name).await.unwrap();
             assert_eq!(position, self.model.drop_field(name), "seed {}: drop {name}", self.seed);
+        } else if self.has_old_analyzers {
+            return;
         }
         self.compare_declaration(schema).await;
     }
@@ -199,6 +211,7 @@ impl Comparison {
     /// Declares the text fields of write version 2 again. The model has no analyzer versions, so it
     /// only follows the positions of the update, which must change no row and no declaration.
     async fn update_analyzers(&mut self) {
+        self.has_old_analyzers = false;
         let schema = json!({"text": self.model.get_schema().text});
         self.owner.tenant.update_schema(parse(schema)).await.unwrap();
         tokio::time::sleep(4 * indexing::ACTIVATION_DELAY).await;
@@ -348,6 +361,7 @@ fn tenant_matches_the_reference_model_before_and_after_an_upgrade() {
         let mut comparison =
             Comparison::create_with_analyzer(seed, 30, Some(AnalyzerVersion::V2)).await;
         comparison.insert_data(80).await;
+        comparison.run_steps(100).await;
         for _ in 0..10 {
             let successor = comparison.owner.take_over().await;
             std::mem::replace(&mut comparison.owner, successor).tenant.stop();
