@@ -138,8 +138,7 @@ impl ClusteredSample<'_> {
         let margins = neighbors.iter().map(|&(_, index)| {
             distances[self.assignments[index] as usize] - neighborhood.query_squared_residual
         });
-        let mean_margin = margins.clone().sum::<f32>() / neighbors.len() as f32;
         // `max` turns the NaN of identical vectors into 0.
-        margins.map(|margin| ((margin - mean_margin) / unit).max(0.0)).collect()
+        margins.map(|margin| (margin / unit).max(0.0)).collect()
     }
 }

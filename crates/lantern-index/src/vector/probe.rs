@@ -13,9 +13,11 @@
 //! dimensions that excludes few lists, so the scan also ends at the first list whose margin exceeds
 //!
 //! ```text
-//! the mean margin of the rows found + 2 * radius * spacing * alignment / sqrt(correlation)
+//! the largest margin of a near row + 2 * radius * spacing * alignment / sqrt(correlation)
 //! ```
 //!
+//! - The first term is the evidence of this query. If its nearest rows are spread over more lists than
+//!   those of the stored rows are, each late find extends the scan.
 //! - The *spacing* is the mean of `|c - c0|` over the next few lists.
 //! - The *alignment* replaces the cosine. It is a property of the data, which the build measures for
 //!   each run: see [`super::calibration`].
@@ -120,14 +122,14 @@ pub fn compute_max_margin(
     };
     let [neighbor_squared_radius, squared_radius] =
         [NEIGHBOR_COUNT, result.len()].map(compute_squared_radius);
-    let rows = result.iter().filter(|row| row.part_index == part_index);
+    let rows = result.iter().take(NEIGHBOR_COUNT).filter(|row| row.part_index == part_index);
     let margins = rows.map(|row| ranking.get_margin(row.list_rank as usize));
-    let mean_margin = margins.clone().sum::<f32>() / margins.count().max(1) as f32;
+    let found_margin = margins.fold(0.0, f32::max);
     let neighborhood = ranking.measure_neighborhood(row_squared_residual);
     let unit = neighborhood.compute_margin_unit(neighbor_squared_radius, squared_radius);
     let near_centroid_margin =
         NEAR_CENTROID_FACTOR * neighbor_squared_radius - neighborhood.query_squared_residual;
     // `min` turns the NaN of an overflow into infinity.
-    let margin = (mean_margin + ranking.statistics.alignment * unit).min(f32::INFINITY);
+    let margin = (found_margin + ranking.statistics.alignment * unit).min(f32::INFINITY);
     margin.max(near_centroid_margin)
 }

@@ -398,3 +398,25 @@ async fn recall_holds_if_most_rows_are_copies_of_a_few_vectors() {
     let recall = measure_recall(&create_compacted_owner("cosine", &vectors).await, &queries).await;
     assert!(recall >= 0.98, "recall is {recall}");
 }
+
+/// A short query's neighbours are in the lists of their other words, unlike those of a stored row.
+#[tokio::test(start_paused = true)]
+async fn recall_holds_for_short_queries_among_bags_of_words() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let word_ranks = rand_distr::Zipf::new(256.0f32, 1.0).unwrap();
+    let mut sample_bag = |word_count: usize| {
+        let mut vector = vec![0.0; 256];
+        for _ in 0..word_count {
+            let rank = random.sample(word_ranks);
+            vector[rank as usize - 1] = (6.0 * rank).ln();
+        }
+        vector
+    };
+    let rows = Vec::from_iter((0..30_000).map(|_| sample_bag(12)));
+    let owner = create_compacted_owner("cosine", &rows).await;
+    for word_count in [2, 3, 5] {
+        let queries = Vec::from_iter((0..100).map(|_| sample_bag(word_count)));
+        let recall = measure_recall(&owner, &queries).await;
+        assert!(recall >= 0.96, "recall is {recall} at word_count {word_count}");
+    }
+}
