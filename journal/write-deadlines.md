@@ -24,7 +24,12 @@ Changes of the schema, the settings and pins are checked only at their start. Th
 would otherwise never finish, and a generation or the order of a lock keeps them from undoing later changes. Restores, copies, purges and the creation of pins have no timeout,
 so each attempt has 20 s to start, and any pause of 1 s still refuses them.
 
+The first version added up all pauses within 3 s of running time. A model tester alternated pauses of 1.2 s with 0.15 s of running, and the owner kept its tenants but refused
+their commits for 28.9 s. Only pauses of 3 s or more now add up, and a forwarded write that has its sender's deadline needs no estimate.
+
 ## Limits
+
+A node that keeps pausing for 3 s or more, and runs for less than 3 s in 20, refuses the commits that clients send to it.
 
 A node cannot see the time that a request spent before its host, such as in a proxy. Nor can it see the time in its sockets if its monotonic clock stopped.
 

@@ -137,12 +137,13 @@ impl Store {
         let clock_position = self.get_clock_position();
         let next_era = manifest.map_or(u64::MAX, |_| bound.next_multiple_of(POSITIONS_PER_ERA));
         let position = Position(bound.max(next_era.min(clock_position)));
-        self.record_position(tenant, Position(0), position).await?;
         if !Mutation::EraseAheadOfClock.is_active() {
             let lead = Duration::from_micros(position.0.saturating_sub(self.get_clock_position()));
             let margin_end_time = claim_time + Duration::from_micros(POSITION_MARGIN);
             sleep(lead.min(margin_end_time.saturating_sub(self.runtime.now()))).await;
         }
+        // An attempt that is interrupted during its wait must not raise the bound of the next one.
+        self.record_position(tenant, Position(0), position).await?;
         let min_epoch = manifest.map_or(Epoch(0), |manifest| manifest.epoch.next());
         Ok((position, min_epoch.max(Epoch(position.0 / Log::POSITIONS_PER_EPOCH))))
     }

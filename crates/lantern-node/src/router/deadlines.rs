@@ -51,7 +51,8 @@ impl Router {
         routing: RoutingContext,
     ) -> Option<Duration> {
         let now = self.context.runtime.now();
-        let deadline = self.compute_write_deadline(request, now, routing.request_age)?;
-        Some(deadline.min(routing.write_deadline.unwrap_or(Duration::MAX)))
+        routing
+            .write_deadline
+            .or_else(|| self.compute_write_deadline(request, now, routing.request_age))
     }
 }

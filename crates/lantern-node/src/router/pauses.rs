@@ -37,6 +37,7 @@ struct Pause {
     /// The part of the pause that only the wall clock shows. A hypervisor may stop the monotonic
     /// clock, and correct only the wall clock afterwards.
     stopped_duration: Duration,
+    duration: Duration,
     /// A request that was read before this monotonic time may have waited through the pause.
     backlog_end_time: Duration,
 }
@@ -86,13 +87,17 @@ impl PauseDetector {
         let monotonic_gap = monotonic_time.saturating_sub(start_time);
         let gap = monotonic_gap.max(unix_time.saturating_sub(state.unix_time));
         if gap >= self.min_pause {
-            // The process reads no backlog of an earlier pause during this one.
+            // The process reads no backlog of an earlier pause during this one. Short pauses do not
+            // add up, because a throttled node keeps its tenants and would refuse all their commits.
             for pause in state.pauses.iter_mut().filter(|old| start_time < old.backlog_end_time) {
-                pause.backlog_end_time += monotonic_gap;
+                if pause.duration >= BACKLOG_READ_TIME {
+                    pause.backlog_end_time += monotonic_gap;
+                }
             }
             state.pauses.push_front(Pause {
                 start_time,
                 stopped_duration: gap - monotonic_gap,
+                duration: gap,
                 backlog_end_time: monotonic_time + BACKLOG_READ_TIME,
             });
             state.pauses.truncate(MAX_PAUSE_COUNT);

@@ -133,7 +133,7 @@ async fn resumed_node_refuses_no_commit_once_it_is_ready() {
         process.resume();
         let resume_time = cluster.runtime.now();
         while !node.is_ready() {
-            assert!(cluster.runtime.now() - resume_time < Duration::from_secs(5));
+            assert!(cluster.runtime.now() - resume_time < Duration::from_millis(3100));
             sleep(Duration::from_millis(1)).await;
         }
         traffic.set_ingress_nodes(0..3);
@@ -141,4 +141,18 @@ async fn resumed_node_refuses_no_commit_once_it_is_ready() {
         summary.assert_taken_over(&[0], 5.0);
         summary.assert_no_errors(5.0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_node_refuses_no_commit() {
+    let (cluster, owner, _) = start_cluster(1).await;
+    let process = cluster.get_node(owner).process;
+    for _ in 0..30 {
+        process.pause();
+        sleep(Duration::from_millis(1200)).await;
+        process.resume();
+        sleep(Duration::from_millis(150)).await;
+    }
+    let reply = write_value(&cluster, owner, "new").await;
+    assert_eq!(reply.status, 200, "{reply:?}");
 }
