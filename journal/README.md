@@ -120,7 +120,11 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [What the deterministic simulation found](simulation-findings.md)
 - [Size thresholds in tests](size-thresholds.md)
 - [An independent check of the promises](independent-check.md)
+<<<<<<< HEAD
 - [An independent check of recall, clocks and upgrades](check-of-recall-clocks-and-versions.md)
+=======
+- [An independent check of backups, loads and imports](check-of-backups-loads-and-import.md)
+>>>>>>> db74e23b (Record the check of backups, loads and imports)
 - [Tests that were changed after they failed](test-changes.md)
 - [Suspicions that a tester could not confirm](suspicions-that-held.md)
 - [Review of the design before the release](design-review.md)
