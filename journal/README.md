@@ -16,6 +16,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A small tail that downloads every key table](tail-replay-cost.md)
 - [A takeover of 20 GB onto cold caches](cold-takeover.md)
 - [Erasing a damaged tenant](erasure.md)
+- [Probes are evidence of a stream's newest segments](reported-slots.md)
+- [An erasure never puts a name ahead of the clock](position-record.md)
 
 ## Commits
 
@@ -24,6 +26,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Repeated and late requests](repeated-requests.md)
 - [Bulk patches](bulk-patches.md)
 - [Logical size and the storage quota](logical-size.md)
+- [A write has one deadline, on every node](write-deadlines.md)
+- [A refused load commit is confirmed, and never rewritten](confirmed-load-commits.md)
 
 ## Storage engine
 
@@ -53,6 +57,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [An order that does not depend on the limit](search-order.md)
 - [Pages, boosts and element filters](search-pages.md)
 - [An operand that no id or version can match is an invalid request](impossible-filter-operands.md)
+- [Which lists a vector search scans](probe-margins.md)
 
 ## Cluster and placement
 
@@ -60,12 +65,13 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Faults that leave a node partly working](partial-failures.md)
 - [Moving tenants by load](placement.md)
 - [One planner](planner.md)
-- [Zones](zones.md)
-- [Tagged fields in metadata and peer messages](tagged-fields.md)
 - [Standbys](standbys.md)
 - [Executing one tenant's queries on several nodes](readers.md)
 - [Cache homes](cache-homes.md)
 - [Versions of the messages between nodes](protocol-versions.md)
+- [Nodes run beside the previous release only](previous-release-only.md)
+- [Tagged fields in metadata and peer messages](tagged-fields.md)
+- [Zones](zones.md)
 
 ## Scheduling and overload
 
@@ -87,13 +93,14 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [History, restores and backups](history.md)
 - [Faults of the history and the change feed](history-faults.md)
 - [One pin for each holder](pins.md)
-- [Clocks are bounds, not votes](clocks-are-bounds.md)
-- [Identifiers of pins and incarnations](identifiers-from-the-node.md)
 - [Reused names](reused-names.md)
 - [Large restores in the change feed](restores-in-the-feed.md)
 - [Cleaning a copy after its reply](copy-cleaning.md)
 - [The identity of a database, and the generations of its backup](backup-identity.md)
 - [Replace a tenant in one command, and delete the holds](replace-without-holds.md)
+- [Clocks are bounds, not votes](clocks-are-bounds.md)
+- [Identifiers of pins and incarnations](identifiers-from-the-node.md)
+- [The source of a copy records the target's name](source-records-its-copies.md)
 
 ## Clients, import and operations
 
@@ -104,6 +111,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Readiness, verdicts and undo](operations.md)
 - [Deployment, the store check and the bulk loaders](deployment.md)
 - [The console](console.md)
+- [LangChain's generated ids outlive the store object](generated-document-ids.md)
+- [TypeScript's `load` holds no unstarted source](asynchronous-edge-sources.md)
 
 ## Measurements
 
@@ -113,6 +122,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [What the correctness fixes cost](cost-of-the-fixes.md)
 - [The customer's load at full size](customer-at-full-size.md)
 - [A load generator that shares the machine](load-generator.md)
+- [A release build takes 39 CPU-minutes instead of 64](build-time.md)
 
 ## Testing and reviews
 
@@ -120,11 +130,10 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [What the deterministic simulation found](simulation-findings.md)
 - [Size thresholds in tests](size-thresholds.md)
 - [An independent check of the promises](independent-check.md)
-<<<<<<< HEAD
-- [An independent check of recall, clocks and upgrades](check-of-recall-clocks-and-versions.md)
-=======
-- [An independent check of backups, loads and imports](check-of-backups-loads-and-import.md)
->>>>>>> db74e23b (Record the check of backups, loads and imports)
 - [Tests that were changed after they failed](test-changes.md)
 - [Suspicions that a tester could not confirm](suspicions-that-held.md)
 - [Review of the design before the release](design-review.md)
+- [Running the tests concurrently](concurrent-test-steps.md)
+- [A check of the promises for 0.4](check-of-the-promises-for-0.4.md)
+- [An independent check of recall, clocks and upgrades](check-of-recall-clocks-and-versions.md)
+- [An independent check of backups, loads and imports](check-of-backups-loads-and-import.md)
