@@ -114,12 +114,12 @@ def test_records_that_spell_a_missing_cell_differently_are_separate_rows(run_com
     assert tenant.describe()["row_count"] == 4
 
 
-def assert_refused_as_retyped(run_command, tenant, *arguments):
+def assert_refused_as_retyped(run_command, tenant, *arguments, line=2):
     """Also follows the error's advice, after which the import must succeed."""
     rows = run_command("export").splitlines()[1:-1]
     with pytest.raises(subprocess.CalledProcessError) as failure:
         run_command("import", "--generate-ids", *arguments)
-    assert "line 2: a release up to 0.2.0 stored this record" in failure.value.stderr
+    assert f"line {line}: a release up to 0.2.0 stored this record" in failure.value.stderr
     assert run_command("export").splitlines()[1:-1] == rows
     tenant.commit(Transaction().delete_where({"$id": {"$exists": True}}))
     run_command("import", "--generate-ids", *arguments)
@@ -133,6 +133,16 @@ def test_appended_record_that_changes_the_type_of_a_released_import_is_refused(r
     assert tenant.describe()["row_count"] == 1
     (tmp_path / "log.csv").write_text("name,zip\na,10000\nb,01234\n")
     assert_refused_as_retyped(run_command, tenant, "log.csv")
+
+
+@pytest.mark.parametrize("other_row_count", [0, 100])
+@pytest.mark.parametrize("first_record", ["a,10000,NA,2026-01-02", "a,,,2026-01-02"], ids=["deleted", "no_cell"])
+def test_released_row_of_a_later_record_is_detected(run_command, tenant, tmp_path, first_record, other_row_count):
+    tenant.put_schema()
+    tenant.load({"id": row_id} for row_id in ["33b0a830dfe855cf485d7326eb37fd2c", *map(str, range(other_row_count))])
+    records = "\nb,10001,5,2026-01-03\nc,01234,NA,2026-01-04\n"
+    (tmp_path / "log.csv").write_text("name,zip,score,day\n" + first_record + records)
+    assert_refused_as_retyped(run_command, tenant, "log.csv", line=3)
 
 
 def test_equal_first_record_of_another_file_is_not_refused(run_command, tenant, tmp_path):

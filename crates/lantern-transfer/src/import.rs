@@ -30,7 +30,6 @@ const PROGRESS_STEP_COUNT: f64 = 10_000.0;
 /// later wins. Each commit is atomic; the import as a whole is not.
 pub async fn import_file(mut tenant: TenantClient, arguments: ImportArguments) -> Result<()> {
     let (dataset, description) = prepare_import(&tenant, arguments).await?;
-    let dataset = Arc::new(dataset);
     let vector_fields = tenant.require_vector_fields().await?;
     if let Some(name) = dataset.schema.vectors.keys().find(|name| !vector_fields.contains(name)) {
         let progress = tenant.describe().await?.indexing.remove(name);
@@ -80,7 +79,7 @@ pub async fn import_file(mut tenant: TenantClient, arguments: ImportArguments) -
 async fn prepare_import(
     tenant: &TenantClient,
     arguments: ImportArguments,
-) -> Result<(Dataset, TenantDescription)> {
+) -> Result<(Arc<Dataset>, TenantDescription)> {
     let files = list_files(&arguments)?;
     let description = match tenant.describe().await {
         Err(error) if error.get_code() == Some(ErrorCode::TenantNotFound) => None,
@@ -102,10 +101,11 @@ async fn prepare_import(
         arguments.read_schema(&merge_schemas(default_schema, exported_schema.clone()))?;
     let required_schema = merge_schemas(exported_schema, declared_schema.clone());
     let schema = merge_schemas(existing_schema.clone(), required_schema.clone());
-    let dataset = Dataset::scan_files(files, arguments, schema)?;
+    let dataset = Arc::new(Dataset::scan_files(files, arguments, schema)?);
     check_declared_fields(&dataset, &declared_schema, &existing_schema)?;
-    if description.as_ref().is_some_and(|description| description.row_count > 0) {
-        check_legacy_types(tenant, &dataset).await?;
+    let row_count = description.as_ref().map_or(0, |description| description.row_count);
+    if row_count > 0 && dataset.arguments.generate_ids {
+        check_legacy_types(tenant, dataset.clone(), row_count).await?;
     }
     match description {
         Some(description) if dataset.schema == existing_schema => Ok((dataset, description)),

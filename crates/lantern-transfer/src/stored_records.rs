@@ -6,14 +6,16 @@ use std::{
     collections::{BTreeSet, HashMap},
     hash::{BuildHasher, RandomState},
     iter::repeat_n,
+    sync::Arc,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use lantern_api::{
     CommitRequest, EdgesQuery, ErrorCode, GetQuery, NodeSet, Operation, Position, Precondition,
-    QueryRequest, UpsertEdge, limits::MAX_RESULT_COUNT,
+    QueryRequest, ScanQuery, UpsertEdge, limits::MAX_RESULT_COUNT,
 };
 use lantern_client::{Error, TenantClient, generate_request_id};
+use tokio::{sync::mpsc, task::spawn_blocking};
 
 use crate::{
     batch::Batch,
@@ -22,22 +24,45 @@ use crate::{
 };
 
 const LEGACY_LOOKUP_ERROR: &str = "cannot look up the ids that an earlier release generated";
-/// The first records of this many files have fewer ids than one query can read.
-const FILES_PER_LOOKUP: usize = 32;
 
 /// Fails if an earlier release has imported a CSV file of `dataset` under other column types.
-pub(crate) async fn check_legacy_types(tenant: &TenantClient, dataset: &Dataset) -> Result<()> {
-    let retries = OverloadRetries::default();
-    for files in Vec::from_iter(dataset.files.iter().enumerate()).chunks(FILES_PER_LOOKUP) {
-        let records: Vec<_> = (files.iter())
-            .filter_map(|(index, file)| Some((file, dataset.generate_first_record_ids(*index)?)))
-            .collect();
-        let ids = records
-            .iter()
-            .flat_map(|(_, record)| record.legacy_ids.iter().chain(&record.retyped_ids));
-        let versions = (read_versions(tenant, &retries, &Vec::from_iter(ids.cloned()), None).await)
+///
+/// It looks up the ids in question until they outnumber the tenant's `row_count`, and then reads all
+/// ids of the tenant instead.
+pub(crate) async fn check_legacy_types(
+    tenant: &TenantClient,
+    dataset: Arc<Dataset>,
+    row_count: u64,
+) -> Result<()> {
+    let (sender, mut receiver) = mpsc::channel(MAX_CHUNK_RECORD_COUNT);
+    let generator = spawn_blocking(move || {
+        dataset.generate_retyped_ids(|record| {
+            sender.blocking_send(record).map_err(|_| anyhow!("the check has ended"))
+        })
+    });
+    let (retries, mut id_count) = (OverloadRetries::default(), 0);
+    let (mut versions, mut has_all_rows) = (HashMap::new(), false);
+    loop {
+        let (mut records, mut ids) = (Vec::new(), Vec::new());
+        while ids.len() < MAX_RESULT_COUNT
+            && let Some(record) = receiver.recv().await
+        {
+            ids.extend(record.legacy_ids.iter().chain(&record.retyped_ids).cloned());
+            records.push(record);
+        }
+        if records.is_empty() {
+            return generator.await?;
+        }
+        id_count += ids.len() as u64;
+        if !has_all_rows {
+            has_all_rows = id_count > row_count && retries.allows_queries(tenant).await;
+            versions = match has_all_rows {
+                true => scan_versions(tenant, &retries).await,
+                false => read_versions(tenant, &retries, &ids, None).await,
+            }
             .context(LEGACY_LOOKUP_ERROR)?;
-        for (file, record) in &records {
+        }
+        for record in records {
             if !record.legacy_ids.iter().any(|id| versions.contains_key(id))
                 && let Some(id) = record.retyped_ids.iter().find(|id| versions.contains_key(*id))
             {
@@ -46,13 +71,32 @@ pub(crate) async fn check_legacy_types(tenant: &TenantClient, dataset: &Dataset)
                      that depends on column types which have changed since, so this import would \
                      store the records twice; delete the rows of that import first, or import into a \
                      new tenant",
-                    file.name,
+                    record.file_name,
                     record.location
                 );
             }
         }
     }
-    Ok(())
+}
+
+/// Returns the version of each row.
+async fn scan_versions(
+    tenant: &TenantClient,
+    retries: &OverloadRetries,
+) -> Result<HashMap<String, Position>> {
+    let (mut versions, mut cursor) = (HashMap::new(), None);
+    loop {
+        let (limit, select) = (Some(MAX_RESULT_COUNT), Some(Vec::new()));
+        let query = ScanQuery { limit, cursor, select, ..Default::default() };
+        let request = QueryRequest { queries: vec![query.into()], ..Default::default() };
+        let mut response = retries.repeat_call(tenant, || tenant.query(request.clone())).await?;
+        let page = response.results.pop().unwrap_or_default();
+        versions.extend(page.rows.into_iter().flatten().map(|row| (row.id, row.version)));
+        cursor = page.next_cursor;
+        if cursor.is_none() {
+            return Ok(versions);
+        }
+    }
 }
 
 /// Makes `batch` overwrite the rows that an earlier release has imported from its records.

@@ -23,7 +23,15 @@ pub(super) struct CsvTable {
     id_columns: Vec<(String, ColumnType)>,
     /// With `--generate-ids`, the names that releases up to format 3 gave the columns.
     legacy_names: Vec<String>,
-    first_row: Option<Row>,
+    /// With `--generate-ids`, how the type of each column changes within this file. `None` for a
+    /// column whose legacy type is not inferred.
+    last_type_changes: Vec<Option<TypeChange>>,
+}
+
+#[derive(Clone, Copy)]
+struct TypeChange {
+    line: u64,
+    column_type: ColumnType,
 }
 
 impl CsvTable {
@@ -67,10 +75,13 @@ impl CsvTable {
 
         let is_valid =
             |row: &Row| row.fits_columns(column_indexes.len()) && !row.has_text_after_quote;
-        let mut first_row = None;
+        let initial_type = TypeChange { line: 0, column_type: ColumnType::String };
+        let mut last_type_changes = Vec::from_iter(
+            (legacy_indexes.iter())
+                .map(|index| legacy_inference.is_inferred(*index).then_some(initial_type)),
+        );
         let mut observe_row = |row: &Row| {
             if is_valid(row) {
-                first_row.get_or_insert_with(|| row.clone());
                 for (index, cell) in legacy_indexes.iter().zip(row.iterate_cells()) {
                     legacy_inference.observe_cell(*index, cell, &file.name, row.line);
                 }
@@ -81,6 +92,12 @@ impl CsvTable {
                     for (index, cell) in row.iterate_cells().take(column_indexes.len()).enumerate()
                     {
                         id_inference.observe_cell(index, cell, &file.name, row.line);
+                    }
+                    for (index, change) in last_type_changes.iter_mut().enumerate() {
+                        let column_type = id_inference.get_id_type(index).to_legacy_type();
+                        if change.is_some_and(|change| change.column_type != column_type) {
+                            *change = Some(TypeChange { line: row.line, column_type });
+                        }
                     }
                 }
             }
@@ -120,7 +137,7 @@ impl CsvTable {
             }
         }
         let id_columns = id_inference.map(TableInference::resolve_id_types).unwrap_or_default();
-        Ok(Some(Self { dialect, column_names, id_columns, legacy_names, first_row }))
+        Ok(Some(Self { dialect, column_names, id_columns, legacy_names, last_type_changes }))
     }
 
     fn create_parser(
@@ -137,18 +154,40 @@ impl CsvTable {
         move |row| parse_row(&columns, &id_columns, legacy_columns.as_deref(), &row)
     }
 
-    /// Returns a chunk with only the first record, and the legacy name and the text of its cells.
-    pub(super) fn read_first_record(
+    /// Passes each record to `visit` that has unsettled cells (see [`super::retyped_ids`]), as a
+    /// chunk of its own and with the legacy name and the text of those cells.
+    pub(super) fn visit_unsettled_records(
         &self,
+        file: &InputFile,
         column_types: &ColumnTypes,
         legacy_types: &ColumnTypes,
-    ) -> Option<(Chunk, Vec<(&str, &str)>)> {
-        let row = self.first_row.as_ref()?;
-        let cells = (self.legacy_names.iter().zip(row.iterate_cells()))
-            .filter_map(|(name, cell)| Some((name.as_str(), str::from_utf8(cell.bytes).ok()?)));
-        let record = self.create_parser(column_types, legacy_types)(row.clone());
-        let records = vec![(Location::Line(row.line), record)];
-        Some((Chunk { progress: 0.0, parse_records: Box::new(|| records) }, cells.collect()))
+        has_unsettled_partition: bool,
+        mut visit: impl FnMut(Chunk, Vec<(&str, &str)>) -> Result<()>,
+    ) -> Result<()> {
+        let parse_record = self.create_parser(column_types, legacy_types);
+        let get_settled_line = |(name, change): (&String, &Option<TypeChange>)| match change {
+            Some(change) if change.column_type != legacy_types[name] => u64::MAX,
+            change => change.map_or(0, |change| change.line),
+        };
+        let settled_lines = Vec::from_iter(
+            self.legacy_names.iter().zip(&self.last_type_changes).map(get_settled_line),
+        );
+        let mut is_first = true;
+        self.dialect.visit_rows(file.open_text()?.0, |row| {
+            let cells = (self.legacy_names.iter().zip(&settled_lines).zip(row.iterate_cells()))
+                .filter(|((_, line), cell)| {
+                    (is_first || row.line < **line) && !cell.bytes.is_empty()
+                })
+                .filter_map(|((name, _), cell)| {
+                    Some((name.as_str(), str::from_utf8(cell.bytes).ok()?))
+                });
+            let cells = Vec::from_iter(cells);
+            if !std::mem::take(&mut is_first) && cells.is_empty() && !has_unsettled_partition {
+                return Ok(());
+            }
+            let records = vec![(Location::Line(row.line), parse_record(row.clone()))];
+            visit(Chunk { progress: 0.0, parse_records: Box::new(|| records) }, cells)
+        })
     }
 
     pub(super) fn read_chunks(

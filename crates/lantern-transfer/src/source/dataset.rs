@@ -15,7 +15,7 @@ use super::{
     generated_ids::IdGenerator,
     inference::TableInference,
     jsonl, parquet,
-    retyped_ids::{FirstRecordIds, list_retyped_readings},
+    retyped_ids::{RecordIds, list_retyped_readings},
 };
 use crate::{
     ImportArguments, batch::EDGE_KEYS, export::EXPORT_FORMAT_VERSION, file_type::Format,
@@ -132,18 +132,52 @@ impl Dataset {
         Ok(generator)
     }
 
-    /// Returns `None` unless the file at `index` is CSV whose first record needs a generated id.
-    pub(crate) fn generate_first_record_ids(&self, index: usize) -> Option<FirstRecordIds> {
-        let (file, table) = (&self.files[index], self.tables[index].as_ref()?);
-        let (chunk, mut cells) = table.read_first_record(&self.column_types, &self.legacy_types)?;
-        cells.extend(file.partitions.iter().map(|(name, text)| (name.as_str(), text.as_str())));
-        // `read_chunks` reports an invalid partition or record.
-        let chunk = add_fields(chunk, self.parse_partitions(file).ok()?, &self.arguments);
+    /// Passes to `sink` the ids of each CSV record that may have been imported under other types.
+    pub(crate) fn generate_retyped_ids(
+        &self,
+        mut sink: impl FnMut(RecordIds) -> Result<()>,
+    ) -> Result<()> {
+        for (file, table) in self.files.iter().zip(&self.tables) {
+            // `read_chunks` reports an invalid partition or record.
+            let (Some(table), Ok(partitions)) = (table, self.parse_partitions(file)) else {
+                continue;
+            };
+            let visit_record = |chunk, cells: Vec<(&str, &str)>| {
+                self.generate_record_ids(
+                    file,
+                    add_fields(chunk, partitions.clone(), &self.arguments),
+                    &cells,
+                )
+                .map_or(Ok(()), &mut sink)
+            };
+            let has_unsettled_partition =
+                partitions.iter().any(|field| field.id_value != field.legacy_value);
+            table.visit_unsettled_records(
+                file,
+                &self.column_types,
+                &self.legacy_types,
+                has_unsettled_partition,
+                visit_record,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` unless the only record of `chunk` is valid and needs a generated id.
+    fn generate_record_ids(
+        &self,
+        file: &InputFile,
+        chunk: Chunk,
+        unsettled_cells: &[(&str, &str)],
+    ) -> Option<RecordIds> {
+        let partitions = file.partitions.iter().map(|(name, text)| (name.as_str(), text.as_str()));
+        let cells = Vec::from_iter(unsettled_cells.iter().copied().chain(partitions));
         let (location, record) = (chunk.parse_records)().pop()?;
         let Ok(Record::Converted { fields, legacy_readings, .. }) = record else { return None };
         let generate_id = |fields: &Fields| self.id_generator.generate_id(file, location, fields);
         let legacy_fields = legacy_readings.fields.as_ref().unwrap_or(&fields);
-        (!fields.contains_key(&self.arguments.id_key)).then(|| FirstRecordIds {
+        (!fields.contains_key(&self.arguments.id_key)).then(|| RecordIds {
+            file_name: file.name.clone(),
             location,
             legacy_ids: legacy_readings.generate_ids(&fields, generate_id),
             retyped_ids: list_retyped_readings(legacy_fields, &cells)

@@ -123,6 +123,16 @@ impl TableInference {
         self.columns[index].observe_cell(cell, file_name, 1);
     }
 
+    /// Returns the first type that fits the cells of column `index` so far.
+    pub(super) fn get_id_type(&self, index: usize) -> ColumnType {
+        self.columns[index].resolve_id_type(self.has_unquoted_cell)
+    }
+
+    /// Returns whether the cells of column `index` decide its type.
+    pub(super) fn is_inferred(&self, index: usize) -> bool {
+        self.columns[index].known_type.is_none()
+    }
+
     /// Returns the name of each column, and the first type that fits it, even if that is ambiguous.
     pub(super) fn resolve_id_types(self) -> Vec<(String, ColumnType)> {
         let mut names: Vec<_> = self.column_indexes.into_iter().collect();

@@ -2,10 +2,13 @@
 //!
 //! A legacy id hashes the values of a record under the types that were inferred then, which nothing
 //! recorded. If the input has changed a type since, the import finds no legacy id and would store
-//! every record again. To refuse that, it computes the ids that the first record of each file has
-//! under other types. An id has 128 bits, so a stored row with one of them is that record, and a
-//! refusal is never wrong. The check misses a file whose first row was deleted, or whose first
-//! record has no cell in a changed column.
+//! every record again. To refuse that, it computes the ids that records have under other types. An
+//! id has 128 bits, so a stored row with one of them is that record, and a refusal is never wrong.
+//!
+//! The rows of any records may have been deleted, so each record is checked. But only its *unsettled*
+//! cells can have had another type: those for which the file, cut off at or after that record, gives
+//! another type than the whole input does. A typical file has few. All cells of a file's first record
+//! count as unsettled, which also detects a type that became narrower when records were removed.
 
 use std::collections::VecDeque;
 
@@ -14,11 +17,12 @@ use serde_json::Value;
 
 use super::{ColumnType, Location, column_type::is_missing_value, inference::INFERRED_TYPES};
 
-/// Bounds the lookups for one file. It covers all combinations of 8 cells with two values each.
+/// Bounds the lookups for one record. It covers all combinations of 8 cells with two values each.
 const MAX_READING_COUNT: usize = 255;
 
-/// The ids that a release up to 0.2.0 may have given the first record of a file.
-pub(crate) struct FirstRecordIds {
+/// The ids that a release up to 0.2.0 may have given a record.
+pub(crate) struct RecordIds {
+    pub(crate) file_name: String,
     pub(crate) location: Location,
     /// The import overwrites a row that has one of these ids.
     pub(crate) legacy_ids: Vec<String>,
