@@ -300,8 +300,8 @@ impl Backup<'_> {
     async fn finish_run(&mut self) -> Result<()> {
         let Self { source, target, record, .. } = self;
         let objects = target.read_manifests(&[]).await?;
-        let generation =
-            target.write_generation(source, &objects, target.get_unix_time_ms()).await?;
+        let time_ms = target.get_unix_time_ms();
+        let generation = target.write_generation(source, &objects, time_ms..time_ms).await?;
         let mut used_keys = objects.list_object_keys()?;
         used_keys.insert(generation.format_key());
         record.generations.push(generation);

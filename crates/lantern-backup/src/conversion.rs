@@ -10,6 +10,8 @@
 //! The first run stores the member list, today's record and the stub, in this order, and then rewrites
 //! the manifests. The record's `is_converted` is set last, so the next run resumes after a crash.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::Position;
@@ -97,26 +99,29 @@ impl Database {
         writes.buffer_unordered(TENANT_CONCURRENCY).try_collect().await
     }
 
-    /// Returns when the run that wrote `objects` has ended, although it stored no generation.
-    /// `record_time_ms` is when this host wrote [`RECORD_KEY`], and relates its clock to the store's.
-    pub(crate) async fn find_legacy_completion_time(
+    /// Returns the earliest and the latest time at which the run that wrote `objects` may have ended,
+    /// although it stored no generation. `record_time_ms` is when this host began to write
+    /// [`RECORD_KEY`], and relates its clock to the store's.
+    pub(crate) async fn find_legacy_completion_times(
         &self,
         objects: &ManifestObjects,
         record_time_ms: u64,
-    ) -> Result<u64> {
+    ) -> Result<Range<u64>> {
         if let Some(time_ms) = self.read_versions().await?.0.find_completion_time(objects) {
-            return Ok(time_ms);
+            return Ok(time_ms..time_ms);
         }
         let read_seconds = async |key: String| {
             let metadata = self.bucket.get_metadata(&key, PRIORITY).await?;
             let metadata = metadata.with_context(|| format!("object {key} is missing"))?;
             anyhow::Ok(metadata.modification_time_seconds)
         };
+        let max_record_time_ms = self.get_unix_time_ms();
         let keys = objects.iterate_manifests().map(|manifest| get_manifest_key(&manifest.tenant));
         let reads = stream::iter(keys).map(&read_seconds).buffer_unordered(TENANT_CONCURRENCY);
         let last_seconds = reads.try_collect::<Vec<_>>().await?.into_iter().max().unwrap_or(0);
         let age_seconds = read_seconds(RECORD_KEY.to_owned()).await?.saturating_sub(last_seconds);
-        // The exact age may be up to a second higher, and any time after that run must select it.
-        Ok(record_time_ms.saturating_sub((age_seconds + 1) * 1000))
+        // Modification times are whole seconds, so the exact age may be a second higher or lower.
+        let min_time_ms = record_time_ms.saturating_sub((age_seconds + 1) * 1000);
+        Ok(min_time_ms..(max_record_time_ms + 1000).saturating_sub(age_seconds * 1000))
     }
 }

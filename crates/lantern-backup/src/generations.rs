@@ -29,7 +29,7 @@ pub struct Generation {
     pub time_ms: u64,
     /// The XXH3-64 of its object.
     checksum: u64,
-    /// When its run may have ended, if the clock of its host differed from a store's.
+    /// When its run may have ended, if that is uncertain.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) time_range_ms: Option<Range<u64>>,
     /// The last `--at` that selects it, if it outlives its successors.
@@ -135,26 +135,26 @@ impl Database {
     }
 
     /// Stores `objects`, the manifests of this backup of `source`, as the generation of a run that
-    /// has ended at `time_ms` on this host's clock.
+    /// has ended within `times_ms` on this host's clock.
     pub(crate) async fn write_generation(
         &self,
         source: &Database,
         objects: &ManifestObjects,
-        time_ms: u64,
+        times_ms: Range<u64>,
     ) -> Result<Generation> {
         let bytes = postcard::to_extend(&objects.0, Vec::new())?;
-        let (host_time_ms, mut range_ms) = (self.get_unix_time_ms(), time_ms..time_ms);
+        let (host_time_ms, mut range_ms) = (self.get_unix_time_ms(), times_ms.clone());
         for database in [source, self] {
             let (min_time, max_time) = database.bucket.get_time_range().into_inner();
             if min_time < max_time {
                 let earlier_ms = host_time_ms.saturating_sub(min_time.as_millis() as u64);
                 let later_ms = (max_time.as_millis() as u64).saturating_sub(host_time_ms);
-                range_ms.start = range_ms.start.min(time_ms.saturating_sub(earlier_ms));
-                range_ms.end = range_ms.end.max(time_ms + later_ms);
+                range_ms.start = range_ms.start.min(times_ms.start.saturating_sub(earlier_ms));
+                range_ms.end = range_ms.end.max(times_ms.end + later_ms);
             }
         }
         let generation = Generation {
-            time_ms,
+            time_ms: times_ms.end,
             checksum: twox_hash::XxHash3_64::oneshot(&bytes),
             time_range_ms: (!range_ms.is_empty()).then_some(range_ms),
             max_selection_time_ms: None,

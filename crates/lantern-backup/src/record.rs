@@ -130,10 +130,12 @@ impl BackupRecord {
                 && objects.0.values().any(Option::is_some)
             {
                 // The manifests' modification times date this generation, so it precedes their rewrite.
-                let time_ms = target.find_legacy_completion_time(&objects, record_time_ms).await?;
+                let times_ms =
+                    target.find_legacy_completion_times(&objects, record_time_ms).await?;
                 let min_time_ms = record.generations.last().map_or(0, |old| old.time_ms + 1);
-                let time_ms = time_ms.max(min_time_ms).min(record_time_ms);
-                record.generations.push(target.write_generation(source, &objects, time_ms).await?);
+                let clamp_time = |time_ms: u64| time_ms.max(min_time_ms).min(record_time_ms);
+                let times_ms = clamp_time(times_ms.start)..clamp_time(times_ms.end);
+                record.generations.push(target.write_generation(source, &objects, times_ms).await?);
             }
             record.retention_ms = retention_ms;
             etag = target.write_record(&record, Some(&etag)).await?;
@@ -191,7 +193,8 @@ impl BackupRecord {
         if !self.is_adopting {
             let objects = target.read_manifests(&[]).await?;
             let time_ms = target.get_unix_time_ms();
-            self.generations.push(target.write_generation(source, &objects, time_ms).await?);
+            self.generations
+                .push(target.write_generation(source, &objects, time_ms..time_ms).await?);
         } else if let Some(generation) = self.generations.last() {
             target.reset_adopted_tenants(generation).await?;
         }
@@ -230,7 +233,7 @@ impl BackupRecord {
                 format!(", or --at {} for the one before", format_time_ms(previous.time_ms))
             });
             bail!(
-                "a run may have ended before or after --at, because its host's clock differed from a store's; pass --at {} for that run{}",
+                "a run may have ended before or after --at, because its host's clock differed from a store's, or an earlier release did not record its end; pass --at {} for that run{}",
                 format_time_ms(generations[index].time_ms),
                 alternative.unwrap_or_default()
             );

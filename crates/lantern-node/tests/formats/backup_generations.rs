@@ -12,7 +12,8 @@ use std::time::Duration;
 use indicatif::ProgressBar;
 use lantern_api::TenantOperation::{Describe, GetRequest, GetSettings};
 use lantern_backup::{
-    Database, RestoreOptions, back_up_database, decode_legacy_generations, restore_database,
+    BackupOptions, Database, RestoreOptions, back_up_database, decode_legacy_generations,
+    restore_database,
 };
 use lantern_bucket::{FaultProfile, MemoryBucket};
 use lantern_node::{MemoryNetwork, Node};
@@ -159,6 +160,35 @@ async fn conversion_keeps_the_clock_range_of_a_format_4_generation() {
         assert!(error.to_string().contains("clock differed"), "{error}");
         run_backup(&source, &backup, runtime).await.unwrap();
         backup.overwrite_object("versions.json", None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn state_without_a_recorded_time_is_never_selected_before_it_was_written() {
+    for write_delay_ms in [0, 450, 999] {
+        let (runtime, backup) = (&create_process().get_runtime(), MemoryBucket::default());
+        sleep(Duration::from_millis(write_delay_ms)).await;
+        let root = get_fixture_path("format-3-backup");
+        load_objects(&backup, &root, &root);
+        for key in ["versions.json", "backup.json"].map(String::from) {
+            backup.overwrite_object(&key, None);
+        }
+        for key in backup.inspect_keys("generations/") {
+            backup.overwrite_object(&key, None);
+        }
+        let write_time_ms = runtime.get_unix_time().as_millis() as u64;
+        sleep(Duration::from_secs(10)).await;
+        let [source, target] = &[&load_fixture("format-3"), &backup]
+            .map(|store| Database::new(store.open_bucket(runtime), runtime));
+        let options = BackupOptions { adopts_target: true, ..Default::default() };
+        back_up_database(source, target, &options, &ProgressBar::hidden()).await.unwrap();
+        for (time_ms, is_selected) in [(write_time_ms - 1, false), (write_time_ms + 2000, true)] {
+            let restored = Database::new(MemoryBucket::default().open_bucket(runtime), runtime);
+            let options = RestoreOptions { time_ms: Some(time_ms), ..Default::default() };
+            let result =
+                restore_database(target, &restored, &options, &ProgressBar::hidden()).await;
+            assert_eq!(result.is_ok(), is_selected, "{write_delay_ms} ms: {:?}", result.err());
+        }
     }
 }
 
