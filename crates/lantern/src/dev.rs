@@ -20,7 +20,7 @@ pub struct DevArguments {
     #[arg(long, default_value_t = 7700)]
     port: u16,
     /// The simulator's latency and faults
-    #[arg(long, default_value = "standard", value_parser = ["none", "standard", "slow", "hostile"])]
+    #[arg(long, default_value = "standard", value_parser = lantern_bucket::FaultProfile::NAMES)]
     profile: String,
     #[command(flatten)]
     store: StoreArguments,

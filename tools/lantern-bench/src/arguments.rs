@@ -121,7 +121,7 @@ pub struct LocalArguments {
     #[arg(long, conflicts_with = "url", value_parser = clap::value_parser!(u16).range(1..))]
     pub zones: Option<u16>,
     /// The simulator's fault profile.
-    #[arg(long, default_value = "standard", value_parser = ["none", "standard", "slow", "hostile"])]
+    #[arg(long, default_value = "standard", value_parser = lantern_bucket::FaultProfile::NAMES)]
     pub profile: String,
     /// Changes settings of that profile, as a JSON object for `PUT /_admin/profile`.
     #[arg(long, value_name = "JSON")]

@@ -13,7 +13,7 @@ const DEMO_FLAGS: &str = "peak --nodes 3 --tenants 30 --preload 3000 --rate 200 
 #[derive(Args, Clone, Debug)]
 pub struct DemoArguments {
     /// The simulator's fault profile.
-    #[arg(long, default_value = "standard", value_parser = ["none", "standard", "slow", "hostile"])]
+    #[arg(long, default_value = "standard", value_parser = lantern_bucket::FaultProfile::NAMES)]
     pub profile: String,
 }
 

@@ -70,7 +70,9 @@ impl FaultInjector {
     ) -> RequestPlan {
         let is_write = kind.is_write();
         let latency = self.draw_latency(is_write, profile);
-        let mut effect_delay = latency.mul_f64(self.generator.random());
+        let min_fraction = if is_write { profile.min_write_effect_fraction } else { 0.0 };
+        let effect_fraction = min_fraction + (1.0 - min_fraction) * self.generator.random::<f64>();
+        let mut effect_delay = latency.mul_f64(effect_fraction);
         let response_delay = latency.saturating_sub(effect_delay);
         let rate_limit =
             if is_write { profile.max_writes_per_second } else { profile.max_reads_per_second };
@@ -102,6 +104,12 @@ impl FaultInjector {
             is_held,
             deletes_partially: self.draw(profile.partial_delete_probability),
         }
+    }
+
+    /// Returns whether the write limit admits one more key of a bulk delete, after its first.
+    pub(super) fn admit_deleted_key(&mut self, profile: &FaultProfile) -> bool {
+        let limiter = &mut self.rate_limiters[usize::from(RequestKind::Delete.is_write())];
+        !profile.counts_deleted_keys || limiter.take_token(profile.max_writes_per_second)
     }
 
     /// Returns `true` with the given probability.

@@ -29,6 +29,8 @@ pub struct FaultProfile {
     pub latency_correlation: f64,
     /// The time over which the common share of the latency changes.
     pub latency_correlation_time_ms: f64,
+    /// A write takes effect at a uniformly random point after this fraction of its latency.
+    pub min_write_effect_fraction: f64,
     /// The transfer rate of one request; 0 is unlimited.
     pub bytes_per_second: f64,
     /// The bandwidth of each client's link, and of one link that all clients share, in each
@@ -38,6 +40,8 @@ pub struct FaultProfile {
     /// The rate limits of the whole bucket, with a burst of one second; 0 is unlimited.
     pub max_writes_per_second: f64,
     pub max_reads_per_second: f64,
+    /// Whether each key of a bulk delete counts toward `max_writes_per_second`, as on S3.
+    pub counts_deleted_keys: bool,
     /// The probability of 503 SlowDown below the rate limits.
     pub throttle_probability: f64,
     /// The probability that a write is applied but answered with 500 or a closed connection.
@@ -70,13 +74,14 @@ pub struct FaultProfile {
 
 impl FaultProfile {
     /// The names that [`Self::from_name`] accepts.
-    pub const NAMES: [&str; 4] = ["none", "standard", "slow", "hostile"];
+    pub const NAMES: [&str; 5] = ["none", "standard", "correlated", "slow", "hostile"];
 
     /// Returns the profile with one of [`Self::NAMES`].
     pub fn from_name(name: &str) -> Option<Self> {
         match name {
             "none" => Some(Self::NONE),
             "standard" => Some(Self::STANDARD),
+            "correlated" => Some(Self::CORRELATED),
             "slow" => Some(Self::SLOW),
             "hostile" => Some(Self::HOSTILE),
             _ => None,
@@ -89,11 +94,13 @@ impl FaultProfile {
         read_latency: NO_LATENCY,
         latency_correlation: 0.0,
         latency_correlation_time_ms: 200.0,
+        min_write_effect_fraction: 0.0,
         bytes_per_second: 0.0,
         link_bytes_per_second: 0.0,
         shared_link_bytes_per_second: 0.0,
         max_writes_per_second: 0.0,
         max_reads_per_second: 0.0,
+        counts_deleted_keys: false,
         throttle_probability: 0.0,
         lost_response_probability: 0.0,
         cut_upload_probability: 0.0,
@@ -119,6 +126,14 @@ impl FaultProfile {
         throttle_probability: 0.01,
         listing_lag_ms: 5000.0,
         ..Self::NONE
+    };
+
+    /// [`Self::STANDARD`] without the assumptions that favor hedged requests and bulk deletes.
+    pub const CORRELATED: Self = Self {
+        latency_correlation: 0.5,
+        min_write_effect_fraction: 0.9,
+        counts_deleted_keys: true,
+        ..Self::STANDARD
     };
 
     /// [`Self::STANDARD`] with a p50 and p99 of 100 and 195 ms for writes, 63 and 78 ms for reads.
@@ -147,6 +162,7 @@ impl FaultProfile {
         let mut settings = vec![
             ("latency_correlation", self.latency_correlation, 1.0),
             ("latency_correlation_time_ms", self.latency_correlation_time_ms, MAX_DELAY_MS),
+            ("min_write_effect_fraction", self.min_write_effect_fraction, 1.0),
             ("bytes_per_second", self.bytes_per_second, 1e15),
             ("link_bytes_per_second", self.link_bytes_per_second, 1e15),
             ("shared_link_bytes_per_second", self.shared_link_bytes_per_second, 1e15),

@@ -278,8 +278,10 @@ impl<P: Persistence> SimulatedStore<P> {
         self.run_write(request, move |store, state, request, admission| {
             admission?;
             let (mut failed_keys, mut replaced) = (Vec::new(), Vec::new());
-            for key in keys {
-                if request.plan.deletes_partially && state.injector.draw(0.5) {
+            for (index, key) in keys.into_iter().enumerate() {
+                if (index > 0 && !state.injector.admit_deleted_key(&request.profile))
+                    || (request.plan.deletes_partially && state.injector.draw(0.5))
+                {
                     failed_keys.push(key);
                 } else if state.catalog.objects.contains_key(&key) {
                     replaced.extend(store.apply_change(state, &key, None)?);

@@ -164,6 +164,38 @@ async fn latencies_follow_the_profiles() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn correlated_profile_applies_a_write_in_the_last_tenth_of_its_latency() {
+    let profile = FaultProfile { throttle_probability: 0.0, ..FaultProfile::CORRELATED };
+    let store = MemoryBucket::new(profile, 1);
+    for key in (0..200).map(|index| format!("key{index}")) {
+        let start_time = Instant::now();
+        let measure_effect_time = async {
+            while store.inspect_object(&key).is_none() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            start_time.elapsed()
+        };
+        let (result, effect_time) =
+            tokio::join!(store.put(&key, "".into(), Condition::None), measure_effect_time);
+        result.unwrap();
+        assert!(effect_time + Duration::from_millis(1) >= start_time.elapsed().mul_f64(0.9));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn correlated_profile_counts_each_deleted_key_as_a_write() {
+    let keys = Vec::from_iter((0..1000).map(|index| format!("key{index}")));
+    for (profile, expected_counts) in
+        [(FaultProfile::STANDARD, 0..1), (FaultProfile::CORRELATED, 800..1501)]
+    {
+        let store = MemoryBucket::new(FaultProfile { throttle_probability: 0.0, ..profile }, 1);
+        let results = join_all((0..5).map(|_| store.delete_many(&keys))).await;
+        let failed_count: usize = results.into_iter().map(|result| result.unwrap().len()).sum();
+        assert!(expected_counts.contains(&failed_count), "{failed_count} keys failed");
+    }
+}
+
 /// A store that drops the conditions for which the function returns `true`.
 struct LenientStore(MemoryBucket, fn(&Condition) -> bool);
 
