@@ -23,6 +23,10 @@ impl<'a> IdBatch<'a> {
         };
         Self(ids.into_iter().map(create_probe).collect())
     }
+
+    pub fn get_id(&self, index: usize) -> &'a str {
+        std::str::from_utf8(self.0[index].key).expect("the key is the bytes of a string")
+    }
 }
 
 impl PartData {

@@ -23,14 +23,30 @@ const MAX_SMALL_PART_BYTES: Threshold = Threshold::new(4 << 20, 256..=8192);
 /// One build reads a whole part, so a large batch of rows is divided into parts of this size.
 const MAX_PART_ROW_BYTES: Threshold = Threshold::new(8 << 20, 64..=4096);
 
+/// Where an apply looks for the old copies of written rows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum KeyLookupMode {
+    AllParts,
+    /// Makes the result [provisional](crate::provisional).
+    SkipStoredRuns,
+}
+
 impl Snapshot {
     /// Returns the snapshot after `changes`, whose positions must not descend or lie below this
     /// snapshot's. Request ids must be new.
     ///
     /// This reads the key tables of all runs in one batch, so many changes at once cost much less
     /// than one at a time. It reads no rows and no edges.
-    #[lantern_runtime::boxed_future]
     pub async fn apply(&self, changes: &[Change]) -> Result<Self, RunError> {
+        self.apply_changes(changes, KeyLookupMode::AllParts).await
+    }
+
+    #[lantern_runtime::boxed_future]
+    pub(crate) async fn apply_changes(
+        &self,
+        changes: &[Change],
+        mode: KeyLookupMode,
+    ) -> Result<Self, RunError> {
         if changes.is_empty() {
             return Ok(self.clone());
         }
@@ -40,7 +56,7 @@ impl Snapshot {
         }
         let mut state = self.fork_state().await?;
         for batch in split_at_conversions(changes, &self.0.schema) {
-            state.apply_batch(batch).await?;
+            state.apply_batch(batch, mode).await?;
         }
         state.merge_small_memory_parts().await?;
         Ok(state.into_snapshot())
@@ -61,7 +77,11 @@ fn split_at_conversions<'a>(changes: &'a [Change], schema: &TenantSchema) -> Vec
 
 impl SnapshotState {
     /// Applies `changes`, of which only the last may convert a field.
-    async fn apply_batch(&mut self, changes: &[Change]) -> Result<(), RunError> {
+    async fn apply_batch(
+        &mut self,
+        changes: &[Change],
+        mode: KeyLookupMode,
+    ) -> Result<(), RunError> {
         let generation = self.schema.get_drop_generation();
         let schema = changes.iter().rev().find_map(Change::get_schema);
         self.schema = schema.unwrap_or(&self.schema).clone();
@@ -75,7 +95,7 @@ impl SnapshotState {
             }
             self.rewrite_memory_parts(&net.dropped_names, &[]).await?;
         }
-        self.apply_writes(net).await?;
+        self.apply_writes(net, mode).await?;
         if let Some(names) = schema.map(|schema| schema.get_fields_converted_after(generation))
             && !names.is_empty()
         {
@@ -84,25 +104,54 @@ impl SnapshotState {
         Ok(())
     }
 
-    async fn apply_writes(&mut self, mut net: NetChanges<'_>) -> Result<(), RunError> {
-        // In id order, successive lookups touch the same directory entries and blocks.
-        net.written_ids.sort_unstable();
-        let patched_ids = net.patched_ids.iter().map(|(id, _)| *id);
-        let ids = net.written_ids.iter().copied().chain(patched_ids);
-        let ids = IdBatch::new(ids.inspect(|id| self.key_lookups.add_id(id)));
+    /// Returns the matches of each part: (index in the written ids followed by the patched ids, ordinal).
+    async fn find_old_copies(
+        &mut self,
+        net: &NetChanges<'_>,
+        mode: KeyLookupMode,
+    ) -> Result<Vec<Vec<(usize, u32)>>, RunError> {
+        let (written_count, patched_ids) =
+            (net.written_ids.len(), net.patched_ids.iter().map(|(id, _)| *id));
+        let all_ids = net.written_ids.iter().copied().chain(patched_ids.clone());
+        let (all_batch, patched_batch) =
+            (IdBatch::new(all_ids.clone()), IdBatch::new(patched_ids.clone()));
         let mut lookups = Vec::with_capacity(self.parts.len());
         for part in &self.parts {
-            lookups.push(part.find_ordinals(&ids, FilterUse::All));
+            let (batch, first_index) = match (mode, part.get_kind()) {
+                (KeyLookupMode::SkipStoredRuns, PartKind::Stored) => {
+                    (&patched_batch, written_count)
+                }
+                _ => (&all_batch, 0),
+            };
+            lookups.push(async move {
+                let mut matches = part.find_ordinals(batch, FilterUse::All).await?;
+                matches.iter_mut().for_each(|(index, _)| *index += first_index);
+                Ok::<_, RunError>(matches)
+            });
         }
         let matches = try_join_all(lookups).await?;
+        self.key_lookups.all_ids.add_lookups(all_ids, &self.parts, &matches, 0);
+        self.key_lookups.patched_ids.add_lookups(patched_ids, &self.parts, &matches, written_count);
+        Ok(matches)
+    }
 
+    async fn apply_writes(
+        &mut self,
+        mut net: NetChanges<'_>,
+        mode: KeyLookupMode,
+    ) -> Result<(), RunError> {
+        // In id order, successive lookups touch the same directory entries and blocks.
+        net.written_ids.sort_unstable();
+        let matches = self.find_old_copies(&net, mode).await?;
+        if mode == KeyLookupMode::SkipStoredRuns {
+            self.add_superseded_ids(&net.written_ids);
+        }
         for rewrite in &net.row_rewrites {
             net.rows[rewrite.row_index] = net.rewrite_row(rewrite, &self.schema)?;
             yield_if_due().await;
         }
         let edge_deletions = Arc::new(DeletionBatch::new(std::mem::take(&mut net.edge_deletions)));
         for (part, matches) in self.parts.iter_mut().zip(matches) {
-            self.key_lookups.add_matches(part, matches.iter().map(|(_, ordinal)| *ordinal));
             let written = matches.iter().filter(|(index, _)| *index < net.written_ids.len());
             part.mark_rows_dead(written.map(|(_, ordinal)| *ordinal));
             if !net.patched_ids.is_empty() {

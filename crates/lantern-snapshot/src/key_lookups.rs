@@ -13,23 +13,47 @@ const KEY_OVERHEAD_BYTES: u64 = 3;
 /// Totals of the lookups that have led to a snapshot since its lineage was opened.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct KeyLookups {
+    pub(crate) all_ids: LookupTotals,
+    /// Covers the ids of bulk patches, which a provisional apply looks up too.
+    pub(crate) patched_ids: LookupTotals,
+}
+
+/// Selects the apply whose downloads [`Snapshot::estimate_key_download_bytes`] estimates.
+#[derive(Clone, Copy, Debug)]
+pub enum ReplayKind {
+    Exact,
+    Provisional,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LookupTotals {
     id_count: u64,
     id_bytes: u64,
     /// The download of the key blocks in which live rows were found.
     block_bytes: u64,
 }
 
-impl KeyLookups {
-    pub(crate) fn add_id(&mut self, id: &str) {
-        self.id_count += 1;
-        self.id_bytes += id.len() as u64;
-    }
-
-    /// Call before the rows at `ordinals` are marked dead, so that a row is counted once.
-    pub(crate) fn add_matches(&mut self, part: &Part, ordinals: impl Iterator<Item = u32>) {
-        if part.get_kind() == PartKind::Stored {
-            let is_live = |ordinal: &u32| !part.dead_rows.contains(*ordinal as usize);
-            let mut ordinals = Vec::from_iter(ordinals.filter(is_live));
+impl LookupTotals {
+    /// `matches` has (id index, ordinal) pairs for each of `parts`, in which `ids` start at `first_index`.
+    /// Call before those rows are marked dead, so that a row is counted once.
+    pub fn add_lookups<'a>(
+        &mut self,
+        ids: impl Iterator<Item = &'a str>,
+        parts: &[Part],
+        matches: &[Vec<(usize, u32)>],
+        first_index: usize,
+    ) {
+        for id in ids {
+            self.id_count += 1;
+            self.id_bytes += id.len() as u64;
+        }
+        let stored_parts =
+            parts.iter().zip(matches).filter(|(part, _)| part.get_kind() == PartKind::Stored);
+        for (part, matches) in stored_parts {
+            let live_matches = matches.iter().filter(|(index, ordinal)| {
+                *index >= first_index && !part.dead_rows.contains(*ordinal as usize)
+            });
+            let mut ordinals = Vec::from_iter(live_matches.map(|(_, ordinal)| *ordinal));
             ordinals.sort_unstable();
             let key_bytes = self.get_mean_key_bytes();
             let gaps = ordinals.array_windows().map(|[left, right]| u64::from(right - left));
@@ -48,9 +72,14 @@ impl Snapshot {
         self.0.key_lookups
     }
 
-    /// Returns the bytes of key blocks and filters that a replay reads for the lookups since `start`,
-    /// and at most for `unapplied_id_count` more.
-    pub fn estimate_key_download_bytes(&self, start: KeyLookups, unapplied_id_count: u64) -> u64 {
+    /// Returns the bytes of key blocks and filters that a replay of `kind` reads for the lookups since
+    /// `start`, and at most for `unapplied_id_count` more.
+    pub fn estimate_key_download_bytes(
+        &self,
+        kind: ReplayKind,
+        start: KeyLookups,
+        unapplied_id_count: u64,
+    ) -> u64 {
         let (mut row_count, mut run_bytes) = (0, 0);
         for part in self.0.parts.iterate_metadata() {
             if part.get_kind() == PartKind::Stored {
@@ -58,14 +87,17 @@ impl Snapshot {
                 run_bytes += part.get_summary().byte_count;
             }
         }
-        let end = self.0.key_lookups;
+        let [start, end] = [start, self.0.key_lookups].map(|lookups| match kind {
+            ReplayKind::Exact => lookups.all_ids,
+            ReplayKind::Provisional => lookups.patched_ids,
+        });
         let id_count = end.id_count.saturating_sub(start.id_count);
         let block_count = unapplied_id_count + id_count / IDS_PER_FALSE_POSITIVE;
         let block_bytes =
             end.block_bytes.saturating_sub(start.block_bytes) + block_count * BLOCK_DOWNLOAD_BYTES;
-        let table_bytes = match end.id_count {
-            0 => run_bytes,
-            _ => row_count * end.get_mean_key_bytes(),
+        let table_bytes = match self.0.key_lookups.all_ids {
+            LookupTotals { id_count: 0, .. } => run_bytes,
+            totals => row_count * totals.get_mean_key_bytes(),
         };
         let filter_bytes = (id_count + unapplied_id_count) * BLOCK_DOWNLOAD_BYTES;
         let filter_bytes = filter_bytes.min(row_count * FILTER_BITS_PER_ROW / 8);

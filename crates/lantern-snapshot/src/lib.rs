@@ -18,6 +18,7 @@ mod key_lookups;
 mod merge;
 mod part;
 mod part_list;
+mod provisional;
 mod read;
 mod restore;
 mod snapshot;
@@ -28,7 +29,7 @@ mod usage;
 pub use lantern_encoding::Encoding;
 
 pub use change::{Change, Effect};
-pub use key_lookups::KeyLookups;
+pub use key_lookups::{KeyLookups, ReplayKind};
 pub use merge::{MergeOutput, Reservation};
 pub use part::{Part, PartId, PartKind, PartStatistics};
 pub use read::{NeighborScan, RowBatchReader, RowLocation};

@@ -12,6 +12,7 @@ use lantern_run::{
 use lantern_scheduler::CriticalSection;
 
 use crate::edge_marks::{EdgeMarks, MarkChain};
+use crate::provisional::SupersededIds;
 
 /// Identifies a part in all snapshots that derive from one [`Snapshot::open`](crate::Snapshot::open)
 /// or [`Snapshot::new`](crate::Snapshot::new). A part that was created later has a larger id.
@@ -64,6 +65,8 @@ pub struct Part {
     pub(crate) data: PartData,
     pub(crate) dead_rows: Arc<FixedBitSet>,
     pub(crate) dead_row_count: u32,
+    /// Is set only in the stored runs of a [provisional](crate::provisional) snapshot.
+    pub(crate) superseded_ids: Option<SupersededIds>,
     pub(crate) overlay_size: OverlaySize,
     pub(crate) edge_marks: Arc<EdgeMarks>,
     pub(crate) shared: Arc<SharedPartState>,
@@ -75,6 +78,7 @@ impl Part {
             id,
             dead_rows: Arc::new(FixedBitSet::with_capacity(data.get_summary().row_count as usize)),
             dead_row_count: 0,
+            superseded_ids: None,
             overlay_size: OverlaySize::default(),
             edge_marks: EdgeMarks::new(DeadEdges::default()),
             shared: Arc::default(),
@@ -158,6 +162,9 @@ impl Part {
     ) -> Result<Vec<(usize, u32)>, RunError> {
         let mut matches = self.find_ordinals(ids, filter_use).await?;
         matches.retain(|(_, ordinal)| !self.dead_rows.contains(*ordinal as usize));
+        if let Some(superseded_ids) = &self.superseded_ids {
+            matches.retain(|(index, _)| !superseded_ids.contains(ids.get_id(*index)));
+        }
         Ok(matches)
     }
 
@@ -227,8 +234,17 @@ impl Part {
         &self,
         options: ReadOptions,
     ) -> Result<BuildInput, RunError> {
+        self.check_exact_marks()?;
         let dead_edges = self.resolve_dead_edges(options).await?;
         Ok(BuildInput { data: self.data.clone(), dead_rows: self.dead_rows.clone(), dead_edges })
+    }
+
+    /// Fails if the dead marks of this part are incomplete.
+    pub(crate) fn check_exact_marks(&self) -> Result<(), RunError> {
+        match self.superseded_ids {
+            Some(_) => Err(RunError::InvalidArgument("the snapshot is provisional")),
+            None => Ok(()),
+        }
     }
 
     pub(crate) fn is_reserved(&self) -> bool {

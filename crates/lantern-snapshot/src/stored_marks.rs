@@ -49,6 +49,7 @@ pub(crate) async fn encode_marks(
 ) -> Result<Vec<u8>, RunError> {
     let mut resolutions = Vec::new();
     for part in parts {
+        part.check_exact_marks()?;
         resolutions.push(part.resolve_dead_edges(options));
     }
     let mut output = Vec::new();

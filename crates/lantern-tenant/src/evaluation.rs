@@ -3,6 +3,7 @@
 mod bulk_patch;
 mod field_updates;
 mod matching_updates;
+mod provisional_matches;
 
 use std::sync::Arc;
 
@@ -28,6 +29,7 @@ pub(crate) use self::bulk_patch::{PatchPlanner, report_checkpoint_needed};
 use self::bulk_patch::{PlannedPatch, check_row_size};
 use self::field_updates::UpdateList;
 pub(crate) use self::field_updates::{FIELD_INDEX_KEY, FIELD_SEPARATOR, append_field_name};
+use self::provisional_matches::find_provisional_matches;
 use crate::{
     patches::{CombinedPatch, find_deferrable_patches},
     record::RecordWriter,
@@ -448,7 +450,10 @@ impl Evaluation<'_, '_> {
             let effects = self.writer.read_effects(range, Position(u64::MAX));
             *snapshot = snapshot.apply(&[Change { position, effects, request: None }]).await?;
         }
-        let ids = find_matching_rows(snapshot, filter, max_rows).await?;
+        let ids = match snapshot.count_superseded_ids() {
+            0 => find_matching_rows(snapshot, filter, max_rows).await?,
+            _ => find_provisional_matches(snapshot, filter, max_rows).boxed().await?,
+        };
         self.affected.push(ids.len() as u64);
         Ok((snapshot.clone(), ids))
     }

@@ -150,7 +150,8 @@ async fn replay_records(
     view: View,
     records: Vec<(Position, Bytes)>,
 ) -> Result<View> {
-    let context = WorkContext::new(Class::Commit, WorkContext::get_current().tenant);
+    // Commits use a provisional view meanwhile, and their reads must not queue behind the key tables.
+    let context = WorkContext::new(Class::Query, WorkContext::get_current().tenant);
     let view = context.attach_to(view.apply_records(&records)).await?;
     start_row_analysis(&cpu, &view.snapshot).await?;
     Ok(view)

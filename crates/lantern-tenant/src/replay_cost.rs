@@ -13,7 +13,8 @@ pub(crate) fn estimate_replay_cost(record: &[u8]) -> u64 {
     (record.len() as u64).max(ENTRY_REPLAY_COST * count_entry_writes(record).unwrap_or(0))
 }
 
-/// The bytes of key tables that a successor with an empty cache would download to replay the tail.
+/// The bytes of key tables that a successor with an empty cache would download before it can
+/// evaluate every commit.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct KeyDownloadEstimate {
     /// For the records that have been applied.

@@ -56,6 +56,8 @@ struct AppliedState {
     view: View,
     /// The memory of the decoded run headers and dead marks.
     indexes: Reservation,
+    /// Is set while the replay after a recovery runs. It starts as `view`.
+    provisional_view: Option<Arc<tokio::sync::Mutex<View>>>,
 }
 
 /// Keeps the view from being replaced, and its memory parts from being reserved.
@@ -86,20 +88,40 @@ impl Replica {
             edge_deletion_job: Job::new("EdgeDeletion", scope),
             freeze_lock: Default::default(),
             view_lock: Default::default(),
-            state: Mutex::new(AppliedState { view, indexes }),
+            state: Mutex::new(AppliedState { view, indexes, provisional_view: None }),
         })
     }
 
     /// Makes the readers of a new replica wait for `replay`, which yields its next view.
     pub fn adopt_replay(self: &Arc<Self>, replay: AbortOnDrop<Result<View>>) {
         let guard = self.view_lock.clone().try_lock_owned().expect("the replica is new");
+        let view = self.get_view();
+        self.state.lock().provisional_view = Some(Arc::new(view.into()));
         let replica = self.clone();
         self.scope.spawn_task(Class::Log, async move {
-            let _guard = guard;
+            let (_guard, result) = (guard, replay.await);
+            // This precedes the new view, which frees the records that the provisional one may lack.
+            let _provisional_view = replica.state.lock().provisional_view.take();
             // After an error, the next reader applies the records and reports its own.
-            replica.replace_view(replay.await?);
+            replica.replace_view(result?);
             Ok(())
         });
+    }
+
+    /// While the replay after a recovery runs, returns a provisional view with the records that
+    /// `get_records_after` returns for a position. It does not wait for the replay's key tables.
+    ///
+    /// The caller must keep the records after the view that [`Self::get_view`] had before this call.
+    pub async fn advance_provisional_view(
+        &self,
+        get_records_after: impl FnOnce(Position) -> Vec<(Position, Bytes)>,
+    ) -> Result<Option<View>> {
+        let Some(slot) = self.state.lock().provisional_view.clone() else { return Ok(None) };
+        let _section = CriticalSection::enter();
+        let mut view = slot.lock().await;
+        let records = get_records_after(view.get_position());
+        *view = view.clone().apply_records_provisionally(&records).await?;
+        Ok(Some(view.clone()))
     }
 
     /// Returns the view at the applied position.

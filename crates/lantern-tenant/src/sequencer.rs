@@ -457,7 +457,7 @@ impl Sequencer {
                     self.append_gate.admit_transaction()?;
                 }
                 // Catching up may read the bucket, which is better done while the gate is open.
-                self.fork_head().boxed().await?;
+                self.fork_head_for_commit().boxed().await?;
                 exclusive_guard = Some(self.append_gate.lock_exclusive().await);
             }
         }
@@ -568,7 +568,7 @@ impl Sequencer {
                 return state.refresh_rows(ids.into_iter().zip(rows), snapshot.get_position());
             }
         }
-        let (view, schema) = self.fork_head().await?;
+        let (view, schema) = self.fork_head_for_commit().await?;
         let rows = view.snapshot.get_rows(&ids, &collect_vector_fields(&schema)).await?;
         Ok(ReadSet {
             position: view.get_position(),
@@ -577,6 +577,21 @@ impl Sequencer {
             rows: ids.into_iter().zip(rows).collect(),
             view: Some(view),
         })
+    }
+
+    /// Like [`Self::fork_head`], but the view is provisional during the replay after a recovery. The
+    /// caller holds a [`Base`].
+    async fn fork_head_for_commit(self: &Arc<Self>) -> Result<(View, Arc<TenantSchema>)> {
+        let mut schema = None;
+        let get_records_after = |position| {
+            let state = self.head.lock_state();
+            schema = Some(state.get_schema().clone());
+            state.get_recent_records().get_records(position, state.get_position())
+        };
+        match self.replica.advance_provisional_view(get_records_after).await?.zip(schema) {
+            Some(fork) => Ok(fork),
+            None => self.fork_head().await,
+        }
     }
 
     /// Returns a private view that includes the unconfirmed records, and the schema of the head.

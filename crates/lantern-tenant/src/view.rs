@@ -55,11 +55,33 @@ impl View {
             .await
     }
 
+    /// Like [`Self::apply_records`], with [`Snapshot::apply_provisionally`].
+    pub async fn apply_records_provisionally(
+        mut self,
+        records: &[(Position, Bytes)],
+    ) -> Result<Self> {
+        let changes =
+            self.decode_changes(records, |position, record| Ok(decode_record(position, record)?))?;
+        self.snapshot = self.snapshot.apply_provisionally(&changes).await?;
+        Ok(self)
+    }
+
     pub async fn apply_records_with(
         mut self,
         records: &[(Position, Bytes)],
         decode_record: impl Fn(Position, &Bytes) -> Result<Change>,
     ) -> Result<Self> {
+        let changes = self.decode_changes(records, decode_record)?;
+        self.snapshot = self.snapshot.apply(&changes).await?;
+        Ok(self)
+    }
+
+    /// Decodes `records`, and adds them to the counters of this view.
+    fn decode_changes(
+        &mut self,
+        records: &[(Position, Bytes)],
+        decode_record: impl Fn(Position, &Bytes) -> Result<Change>,
+    ) -> Result<Vec<Change>> {
         let mut changes = Vec::with_capacity(records.len());
         for (position, record) in records {
             let change = decode_record(*position, record)?;
@@ -71,8 +93,7 @@ impl View {
             self.commit_count += u64::from(outcome.is_some_and(RequestOutcome::is_commit));
             changes.push(change);
         }
-        self.snapshot = self.snapshot.apply(&changes).await?;
-        Ok(self)
+        Ok(changes)
     }
 
     pub fn reserve_parts(&self, part_ids: &[PartId]) -> Result<Reservation> {

@@ -1,7 +1,8 @@
-//! Bounds the key tables that each successor would download to replay this node's tail.
+//! Bounds the key tables that each successor would download before it can evaluate every commit.
 //!
-//! A replay looks every written id up in the runs, so a tail of small, scattered overwrites can
-//! read a thousand times its size.
+//! A successor evaluates commits on a provisional snapshot, which looks up only the ids of bulk
+//! patches. So a tail of small patches of scattered rows can read a thousand times its size. Near a
+//! storage quota, and before write version 5, that holds for all written ids.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 

@@ -15,7 +15,7 @@ use crate::slow_link::{
 };
 
 /// Returns a tenant whose key table takes 24 s to download, and upserts of scattered rows of it.
-pub async fn create_large_key_table() -> (SlowLinkCluster, Vec<Value>) {
+async fn create_large_key_table() -> (SlowLinkCluster, Vec<Value>) {
     let fixture = SlowLinkCluster::start(1, 0).await;
     let create_upsert =
         |_| json!({"op": "upsert", "id": fixture.create_random_text(200), "fields": {}});
@@ -34,6 +34,46 @@ async fn takeover_after_scattered_overwrites_downloads_few_key_blocks() {
         fixture.commit_operations(chunk.to_vec()).await;
         sleep_seconds(1).await;
     }
+    fixture.cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_right_after_a_burst_of_scattered_overwrites_meets_the_bound() {
+    let (fixture, upserts) = create_large_key_table().await;
+    fixture.commit_operations(upserts).await;
+    fixture.cluster.kill_node(0);
+    let outage = fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_commits_overtake_the_key_blocks_of_a_replay() {
+    for uses_filter in [false, true] {
+        let (fixture, mut upserts) = create_large_key_table().await;
+        // The replay reads the key blocks in id order, so it reaches this one last.
+        upserts.sort_by_key(|upsert| upsert["id"].to_string());
+        let id = upserts.pop().unwrap()["id"].take();
+        fixture.commit_operations(upserts).await;
+        fixture.cluster.kill_node(0);
+        let patch = match uses_filter {
+            true => json!({"op": "patch_where", "filter": {"id": id}, "increment": {"count": 1}}),
+            false => json!({"op": "patch", "id": id, "increment": {"count": 1}}),
+        };
+        let outage = fixture.measure_outage(patch).await;
+        assert!(outage < MAX_OUTAGE, "uses_filter={uses_filter}: the outage was {outage:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_after_a_bulk_patch_of_scattered_rows_meets_the_bound() {
+    let (fixture, upserts) = create_large_key_table().await;
+    let ids = Vec::from_iter(upserts.iter().map(|upsert| &upsert["id"]));
+    let patch = json!({"op": "patch_where", "filter": {"id": {"$in": ids}}, "set": {"tag": 1}});
+    fixture.commit_operations([json!({"op": "upsert", "id": "row", "fields": {}})]).await;
+    fixture.measure_outage(patch).await;
+    sleep_seconds(5).await;
     fixture.cluster.kill_node(0);
     let outage = fixture.measure_outage(create_reading_write()).await;
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");

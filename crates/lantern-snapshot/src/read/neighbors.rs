@@ -237,7 +237,10 @@ impl<'a> NeighborScan<'a> {
                 let part_index = *self.part_indexes.get(&part_id)?;
                 (part_index, &*self.parts[part_index].dead_rows)
             };
-            (!dead_rows.contains(ordinal as usize)).then_some(RowLocation { part_index, ordinal })
+            // A row of a provisional snapshot may be dead without a mark, which only its id shows.
+            let has_exact_marks = self.parts[part_index].superseded_ids.is_none();
+            (has_exact_marks && !dead_rows.contains(ordinal as usize))
+                .then_some(RowLocation { part_index, ordinal })
         };
         let mut dead_edges = BitmapCursor::new(&chain.resolved.outgoing);
         for (node_index, ordinals) in lists {

@@ -52,6 +52,8 @@ enum Step {
     FinishMerge(usize),
     /// Reading resolves the lazy edge marks, so it must not follow every step.
     Check,
+    /// Checks a provisional snapshot of the unapplied changes, which it then discards.
+    CheckProvisional,
     Reopen,
     ReleaseHeaders,
 }
@@ -83,6 +85,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
             .prop_map(|(part_mask, is_in_memory)| Step::StartMerge { part_mask, is_in_memory }),
         3 => any::<usize>().prop_map(Step::FinishMerge),
         1 => Just(Step::Check),
+        1 => Just(Step::CheckProvisional),
         1 => Just(Step::Reopen),
         1 => Just(Step::ReleaseHeaders),
     ]
@@ -214,21 +217,40 @@ impl Model {
         snapshot.apply(&std::mem::take(&mut self.unapplied)).await.unwrap()
     }
 
-    async fn check_rows(&self, snapshot: &Snapshot) {
-        assert_eq!(**snapshot.get_schema(), self.schema);
-        assert_eq!(snapshot.get_row_count(), self.rows.len() as u64);
+    async fn check_provisional_snapshot(&self, base: &Snapshot) {
+        let mut snapshot = base.clone();
+        for changes in self.unapplied.chunks(2) {
+            snapshot = snapshot.apply_provisionally(changes).await.unwrap();
+        }
+        self.check_point_reads(&snapshot).await;
+        let max_row_count = self.rows.len() + snapshot.count_superseded_ids();
+        assert!(snapshot.get_row_count() <= max_row_count as u64);
+        for ids in [Some(&list_ids()[..]), None] {
+            let marked_snapshot = snapshot.mark_superseded_rows(ids).await.unwrap();
+            self.check_rows(marked_snapshot.as_ref().unwrap_or(&snapshot)).await;
+        }
+    }
+
+    async fn check_point_reads(&self, snapshot: &Snapshot) {
         let ids = list_ids();
         let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
         let vector_fields: Vec<_> = self.schema.vectors.values().copied().collect();
         for (id, row) in ids.iter().zip(snapshot.get_rows(&ids, &vector_fields).await.unwrap()) {
             assert_eq!(row.as_deref(), self.create_row(id).as_ref());
         }
+    }
+
+    async fn check_rows(&self, snapshot: &Snapshot) {
+        assert_eq!(**snapshot.get_schema(), self.schema);
+        assert_eq!(snapshot.get_row_count(), self.rows.len() as u64);
+        self.check_point_reads(snapshot).await;
+        let ids = list_ids();
         let mut live_ids = Vec::new();
         for part in snapshot.load_parts().await.unwrap() {
             let ordinals: Vec<u32> = (0..part.get_row_count()).collect();
             let part_ids = part.get_ids(&ordinals).await.unwrap();
             for id in &ids {
-                let expected = part_ids.iter().filter(|other| other.as_str() < *id).count();
+                let expected = part_ids.iter().filter(|other| other.as_str() < id.as_str()).count();
                 assert_eq!(part.find_lower_bound(id.as_bytes()).await.unwrap(), expected as u32);
             }
             live_ids
@@ -314,6 +336,7 @@ async fn run_steps(steps: Vec<Step>) {
                 snapshot = model.catch_up(&snapshot).await;
                 model.check_snapshot(&snapshot).await;
             }
+            Step::CheckProvisional => model.check_provisional_snapshot(&snapshot).await,
             Step::Reopen => {
                 merges.clear();
                 snapshot = fixture.reopen(&snapshot).await;

@@ -78,7 +78,7 @@ impl Owner {
     }
 
     pub async fn create_with_cache(options: TenantOptions, cache_bytes: u64) -> Self {
-        Self::open(&MemoryBucket::new(DELAYED, 1), options, cache_bytes, 1, None).await
+        Self::open(&MemoryBucket::new(DELAYED, 1), options, cache_bytes, 1, None, false).await
     }
 
     /// Creates a tenant whose `text_fields` have `analyzer_version`, as an earlier release did.
@@ -97,13 +97,34 @@ impl Owner {
         )
         .unwrap();
         let cache_bytes = CacheOptions::default().memory_limit;
-        Self::open(&MemoryBucket::new(DELAYED, 1), options, cache_bytes, 1, Some(state.into()))
-            .await
+        Self::open(
+            &MemoryBucket::new(DELAYED, 1),
+            options,
+            cache_bytes,
+            1,
+            Some(state.into()),
+            false,
+        )
+        .await
     }
 
     /// Opens the tenant in a new process with an empty cache. This one goes on running.
     pub async fn take_over(&self) -> Self {
-        Self::open(&self.client, self.options.clone(), self.cache_bytes, self.index + 1, None).await
+        Self::open(
+            &self.client,
+            self.options.clone(),
+            self.cache_bytes,
+            self.index + 1,
+            None,
+            false,
+        )
+        .await
+    }
+
+    /// Like [`Self::take_over`], but returns while the replay still reads key tables.
+    pub async fn take_over_with_late_replay(&self) -> Self {
+        Self::open(&self.client, self.options.clone(), self.cache_bytes, self.index + 1, None, true)
+            .await
     }
 
     /// Creates the tenant if it does not exist.
@@ -113,6 +134,7 @@ impl Owner {
         cache_bytes: u64,
         index: u64,
         initial_state: Option<Bytes>,
+        delays_replay: bool,
     ) -> Self {
         let process = SimulatedProcess::new(index);
         let runtime = process.get_runtime();
@@ -142,8 +164,14 @@ impl Owner {
                 let (position, state) =
                     (recovered.checkpoint_position, recovered.checkpoint_state.clone());
                 let records = std::mem::take(&mut recovered.records);
-                let recovery = Recovery::start(&context, incarnation, position, state, records);
-                Tenant::start(recovered.open(&stream).await.unwrap(), recovery.unwrap())
+                let start_recovery =
+                    || Recovery::start(&context, incarnation, position, state, records).unwrap();
+                if delays_replay {
+                    Tenant::start(recovered.open(&stream).await.unwrap(), start_recovery())
+                } else {
+                    let recovery = start_recovery();
+                    Tenant::start(recovered.open(&stream).await.unwrap(), recovery)
+                }
             }
             tombstone => {
                 let state = initial_state.unwrap_or_else(|| {

@@ -15,6 +15,7 @@ use lantern_api::{ApiError, Position, QueryResponse, Schema};
 use lantern_check::{ReferenceTenant, compare_responses};
 use lantern_index::text::AnalyzerVersion;
 use lantern_tenant::{TenantError, TenantOptions};
+use lantern_threshold::{Shrinking, ShrunkThresholds};
 use serde_json::{Value, json};
 
 use crate::support::{Owner, create_initial_schema, parse, remove_nulls};
@@ -374,6 +375,26 @@ fn tenant_matches_the_reference_model_before_and_after_an_upgrade() {
         }
         comparison.update_analyzers().await;
         comparison.run_steps(40).await;
+    });
+}
+
+#[test]
+fn commits_during_a_replay_match_the_reference_model() {
+    run_seeds(0..24, async |seed| {
+        let _thresholds =
+            (seed % 2 == 1).then(|| ShrunkThresholds::new(Shrinking::Random { seed }));
+        let mut comparison = Comparison::create(seed, 30).await;
+        for _ in 0..30 {
+            comparison.insert_data(20).await;
+            comparison.owner.tenant.checkpoint().await.unwrap();
+            for _ in 0..3 {
+                comparison.compare_random_commit().await;
+            }
+            let successor = comparison.owner.take_over_with_late_replay().await;
+            std::mem::replace(&mut comparison.owner, successor).tenant.stop();
+            comparison.compare_random_commit().await;
+        }
+        comparison.compare_all_query_types().await;
     });
 }
 
