@@ -84,7 +84,7 @@ pub(crate) struct CacheState {
     pub(crate) bucket: Bucket,
     pub(crate) runtime: Runtime,
     pub(crate) downloads: Mutex<Downloads>,
-    pub(crate) memory: MemoryTier,
+    pub(crate) memory: Arc<MemoryTier>,
     pub(crate) disk: Option<DiskTier>,
     pub(crate) disk_reads: Arc<DiskQueue>,
     /// Separate from `disk_reads`, so that slow writes leave the cached data readable.
@@ -95,7 +95,6 @@ pub(crate) struct CacheState {
     pub(crate) home_hit_count: AtomicU64,
     pub(crate) home_error_count: AtomicU64,
     pub(crate) served_block_count: AtomicU64,
-    pub(crate) memory_hit_count: AtomicU64,
     pub(crate) disk_hit_count: AtomicU64,
     pub(crate) miss_count: AtomicU64,
     disk_error_count: AtomicU64,
@@ -120,14 +119,13 @@ impl Cache {
             disk_writes: DiskQueue::new(&runtime),
             runtime,
             downloads: Mutex::default(),
-            memory: MemoryTier::new(options.memory_limit),
+            memory: MemoryTier::new(options.memory_limit).into(),
             disk,
             homes: OnceLock::new(),
             remote_objects: Mutex::default(),
             home_hit_count: AtomicU64::new(0),
             home_error_count: AtomicU64::new(0),
             served_block_count: AtomicU64::new(0),
-            memory_hit_count: AtomicU64::new(0),
             disk_hit_count: AtomicU64::new(0),
             miss_count: AtomicU64::new(0),
             disk_error_count: AtomicU64::new(0),
@@ -157,7 +155,7 @@ impl Cache {
     /// Returns the payload of a block if it is in memory, without I/O or allocation.
     pub fn get_resident_block(&self, object: &ObjectHandle, range: BlockRange) -> Option<Bytes> {
         let payload = self.0.memory.get_block(object, range)?;
-        self.0.memory_hit_count.fetch_add(1, Relaxed);
+        self.0.memory.hit_count.fetch_add(1, Relaxed);
         Counter::Blocks.add_count(1);
         Some(payload)
     }
@@ -282,7 +280,7 @@ impl Cache {
     /// Returns the counters and the present size.
     pub fn get_metrics(&self) -> CacheMetrics {
         CacheMetrics {
-            memory_hit_count: self.0.memory_hit_count.load(Relaxed),
+            memory_hit_count: self.0.memory.hit_count.load(Relaxed),
             disk_hit_count: self.0.disk_hit_count.load(Relaxed),
             home_hit_count: self.0.home_hit_count.load(Relaxed),
             home_error_count: self.0.home_error_count.load(Relaxed),

@@ -14,6 +14,7 @@ mod mask;
 mod memory;
 mod object;
 mod read;
+mod resident;
 mod shard;
 
 pub use block::{
@@ -22,3 +23,4 @@ pub use block::{
 pub use cache::{Cache, CacheMetrics, CacheOptions, ReadOptions};
 pub use homes::CacheHomes;
 pub use object::{CacheError, ObjectHandle, StoredObject};
+pub use resident::{ResidentGuard, ResidentTable, Retention};

@@ -1,15 +1,17 @@
 //! The memory tier: verified block payloads, and whole small objects when there is no disk tier.
+//! They get the part of the memory limit that the [resident tables](crate::resident) do not use.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
+use crate::resident::ResidentPool;
 use crate::shard::{BlockId, Shard};
 use crate::{BlockRange, Cache, ObjectHandle};
 
-/// An entry must fit into one shard, so shards are at least this large.
+/// An entry must fit into one shard, so a shard has at least this share of the whole limit.
 const MIN_SHARD_SIZE: u64 = 32 << 20;
 
 /// The range under which a whole, unverified object is stored.
@@ -20,6 +22,10 @@ pub(crate) struct MemoryTier {
     /// Their number is a power of two.
     shards: Vec<RwLock<Shard>>,
     limit: u64,
+    pub(crate) resident: ResidentPool,
+    /// The part of `limit` that the shards leave to `resident`.
+    reserved_size: Mutex<u64>,
+    pub(crate) hit_count: AtomicU64,
     next_derived_namespace: AtomicU64,
 }
 
@@ -27,7 +33,30 @@ impl MemoryTier {
     pub(crate) fn new(limit: u64) -> Self {
         let shard_count = 1 << (limit / MIN_SHARD_SIZE).clamp(1, 64).ilog2();
         let shards = (0..shard_count).map(|_| Shard::new(limit / shard_count).into()).collect();
-        Self { shards, limit, next_derived_namespace: AtomicU64::new(0) }
+        Self {
+            shards,
+            limit,
+            resident: ResidentPool::new(limit),
+            reserved_size: Mutex::new(0),
+            hit_count: AtomicU64::new(0),
+            next_derived_namespace: AtomicU64::new(0),
+        }
+    }
+
+    /// Divides what the resident tables leave of the limit among the shards. A margin of up to two
+    /// steps keeps most changes of the tables from locking the shards.
+    pub(crate) fn resize_shards(&self) {
+        let mut reserved_size = self.reserved_size.lock();
+        let (size, step_size) = (self.resident.get_size(), self.resident.get_step_size());
+        if (size..=size + 2 * step_size).contains(&reserved_size) {
+            return;
+        }
+        *reserved_size = size + step_size;
+        let shard_limit = self.limit.saturating_sub(*reserved_size) / self.shards.len() as u64;
+        for shard in &self.shards {
+            let evicted_blocks = shard.write().set_limit(shard_limit);
+            drop(evicted_blocks);
+        }
     }
 
     /// A shard uses the lower 48 bits of the hash.
@@ -99,7 +128,8 @@ impl MemoryTier {
     }
 
     pub(crate) fn get_size(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.read().get_size()).sum()
+        self.shards.iter().map(|shard| shard.read().get_size()).sum::<u64>()
+            + self.resident.get_size()
     }
 }
 

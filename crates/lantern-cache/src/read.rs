@@ -57,7 +57,7 @@ impl Cache {
             }
             payloads.push(payload.unwrap_or_default());
         }
-        self.0.memory_hit_count.fetch_add((ranges.len() - absent_indexes.len()) as u64, Relaxed);
+        self.0.memory.hit_count.fetch_add((ranges.len() - absent_indexes.len()) as u64, Relaxed);
         if absent_indexes.is_empty() {
             return Ok(payloads);
         }

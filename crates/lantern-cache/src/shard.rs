@@ -149,6 +149,13 @@ impl Shard {
             }
         };
         self.put_entry(entry);
+        self.set_limit(self.limit)
+    }
+
+    /// Evicts blocks until the others fit into `limit`, and returns them.
+    #[must_use]
+    pub fn set_limit(&mut self, limit: u64) -> Vec<Bytes> {
+        self.limit = limit;
         let mut evicted_blocks = Vec::new();
         while self.get_size() > self.limit {
             evicted_blocks.extend(self.advance_queue());
@@ -189,9 +196,10 @@ impl Shard {
 
     /// Evicts the oldest entry of one queue, or appends it to the main queue if it has been read.
     fn advance_queue(&mut self) -> Option<Bytes> {
-        // The newest entry stays however large it is, since its reader may not have seen it yet.
+        // The newest entry stays if it fits, since its reader may not have seen it yet.
         let Queue { ids, size } = &self.queues[usize::from(SMALL)];
-        let is_small_full = *size > self.limit / SMALL_QUEUE_DIVISOR && ids.len() > 1;
+        let is_small_full =
+            *size > self.limit || (*size > self.limit / SMALL_QUEUE_DIVISOR && ids.len() > 1);
         let queue = self.get_queue(if is_small_full { SMALL } else { MAIN });
         let (id, object_key) = queue.ids.pop_front().expect("a queue with a size has an id");
         let entry = self.take_entry(id).expect("a queued id has an entry");

@@ -15,6 +15,7 @@
 mod block;
 mod header;
 mod reference;
+mod resident;
 mod run;
 mod stream;
 mod verify;

@@ -51,6 +51,8 @@ struct Extent {
 struct RunState {
     reference: RunReference,
     objects: Objects,
+    /// Limits the resident tables of the sections, also if the objects are in memory.
+    cache: Cache,
     /// In the order of their addresses.
     extents: Vec<Extent>,
     header: RwLock<Option<Arc<RunHeader>>>,
@@ -60,7 +62,7 @@ impl Run {
     /// Returns a handle to a run in the bucket. Nothing is read until it is used.
     pub fn open(store: &RunStore, reference: RunReference) -> Self {
         let handles = reference.iterate_objects().map(|object| object.handle).collect();
-        Self::new(reference, Objects::Bucket { cache: store.cache.clone(), handles })
+        Self::new(store, reference, Objects::Bucket { cache: store.cache.clone(), handles })
     }
 
     /// Like [`Self::open`], but a miss in the index downloads a large piece of it.
@@ -68,14 +70,18 @@ impl Run {
         let objects = reference.iterate_objects();
         let handles =
             objects.map(|object| object.handle.with_small_index(object.index_range.end)).collect();
-        Self::new(reference, Objects::Bucket { cache: store.cache.clone(), handles })
+        Self::new(store, reference, Objects::Bucket { cache: store.cache.clone(), handles })
     }
 
-    pub(super) fn from_memory(reference: RunReference, objects: Vec<Bytes>) -> Self {
-        Self::new(reference, Objects::Memory(objects))
+    pub(super) fn from_memory(
+        store: &RunStore,
+        reference: RunReference,
+        objects: Vec<Bytes>,
+    ) -> Self {
+        Self::new(store, reference, Objects::Memory(objects))
     }
 
-    fn new(reference: RunReference, objects: Objects) -> Self {
+    fn new(store: &RunStore, reference: RunReference, objects: Objects) -> Self {
         let (mut extents, mut ends) = (Vec::new(), [0, PAYLOAD_BASE]);
         for (object_index, object) in reference.objects.iter().enumerate() {
             let mut object_offset = OBJECT_PREFIX.len() as u64;
@@ -87,8 +93,13 @@ impl Run {
             }
         }
         extents.sort_unstable_by_key(|extent| extent.addresses.start);
-        let state = RunState { reference, objects, extents, header: RwLock::default() };
+        let cache = store.cache.clone();
+        let state = RunState { reference, objects, cache, extents, header: RwLock::default() };
         Self(Arc::new(state), Arc::default())
+    }
+
+    pub fn get_cache(&self) -> &Cache {
+        &self.0.cache
     }
 
     pub fn get_overlay(&self) -> &Arc<PatchOverlay> {

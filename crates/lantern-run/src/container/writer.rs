@@ -253,7 +253,7 @@ impl RunWriter {
         let run = match &self.destination {
             Destination::Bucket { .. } => Run::open(&self.store, reference),
             Destination::Memory => {
-                Run::from_memory(reference, std::mem::take(&mut self.memory_objects))
+                Run::from_memory(&self.store, reference, std::mem::take(&mut self.memory_objects))
             }
         };
         run.set_header(&header_block)?;
