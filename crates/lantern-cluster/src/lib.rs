@@ -32,6 +32,7 @@ mod planner;
 mod probe;
 mod protocol;
 mod stream_progress;
+mod successors;
 mod transport;
 mod upgrade;
 mod view;

@@ -1,11 +1,14 @@
 //! One node's opinion of every member, and the placement decisions that follow from it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_api::TenantName;
 use twox_hash::XxHash3_64;
 
-use crate::{HostId, NodeId, Peer, PeerReport, Plan, VersionRange, member_list::MemberList};
+use crate::{
+    HostId, NodeId, Peer, PeerReport, Plan, VersionRange, member_list::MemberList,
+    successors::select_successors,
+};
 
 /// A node has lost the bucket if its stall has lasted for the first time while the access of most
 /// others has worked for the second. Nodes leave a brown-out at different times, which must not
@@ -93,29 +96,43 @@ impl ClusterView {
         let observations: Vec<_> =
             list.members.iter().map(|member| (member, observe(member.peer.id))).collect();
         let member_count = observations.len();
-        let reachable_count = observations.iter().filter(|(_, seen)| !seen.is_unreachable).count();
-        let members = observations.iter().map(|(member, observation)| {
+        // Only the members that this node reaches are witnesses.
+        let witnesses: BTreeMap<_, _> = (observations.iter())
+            .filter(|(_, seen)| !seen.is_unreachable)
+            .map(|(member, seen)| (member.peer.id, &seen.report))
+            .collect();
+        let reachable_count = witnesses.len();
+        // A link that is broken in either direction is one vote.
+        let mut vote_counts = BTreeMap::<NodeId, usize>::new();
+        for (member, seen) in &observations {
             let id = member.peer.id;
-            let witnesses = (observations.iter())
-                .filter(|(other, seen)| other.peer.id != id && !seen.is_unreachable);
-            // A link that is broken in either direction is a vote.
-            let vote_count = (witnesses.clone())
-                .filter(|(other, seen)| {
-                    seen.report.suspects.contains(&id)
-                        || (observation.suspicion_age >= MIN_OUTBOUND_OUTAGE
-                            && observation.report.suspects.contains(&other.peer.id))
-                })
-                .count();
-            let count_witnesses = |[min_stall, min_uptime]: [Duration; 2]| {
-                let is_stalled = observation.report.bucket_stall >= min_stall;
-                witnesses
-                    .clone()
-                    .filter(|(_, seen)| is_stalled && seen.report.bucket_uptime >= min_uptime)
-                    .count()
-            };
-            let has_lost_bucket = !observation.is_unreachable
-                && (count_witnesses(MAJORITY_BUCKET_EVIDENCE) > (member_count - 1) / 2
-                    || count_witnesses(SINGLE_BUCKET_EVIDENCE) > 0);
+            for suspect in seen.report.suspects.iter().filter(|suspect| **suspect != id) {
+                *vote_counts.entry(*suspect).or_default() += usize::from(!seen.is_unreachable);
+                if seen.suspicion_age >= MIN_OUTBOUND_OUTAGE
+                    && witnesses.get(suspect).is_some_and(|report| !report.suspects.contains(&id))
+                {
+                    *vote_counts.entry(id).or_default() += 1;
+                }
+            }
+        }
+        let bucket_evidence =
+            [MAJORITY_BUCKET_EVIDENCE, SINGLE_BUCKET_EVIDENCE].map(|[min_stall, min_uptime]| {
+                let reports =
+                    witnesses.values().filter(|report| report.bucket_uptime >= min_uptime);
+                (min_stall, min_uptime, reports.count())
+            });
+        let members = observations.iter().map(|(member, observation)| {
+            let (id, report) = (member.peer.id, &observation.report);
+            let vote_count = vote_counts.get(&id).copied().unwrap_or(0);
+            let [majority_witness_count, single_witness_count] =
+                bucket_evidence.map(|(min_stall, min_uptime, witness_count)| {
+                    match !observation.is_unreachable && report.bucket_stall >= min_stall {
+                        true => witness_count - usize::from(report.bucket_uptime >= min_uptime),
+                        false => 0,
+                    }
+                });
+            let has_lost_bucket =
+                majority_witness_count > (member_count - 1) / 2 || single_witness_count > 0;
             // A node in a minority hears no votes, but losing a tenant shows their result.
             let is_outvoted = observation.was_deposed && reachable_count <= member_count / 2;
             let is_suspected = vote_count > member_count / 2;
@@ -202,7 +219,10 @@ impl ClusterView {
     /// Returns the node that is responsible for `key`: for a tenant name, the node that looks up
     /// its owner and that opens it if it has none.
     pub fn choose_home(&self, key: &str) -> Option<&Peer> {
-        choose_highest_rank(key, prefer_stable_members(self.iterate_available()))
+        choose_highest_rank(
+            key,
+            prefer_stable_members(self.iterate_available()).map(|member| &member.peer),
+        )
     }
 
     /// Returns a node that still reaches `unreachable` and can pass requests for `tenant` on to it.
@@ -214,27 +234,36 @@ impl ClusterView {
     }
 
     /// Returns the node that takes over `tenant` from `failed`: its restarted process, which may
-    /// have a warm disk cache, or else one with the index, or else one chosen by rendezvous hashing.
+    /// have a warm disk cache, or else one with the index, or else one of its successors.
     pub fn choose_successor(&self, failed: &Peer, tenant: &TenantName) -> Option<&Peer> {
-        (self.find_restarted(failed))
-            .or_else(|| self.find_index_host(tenant, failed.id))
-            .or_else(|| choose_highest_rank(tenant.as_str(), self.iterate_others(failed.id)))
+        (self.find_restarted(failed)).or_else(|| self.find_index_host(tenant, failed.id)).or_else(
+            || choose_highest_rank(tenant.as_str(), self.list_successors(failed).into_iter()),
+        )
     }
 
-    /// Returns the nodes that take over any tenant from `failed`.
+    /// Returns the nodes that take over the tenants of `failed` without waiting for a request. A node
+    /// outside this list takes over only a tenant whose index it has.
     pub fn list_successors(&self, failed: &Peer) -> Vec<&Peer> {
-        match self.find_restarted(failed) {
-            Some(restarted) => vec![restarted],
-            None => self.iterate_others(failed.id).collect(),
+        if let Some(restarted) = self.find_restarted(failed) {
+            return vec![restarted];
         }
+        // The zone of a failed node is unknown after its eviction.
+        let zone = self.find_member(failed.id).and_then(|member| member.zone.as_ref());
+        let describe =
+            |member: &&MemberView| (member.host, zone.is_some() && member.zone.as_ref() == zone);
+        let members =
+            select_successors(failed.into(), self.iterate_others(failed.id).collect(), describe);
+        members.into_iter().map(|member| &member.peer).collect()
     }
 
-    fn iterate_others(&self, id: NodeId) -> impl Iterator<Item = &Peer> {
+    fn iterate_others(&self, id: NodeId) -> impl Iterator<Item = &MemberView> {
         prefer_stable_members(self.iterate_available().filter(move |member| member.peer.id != id))
     }
 
     fn find_restarted(&self, failed: &Peer) -> Option<&Peer> {
-        self.iterate_others(failed.id).find(|peer| peer.address == failed.address)
+        self.iterate_others(failed.id)
+            .map(|member| &member.peer)
+            .find(|peer| peer.address == failed.address)
     }
 
     /// Returns the node that runs the planner. One that only some members cannot reach keeps the job.
@@ -270,7 +299,7 @@ impl ClusterView {
         let assignment = self.plan.find_assignment(tenant)?;
         let hosts = assignment.standby.iter().chain([&assignment.planned_owner]);
         (hosts.chain(&assignment.readers).filter_map(|host| self.find_available(*host)))
-            .find(|peer| self.iterate_others(excluded).any(|other| other.id == peer.id))
+            .find(|peer| self.iterate_others(excluded).any(|other| other.peer.id == peer.id))
     }
 
     /// Iterates over the available readers of `tenant`.
@@ -295,10 +324,10 @@ impl ClusterView {
 /// Leaves out the `members` in a crash loop, unless the others are too few for their tenants.
 fn prefer_stable_members<'a>(
     members: impl Iterator<Item = &'a MemberView> + Clone,
-) -> impl Iterator<Item = &'a Peer> {
+) -> impl Iterator<Item = &'a MemberView> {
     let unstable_count = members.clone().filter(|member| member.is_in_crash_loop).count();
     let is_majority = 2 * unstable_count > members.clone().count();
-    members.filter(move |member| is_majority || !member.is_in_crash_loop).map(|member| &member.peer)
+    members.filter(move |member| is_majority || !member.is_in_crash_loop)
 }
 
 /// Returns the rendezvous hash of `key` and `peer`. It depends on the address and not the id, so a
@@ -366,6 +395,34 @@ mod tests {
                 }
             });
             assert_eq!(view.get_health(NodeId(0)), expected);
+        }
+    }
+
+    #[test]
+    fn successors_are_eight_mutual_neighbours_that_outlast_other_failures() {
+        let view = compute_view(60, |_, _| {});
+        let later_view = compute_view(60, |id, observation| observation.is_unreachable = id < 20);
+        for peer in (0..60).map(create_peer) {
+            let [successors, later_successors] =
+                [&view, &later_view].map(|view| view.list_successors(&peer));
+            assert_eq!((successors.len(), later_successors.len()), (8, 8));
+            for successor in successors {
+                assert!(view.list_successors(successor).contains(&&peer));
+                assert_eq!(later_successors.contains(&successor), successor.id.0 >= 20);
+            }
+        }
+    }
+
+    #[test]
+    fn successors_are_in_other_zones_if_there_are_any() {
+        for zone_count in [1, 3] {
+            let mut view = compute_view(60, |_, _| {});
+            for member in &mut view.members {
+                member.zone = Some((member.peer.id.0 % zone_count).to_string().into());
+            }
+            let successors = view.list_successors(&create_peer(0));
+            assert_eq!(successors.len(), 8);
+            assert!(zone_count == 1 || successors.iter().all(|peer| peer.id.0 % zone_count != 0));
         }
     }
 

@@ -102,7 +102,7 @@ impl Log {
         estimated_end: Slot,
     ) -> Result<Vec<(TenantName, u64)>, LogError> {
         let stream = self.0.tails.get_stream(stream);
-        *stream.estimated_end.lock() = estimated_end;
+        stream.record_estimated_end(estimated_end);
         let end = stream.seal(Slot(0)).await?;
         Ok(Tail::read(&stream, end.slot).await?.sum_tenant_bytes().into_iter().collect())
     }

@@ -17,7 +17,7 @@ use crate::{
     format::{SlotHeader, decode_end_record, encode_end_record},
     mutation::Mutation,
     seal::StreamEnd,
-    store::Store,
+    store::{Store, poll_until_found},
     tail::{SealedStream, SharedResult},
 };
 
@@ -80,7 +80,18 @@ impl Store {
             let bytes = encode_end_record(stream, EndRecord { min_end, ..target });
             let write =
                 self.bucket.compare_and_swap(&key, version.etag.as_ref(), bytes, Priority::Log);
-            *version = match write.await? {
+            let sealed_version = poll_until_found(|| async move {
+                Ok(Some(self.read_end_record(stream).await?).filter(|found| found.record.is_sealed))
+            });
+            let outcome = tokio::select! {
+                biased;
+                outcome = write => outcome?,
+                Ok(found) = Box::pin(sealed_version), if target.is_sealed => {
+                    *version = found;
+                    break;
+                }
+            };
+            *version = match outcome {
                 CasOutcome::Won(etag) => {
                     EndRecordVersion { record: EndRecord { min_end, ..target }, etag: Some(etag) }
                 }

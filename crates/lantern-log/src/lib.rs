@@ -47,6 +47,7 @@ mod binding_record;
 mod collect;
 mod copies;
 mod deferred;
+mod delegated_seal;
 mod end_record;
 mod erase;
 mod error;
@@ -80,6 +81,7 @@ pub use barrier::READ_LEASE;
 pub use collect::Collection;
 pub use copies::SegmentCopies;
 pub use deferred::{DeferredRecords, KeyHash, KeyHasher, RecordSummary};
+pub use delegated_seal::{SealDelegate, VerifiedEnd};
 pub use erase::PlaceholderClaim;
 pub use error::LogError;
 pub use ids::{

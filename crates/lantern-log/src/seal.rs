@@ -42,9 +42,9 @@ pub(crate) struct StreamEnd {
     pub(crate) known_time: Duration,
     /// When the end record was known to be sealed as well.
     pub(crate) record_time: Duration,
-    verification_time: Duration,
+    pub(crate) verification_time: Duration,
     /// Whether the verification had a listing. Nothing is deleted without one.
-    has_listing: bool,
+    pub(crate) has_listing: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -153,7 +153,7 @@ impl SealedStream {
                 return Ok(StreamEnd { verification_time: self.runtime.now(), has_listing, ..end });
             }
         }
-        self.find_verified_end(SearchMode::Seal).await
+        self.delegate_search(self.find_verified_end(SearchMode::Seal)).await
     }
 
     fn create_frontier(&self, start: Slot) -> Frontier<'_> {

@@ -23,6 +23,22 @@ use crate::{
 
 const FIRST_SEAL_POLL_DELAY: Duration = Duration::from_millis(150);
 
+/// Repeats `read` until it returns a value. Several nodes may write the same seal or end record, and
+/// those that lose see the result in this way before the backoff of their own PUT ends.
+pub(crate) async fn poll_until_found<T, F>(read: impl Fn() -> F) -> Result<T, LogError>
+where
+    F: Future<Output = Result<Option<T>, LogError>>,
+{
+    let mut delay = FIRST_SEAL_POLL_DELAY;
+    loop {
+        sleep(delay).await;
+        if let Some(value) = read().await? {
+            return Ok(value);
+        }
+        delay += delay / 4;
+    }
+}
+
 /// Paces the repetitions of an operation that has already used up the bucket's own retries.
 pub(crate) struct Backoff {
     runtime: Runtime,
@@ -338,29 +354,13 @@ impl Store {
             let result = tokio::select! {
                 biased;
                 result = self.bucket.create(&key, seal, Priority::Log) => result,
-                header = self.wait_until_occupied(stream, slot) => return header,
+                header = poll_until_found(|| self.read_header(stream, slot)) => return header,
             };
             match result {
                 Ok(CreateOutcome::Created(_)) => return Ok(SlotHeader::Seal { min_end }),
                 Err(error) if error.get_kind() != ErrorKind::Conflict => return Err(error.into()),
                 _ => reads_first = true,
             }
-        }
-    }
-
-    /// All successors seal the same slot. Those that lose see the seal before their backoff ends.
-    async fn wait_until_occupied(
-        &self,
-        stream: StreamId,
-        slot: Slot,
-    ) -> Result<SlotHeader, LogError> {
-        let mut delay = FIRST_SEAL_POLL_DELAY;
-        loop {
-            sleep(delay).await;
-            if let Some(header) = self.read_header(stream, slot).await? {
-                return Ok(header);
-            }
-            delay += delay / 4;
         }
     }
 

@@ -19,9 +19,10 @@ use lantern_runtime::Runtime;
 use lantern_threshold::Threshold;
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
-    LogError, Slot, StreamId,
+    LogError, SealDelegate, Slot, StreamId,
     format::{Segment, SlotObject},
     frontier::StreamListing,
     mutation::Mutation,
@@ -59,11 +60,18 @@ pub(crate) struct TailCache {
     runtime: Runtime,
     streams: Mutex<BTreeMap<StreamId, Arc<SealedStream>>>,
     pub(crate) reported_slots: ReportedSlots,
+    pub(crate) seal_delegate: Arc<OnceLock<SealDelegate>>,
 }
 
 impl TailCache {
     pub(crate) fn new(store: Store, runtime: Runtime) -> Self {
-        Self { store, runtime, streams: Mutex::default(), reported_slots: Arc::default() }
+        Self {
+            store,
+            runtime,
+            streams: Mutex::default(),
+            reported_slots: Arc::default(),
+            seal_delegate: Arc::default(),
+        }
     }
 
     pub(crate) fn get_stream(&self, id: StreamId) -> Arc<SealedStream> {
@@ -78,6 +86,8 @@ impl TailCache {
             known_trim: AtomicU64::new(0),
             known_min_end: AtomicU64::new(0),
             reported_slots: self.reported_slots.clone(),
+            seal_delegate: self.seal_delegate.clone(),
+            delegation: CancellationToken::new(),
             estimated_end: Mutex::default(),
             end: Mutex::default(),
             seal_check: Mutex::default(),
@@ -97,6 +107,9 @@ pub(crate) struct SealedStream {
     /// A manifest or a later object has shown that every earlier slot held a segment.
     known_min_end: AtomicU64,
     reported_slots: ReportedSlots,
+    pub(crate) seal_delegate: Arc<OnceLock<SealDelegate>>,
+    /// Once this is cancelled, this process searches for the end itself.
+    pub(crate) delegation: CancellationToken,
     pub(crate) estimated_end: Mutex<Slot>,
     pub(crate) end: Mutex<Option<SharedResult<StreamEnd>>>,
     /// The last [`Self::check_seal`], and its slot.
@@ -132,6 +145,11 @@ impl SealedStream {
             self.reported_slots.get().filter(|_| !Mutation::IgnoreReportedSlot.is_active());
         let reported_slot = reported_slots.map_or(Slot(0), |get_slot| get_slot(self.id));
         Slot(self.known_min_end.load(Ordering::Relaxed)).max(reported_slot)
+    }
+
+    pub(crate) fn record_estimated_end(&self, slot: Slot) {
+        let mut estimated_end = self.estimated_end.lock();
+        *estimated_end = slot.max(*estimated_end);
     }
 
     pub(crate) fn record_min_end(&self, min_end: Slot) {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use lantern_api::{ClockSample, Epoch, RequestConditions, TenantName, TenantOperation};
 use lantern_cluster::{Envelope, NodeId, NodeLoad, Peer, PeerMessage};
 use lantern_encoding::{Encoding, MalformedValue};
+use lantern_log::{Slot, StreamId};
 use lantern_tenant::{FeedUpdate, ReadPosition};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,8 @@ pub(crate) enum Message {
     GetLoad,
     /// Adopt the [`PlanUpdate`](lantern_cluster::PlanUpdate) in the body.
     UpdatePlan { planner: NodeId },
+    /// Seal a shared stream for the sender. The reply is an optional [`lantern_log::VerifiedEnd`].
+    SealStream { stream: StreamId, estimated_end: Slot },
 }
 
 impl PeerMessage for Message {

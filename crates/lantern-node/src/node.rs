@@ -232,6 +232,10 @@ impl Node {
             Message::FinishMove { tenant } => {
                 envelope.encode_message(&Box::pin(self.0.placement.finish_move(&tenant)).await, &[])
             }
+            Message::SealStream { stream, estimated_end } => {
+                let end = self.0.context.log.seal_for_peer(stream, estimated_end).await;
+                envelope.encode_message(&end.ok(), &[])
+            }
             Message::GetLoad => {
                 self.call_placement(envelope, |placement| placement.create_load_report()).await
             }

@@ -5,6 +5,11 @@ use super::{
     model::{ClusterModel, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel, Resources},
     tenant::TenantModel,
 };
+use crate::successors::select_successors;
+
+/// A standby that is no successor of its owner would add a reader of the owner's tail. This price
+/// exceeds that of any successor, but the change still waits for the download budget.
+const NON_SUCCESSOR_PRICE: f64 = 1e6;
 
 /// A role stays with its node unless another one's price is lower by this much. A change costs a
 /// download, and leaves the tenant without that role's cache meanwhile.
@@ -49,7 +54,7 @@ pub(super) fn assign_roles(tenants: &mut [TenantModel], cluster: &mut ClusterMod
         let is_placed_by_size = tenant.standby.is_none() || tenant.reader_count > 0;
         (std::cmp::Reverse(is_placed_by_size.then(|| tenant.get_total_bytes())), tenant.hash_name())
     });
-    let mut standby_counts = StandbyCounts::new(tenants, cluster.nodes.len());
+    let mut standby_counts = StandbyCounts::new(tenants, &cluster.nodes);
     for tenant in tenants {
         tenant.charge_nodes(&mut cluster.nodes, -1.0);
         assign_standby(tenant, cluster, &mut standby_counts);
@@ -135,18 +140,31 @@ fn assign_cache_homes(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
 struct StandbyCounts {
     totals: Vec<u32>,
     by_node: Vec<Vec<u32>>,
+    /// The nodes that share the tenants of each owner after its failure.
+    successors: Vec<Vec<usize>>,
     /// Of all tenants that need a standby.
     mean_index_cache: f64,
 }
 
 impl StandbyCounts {
-    fn new(tenants: &[TenantModel], node_count: usize) -> Self {
+    fn new(tenants: &[TenantModel], nodes: &[NodeModel]) -> Self {
+        let node_count = nodes.len();
+        let successors = Vec::from_iter(nodes.iter().enumerate().map(|(index, owner)| {
+            let others = (0..node_count).filter(|node| *node != index).collect();
+            select_successors(owner.host, others, |node| {
+                (nodes[*node].host, nodes[*node].has_same_zone(owner))
+            })
+        }));
         let totals = vec![0; node_count];
         let tenants = Vec::from_iter(tenants.iter().filter(|tenant| needs_standby(tenant)));
         let index_cache: f64 = tenants.iter().map(|tenant| tenant.index_cache).sum();
         let mean_index_cache = (index_cache / tenants.len() as f64).max(f64::MIN_POSITIVE);
-        let mut counts =
-            Self { by_node: vec![totals.clone(); node_count], totals, mean_index_cache };
+        let mut counts = Self {
+            by_node: vec![totals.clone(); node_count],
+            totals,
+            successors,
+            mean_index_cache,
+        };
         for tenant in tenants {
             counts.totals[tenant.planned_owner] += 1;
             tenant.standby.inspect(|standby| counts.by_node[tenant.planned_owner][*standby] += 1);
@@ -156,7 +174,7 @@ impl StandbyCounts {
 }
 
 /// The price rises with the node's share of the same owner's tenants, so that the failure of an
-/// owner adds about the same load to every other node. On a full cache it also rises with the size of
+/// owner adds about the same load to each successor. On a full cache it also rises with the size of
 /// the index, so such a node gets its share in small tenants.
 fn assign_standby(
     tenant: &mut TenantModel,
@@ -167,7 +185,8 @@ fn assign_standby(
         tenant.reasons.extend(tenant.standby.take().map(|_| ChangeReason::Queries));
         return;
     }
-    let even_count = f64::from(counts.totals[tenant.planned_owner]) / cluster.nodes.len() as f64;
+    let successors = &counts.successors[tenant.planned_owner];
+    let even_count = f64::from(counts.totals[tenant.planned_owner]) / (successors.len() + 1) as f64;
     let overflow_price = OVERFLOW_PRICE * tenant.index_cache / counts.mean_index_cache;
     let counts = &mut counts.by_node[tenant.planned_owner];
     tenant.standby.inspect(|standby| counts[*standby] -= 1);
@@ -182,7 +201,13 @@ fn assign_standby(
             let max_fill =
                 if tenant.standby == Some(node) { MAX_INCUMBENT_FILL } else { MAX_PLANNED_FILL };
             let share = f64::from(counts[node]) / even_count.max(1.0);
-            Some(utilization.cpu + share + overflow_price * f64::from(utilization.cache > max_fill))
+            let ring_price = NON_SUCCESSOR_PRICE * f64::from(!successors.contains(&node));
+            Some(
+                utilization.cpu
+                    + share
+                    + ring_price
+                    + overflow_price * f64::from(utilization.cache > max_fill),
+            )
         }
     };
     // A lost standby is replaced by a reader, which has the index already.

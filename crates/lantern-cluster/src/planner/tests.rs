@@ -223,7 +223,7 @@ fn zipf_tenants_fit_the_nodes_and_noise_causes_no_oscillation() {
 }
 
 #[test]
-fn failed_node_leaves_its_tenants_to_all_others() {
+fn failed_node_leaves_its_tenants_to_eight_successors() {
     run_node_failure();
 }
 
@@ -232,13 +232,14 @@ fn run_node_failure() -> ModelCluster {
     let mut cluster = ModelCluster::new(1.0);
     cluster.run_until_stable();
     let mut counts = BTreeMap::<_, BTreeMap<_, usize>>::new();
-    for assignment in (0..3000).map(|index| cluster.get_assignment(index)) {
+    let assignments = (0..3000).map(|index| cluster.get_assignment(index));
+    for assignment in assignments.filter(|assignment| assignment.readers.is_empty()) {
         *counts.entry(assignment.owner).or_default().entry(assignment.standby).or_default() += 1;
     }
     for counts in counts.values().filter(|counts| counts.values().sum::<usize>() > 100) {
-        let max_count = counts.values().sum::<usize>() / 14 * 3 / 2;
+        let max_count = counts.values().sum::<usize>() / 8 * 3 / 2;
         assert!(
-            counts.len() == 14 && counts.values().all(|count| *count <= max_count),
+            counts.len() == 8 && counts.values().all(|count| *count <= max_count),
             "{counts:?}"
         );
     }
@@ -458,7 +459,7 @@ fn data_beyond_all_caches_is_spread_evenly() {
 }
 
 #[test]
-fn plan_for_60_nodes_omits_idle_tenants_and_gives_each_standby_of_an_owner_its_own_node() {
+fn plan_for_60_nodes_omits_idle_tenants_and_gives_each_owner_eight_standby_nodes() {
     let mut cluster = ModelCluster::new(1.0);
     let idle_load = TenantLoad {
         write_cores: 0.0,
@@ -481,11 +482,13 @@ fn plan_for_60_nodes_omits_idle_tenants_and_gives_each_standby_of_an_owner_its_o
     assert_eq!(cluster.plan.iterate_assignments().count(), 3000);
     for owner in 0..60 {
         // A tenant that moves to its standby has exchanged the two roles.
-        let standbys = (owner..3000).step_by(60).map(|index| {
-            let Assignment { owner, planned_owner, standby, .. } = cluster.get_assignment(index);
-            if standby == Some(owner) { Some(planned_owner) } else { standby }
-        });
-        assert_eq!(BTreeSet::from_iter(standbys).len(), 50);
+        let assignments = (owner..3000).step_by(60).map(|index| cluster.get_assignment(index));
+        let standbys =
+            assignments.filter(|assignment| assignment.readers.is_empty()).map(|assignment| {
+                let Assignment { owner, planned_owner, standby, .. } = assignment;
+                if standby == Some(owner) { Some(planned_owner) } else { standby }
+            });
+        assert_eq!(BTreeSet::from_iter(standbys).len(), 8);
     }
 }
 

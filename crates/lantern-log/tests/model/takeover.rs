@@ -47,6 +47,15 @@ impl Successors<'_> {
             let first_sealed_slot = &mut next.streams[index].first_sealed_slot;
             *first_sealed_slot = Some(first_sealed_slot.map_or(slot, |first| first.min(slot)));
         };
+        // The delegate's result may arrive at any step of this node's own search.
+        if matches!(state.sealers[node][index], Sealer::Searching { .. } | Sealer::Verifying { .. })
+        {
+            for sealers in state.sealers {
+                if let result @ Sealer::Done { .. } = sealers[index] {
+                    self.add("adopt_end", (node, index), |next| next.sealers[node][index] = result);
+                }
+            }
+        }
         match state.sealers[node][index] {
             // Sealing starts before the claim is decided, from the binding of any tenant.
             Sealer::Idle => {

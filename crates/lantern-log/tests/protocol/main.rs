@@ -4,6 +4,7 @@ mod append;
 mod collection;
 mod congestion;
 mod corruption;
+mod delegated_seals;
 mod end_records;
 mod erasure;
 mod format;

@@ -2,6 +2,7 @@
 
 mod detection;
 mod member_list;
+mod zone_loss;
 
 use std::{collections::BTreeSet, time::Duration};
 
