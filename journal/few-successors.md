@@ -8,9 +8,12 @@ and the survivors' PUTs of one end record delayed each other.
 ## Decision
 
 - A node's successors are its four neighbours on each side of a ring of hosts, in other zones. Rendezvous hashing would not be mutual, so a move to the standby would need a new standby.
+  The ring is exactly mutual only without zones.
   The planner keeps standbys among the successors, except for tenants with readers, whose index is too large to move for that.
 - The stream's home searches for the end, and the successors ask it by a message. They search too after 1 s. The first plan was to poll the sealed end record, but
   that is written beside the verification and so does not show that it passed. Writing it afterwards would add a round trip to every takeover.
+- The message carries the successor's lower bound of the end. The first version only compared the reply with that bound, and by then the home had created a seal in the slot of the lost segment.
+- The member list keeps the zones of evicted nodes. Without them, the eviction changed a failed node's successors half a second into the takeover.
 - A sealer polls the end record beside its own PUT.
 - The view counts votes in one pass over the reports.
 

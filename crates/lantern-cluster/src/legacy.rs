@@ -22,7 +22,15 @@ pub(crate) fn decode_member_list_v1(fields: &[u8]) -> Result<MemberList, Malform
     let members = (members.into_iter())
         .map(|(peer, stream, challenge)| Member { peer, stream, challenge, versions, zone: None })
         .collect();
-    Ok(MemberList { version, nonce, members, orphaned_streams, evicted_nodes, write_version: 1 })
+    Ok(MemberList {
+        version,
+        nonce,
+        members,
+        orphaned_streams,
+        evicted_nodes,
+        write_version: 1,
+        evicted_zones: BTreeMap::new(),
+    })
 }
 
 fn compute_plan_v1_checksum(assignments: &BTreeMap<TenantName, Assignment>) -> u64 {

@@ -1,6 +1,6 @@
 //! The `cluster/members` object and its encoding.
 
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use bytes::Bytes;
 use lantern_api::{NewerFormat, RELEASE_0_4_WRITE_VERSION};
@@ -71,6 +71,9 @@ pub(crate) struct MemberList {
     pub evicted_nodes: Vec<NodeId>,
     /// The protocol version that all members support and write. It never falls.
     pub write_version: u8,
+    /// The zones of the `evicted_nodes`, so that an eviction does not change a node's successors.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub evicted_zones: BTreeMap<NodeId, Arc<str>>,
 }
 
 /// Why a stored member list cannot be decoded.
@@ -110,14 +113,21 @@ impl MemberList {
         for member in self.members.extract_if(.., |member| predicate(member)) {
             self.orphaned_streams.extend(member.stream);
             self.evicted_nodes.push(member.peer.id);
+            self.evicted_zones.extend(member.zone.map(|zone| (member.peer.id, zone)));
         }
+    }
+
+    /// Removes `ids` from the evicted nodes.
+    pub fn forget_nodes(&mut self, ids: &[NodeId]) {
+        self.evicted_nodes.retain(|id| !ids.contains(id));
+        self.evicted_zones.retain(|id, _| !ids.contains(id));
     }
 
     /// Adds `peer` in place of any earlier process at its address.
     pub fn add_member(&mut self, peer: &Peer, versions: VersionRange) {
         if self.find_member(peer.id).is_none() {
             self.evict_members(|member| member.peer.address == peer.address);
-            self.evicted_nodes.retain(|id| *id != peer.id);
+            self.forget_nodes(&[peer.id]);
             self.members.push(Member {
                 peer: peer.clone(),
                 stream: None,

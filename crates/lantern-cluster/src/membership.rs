@@ -96,7 +96,7 @@ impl Cluster {
 
     /// Forgets evicted nodes that pin no tails any more.
     pub async fn forget_nodes(&self, ids: &[NodeId]) -> Result<(), ClusterError> {
-        self.update_list(|list| list.evicted_nodes.retain(|id| !ids.contains(id))).await.map(drop)
+        self.update_list(|list| list.forget_nodes(ids)).await.map(drop)
     }
 
     /// Removes this node from the member list for good. With `needs_sweep`, the others look for
@@ -106,7 +106,9 @@ impl Cluster {
         let id = self.0.local.id;
         let update = self.update_list(|list| {
             list.evict_members(|member| member.peer.id == id);
-            list.evicted_nodes.retain(|evicted| *evicted != id || needs_sweep);
+            if !needs_sweep {
+                list.forget_nodes(&[id]);
+            }
         });
         update.await?;
         // The others should learn of this before connections are refused, or they see a failure.

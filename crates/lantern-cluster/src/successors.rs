@@ -3,9 +3,11 @@
 //! Each successor reads the failed node's tail. If every survivor were one, the loss of a zone would
 //! cost requests in proportion to the failed nodes times the survivors. So the hosts form a ring in
 //! the order of their ids, and a node's successors are its nearest neighbours on both sides, in other
-//! zones if there are any. Every node is then the successor of about equally many others. A move of a
-//! tenant to its standby exchanges the two roles, which stay valid because neighbours are mutual. The
-//! failure of one successor adds another, and removes none.
+//! zones if there are any. The failure of one successor adds another, and removes none.
+//!
+//! Without zones the relation is mutual, so every node is the successor of eight others, and a move of
+//! a tenant to its standby leaves both roles valid. With zones it is mutual for most pairs only,
+//! because each zone skips different hosts.
 
 use crate::HostId;
 

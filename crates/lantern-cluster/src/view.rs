@@ -81,6 +81,7 @@ pub struct ClusterView {
     pub orphaned_streams: Vec<String>,
     /// Former members that may still be named as the owner of a tenant.
     pub evicted_nodes: Vec<NodeId>,
+    evicted_zones: BTreeMap<NodeId, Arc<str>>,
     /// The protocol version that all members write.
     pub write_version: u8,
     /// The latest plan that this node has received.
@@ -160,6 +161,7 @@ impl ClusterView {
             members: members.collect(),
             orphaned_streams: list.orphaned_streams.clone(),
             evicted_nodes: list.evicted_nodes.clone(),
+            evicted_zones: list.evicted_zones.clone(),
             write_version: list.write_version,
             plan,
         }
@@ -247,8 +249,10 @@ impl ClusterView {
         if let Some(restarted) = self.find_restarted(failed) {
             return vec![restarted];
         }
-        // The zone of a failed node is unknown after its eviction.
-        let zone = self.find_member(failed.id).and_then(|member| member.zone.as_ref());
+        let zone = match self.find_member(failed.id) {
+            Some(member) => member.zone.as_ref(),
+            None => self.evicted_zones.get(&failed.id),
+        };
         let describe =
             |member: &&MemberView| (member.host, zone.is_some() && member.zone.as_ref() == zone);
         let members =
@@ -424,6 +428,22 @@ mod tests {
             assert_eq!(successors.len(), 8);
             assert!(zone_count == 1 || successors.iter().all(|peer| peer.id.0 % zone_count != 0));
         }
+    }
+
+    #[test]
+    fn eviction_does_not_change_the_successors() {
+        let mut list =
+            MemberList { write_version: VersionRange::CURRENT.max, ..Default::default() };
+        for id in 0..60 {
+            list.add_member(&create_peer(id), VersionRange::CURRENT);
+            list.set_zone(NodeId(id), &Some((id % 3).to_string().into()));
+        }
+        let compute_view =
+            |list: &_| ClusterView::compute(list, |_| Observation::default(), Arc::default());
+        let (view, failed) = (compute_view(&list), create_peer(0));
+        list.evict_members(|member| member.peer == failed);
+        let later_view = compute_view(&MemberList::decode(&list.encode()).unwrap());
+        assert_eq!(later_view.list_successors(&failed), view.list_successors(&failed));
     }
 
     #[test]

@@ -16,9 +16,20 @@ use crate::{Log, LogError, Slot, StreamId, seal::StreamEnd, tail::SealedStream};
 /// A search takes about half of this time on a healthy bucket.
 const DELEGATE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Takes a stream and its estimated end, and calls [`Log::seal_for_peer`] in another process.
+/// Calls [`Log::seal_for_peer`] in another process.
 pub type SealDelegate =
-    Box<dyn Fn(StreamId, Slot) -> BoxFuture<'static, Option<VerifiedEnd>> + Send + Sync>;
+    Box<dyn Fn(SealRequest) -> BoxFuture<'static, Option<VerifiedEnd>> + Send + Sync>;
+
+/// A stream to seal, and what the successor knows about its end.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SealRequest {
+    pub stream: StreamId,
+    /// Every earlier slot has held a segment. Without this bound, a delegate could create its seal in
+    /// the slot of a lost segment that only the successor knows of.
+    min_end: Slot,
+    /// The search looks at this slot first.
+    estimated_end: Slot,
+}
 
 /// The result of one process's search, in a form that another process can use.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -36,17 +47,13 @@ impl Log {
         self.0.tails.seal_delegate.get_or_init(|| delegate);
     }
 
-    /// Seals `stream` without waiting for a delegate. `estimated_end` only says where to look first.
+    /// Seals the stream of `request` without waiting for a delegate.
     #[lantern_runtime::boxed_future]
-    pub async fn seal_for_peer(
-        &self,
-        stream: StreamId,
-        estimated_end: Slot,
-    ) -> Result<VerifiedEnd, LogError> {
-        let stream = self.0.tails.get_stream(stream);
-        stream.record_estimated_end(estimated_end);
+    pub async fn seal_for_peer(&self, request: SealRequest) -> Result<VerifiedEnd, LogError> {
+        let stream = self.0.tails.get_stream(request.stream);
+        stream.record_estimated_end(request.estimated_end);
         stream.delegation.cancel();
-        let end = stream.seal(Slot(0)).await?;
+        let end = stream.seal(request.min_end).await?;
         let now = self.0.runtime.now();
         Ok(VerifiedEnd {
             slot: end.slot,
@@ -85,7 +92,9 @@ impl SealedStream {
             return None;
         }
         let estimated_end = *self.estimated_end.lock();
-        let end = self.seal_delegate.get()?(self.id, estimated_end).await?;
+        let request =
+            SealRequest { stream: self.id, min_end: self.get_known_min_end(), estimated_end };
+        let end = self.seal_delegate.get()?(request).await?;
         // The transit time of the reply only lengthens the waits for the writer's leases.
         let now = self.runtime.now();
         (end.slot >= self.get_known_min_end()).then_some(StreamEnd {

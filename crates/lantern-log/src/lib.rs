@@ -81,7 +81,7 @@ pub use barrier::READ_LEASE;
 pub use collect::Collection;
 pub use copies::SegmentCopies;
 pub use deferred::{DeferredRecords, KeyHash, KeyHasher, RecordSummary};
-pub use delegated_seal::{SealDelegate, VerifiedEnd};
+pub use delegated_seal::{SealDelegate, SealRequest, VerifiedEnd};
 pub use erase::PlaceholderClaim;
 pub use error::LogError;
 pub use ids::{

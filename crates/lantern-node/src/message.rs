@@ -8,7 +8,7 @@ use bytes::Bytes;
 use lantern_api::{ClockSample, Epoch, RequestConditions, TenantName, TenantOperation};
 use lantern_cluster::{Envelope, NodeId, NodeLoad, Peer, PeerMessage};
 use lantern_encoding::{Encoding, MalformedValue};
-use lantern_log::{Slot, StreamId};
+use lantern_log::SealRequest;
 use lantern_tenant::{FeedUpdate, ReadPosition};
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +43,7 @@ pub(crate) enum Message {
     /// Adopt the [`PlanUpdate`](lantern_cluster::PlanUpdate) in the body.
     UpdatePlan { planner: NodeId },
     /// Seal a shared stream for the sender. The reply is an optional [`lantern_log::VerifiedEnd`].
-    SealStream { stream: StreamId, estimated_end: Slot },
+    SealStream(SealRequest),
 }
 
 impl PeerMessage for Message {

@@ -232,8 +232,8 @@ impl Node {
             Message::FinishMove { tenant } => {
                 envelope.encode_message(&Box::pin(self.0.placement.finish_move(&tenant)).await, &[])
             }
-            Message::SealStream { stream, estimated_end } => {
-                let end = self.0.context.log.seal_for_peer(stream, estimated_end).await;
+            Message::SealStream(request) => {
+                let end = self.0.context.log.seal_for_peer(request).await;
                 envelope.encode_message(&end.ok(), &[])
             }
             Message::GetLoad => {

@@ -8,9 +8,9 @@ use crate::{gate::Stage, harness::*, lost_objects::*};
 
 fn delegate_seals(node: &TestNode, delegate: &TestNode) {
     let log = delegate.log.clone();
-    node.log.use_seal_delegate(Box::new(move |stream, estimated_end| {
+    node.log.use_seal_delegate(Box::new(move |request| {
         let log = log.clone();
-        Box::pin(async move { log.seal_for_peer(stream, estimated_end).await.ok() })
+        Box::pin(async move { log.seal_for_peer(request).await.ok() })
     }));
 }
 
@@ -34,7 +34,7 @@ async fn successor_fences_the_writer_through_its_delegate_or_without_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn successor_rejects_an_end_that_its_own_evidence_contradicts() {
+async fn delegate_does_not_seal_the_slot_of_a_lost_segment_that_the_successor_knows_of() {
     let bucket = MemoryBucket::default();
     let [old, delegate, new] = start_nodes(&bucket);
     commit_records(&old.create_tenant("t").await, 10).await;
@@ -42,6 +42,22 @@ async fn successor_rejects_an_end_that_its_own_evidence_contradicts() {
     delegate_seals(&new, &delegate);
     new.log.use_reported_slots(|_| Slot(10));
     assert_eq!(recover_records(&new, "t").await, None);
+    assert_eq!(bucket.inspect_object(&old.get_slot_key(9)), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_seals_the_stream_if_its_delegate_stops_after_creating_the_seal() {
+    let [old, delegate, new] = start_nodes(&MemoryBucket::default());
+    let log = old.create_tenant("t").await;
+    commit_texts(&log, &["a", "b"]).await;
+    delegate_seals(&new, &delegate);
+    for _ in 0..8 {
+        delegate.backend.add_gate(RequestKind::Put, "ends/", Stage::BeforeEffect);
+    }
+    let (_, records) = timeout(SETTLE_TIME, new.take_over("t")).await.unwrap();
+    assert_eq!(records, ["a", "b"]);
+    assert!(!log.holds_read_lease());
+    assert_deposed(commit_text(&log, "stale").await);
 }
 
 #[tokio::test(start_paused = true)]

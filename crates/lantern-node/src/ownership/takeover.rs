@@ -5,7 +5,7 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, stream};
 use lantern_api::{RELEASE_0_4_WRITE_VERSION, TenantName};
 use lantern_cluster::Peer;
-use lantern_log::{Slot, StreamId, VerifiedEnd};
+use lantern_log::{SealRequest, Slot, StreamId, VerifiedEnd};
 use tokio::time::{sleep, timeout};
 
 use super::{Ownership, acquisition::Intent, table::Acquisition};
@@ -15,27 +15,23 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_CONCURRENCY: usize = 32;
 
-/// Asks the home of `stream`, which will also collect it, to seal it. Returns `None` if this node has to.
-async fn request_seal(
-    context: &NodeContext,
-    stream: StreamId,
-    estimated_end: Slot,
-) -> Option<VerifiedEnd> {
+/// Asks the home of a stream, which will also collect it, to seal it. Returns `None` if this node has to.
+async fn request_seal(context: &NodeContext, request: SealRequest) -> Option<VerifiedEnd> {
     let view = context.cluster.get_view();
-    let home = view.choose_home(&stream.to_string())?;
+    let home = view.choose_home(&request.stream.to_string())?;
     if home == context.get_local() || view.write_version < RELEASE_0_4_WRITE_VERSION {
         return None;
     }
-    context.call_peer(home, &Message::SealStream { stream, estimated_end }, &[]).await.ok()?.0
+    context.call_peer(home, &Message::SealStream(request), &[]).await.ok()?.0
 }
 
 impl Ownership {
     /// Reacts at once when a member fails, this node included.
     pub(super) async fn run_failure_watcher(self: Arc<Self>) {
         let context = Arc::downgrade(&self.context);
-        self.context.log.use_seal_delegate(Box::new(move |stream, estimated_end| {
+        self.context.log.use_seal_delegate(Box::new(move |request| {
             let context = context.upgrade();
-            Box::pin(async move { request_seal(&*context?, stream, estimated_end).await })
+            Box::pin(async move { request_seal(&*context?, request).await })
         }));
         let mut views = self.context.cluster.subscribe_view();
         let mut previous = views.borrow_and_update().clone();
