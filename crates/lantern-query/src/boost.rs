@@ -4,9 +4,10 @@
 //! last result, which confines its value to a range that the attribute index finds. Only the rows in
 //! that range are read, and a text search also ranks only those.
 
-use fixedbitset::FixedBitSet;
+use std::collections::BTreeSet;
+
 use lantern_api::limits::MAX_RESULT_COUNT;
-use lantern_api::{ApiError, Boost, Comparison, Condition, Filter, SearchQuery, abbreviate_text};
+use lantern_api::{ApiError, Boost, Comparison, Condition, Filter, abbreviate_text};
 use lantern_index::attribute::{
     collect_path_values, format_timestamp_seconds, parse_timestamp_seconds,
 };
@@ -14,14 +15,12 @@ use lantern_run::Row;
 use lantern_scheduler::yield_if_due;
 use serde_json::Value;
 
-use crate::execution::Execution;
-use crate::filter::{Visibility, evaluate_filter};
+use crate::coordinator::Coordinator;
+use crate::hit::{RankedRows, compare_scores};
+use crate::part_searcher::{ResolvedFilter, RowCondition, RowSelection};
 use crate::projection::parse_path_fields;
-use crate::ranking::keep_first_by_id;
-use crate::row_set::RowSet;
-use crate::search::{RankedRows, compare_scores};
+use crate::ranking::{get_next_depth, keep_first_by_id};
 use crate::search_ranking::SearchRanking;
-use crate::side_ranking::get_next_depth;
 
 /// The half-lives of a row that is further from the origin or has no value. The factor stays above
 /// zero, so such rows keep their order.
@@ -29,40 +28,50 @@ const MAX_HALF_LIFE_COUNT: f64 = 960.0;
 /// Boosted scores below 2 to this power are scaled by their logarithm, so that none underflows.
 const MIN_SCORE_EXPONENT: f64 = -1000.0;
 
-/// Returns the best `limit` rows of `query` under `boost`, in order.
+/// Returns the best `limit` rows of the new `ranking` under `boost`, in order.
 pub(crate) async fn rank_with_boost(
-    execution: &Execution<'_>,
-    query: &SearchQuery,
+    coordinator: &Coordinator<'_>,
+    mut ranking: SearchRanking<'_>,
     boost: &Boost,
-    allowed: &RowSet<'_>,
+    allowed: &RowSelection<'_>,
     limit: usize,
 ) -> Result<RankedRows, ApiError> {
-    let decay = Decay::new(boost)?;
-    let mut ranking = SearchRanking::new(query, execution)?;
-    // The rows that have been neither read nor excluded.
-    let mut eligible = RowSet::new(allowed.parts.clone(), &execution.budget)?;
+    let (execution, decay) = (coordinator.execution, Decay::new(boost)?);
+    let mut seen_rows = BTreeSet::new();
+    // The id and the filter of the condition for the rows that are near enough to the origin.
+    let mut near_filter: Option<(u32, Filter)> = None;
     let (mut best_rows, mut missed_rows) = (RankedRows::new(), RankedRows::new());
     let mut depth = limit;
     loop {
+        // The rows that have been neither read nor excluded.
+        let mut eligible = allowed.clone();
+        eligible.excluded_rows.extend(&seen_rows);
+        eligible.conditions.extend(near_filter.as_ref().map(|(id, filter)| {
+            (*id, RowCondition::Filter(ResolvedFilter { filter, reachable_rows: &[] }))
+        }));
+        if !seen_rows.is_empty() && coordinator.count_rows(&eligible).await? == 0 {
+            break;
+        }
         // Fused ranks and approximate results depend on the searched rows, and must not on `limit`.
-        let (searched_rows, max_depth) = match query.vector {
-            Some(_) => (allowed, MAX_RESULT_COUNT),
-            None => (&eligible, usize::MAX),
+        let (searched_rows, max_depth) = match ranking.has_bounded_depth() {
+            true => (allowed, MAX_RESULT_COUNT),
+            false => (&eligible, usize::MAX),
         };
         depth = get_next_depth(depth).min(max_depth);
-        let mut candidates = ranking.find_unboosted_rows(execution, searched_rows, depth).await?;
+        let mut candidates = ranking.find_unboosted_rows(coordinator, searched_rows, depth).await?;
         if !ranking.has_ordered_side() {
             keep_first_by_id(execution, &mut candidates, depth, compare_scores).await?;
         }
+        let mut eligible_rows = Vec::from_iter(candidates.iter().map(|row| row.1));
+        eligible_rows.retain(|&location| seen_rows.insert(location));
+        execution.budget.consume(3 * size_of_val(&*eligible_rows))?;
+        let eligible_rows = coordinator.test_rows(&eligible, &eligible_rows, &[]).await?;
         let (mut min_score, mut unread) = (f64::INFINITY, Vec::new());
         for &(score, location) in &candidates {
             min_score = min_score.min(score);
-            unread.extend(eligible.contains(location).then_some((
-                score,
-                location,
-                score > min_score,
-            )));
-            eligible.set(location, false);
+            if eligible_rows.binary_search(&location).is_ok() {
+                unread.push((score, location, score > min_score));
+            }
         }
         for batch in unread.chunks(execution.get_row_batch_size()) {
             let locations: Vec<_> = batch.iter().map(|candidate| candidate.1).collect();
@@ -81,11 +90,8 @@ pub(crate) async fn rank_with_boost(
             break;
         }
         if let Some(filter) = last_score.and_then(|last| decay.create_filter(min_score, last)) {
-            let near_rows = evaluate_filter(execution, &filter, Visibility::Permitted).await?;
-            eligible.combine(&near_rows, FixedBitSet::intersect_with);
-        }
-        if eligible.count_rows() == 0 {
-            break;
+            // The scores descend and the last result only rises, so each range is within the one before.
+            near_filter = Some((coordinator.create_condition_id(), filter));
         }
     }
     Ok(best_rows.into_iter().chain(missed_rows).take(limit).collect())

@@ -66,6 +66,11 @@ impl Reservation<'_> {
         self.byte_count += byte_count;
         self.budget.consume(byte_count)
     }
+
+    /// Takes over the bytes of `other`, which is from the same budget.
+    pub fn absorb(&mut self, mut other: Self) {
+        self.byte_count += std::mem::take(&mut other.byte_count);
+    }
 }
 
 impl Drop for Reservation<'_> {

@@ -14,10 +14,12 @@ use lantern_scheduler::yield_if_due;
 use lantern_snapshot::RowLocation;
 use serde_json::Value;
 
+use crate::coordinator::Coordinator;
 use crate::execution::Execution;
 use crate::page::{ItemSize, Page};
+use crate::part_searcher::{RowCondition, SearchDefinition};
 use crate::projection::parse_attributes;
-use crate::ranking::{keep_first_with_ties, order_ties_by_id};
+use crate::ranking::{IdSource, keep_first_with_ties, order_ties_by_id};
 use crate::row_set::RowSet;
 use crate::scan::find_first_rows_by_id;
 use lantern_run::QUERY_READ_OPTIONS;
@@ -47,9 +49,17 @@ pub(crate) async fn run_count(
     query: &CountQuery,
     mut page: Page<'_>,
 ) -> Result<QueryResult, ApiError> {
+    let Some(path) = &query.group_by else {
+        let (mut selection, resolution) = execution.resolve_filters(query.filter.as_ref()).await?;
+        let coordinator = Coordinator::new(execution, SearchDefinition::default());
+        let filter = query.filter.as_ref().map(|filter| resolution.apply_to(filter));
+        let identify = |filter| coordinator.identify_condition(RowCondition::Filter(filter));
+        selection.conditions.extend(filter.map(identify));
+        let count = Some(coordinator.count_rows(&selection).await? as u64);
+        return Ok(QueryResult { count, ..QueryResult::default() });
+    };
     let allowed = execution.find_allowed_rows(query.filter.as_ref()).await?;
     let mut result = QueryResult { count: Some(allowed.count_rows() as u64), ..Default::default() };
-    let Some(path) = &query.group_by else { return Ok(result) };
     // One more group shows whether the result is truncated.
     let limit = page.limit + 1;
     let groups = if path == ID_FIELD {

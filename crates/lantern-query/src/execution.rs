@@ -1,4 +1,7 @@
 //! The state that the queries of one request share, and their batched reads.
+//!
+//! `search`, `count` without groups, and all reads of ids and rows go through the phases of the
+//! [`PartSearcher`]s. The other operators still read the indexes of the whole snapshot.
 
 use std::sync::Arc;
 
@@ -7,30 +10,37 @@ use futures::future::{try_join, try_join_all};
 use lantern_api::{ApiError, Filter, NodeSet, Query, QueryRequest, QueryResult, TenantName};
 use lantern_run::{CompactString, Row, VectorField};
 use lantern_scheduler::{Counter, StageTimer};
-use lantern_snapshot::{Part, RowBatchReader, RowLocation, Snapshot};
-use lantern_threshold::Threshold;
+use lantern_snapshot::{Part, RowLocation, Snapshot};
 use tokio::sync::{OnceCell, SetOnce};
 
-use crate::DEFAULT_MEMORY_LIMIT;
 use crate::budget::MemoryBudget;
 use crate::cursor::CursorScope;
-use crate::filter::{Visibility, evaluate_filter};
 use crate::page::Page;
+use crate::part_searcher::{
+    FetchReply, FetchedColumns, PartSearcher, ResolvedFilter, RowCondition, RowSelection,
+};
+use crate::prefetch::MAX_PREFETCHED_ROW_COUNT;
 use crate::projection::Projection;
+use crate::ranking::IdSource;
 use crate::row_set::RowSet;
+use crate::shards::Shards;
+use crate::traversal::{FilterResolution, Visibility, resolve_filter};
 use crate::{count, edges, get, scan, search, traversal};
-
-const MAX_ROW_BATCH_SIZE: Threshold = Threshold::new(256, 1..=8);
 
 pub(crate) struct Execution<'a> {
     pub snapshot: &'a Snapshot,
     pub parts: &'a [Part],
-    pub budget: MemoryBudget,
+    pub budget: &'a MemoryBudget,
     /// See [`QueryRequest::has_fixed_position`].
     pub has_fixed_position: bool,
     permission_filter: Option<&'a Filter>,
-    /// The rows that pass `permission_filter`, evaluated by the first query that needs them.
-    visible_rows: OnceCell<Vec<FixedBitSet>>,
+    permission_resolution: OnceCell<FilterResolution>,
+    /// Covers all parts.
+    pub local_searcher: PartSearcher<'a>,
+    /// One for each shard. If there is none, `local_searcher` runs the phases.
+    shard_searchers: Vec<PartSearcher<'a>>,
+    /// The index in `shard_searchers` for each part.
+    shard_indexes: &'a [usize],
     /// The row ids of each query's result, for later queries that start from it.
     result_ids: Vec<SetOnce<Vec<String>>>,
 }
@@ -50,28 +60,40 @@ pub(crate) async fn prepare_snapshot(snapshot: &Snapshot) -> Result<Snapshot, Ap
 impl<'a> Execution<'a> {
     pub async fn for_request(
         snapshot: &'a Snapshot,
+        shards: &'a Shards,
         request: &'a QueryRequest,
-        memory_limit: usize,
+        budget: &'a MemoryBudget,
     ) -> Result<Self, ApiError> {
+        let mut shard_searchers = Vec::with_capacity(shards.snapshots.len());
+        for snapshot in &shards.snapshots {
+            shard_searchers.push(PartSearcher::open(snapshot, budget).await?);
+        }
         Ok(Self {
-            budget: MemoryBudget::new(memory_limit),
             has_fixed_position: request.has_fixed_position(),
             permission_filter: request.filter.as_ref(),
+            shard_searchers,
+            shard_indexes: &shards.shard_indexes,
             result_ids: request.queries.iter().map(|_| SetOnce::new()).collect(),
-            ..Self::for_filter(snapshot).await?
+            ..Self::for_filter(snapshot, budget).await?
         })
     }
 
-    pub async fn for_filter(snapshot: &'a Snapshot) -> Result<Self, ApiError> {
+    pub async fn for_filter(
+        snapshot: &'a Snapshot,
+        budget: &'a MemoryBudget,
+    ) -> Result<Self, ApiError> {
         let parts = snapshot.load_parts().await?;
         Counter::Runs.add_count(parts.iter().filter_map(|part| part.get_data().get_run()).count());
         Ok(Self {
             snapshot,
             parts,
-            budget: MemoryBudget::new(DEFAULT_MEMORY_LIMIT),
+            budget,
             has_fixed_position: false,
             permission_filter: None,
-            visible_rows: OnceCell::new(),
+            permission_resolution: OnceCell::new(),
+            local_searcher: PartSearcher::open(snapshot, budget).await?,
+            shard_searchers: Vec::new(),
+            shard_indexes: &[],
             result_ids: Vec::new(),
         })
     }
@@ -97,7 +119,7 @@ impl<'a> Execution<'a> {
     async fn run_query(&self, scope: CursorScope<'_>) -> Result<QueryResult, ApiError> {
         let _timer = StageTimer::start(scope.query.get_type_name());
         let limit = scope.query.get_limit();
-        let page = Page::new(&self.budget, limit);
+        let page = Page::new(self.budget, limit);
         let project = |select| {
             Projection::new(self.snapshot.get_schema(), select, scope.request.vector_encoding)
         };
@@ -131,60 +153,40 @@ impl<'a> Execution<'a> {
         }
     }
 
+    /// Returns the request's top-level filter. The first call runs its traversals.
+    pub async fn resolve_permission_filter(&self) -> Result<Option<ResolvedFilter<'_>>, ApiError> {
+        let Some(filter) = self.permission_filter else { return Ok(None) };
+        let resolve = || resolve_filter(self, Some(filter), Visibility::AllRows);
+        Ok(Some(self.permission_resolution.get_or_try_init(resolve).await?.apply_to(filter)))
+    }
+
+    /// Returns the selection of all visible rows, and the results of the traversals of `filter`.
+    pub async fn resolve_filters(
+        &self,
+        filter: Option<&Filter>,
+    ) -> Result<(RowSelection<'_>, FilterResolution), ApiError> {
+        let resolution = resolve_filter(self, filter, Visibility::Permitted);
+        let (permission_filter, resolution) =
+            try_join(self.resolve_permission_filter(), resolution).await?;
+        let (conditions, excluded_rows) = Default::default();
+        Ok((RowSelection { permission_filter, conditions, excluded_rows }, resolution))
+    }
+
     /// Returns the live rows that pass the request's top-level filter, or `None` if it has none.
     pub async fn get_visible_rows(&self) -> Result<Option<&[FixedBitSet]>, ApiError> {
-        let Some(filter) = self.permission_filter else { return Ok(None) };
-        let evaluate = || async {
-            let _timer = StageTimer::start("filter");
-            let mut rows = evaluate_filter(self, filter, Visibility::AllRows).await?;
-            rows.remove_dead(self.parts);
-            Ok::<_, ApiError>(rows.parts)
-        };
-        Ok(Some(self.visible_rows.get_or_try_init(evaluate).await?))
+        self.local_searcher.get_visible_rows(self.resolve_permission_filter().await?).await
     }
 
     /// Returns the live, visible rows that match `filter`.
     pub async fn find_allowed_rows(&self, filter: Option<&Filter>) -> Result<RowSet<'_>, ApiError> {
-        let Some(filter) = filter else {
-            let rows = match self.get_visible_rows().await? {
-                Some(visible_rows) => visible_rows.to_vec(),
-                None => self.parts.iter().map(Part::compute_live_rows).collect(),
-            };
-            return RowSet::new(rows, &self.budget);
-        };
-        let _timer = StageTimer::start("filter");
-        let matches = evaluate_filter(self, filter, Visibility::Permitted);
-        let (mut rows, visible_rows) = try_join(matches, self.get_visible_rows()).await?;
-        for (rows, visible_rows) in rows.parts.iter_mut().zip(visible_rows.unwrap_or_default()) {
-            rows.intersect_with(visible_rows);
-        }
-        rows.remove_dead(self.parts);
-        Ok(rows)
+        let (visible, resolution) = self.resolve_filters(filter).await?;
+        let condition = filter.map(|filter| RowCondition::Filter(resolution.apply_to(filter)));
+        self.local_searcher.find_allowed_rows(visible.permission_filter, condition).await
     }
 
     /// Returns where the live row of each of `ids` is, whether or not it is visible.
     pub async fn locate_rows(&self, ids: &[&str]) -> Result<Vec<Option<RowLocation>>, ApiError> {
         Ok(self.snapshot.locate_rows(ids).await?)
-    }
-
-    /// Returns the id of each row, with one concurrent read for each part.
-    pub async fn read_ids(
-        &self,
-        locations: &[RowLocation],
-    ) -> Result<Vec<CompactString>, ApiError> {
-        let mut indexes: Vec<_> = (0..locations.len()).collect();
-        indexes.sort_by_key(|&index| locations[index].part_index);
-        let mut reads = Vec::new();
-        for group in indexes.chunk_by(|&a, &b| locations[a].part_index == locations[b].part_index) {
-            let part = &self.parts[locations[group[0]].part_index];
-            let ordinals: Vec<_> = group.iter().map(|&index| locations[index].ordinal).collect();
-            reads.push(async move { part.get_ids(&ordinals).await });
-        }
-        let mut ids = vec![CompactString::default(); locations.len()];
-        for (id, &index) in try_join_all(reads).await?.into_iter().flatten().zip(&indexes) {
-            ids[index] = id;
-        }
-        Ok(ids)
     }
 
     /// Reads rows with at least their vectors of `vector_fields`.
@@ -194,25 +196,70 @@ impl<'a> Execution<'a> {
         vector_fields: &[VectorField],
     ) -> Result<Vec<Arc<Row>>, ApiError> {
         let _timer = StageTimer::start("rows");
-        Ok(self.snapshot.read_rows(locations, vector_fields).await?)
+        self.fetch(locations, FetchedColumns::Rows(vector_fields), |reply| reply.rows).await
     }
 
-    pub async fn read_row_batch(
-        &self,
-        reader: &mut RowBatchReader<'_, impl Iterator<Item = RowLocation>>,
-    ) -> Result<Option<Vec<(RowLocation, Arc<Row>)>>, ApiError> {
-        let _timer = StageTimer::start("rows");
-        Ok(reader.read_batch().await?)
+    /// Reads the rows at `locations` into the cache, unless they are many.
+    pub async fn prefetch_rows(&self, locations: &[RowLocation], vector_fields: &[VectorField]) {
+        if !MAX_PREFETCHED_ROW_COUNT.is_exceeded_by(locations.len()) {
+            let columns = FetchedColumns::Rows(vector_fields);
+            let _ = self.fetch(locations, columns, |reply| reply.rows).await;
+        }
     }
 
-    /// The number of rows to read at once: many, to save round trips, but about 16 MiB at most.
+    /// See [`PartSearcher::get_row_batch_size`].
     pub fn get_row_batch_size(&self) -> usize {
-        let summaries = self.parts.iter().map(|part| part.get_data().get_summary());
-        let row_sizes = summaries.filter_map(|summary| {
-            summary.logical_size.row_bytes.checked_div(summary.row_count.into())
-        });
-        let max_size = MAX_ROW_BATCH_SIZE.get_limit_for(self.snapshot.get_row_count() as usize);
-        ((16 << 20) / row_sizes.max().unwrap_or(0).max(1) as usize).max(32).min(max_size)
+        self.local_searcher.get_row_batch_size()
+    }
+
+    /// Returns searchers that together have each part exactly once.
+    pub fn get_searchers(&self) -> &[PartSearcher<'a>] {
+        match self.shard_searchers.is_empty() {
+            true => std::slice::from_ref(&self.local_searcher),
+            false => &self.shard_searchers,
+        }
+    }
+
+    /// Returns the `locations` of each shard's searcher, in their order.
+    pub fn group_by_searcher(&self, locations: &[RowLocation]) -> Vec<Vec<RowLocation>> {
+        let mut groups = vec![Vec::new(); self.shard_searchers.len()];
+        locations.iter().for_each(|&row| groups[self.shard_indexes[row.part_index]].push(row));
+        groups
+    }
+
+    /// Puts the values for the groups of [`Self::group_by_searcher`] in the order of `locations`.
+    pub fn merge_groups<T>(&self, locations: &[RowLocation], groups: Vec<Vec<T>>) -> Vec<T> {
+        let mut groups = Vec::from_iter(groups.into_iter().map(Vec::into_iter));
+        let take_value = |location: &RowLocation| {
+            let value = groups[self.shard_indexes[location.part_index]].next();
+            value.expect("a searcher returns one value for each location")
+        };
+        locations.iter().map(take_value).collect()
+    }
+
+    async fn fetch<T>(
+        &self,
+        locations: &[RowLocation],
+        columns: FetchedColumns<'_>,
+        take_values: fn(FetchReply) -> Vec<T>,
+    ) -> Result<Vec<T>, ApiError> {
+        if locations.is_empty() {
+            return Ok(Vec::new());
+        } else if let [searcher] = self.get_searchers() {
+            return searcher.fetch(locations, columns).await.map(take_values);
+        }
+        let (groups, mut requests) = (self.group_by_searcher(locations), Vec::new());
+        for (searcher, group) in self.shard_searchers.iter().zip(&groups) {
+            requests.push(searcher.fetch(group, columns));
+        }
+        let replies = try_join_all(requests).await?;
+        Ok(self.merge_groups(locations, replies.into_iter().map(take_values).collect()))
+    }
+}
+
+impl IdSource for Execution<'_> {
+    async fn read_ids(&self, locations: &[RowLocation]) -> Result<Vec<CompactString>, ApiError> {
+        self.fetch(locations, FetchedColumns::Ids, |reply| reply.ids).await
     }
 }
 

@@ -14,9 +14,9 @@ use lantern_run::VectorField;
 use lantern_snapshot::RowLocation;
 
 use crate::execution::Execution;
-use crate::prefetch::{overlap_prefetch, prefetch_rows};
+use crate::hit::{RankedRows, compare_scores};
+use crate::prefetch::overlap_prefetch;
 use crate::ranking::{order_ties_by_id, spans_parts};
-use crate::search::{RankedRows, compare_scores};
 
 const RANK_OFFSET: f64 = 60.0;
 /// Replaces a weight of zero, so that the rows that only its side finds keep their order.
@@ -159,7 +159,7 @@ pub(crate) async fn fuse_sides(
         let side_ties = side.rows.chunk_by_mut(|left, right| left.0 == right.0);
         ties.extend(side_ties.filter(|tie| spans_parts(tie) && tie.iter().any(is_contender)));
     }
-    let prefetch = || prefetch_rows(execution.snapshot, &contenders, vector_field);
+    let prefetch = || execution.prefetch_rows(&contenders, vector_field);
     overlap_prefetch(order_ties_by_id(execution, ties), prefetch).await?;
 
     let mut shares = Vec::new();

@@ -10,8 +10,8 @@ use lantern_run::{Row, TenantSchema, TextField};
 
 use crate::budget::MemoryBudget;
 use crate::page::ItemSize;
+use crate::part_searcher::get_text_field;
 use crate::snippets::create_snippet;
-use crate::text_search::get_text_field;
 
 /// The memory of a finder for each byte of its query, which has at most one term for each byte.
 const FINDER_MEMORY_FACTOR: usize = 2 * size_of::<Term>();

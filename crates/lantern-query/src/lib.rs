@@ -4,25 +4,28 @@
 //! therefore evaluates to one bitmap for each part, and every query type is a union over the parts
 //! of the rows in those bitmaps. Ids and rows are read last, and only for what is returned.
 //!
+//! A search is divided between a coordinator, which fuses and orders rankings, and one searcher for
+//! each set of parts. The module `part_searcher` explains their three phases.
+//!
 //! The queries of a request, the conditions of a filter and the parts of a snapshot are all read
 //! concurrently, so the number of bucket round trips of a cold query does not depend on their count.
 
 mod boost;
 mod budget;
+mod coordinator;
 mod count;
 mod cursor;
 mod deferred_filter;
 mod edge_pages;
 mod edges;
-mod element_match;
 mod execution;
-mod filter;
 mod fusion;
 mod get;
 mod highlights;
+mod hit;
 mod limit_per;
 mod page;
-mod pattern_search;
+mod part_searcher;
 mod prefetch;
 mod projection;
 mod ranking;
@@ -30,13 +33,13 @@ mod row_set;
 mod scan;
 mod search;
 mod search_ranking;
+mod shards;
 mod side_ranking;
 mod similar_rows;
 mod snippets;
-mod text_match;
-mod text_search;
 mod traversal;
 mod value_filter;
+mod vector_ranking;
 mod vector_search;
 
 use lantern_api::{ApiError, Filter, QueryRequest, QueryResponse, TenantName};
@@ -44,7 +47,10 @@ use lantern_snapshot::Snapshot;
 
 pub use cursor::get_cursor_position;
 
+use crate::budget::MemoryBudget;
 use crate::execution::{Execution, prepare_snapshot};
+use crate::ranking::IdSource;
+use crate::shards::Shards;
 
 /// The memory that one request may use for its working state and its results. It leaves room for a
 /// traversal through a million rows, or for several full pages.
@@ -57,6 +63,8 @@ pub struct QueryContext<'a> {
     pub tenant: &'a TenantName,
     /// A request that needs more bytes than this fails with `limit_exceeded`.
     pub memory_limit: usize,
+    /// The number of searchers in this process among which the parts are divided.
+    pub shard_count: usize,
 }
 
 /// Runs the queries of a validated `request` on `snapshot`. The caller applies its timeout.
@@ -69,9 +77,14 @@ pub async fn execute_request(
     context: &QueryContext<'_>,
 ) -> Result<QueryResponse, ApiError> {
     let snapshot = &prepare_snapshot(snapshot).await?;
-    let execution = Execution::for_request(snapshot, request, context.memory_limit).await?;
+    let shards = match context.shard_count {
+        0 | 1 => Shards::default(),
+        shard_count => Shards::divide_snapshot(snapshot, shard_count).await?,
+    };
+    let budget = MemoryBudget::new(context.memory_limit);
+    let execution = Execution::for_request(snapshot, &shards, request, &budget).await?;
     let results = execution.run_queries(request, context.tenant).await?;
-    execution.budget.transfer_to_account();
+    budget.transfer_to_account();
     Ok(QueryResponse { position: snapshot.get_position(), results, explain: None })
 }
 
@@ -84,7 +97,8 @@ pub async fn find_matching_rows(
     max_rows: usize,
 ) -> Result<Vec<String>, ApiError> {
     let snapshot = &prepare_snapshot(snapshot).await?;
-    let execution = Execution::for_filter(snapshot).await?;
+    let budget = MemoryBudget::new(DEFAULT_MEMORY_LIMIT);
+    let execution = Execution::for_filter(snapshot, &budget).await?;
     let rows = execution.find_allowed_rows(Some(filter)).await?;
     let row_count = rows.count_rows();
     if row_count > max_rows {
@@ -101,6 +115,7 @@ pub async fn find_matching_rows(
 #[lantern_runtime::boxed_future]
 pub async fn count_matching_rows(snapshot: &Snapshot, filter: &Filter) -> Result<u64, ApiError> {
     let snapshot = &prepare_snapshot(snapshot).await?;
-    let execution = Execution::for_filter(snapshot).await?;
+    let budget = MemoryBudget::new(DEFAULT_MEMORY_LIMIT);
+    let execution = Execution::for_filter(snapshot, &budget).await?;
     Ok(execution.find_allowed_rows(Some(filter)).await?.count_rows() as u64)
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use fixedbitset::FixedBitSet;
 use lantern_api::limits::MAX_RESULT_COUNT;
 use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, LimitPer};
 use lantern_index::attribute::{collect_path_values, encode_exact_value};
@@ -10,14 +9,12 @@ use lantern_run::Row;
 use lantern_scheduler::yield_if_due;
 use serde_json::Value;
 
-use crate::execution::Execution;
-use crate::filter::find_rows_with_only;
+use crate::coordinator::Coordinator;
+use crate::hit::{RankedRows, compare_scores};
+use crate::part_searcher::{RowCondition, RowSelection};
 use crate::projection::parse_attributes;
-use crate::ranking::keep_first_by_id;
-use crate::row_set::RowSet;
-use crate::search::{RankedRows, compare_scores};
+use crate::ranking::{get_next_depth, keep_first_by_id};
 use crate::search_ranking::SearchRanking;
-use crate::side_ranking::get_next_depth;
 
 /// Returns the best `limit` rows within the cap of `limit_per`.
 ///
@@ -25,35 +22,48 @@ use crate::side_ranking::get_next_depth;
 /// step excludes, through the index, all rows of the values that have reached the cap, so a value
 /// with a million good rows does not have to be ranked whole.
 pub(crate) async fn rank_with_limit_per(
-    execution: &Execution<'_>,
+    coordinator: &Coordinator<'_>,
     mut ranking: SearchRanking<'_>,
     limit_per: &LimitPer,
-    allowed: RowSet<'_>,
+    allowed: &RowSelection<'_>,
     limit: usize,
 ) -> Result<RankedRows, ApiError> {
+    let execution = coordinator.execution;
     let mut row_counts: BTreeMap<Vec<Vec<u8>>, usize> = BTreeMap::new();
     let mut reservation = execution.budget.reserve(0)?;
     let mut accepted_rows = RankedRows::new();
-    // The rows that have been neither read nor excluded.
-    let mut eligible = RowSet::new(allowed.parts.clone(), &execution.budget)?;
+    let (mut read_rows, mut capped_values) = (Vec::new(), Vec::new());
     let mut depth = DEFAULT_SEARCH_LIMIT;
     loop {
+        // The rows that have been neither read nor excluded.
+        let mut eligible = allowed.clone();
+        eligible.excluded_rows.extend(&read_rows);
+        if !capped_values.is_empty() {
+            let condition =
+                RowCondition::OutsideGroups { path: &limit_per.field, values: &capped_values };
+            eligible.conditions.push(coordinator.identify_condition(condition));
+        }
+        if depth > DEFAULT_SEARCH_LIMIT && coordinator.count_rows(&eligible).await? == 0 {
+            return Ok(accepted_rows);
+        }
         // Fused scores come from ranks, so excluded rows keep theirs as far as any `limit` reaches.
         let keeps_ranks = ranking.depends_on_ranks() && depth < MAX_RESULT_COUNT;
-        let searched_rows = if keeps_ranks { &allowed } else { &eligible };
+        let searched_rows = if keeps_ranks { allowed } else { &eligible };
         depth = get_next_depth(depth);
-        let mut candidates = ranking.find_best_rows(execution, searched_rows, depth).await?;
+        let mut candidates = ranking.find_best_rows(coordinator, searched_rows, depth).await?;
         keep_first_by_id(execution, &mut candidates, depth, compare_scores).await?;
         let max_depth = if ranking.has_bounded_depth() { MAX_RESULT_COUNT } else { usize::MAX };
         let is_exhausted = candidates.len() < depth.min(max_depth);
         let is_new_ranking = ranking.has_bounded_depth() && !keeps_ranks;
-        candidates.retain(|(_, location)| eligible.contains(*location));
-        let mut capped_values = Vec::new();
+        let locations = Vec::from_iter(candidates.iter().map(|row| row.1));
+        let eligible_rows = coordinator.test_rows(&eligible, &locations, &[]).await?;
+        candidates.retain(|(_, location)| eligible_rows.binary_search(location).is_ok());
+        reservation.grow(2 * size_of_val(&*eligible_rows))?;
+        read_rows.extend(eligible_rows);
         for batch in candidates.chunks((2 * limit).max(32).min(execution.get_row_batch_size())) {
             let locations: Vec<_> = batch.iter().map(|(_, location)| *location).collect();
             for (candidate, row) in batch.iter().zip(execution.read_rows(&locations, &[]).await?) {
                 yield_if_due().await;
-                eligible.set(candidate.1, false);
                 let scalars = collect_scalars(&row, &limit_per.field)?;
                 if !scalars.is_empty() {
                     let key_bytes = scalars.keys().map(|key| key.len() + size_of_val(key)).sum();
@@ -78,11 +88,6 @@ pub(crate) async fn rank_with_limit_per(
             }
         }
         if is_exhausted {
-            return Ok(accepted_rows);
-        }
-        let capped_rows = find_rows_with_only(execution, &limit_per.field, &capped_values).await?;
-        eligible.combine(&capped_rows, FixedBitSet::difference_with);
-        if eligible.count_rows() == 0 {
             return Ok(accepted_rows);
         }
     }

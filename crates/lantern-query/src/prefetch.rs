@@ -7,8 +7,6 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use futures::future::{Either, join, select};
-use lantern_run::VectorField;
-use lantern_snapshot::{RowLocation, Snapshot};
 use lantern_threshold::Threshold;
 
 /// A search that may return more rows than this does not guess which of them it will need.
@@ -39,15 +37,5 @@ pub(crate) async fn join_prefetch<T, F: Future<Output = ()>>(
     match step.as_mut().now_or_never() {
         Some(output) => output,
         None => join(step, Box::pin(create_prefetch())).await.0,
-    }
-}
-
-pub(crate) async fn prefetch_rows(
-    snapshot: &Snapshot,
-    locations: &[RowLocation],
-    vector_fields: &[VectorField],
-) {
-    if !MAX_PREFETCHED_ROW_COUNT.is_exceeded_by(locations.len()) {
-        let _ = snapshot.read_rows(locations, vector_fields).await;
     }
 }

@@ -3,9 +3,18 @@
 use std::cmp::Ordering;
 
 use lantern_api::ApiError;
+use lantern_api::limits::MAX_RESULT_COUNT;
+use lantern_run::CompactString;
 use lantern_snapshot::RowLocation;
 
-use crate::execution::Execution;
+/// Reads the ids that order ties.
+pub(crate) trait IdSource: Sync {
+    /// Returns the id of the row at each of `locations`, after at most one round trip.
+    fn read_ids(
+        &self,
+        locations: &[RowLocation],
+    ) -> impl Future<Output = Result<Vec<CompactString>, ApiError>> + Send;
+}
 
 /// Sorts `items` and keeps the first `limit`, and those that tie with the last of them.
 pub(crate) fn keep_first_with_ties<T>(
@@ -23,7 +32,7 @@ pub(crate) fn keep_first_with_ties<T>(
 ///
 /// Within a part, ordinals are in id order, so ids are read only for ties between parts.
 pub(crate) async fn keep_first_by_id<T>(
-    execution: &Execution<'_>,
+    id_source: &impl IdSource,
     items: &mut Vec<(T, RowLocation)>,
     limit: usize,
     compare: impl Fn(&T, &T) -> Ordering,
@@ -32,7 +41,7 @@ pub(crate) async fn keep_first_by_id<T>(
     keep_first_with_ties(items, limit, |(left, _), (right, _)| compare(left, right));
     let ties = items.chunk_by_mut(|(left, _), (right, _)| compare(left, right).is_eq());
     let ties = ties.filter(|tie| spans_parts(tie)).collect();
-    order_ties_by_id(execution, ties).await?;
+    order_ties_by_id(id_source, ties).await?;
     items.truncate(limit);
     Ok(())
 }
@@ -44,11 +53,11 @@ pub(crate) fn spans_parts<T>(tie: &[(T, RowLocation)]) -> bool {
 
 /// Sorts each of `ties` by id, after one round trip for all of them.
 pub(crate) async fn order_ties_by_id<T>(
-    execution: &Execution<'_>,
+    id_source: &impl IdSource,
     mut ties: Vec<&mut [(T, RowLocation)]>,
 ) -> Result<(), ApiError> {
     let locations: Vec<_> = ties.iter().flat_map(|tie| tie.iter().map(|item| item.1)).collect();
-    let ids = execution.read_ids(&locations).await?;
+    let ids = id_source.read_ids(&locations).await?;
     let mut remaining_ids = ids.as_slice();
     for tie in &mut ties {
         let (tie_ids, rest) = remaining_ids.split_at(tie.len());
@@ -71,4 +80,10 @@ fn apply_order<T>(items: &mut [T], mut order: Vec<usize>) {
         }
         order[index] = index;
     }
+}
+
+/// Returns the depth that follows `depth` when a ranking turns out too short. The geometric growth
+/// bounds the number of searches, and the cap bounds the size of each.
+pub(crate) fn get_next_depth(depth: usize) -> usize {
+    depth + (3 * depth).min(MAX_RESULT_COUNT)
 }

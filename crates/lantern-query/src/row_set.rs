@@ -9,13 +9,13 @@ use crate::budget::{MemoryBudget, Reservation};
 /// Ordinals for each part of a snapshot. It may include dead rows until [`RowSet::remove_dead`].
 pub(crate) struct RowSet<'a> {
     pub parts: Vec<FixedBitSet>,
-    _reservation: Reservation<'a>,
+    reservation: Reservation<'a>,
 }
 
 impl<'a> RowSet<'a> {
     pub fn new(parts: Vec<FixedBitSet>, budget: &'a MemoryBudget) -> Result<Self, ApiError> {
         let byte_count = parts.iter().map(|rows| rows.len() / 8).sum();
-        Ok(Self { parts, _reservation: budget.reserve(byte_count)? })
+        Ok(Self { parts, reservation: budget.reserve(byte_count)? })
     }
 
     pub fn create_empty(parts: &[Part], budget: &'a MemoryBudget) -> Result<Self, ApiError> {
@@ -24,6 +24,12 @@ impl<'a> RowSet<'a> {
             row_counts.map(|count| FixedBitSet::with_capacity(count as usize)).collect(),
             budget,
         )
+    }
+
+    /// Adds the bitmaps of the parts that follow those of this set.
+    pub fn append(&mut self, mut other: Self) {
+        self.parts.append(&mut other.parts);
+        self.reservation.absorb(other.reservation);
     }
 
     pub fn contains(&self, location: RowLocation) -> bool {

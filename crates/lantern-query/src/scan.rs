@@ -20,7 +20,7 @@ use crate::cursor::{CursorScope, reject_cursor};
 use crate::execution::Execution;
 use crate::page::Page;
 use crate::projection::{Projection, parse_attributes};
-use crate::ranking::keep_first_by_id;
+use crate::ranking::{IdSource, keep_first_by_id};
 use crate::row_set::RowSet;
 use lantern_run::QUERY_READ_OPTIONS;
 

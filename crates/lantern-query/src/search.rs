@@ -8,65 +8,24 @@ use lantern_scheduler::yield_if_due;
 use lantern_snapshot::RowLocation;
 use lantern_threshold::Threshold;
 
+use crate::coordinator::Coordinator;
+use crate::deferred_filter::DeferredFilter;
 use crate::execution::Execution;
 use crate::highlights::Highlighter;
+use crate::hit::{RankedRows, compare_scores};
 use crate::limit_per::rank_with_limit_per;
 use crate::page::{ItemSize, Page};
+use crate::part_searcher::RowCondition;
 use crate::prefetch::overlap_prefetch;
 use crate::projection::Projection;
 use crate::ranking::{keep_first_by_id, keep_first_with_ties};
-use crate::search_ranking::SearchRanking;
+use crate::search_ranking::{SearchRanking, define_search};
 use crate::similar_rows::resolve_vector_id;
 use crate::vector_search::parse_query_vector;
 
 /// Up to this many hits are read whole before their ties are ordered. That saves a cold search the
 /// round trip for ids; fused scores tie in most searches.
 const MAX_UNORDERED_READ_COUNT: Threshold = Threshold::new(32, 1..=4);
-
-/// A row that one side of a search found. A higher score is better.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Hit {
-    pub part_index: usize,
-    pub ordinal: u32,
-    pub score: f64,
-}
-
-impl Hit {
-    pub fn new(part_index: usize, ordinal: u32, score: f64) -> Self {
-        // Adding 0.0 turns -0.0 into 0.0, so that the two tie.
-        Self { part_index, ordinal, score: score + 0.0 }
-    }
-
-    pub fn get_location(&self) -> RowLocation {
-        RowLocation { part_index: self.part_index, ordinal: self.ordinal }
-    }
-}
-
-/// Keeps the best `limit` hits and those that tie with the last, but at most `limit` ties of one
-/// part, since ordinals are in id order. Returns the score of the last if there are `limit` hits.
-pub(crate) fn keep_best_hits(hits: &mut Vec<Hit>, limit: usize) -> Option<f64> {
-    let index = limit.checked_sub(1).filter(|&index| index < hits.len())?;
-    let min_score = hits.select_nth_unstable_by(index, |a, b| b.score.total_cmp(&a.score)).1.score;
-    let mut ties: Vec<Hit> = hits.iter().filter(|hit| hit.score == min_score).copied().collect();
-    hits.retain(|hit| hit.score > min_score);
-    let missing_count = limit - hits.len();
-    ties.sort_unstable_by_key(|hit| (hit.part_index, hit.ordinal));
-    for part_ties in ties.chunk_by(|left, right| left.part_index == right.part_index) {
-        hits.extend(part_ties.iter().take(missing_count));
-    }
-    Some(min_score)
-}
-
-/// Rows with their scores.
-pub(crate) type RankedRows = Vec<(f64, RowLocation)>;
-
-pub(crate) fn convert_hits(hits: &[Hit]) -> RankedRows {
-    hits.iter().map(|hit| (hit.score, hit.get_location())).collect()
-}
-
-pub(crate) fn compare_scores(left: &f64, right: &f64) -> std::cmp::Ordering {
-    right.total_cmp(left)
-}
 
 /// Returns the `limit` rows after `query.offset` by descending score, and perhaps ties of the last.
 async fn find_page_rows(
@@ -76,18 +35,30 @@ async fn find_page_rows(
     limit: usize,
 ) -> Result<RankedRows, ApiError> {
     let offset = query.offset.unwrap_or(0);
-    let (mut ranking, depth) = (SearchRanking::new(query, execution)?, offset + limit);
-    let prefetch = || ranking.prefetch_indexes(execution.snapshot, depth);
-    let mut allowed =
-        overlap_prefetch(execution.find_allowed_rows(ranking.get_row_filter()), prefetch).await?;
-    excluded_row.inspect(|&location| allowed.set(location, false));
+    let depth = offset + limit;
+    let definition = define_search(query, execution);
+    let coordinator = &Coordinator::new(execution, definition);
+    let prefetch = || {
+        let ranking = SearchRanking::new(query, execution, None);
+        coordinator.prefetch_indexes(ranking.get_first_batch_size(depth))
+    };
+    let (mut allowed, resolution) =
+        overlap_prefetch(execution.resolve_filters(query.filter.as_ref()), prefetch).await?;
+    let filter = query.filter.as_ref().map(|filter| resolution.apply_to(filter));
+    let deferred_filter = filter.map(|filter| DeferredFilter::new(coordinator, filter));
+    let deferred_filter = deferred_filter.transpose()?.flatten();
+    let filter = deferred_filter.as_ref().map(DeferredFilter::get_candidate_filter).or(filter);
+    let identify = |filter| coordinator.identify_condition(RowCondition::Filter(filter));
+    allowed.conditions.extend(filter.map(identify));
+    allowed.excluded_rows.extend(excluded_row);
+    let mut ranking = SearchRanking::new(query, execution, deferred_filter.as_ref());
     let (mut ranked, is_ordered) = match &query.limit_per {
         Some(limit_per) if limit_per.field != ID_FIELD => {
-            let rows = rank_with_limit_per(execution, ranking, limit_per, allowed, depth);
+            let rows = rank_with_limit_per(coordinator, ranking, limit_per, &allowed, depth);
             (Box::pin(rows).await?, true)
         }
         _ => {
-            let rows = ranking.find_best_rows(execution, &allowed, depth).await?;
+            let rows = ranking.find_best_rows(coordinator, &allowed, depth).await?;
             (rows, query.boost.is_some() || ranking.has_ordered_side())
         }
     };
@@ -112,7 +83,7 @@ pub(crate) async fn run_search(
             schema,
             query.text.as_ref().unwrap_or(&TextQuery::default()),
             fields,
-            &execution.budget,
+            execution.budget,
         )
     };
     let highlighter = create_highlighter(&query.highlight[..])?;

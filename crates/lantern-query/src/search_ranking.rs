@@ -1,25 +1,32 @@
 //! The ranking of a whole search: that of its only side, or the fusion of both.
 
-use std::sync::Arc;
-
-use futures::future::{OptionFuture, join, try_join};
-use lantern_api::{ApiError, DEFAULT_CANDIDATE_COUNT, DEFAULT_SEARCH_LIMIT, Filter, SearchQuery};
-use lantern_snapshot::Snapshot;
+use futures::future::try_join;
+use lantern_api::{ApiError, DEFAULT_CANDIDATE_COUNT, DEFAULT_SEARCH_LIMIT, SearchQuery};
 use tokio::sync::SetOnce;
 
 use crate::boost::rank_with_boost;
+use crate::coordinator::Coordinator;
 use crate::deferred_filter::DeferredFilter;
 use crate::execution::Execution;
 use crate::fusion::{RERANKED_ROW_COUNT, RerankSelector, Side, fuse_sides};
-use crate::row_set::RowSet;
-use crate::search::RankedRows;
+use crate::hit::RankedRows;
+use crate::part_searcher::{RowSelection, SearchDefinition};
 use crate::side_ranking::{SideQuery, SideRanking};
-use crate::text_search::prefetch_postings;
-use crate::vector_search::{HitUse, ScanMode, prefetch_lists};
+use crate::vector_ranking::HitUse;
+use crate::vector_search::ScanMode;
+
+pub(crate) fn define_search<'a>(
+    query: &'a SearchQuery,
+    execution: &Execution,
+) -> SearchDefinition<'a> {
+    let is_repeatable = query.offset.is_some() || execution.has_fixed_position;
+    let vector = query.vector.as_ref().map(|side| (side, ScanMode::select(side, is_repeatable)));
+    SearchDefinition { vector, text: query.text.as_ref() }
+}
 
 pub(crate) struct SearchRanking<'a> {
     query: &'a SearchQuery,
-    deferred_filter: Option<Arc<DeferredFilter<'a>>>,
+    deferred_filter: Option<&'a DeferredFilter<'a>>,
     /// The vector side comes first.
     sides: Vec<SideRanking<'a>>,
     /// Set from the first batch of the text side.
@@ -27,36 +34,26 @@ pub(crate) struct SearchRanking<'a> {
 }
 
 impl<'a> SearchRanking<'a> {
-    pub fn new(query: &'a SearchQuery, execution: &Execution) -> Result<Self, ApiError> {
-        let is_repeatable = query.offset.is_some() || execution.has_fixed_position;
+    pub fn new(
+        query: &'a SearchQuery,
+        execution: &Execution,
+        deferred_filter: Option<&'a DeferredFilter<'a>>,
+    ) -> Self {
         let is_fused = query.vector.is_some() && query.text.is_some();
-        let vector = query.vector.iter().map(|side| {
-            (SideQuery::Vector(side, ScanMode::select(side, is_repeatable)), side.candidates)
-        });
+        let vector = define_search(query, execution).vector.into_iter();
+        let vector = vector.map(|(side, mode)| (SideQuery::Vector(side, mode), side.candidates));
         let text = query.text.iter().map(|side| (SideQuery::Text(side), side.candidates));
-        let deferred_filter = match &query.filter {
-            Some(filter) => DeferredFilter::new(filter, &execution.budget)?.map(Arc::new),
-            None => None,
-        };
         let create_side = |(side, candidates): (_, Option<usize>)| {
             let candidate_count = candidates.unwrap_or(DEFAULT_CANDIDATE_COUNT);
             SideRanking::new(
                 side,
                 if is_fused { candidate_count } else { 0 },
                 query.limit.unwrap_or(DEFAULT_SEARCH_LIMIT),
-                deferred_filter.clone(),
+                deferred_filter,
             )
         };
         let sides = vector.chain(text).map(create_side).collect();
-        Ok(Self { query, deferred_filter, sides, rerank_selector: SetOnce::new() })
-    }
-
-    /// Returns the filter of the `allowed` rows that the other methods take.
-    pub fn get_row_filter(&self) -> Option<&Filter> {
-        self.deferred_filter
-            .as_ref()
-            .map(|filter| &filter.candidate_filter)
-            .or(self.query.filter.as_ref())
+        Self { query, deferred_filter, sides, rerank_selector: SetOnce::new() }
     }
 
     /// Returns whether excluding some rows can change the scores or the presence of the others.
@@ -75,44 +72,43 @@ impl<'a> SearchRanking<'a> {
         matches!(&self.sides[..], [side] if side.is_ordered)
     }
 
-    /// Downloads the postings and the nearest lists, which most filters leave the same.
-    pub async fn prefetch_indexes(&self, snapshot: &Snapshot, depth: usize) {
-        let vector = (self.query.vector.as_ref())
-            .map(|vector| prefetch_lists(snapshot, vector, self.sides[0].get_batch_size(depth)));
-        let text = self.query.text.as_ref().map(|text| prefetch_postings(snapshot, text));
-        let _ = join(OptionFuture::from(vector), OptionFuture::from(text)).await;
+    /// Returns the number of rows that the first search for `depth` rows asks for.
+    pub fn get_first_batch_size(&self, depth: usize) -> usize {
+        self.sides.first().map_or(depth, |side| side.get_batch_size(depth))
     }
 
     /// Returns at least the best `depth` rows and their ties, in any order. A later call extends the
     /// ranking, and `allowed` then applies only to the rows that it adds.
     pub async fn find_best_rows(
         &mut self,
-        execution: &Execution<'_>,
-        allowed: &RowSet<'_>,
+        coordinator: &Coordinator<'_>,
+        allowed: &RowSelection<'_>,
         depth: usize,
     ) -> Result<RankedRows, ApiError> {
         match &self.query.boost {
             Some(boost) => {
-                Box::pin(rank_with_boost(execution, self.query, boost, allowed, depth)).await
+                let ranking = Self::new(self.query, coordinator.execution, self.deferred_filter);
+                Box::pin(rank_with_boost(coordinator, ranking, boost, allowed, depth)).await
             }
-            None => self.find_unboosted_rows(execution, allowed, depth).await,
+            None => self.find_unboosted_rows(coordinator, allowed, depth).await,
         }
     }
 
     /// Like [`Self::find_best_rows`], but ignores `boost`.
     pub async fn find_unboosted_rows(
         &mut self,
-        execution: &Execution<'_>,
-        allowed: &RowSet<'_>,
+        coordinator: &Coordinator<'_>,
+        allowed: &RowSelection<'_>,
         depth: usize,
     ) -> Result<RankedRows, ApiError> {
         let ([vector_side, text_side], Some(vector), Some(text)) =
             (&mut self.sides[..], &self.query.vector, &self.query.text)
         else {
             let Some(side) = self.sides.first_mut() else { return Ok(Vec::new()) };
-            side.extend_to_depth(execution, allowed, depth, HitUse::Results).await?;
+            side.extend_to_depth(coordinator, allowed, depth, HitUse::Results).await?;
             return Ok(side.get_scored_rows(depth));
         };
+        let execution = coordinator.execution;
         let vector_field = execution.snapshot.get_schema().vectors.get(&vector.field).copied();
         let vector_candidate_count = vector_side.candidate_count;
         let create_sides = |vector_rows, text_side: &SideRanking| {
@@ -122,10 +118,10 @@ impl<'a> SearchRanking<'a> {
             ]
         };
         let hit_use = HitUse::Ranks(&self.rerank_selector);
-        let rank_vectors = vector_side.extend_to_depth(execution, allowed, depth, hit_use);
+        let rank_vectors = vector_side.extend_to_depth(coordinator, allowed, depth, hit_use);
         let rank_text = async {
             let depth = depth.max(RERANKED_ROW_COUNT);
-            text_side.extend_to_depth(execution, allowed, depth, hit_use).await?;
+            text_side.extend_to_depth(coordinator, allowed, depth, hit_use).await?;
             let _ =
                 self.rerank_selector.set(RerankSelector::new(create_sides(Vec::new(), text_side)));
             Ok(())

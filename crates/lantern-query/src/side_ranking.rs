@@ -4,31 +4,20 @@
 //! the same sequence of batch sizes, each time among the rows that are not ranked yet. A later batch
 //! can find a row that an earlier one missed, and [`MAX_STABLE_LIMIT`] decides what happens to it.
 
-use std::sync::Arc;
-
-use fixedbitset::FixedBitSet;
-use lantern_api::limits::MAX_RESULT_COUNT;
 use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, MatchMode, TextQuery, VectorQuery};
-use lantern_scheduler::StageTimer;
 
+use crate::coordinator::Coordinator;
 use crate::deferred_filter::DeferredFilter;
 use crate::execution::Execution;
-use crate::pattern_search::search_patterns;
-use crate::ranking::keep_first_by_id;
-use crate::row_set::RowSet;
-use crate::search::{Hit, RankedRows, compare_scores, convert_hits};
-use crate::text_search::search_text;
-use crate::vector_search::{HitUse, ScanMode, search_vector};
+use crate::hit::{Hit, RankedRows, compare_scores, convert_hits};
+use crate::part_searcher::RowSelection;
+use crate::ranking::{get_next_depth, keep_first_by_id};
+use crate::vector_ranking::{HitUse, search_vector};
+use crate::vector_search::ScanMode;
 
 /// Up to this `limit`, a result starts with the result of every smaller `limit`, so it omits the rows
 /// that an earlier batch missed. A search with a larger `limit` inserts them by their distance.
 const MAX_STABLE_LIMIT: usize = 100;
-
-/// Returns the depth that follows `depth` when a ranking turns out too short. The geometric growth
-/// bounds the number of searches, and the cap bounds the size of each.
-pub(crate) fn get_next_depth(depth: usize) -> usize {
-    depth + (3 * depth).min(MAX_RESULT_COUNT)
-}
 
 #[derive(Clone, Copy)]
 pub(crate) enum SideQuery<'a> {
@@ -45,29 +34,22 @@ impl SideQuery<'_> {
     /// Returns the best `limit` rows in `allowed` and their ties, at most `limit` from each part.
     pub async fn find_hits(
         self,
-        execution: &Execution<'_>,
-        allowed: &[FixedBitSet],
+        coordinator: &Coordinator<'_>,
+        allowed: &RowSelection<'_>,
         limit: usize,
         hit_use: HitUse<'_>,
     ) -> Result<Vec<Hit>, ApiError> {
         match self {
             Self::Vector(vector, mode) => {
-                let _timer = StageTimer::start("vector");
-                search_vector(execution.snapshot, vector, mode, allowed, limit, hit_use).await
+                search_vector(coordinator, vector, mode, allowed, limit, hit_use).await
             }
-            Self::Text(text) => {
-                let _timer = StageTimer::start("text");
-                match text.has_patterns() {
-                    true => Box::pin(search_patterns(execution, text, allowed, limit)).await,
-                    false => search_text(execution, text, allowed, limit).await,
-                }
-            }
+            Self::Text(_) => coordinator.find_text_hits(allowed, limit).await,
         }
     }
 }
 
 pub(crate) struct SideRanking<'a> {
-    deferred_filter: Option<Arc<DeferredFilter<'a>>>,
+    deferred_filter: Option<&'a DeferredFilter<'a>>,
     query: SideQuery<'a>,
     /// The `candidates` of a side that is fused, and otherwise zero.
     pub candidate_count: usize,
@@ -90,7 +72,7 @@ impl<'a> SideRanking<'a> {
         query: SideQuery<'a>,
         candidate_count: usize,
         limit: usize,
-        deferred_filter: Option<Arc<DeferredFilter<'a>>>,
+        deferred_filter: Option<&'a DeferredFilter<'a>>,
     ) -> Self {
         Self {
             deferred_filter,
@@ -118,20 +100,20 @@ impl<'a> SideRanking<'a> {
     /// Ranks at least `depth` rows and all candidates, if `allowed` has that many matches.
     pub async fn extend_to_depth(
         &mut self,
-        execution: &Execution<'_>,
-        allowed: &RowSet<'_>,
+        coordinator: &Coordinator<'_>,
+        allowed: &RowSelection<'_>,
         depth: usize,
         hit_use: HitUse<'_>,
     ) -> Result<(), ApiError> {
         if self.requested_count == 0 {
-            self.rows = self.search_batch(execution, allowed, depth, hit_use).await?;
+            self.rows = self.search_batch(coordinator, allowed, depth, hit_use).await?;
             // In the order of their locations, the first rows of a partial tie would depend on `depth`.
             if self.query.omits_ties() {
-                Box::pin(self.order_rows(execution)).await?;
+                Box::pin(self.order_rows(coordinator.execution)).await?;
             }
         }
         while !self.is_exhausted && self.requested_count - self.missed_rows.len() < depth {
-            Box::pin(self.append_batch(execution, allowed, depth, hit_use)).await?;
+            Box::pin(self.append_batch(coordinator, allowed, depth, hit_use)).await?;
         }
         Ok(())
     }
@@ -161,16 +143,17 @@ impl<'a> SideRanking<'a> {
 
     async fn append_batch(
         &mut self,
-        execution: &Execution<'_>,
-        allowed: &RowSet<'_>,
+        coordinator: &Coordinator<'_>,
+        allowed: &RowSelection<'_>,
         depth: usize,
         hit_use: HitUse<'_>,
     ) -> Result<(), ApiError> {
+        let execution = coordinator.execution;
         self.order_rows(execution).await?;
-        let mut unranked = RowSet::new(allowed.parts.clone(), &execution.budget)?;
-        self.rows.iter().chain(&self.missed_rows).for_each(|row| unranked.set(row.1, false));
+        let mut unranked = allowed.clone();
+        unranked.excluded_rows.extend(self.rows.iter().chain(&self.missed_rows).map(|row| row.1));
         let batch_size = self.get_batch_size(depth);
-        let mut batch = self.search_batch(execution, &unranked, depth, hit_use).await?;
+        let mut batch = self.search_batch(coordinator, &unranked, depth, hit_use).await?;
         keep_first_by_id(execution, &mut batch, batch_size, compare_scores).await?;
         execution.budget.consume(size_of_val(batch.as_slice()))?;
         if let (HitUse::Results, Some(&last_row)) = (hit_use, self.rows.last()) {
@@ -191,18 +174,18 @@ impl<'a> SideRanking<'a> {
 
     async fn search_batch(
         &mut self,
-        execution: &Execution<'_>,
-        allowed: &RowSet<'_>,
+        coordinator: &Coordinator<'_>,
+        allowed: &RowSelection<'_>,
         depth: usize,
         hit_use: HitUse<'_>,
     ) -> Result<RankedRows, ApiError> {
         let batch_size = self.get_batch_size(depth);
         let hits = match &self.deferred_filter {
             Some(filter) => {
-                Box::pin(filter.find_hits(execution, self.query, allowed, batch_size, hit_use))
+                Box::pin(filter.find_hits(coordinator, self.query, allowed, batch_size, hit_use))
                     .await?
             }
-            None => self.query.find_hits(execution, &allowed.parts, batch_size, hit_use).await?,
+            None => self.query.find_hits(coordinator, allowed, batch_size, hit_use).await?,
         };
         self.requested_count += batch_size;
         self.is_exhausted = hits.len() < batch_size;

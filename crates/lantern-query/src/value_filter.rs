@@ -5,7 +5,7 @@ use lantern_index::attribute::{Condition, collect_path_values};
 use lantern_run::DecodeError;
 use serde_json::Value;
 
-use crate::filter::compile_condition;
+use crate::part_searcher::compile_condition;
 
 pub(crate) enum ValueFilter<'a> {
     And(Vec<Self>),

@@ -147,12 +147,19 @@ impl Snapshot {
                 && part.get_kind() == PartKind::Stored
                 && !part.may_have_live_edges()
         };
-        if !self.load_parts().await?.iter().any(is_dead_run) {
-            return Ok(self.clone());
+        let parts = self.load_parts().await?;
+        match parts.iter().any(is_dead_run) {
+            true => self.retain_parts(|index| !is_dead_run(&parts[index])).await,
+            false => Ok(self.clone()),
         }
+    }
+
+    /// Returns a snapshot for queries that has an empty part at each index for which `is_kept` is
+    /// false, so that the other rows keep their locations.
+    pub async fn retain_parts(&self, is_kept: impl Fn(usize) -> bool) -> Result<Self, RunError> {
         let mut state = self.fork_state().await?;
         let data = PartData::Memory(MemoryPart::new(Vec::new(), &[], &[]).into());
-        for part in state.parts.iter_mut().filter(|part| is_dead_run(part)) {
+        for (_, part) in state.parts.iter_mut().enumerate().filter(|(index, _)| !is_kept(*index)) {
             // Neighbor hints name rows by `part.id`, and would take those of this run for live.
             *part = Part::new(PartId(u64::MAX), data.clone());
         }

@@ -106,7 +106,11 @@ impl Recovery {
             let is_at_head = !request.has_fixed_position()
                 && matches!(get_cursor_position(&tenant, &request), Ok(None));
             if is_at_head && !snapshot.get_store().cache.has_download_backlog() {
-                let context = QueryContext { tenant: &tenant, memory_limit: DEFAULT_MEMORY_LIMIT };
+                let context = QueryContext {
+                    tenant: &tenant,
+                    memory_limit: DEFAULT_MEMORY_LIMIT,
+                    shard_count: 1,
+                };
                 let _ = execute_request(&snapshot, &request, &context).await;
             }
         };

@@ -215,8 +215,11 @@ impl Replica {
         view: &View,
         request: &QueryRequest,
     ) -> Result<QueryResponse> {
-        let context =
-            QueryContext { tenant: self.scope.get_tenant(), memory_limit: DEFAULT_MEMORY_LIMIT };
+        let context = QueryContext {
+            tenant: self.scope.get_tenant(),
+            memory_limit: DEFAULT_MEMORY_LIMIT,
+            shard_count: self.scope.get_context().options.search_shard_count,
+        };
         Ok(execute_request(&view.snapshot, request, &context).await?)
     }
 

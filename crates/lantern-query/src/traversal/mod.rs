@@ -2,23 +2,33 @@
 
 mod paths;
 mod reachable;
+mod resolution;
 
 use fixedbitset::FixedBitSet;
 use futures::future::{OptionFuture, try_join, try_join_all};
-use lantern_api::{ApiError, NodeSet, TraversalStep};
+use lantern_api::{ApiError, Filter, NodeSet, TraversalStep};
 use lantern_run::{Direction, EdgePredicate};
 use lantern_snapshot::{NeighborScan, RowLocation};
 use lantern_threshold::Threshold;
 
 use crate::execution::{Execution, is_visible};
-use crate::filter::{Visibility, evaluate_filter};
+use crate::part_searcher::RowCondition;
 use crate::row_set::RowSet;
 use crate::value_filter::ValueFilter;
 pub(crate) use paths::run_traverse;
-pub(crate) use reachable::find_reachable_rows;
+pub(crate) use resolution::{FilterResolution, resolve_filter};
 
 /// The nodes whose edges are looked up together.
 const NODE_BATCH_SIZE: Threshold = Threshold::new(4096, 1..=4);
+
+/// The rows that a traversal in `$reachable` may use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Visibility {
+    /// For the top-level filter itself, which cannot depend on its own result.
+    AllRows,
+    /// Those that pass the top-level filter.
+    Permitted,
+}
 
 /// A step whose filter has been evaluated.
 struct Step<'a> {
@@ -68,6 +78,21 @@ async fn prefetch_edge_directories(
     Ok(try_join_all(reads).await.map(drop)?)
 }
 
+/// Returns the rows that match `filter`. Dead and hidden rows may or may not be in the result.
+async fn evaluate_step_filter<'a>(
+    execution: &'a Execution<'a>,
+    filter: &Filter,
+    visibility: Visibility,
+) -> Result<RowSet<'a>, ApiError> {
+    let permission_filter = match visibility {
+        Visibility::AllRows => None,
+        Visibility::Permitted => execution.resolve_permission_filter().await?,
+    };
+    let resolution = resolve_filter(execution, Some(filter), visibility).await?;
+    let condition = RowCondition::Filter(resolution.apply_to(filter));
+    execution.local_searcher.evaluate_condition(permission_filter, condition).await
+}
+
 /// Returns the distinct ids of `start` that are not hidden, in order, and the prepared steps.
 async fn prepare_traversal<'a>(
     execution: &'a Execution<'a>,
@@ -78,7 +103,7 @@ async fn prepare_traversal<'a>(
     let mut evaluations = Vec::with_capacity(definitions.len());
     for step in definitions {
         let filter =
-            step.filter.as_ref().map(|filter| evaluate_filter(execution, filter, visibility));
+            step.filter.as_ref().map(|filter| evaluate_step_filter(execution, filter, visibility));
         let evaluation = async { OptionFuture::from(filter).await.transpose() };
         // The edge directories load while a search is still finding the start nodes.
         evaluations.push(try_join(evaluation, prefetch_edge_directories(execution, step)));

@@ -11,12 +11,12 @@ use lantern_run::CompactString;
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::RowLocation;
 
-use super::{NODE_BATCH_SIZE, Step, prepare_traversal};
+use super::{NODE_BATCH_SIZE, Step, Visibility, prepare_traversal};
 use crate::budget::Reservation;
 use crate::execution::Execution;
-use crate::filter::Visibility;
 use crate::page::Page;
 use crate::projection::Projection;
+use crate::ranking::IdSource;
 
 /// The first round reads at least this much of each list, which finishes most of them.
 const MIN_ROUND_LIST_ENTRIES: usize = 8;

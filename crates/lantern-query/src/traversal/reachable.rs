@@ -5,22 +5,22 @@ use lantern_api::{ApiError, Reachable};
 use lantern_run::CompactString;
 use lantern_scheduler::yield_if_due;
 
-use super::{NODE_BATCH_SIZE, Step, prepare_traversal};
+use super::{NODE_BATCH_SIZE, Step, Visibility, prepare_traversal};
 use crate::execution::Execution;
-use crate::filter::Visibility;
+use crate::ranking::IdSource;
 use crate::row_set::RowSet;
 
 /// The location, the id, the lookup key and the edge lists of one node of a batch.
 const BATCH_NODE_BYTES: usize = 160;
 
-pub(crate) async fn find_reachable_rows<'a>(
+pub(super) async fn find_reachable_rows<'a>(
     execution: &'a Execution<'_>,
     reachable: &Reachable,
     visibility: Visibility,
 ) -> Result<RowSet<'a>, ApiError> {
     let (start_ids, steps) =
         prepare_traversal(execution, &reachable.start, &reachable.steps, visibility).await?;
-    let create_empty = || RowSet::create_empty(execution.parts, &execution.budget);
+    let create_empty = || RowSet::create_empty(execution.parts, execution.budget);
     // A start does not have to be a row, so the first frontier is a list of ids.
     let (mut start_ids, mut frontier) = (Some(start_ids), create_empty()?);
     for step in &steps {

@@ -18,7 +18,7 @@ use super::memory::MemoryScan;
 const BATCH_BYTES: Threshold = Threshold::new(4 << 20, 256..=4096);
 
 /// One query vector and one field of a snapshot.
-pub(super) struct VectorSearch<'a> {
+pub(crate) struct VectorSearch<'a> {
     pub snapshot: &'a Snapshot,
     pub query: QueryVector,
     parts: &'a [Part],

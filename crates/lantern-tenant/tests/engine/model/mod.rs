@@ -1,5 +1,6 @@
 //! Property tests: the engine answers every request like the naive reference model, through random
-//! commits, schema changes, checkpoints, compactions and takeovers.
+//! commits, schema changes, checkpoints, compactions and takeovers. Two seeds in five divide the parts
+//! among several searchers, differently at each position.
 //!
 //! `LANTERN_MODEL_SEEDS=100..200` runs other seeds; a failure names the seed that repeats it.
 
@@ -81,6 +82,7 @@ impl Comparison {
             checkpoint_bytes: 20_000 << (2 * generator.draw_below(5)),
             max_inline_merge_bytes: 1_000 << (4 * generator.draw_below(3)),
             min_bulk_patch_row_count: [0, 0, 0, 8][seed as usize % 4],
+            search_shard_count: [1, 3, 1, 2, 1][seed as usize % 5],
             activation_delay: indexing::ACTIVATION_DELAY,
             ..TenantOptions::default()
         };

@@ -8,17 +8,17 @@ use lantern_run::text::TextBlocks;
 use lantern_run::{FieldId, PartData, QUERY_READ_OPTIONS, RunError, TenantSchema};
 use lantern_scheduler::{MemoryAccount, yield_if_due};
 
-use crate::execution::Execution;
+use super::filter::FilterScope;
+use super::get_text_field;
 use crate::row_set::RowSet;
-use crate::text_search::get_text_field;
 
 /// Returns the rows that a search of `path` for `query` finds under [`MatchMode::All`].
-pub(crate) async fn find_text_matches<'a>(
-    execution: &'a Execution<'_>,
+pub(super) async fn find_text_matches<'a>(
+    scope: &FilterScope<'_, 'a>,
     path: &str,
     query: &str,
 ) -> Result<RowSet<'a>, ApiError> {
-    let schema = execution.snapshot.get_schema();
+    let schema = scope.get_schema();
     let field = get_text_field(schema, path).map_err(|error| error.with_location("$match"))?;
     let words = field.get_analyzer().analyze_query(query, MatchMode::All);
     let (optional_words, words): (Vec<_>, Vec<_>) =
@@ -30,11 +30,11 @@ pub(crate) async fn find_text_matches<'a>(
     words.sort_unstable();
     words.dedup();
     if words.is_empty() {
-        return RowSet::create_empty(execution.parts, &execution.budget);
+        return RowSet::create_empty(scope.parts, scope.budget);
     }
-    let parts = execution.parts.iter();
+    let parts = scope.parts.iter();
     let evaluations = parts.map(|part| intersect_words(part.get_data(), schema, field.id, &words));
-    RowSet::new(try_join_all(evaluations).await?, &execution.budget)
+    RowSet::new(try_join_all(evaluations).await?, scope.budget)
 }
 
 /// Returns the rows of `part` that have at least one term of each of `words`.

@@ -2,8 +2,15 @@
 //!
 //! A pattern stands for any number of words, and has no bounds to prune with. So this scores every
 //! matching row, one query word at a time. The fixed order makes the sums independent of the parts.
+//!
+//! The scores take memory for each row, so only one group of parts is scored at a time. Counting the
+//! rows of a pattern is most of the work of scoring them. So [`PatternSearch::compute_statistics`]
+//! scores each group under its own statistics. If that group is the whole snapshot, as it usually is,
+//! those scores are final and are kept. Otherwise each later phase scores the groups again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
 use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
@@ -13,59 +20,181 @@ use lantern_index::text::{
 };
 use lantern_run::text::PartTerms;
 use lantern_run::words::PartWords;
-use lantern_run::{Row, TextField};
-use lantern_scheduler::yield_if_due;
+use lantern_run::{Row, TenantSchema, TextField};
+use lantern_scheduler::{StageTimer, yield_if_due};
 use lantern_snapshot::Part;
 
-use crate::execution::Execution;
-use crate::ranking::keep_first_by_id;
-use crate::search::{Hit, compare_scores, convert_hits, keep_best_hits};
-use crate::side_ranking::get_next_depth;
-use crate::text_search::get_text_field;
+use super::text_search::{get_counted_rows, get_text_field};
+use super::{PartSearcher, ResolvedFilter, TextScoring, TextStatistics};
+use crate::budget::Reservation;
+use crate::hit::{Hit, compare_scores, convert_hits, keep_best_hits};
+use crate::ranking::{get_next_depth, keep_first_by_id};
 
 /// The weight of a word in a field that has it only by its pattern.
 const PATTERN_WEIGHT: f64 = 0.5;
 /// A row's score, its frequency of one pattern, and its bits in about eight sets.
 const ROW_BYTES: usize = size_of::<f64>() + 2;
 
-/// Like [`crate::text_search::search_text`].
-pub(crate) async fn search_patterns(
-    execution: &Execution<'_>,
-    query: &TextQuery,
-    allowed: &[FixedBitSet],
-    limit: usize,
-) -> Result<Vec<Hit>, ApiError> {
-    let mut fields = parse_fields(execution, query)?;
-    let _memory = execution
-        .budget
-        .reserve(ROW_BYTES * allowed.iter().map(FixedBitSet::len).sum::<usize>())?;
-    let visible_rows = execution.get_visible_rows().await?;
-    let create_part = |(index, part)| PartScores::new(part, visible_rows.map(|rows| &rows[index]));
-    let mut parts = Vec::from_iter((0usize..).zip(execution.parts).map(create_part));
-    try_join_all(fields.iter_mut().map(|field| field.open_parts(execution, &parts))).await?;
-    let has_required_word = score_words(execution, &fields, query.match_mode, &mut parts).await?;
+/// One query with patterns in the parts of one searcher.
+pub(super) struct PatternSearch<'a> {
+    searcher: &'a PartSearcher<'a>,
+    query: &'a TextQuery,
+    visible_rows: Option<&'a [FixedBitSet]>,
+    last_group: Mutex<Option<Arc<ScoredGroup<'a>>>>,
+}
 
-    let exact_bonus = parts.iter().map(PartScores::find_max_inexact_score).fold(0.0, f64::max);
-    if query.match_mode == MatchMode::Phrase {
-        require_stop_words(execution, &fields, &mut parts, has_required_word).await?;
+/// The scores of all rows of a group of parts.
+struct ScoredGroup<'a> {
+    part_indexes: Range<usize>,
+    /// The statistics from which the scores were computed.
+    statistics: TextStatistics,
+    fields: Vec<FieldSearch<'a>>,
+    parts: Vec<PartScores<'a>>,
+    max_inexact_score: f64,
+    _memory: Reservation<'a>,
+}
+
+/// The parts that are being scored, and the statistics that their words have used so far.
+struct GroupScoring<'a, 'b> {
+    schema: &'a TenantSchema,
+    parts: &'a [Part],
+    /// The statistics of the snapshot, or `None` to use those of `parts`.
+    given_statistics: Option<&'b TextStatistics>,
+    document_frequencies: Vec<u64>,
+}
+
+impl GroupScoring<'_, '_> {
+    /// Returns the document frequency of the next term or pattern. `count_rows` counts it in `parts`.
+    fn take_frequency(
+        &mut self,
+        count_rows: impl FnOnce() -> Result<u64, ApiError>,
+    ) -> Result<u64, ApiError> {
+        let index = self.document_frequencies.len();
+        let given = self.given_statistics.and_then(|given| given.document_frequencies.get(index));
+        self.document_frequencies.push(given.copied().map_or_else(count_rows, Ok)?);
+        Ok(self.document_frequencies[index])
     }
-    parts
-        .iter_mut()
-        .zip(allowed)
-        .for_each(|(part, allowed)| part.matches.rows.intersect_with(allowed));
-    match query.match_mode {
-        MatchMode::Phrase => find_phrases(execution, &fields, parts, exact_bonus, limit).await,
-        _ => Ok(select_best_rows(&parts, exact_bonus, limit).await),
+}
+
+impl<'a> PatternSearch<'a> {
+    pub async fn open(
+        searcher: &'a PartSearcher<'a>,
+        query: &'a TextQuery,
+        permission_filter: Option<ResolvedFilter<'_>>,
+    ) -> Result<Self, ApiError> {
+        let visible_rows = searcher.get_visible_rows(permission_filter).await?;
+        Ok(Self { searcher, query, visible_rows, last_group: Mutex::default() })
+    }
+
+    pub async fn compute_statistics(&self) -> Result<TextStatistics, ApiError> {
+        let (_timer, mut statistics) = (StageTimer::start("text"), TextStatistics::default());
+        for part_indexes in self.searcher.group_parts() {
+            statistics.add_statistics(&self.load_group(part_indexes, None).await?.statistics);
+        }
+        Ok(statistics)
+    }
+
+    /// Returns the best `scoring.limit` rows in `allowed`, and the best score of a visible row that
+    /// matches only through a pattern. Except for a phrase, the ties of the last row are included.
+    pub async fn find_hits(
+        &self,
+        scoring: TextScoring<'_>,
+        allowed: &[FixedBitSet],
+    ) -> Result<(Vec<Hit>, f64), ApiError> {
+        let TextScoring { statistics, limit, exact_bonus, .. } = scoring;
+        let (mut hits, mut max_inexact_score) = (Vec::new(), 0.0);
+        for part_indexes in self.searcher.group_parts() {
+            let group = self.load_group(part_indexes.clone(), Some(statistics)).await?;
+            max_inexact_score = group.max_inexact_score.max(max_inexact_score);
+            if limit == 0 {
+                continue;
+            }
+            let mut candidates = allowed[part_indexes].to_vec();
+            for (rows, part) in candidates.iter_mut().zip(&group.parts) {
+                rows.intersect_with(&part.matches.rows);
+            }
+            hits.extend(match self.query.match_mode {
+                MatchMode::Phrase => {
+                    find_phrases(self.searcher, &group, candidates, exact_bonus, limit).await?
+                }
+                _ => select_best_rows(&group, &candidates, exact_bonus, limit).await,
+            });
+            keep_best_hits(&mut hits, limit);
+        }
+        Ok((hits, max_inexact_score))
+    }
+
+    /// Returns the scores of a group under `statistics`, or else under the group's own.
+    async fn load_group(
+        &self,
+        part_indexes: Range<usize>,
+        statistics: Option<&TextStatistics>,
+    ) -> Result<Arc<ScoredGroup<'a>>, ApiError> {
+        let lock_last_group = || self.last_group.lock().expect("no holder of the lock panics");
+        let last_group = lock_last_group().take().filter(|group| {
+            group.part_indexes == part_indexes && Some(&group.statistics) == statistics
+        });
+        let group = match last_group {
+            Some(group) => group,
+            None => Arc::new(Box::pin(self.score_group(part_indexes, statistics)).await?),
+        };
+        *lock_last_group() = Some(group.clone());
+        Ok(group)
+    }
+
+    async fn score_group(
+        &self,
+        part_indexes: Range<usize>,
+        given_statistics: Option<&TextStatistics>,
+    ) -> Result<ScoredGroup<'a>, ApiError> {
+        let (schema, mode) = (self.searcher.snapshot.get_schema(), self.query.match_mode);
+        let mut fields = parse_fields(schema, self.query)?;
+        let group = &self.searcher.parts[part_indexes.clone()];
+        let row_count: usize = group.iter().map(|part| part.get_row_count() as usize).sum();
+        let memory = self.searcher.budget.reserve(ROW_BYTES * row_count)?;
+        let create_part =
+            |(index, part)| PartScores::new(part, self.visible_rows.map(|rows| &rows[index]));
+        let mut parts = Vec::from_iter(part_indexes.clone().zip(group).map(create_part));
+        try_join_all(fields.iter_mut().map(|field| field.open_parts(schema, group, &parts)))
+            .await?;
+        for (field, given) in fields.iter_mut().zip(given_statistics.map_or(&[][..], |s| &s.fields))
+        {
+            field.statistics = *given;
+        }
+        let mut scoring = GroupScoring {
+            schema,
+            parts: group,
+            given_statistics,
+            document_frequencies: Vec::new(),
+        };
+        let has_required_word = score_words(&mut scoring, &fields, mode, &mut parts).await?;
+        let statistics = TextStatistics {
+            fields: fields.iter().map(|field| field.statistics).collect(),
+            document_frequencies: scoring.document_frequencies.clone(),
+        };
+        let max_inexact_score =
+            parts.iter().map(PartScores::find_max_inexact_score).fold(0.0, f64::max);
+        if mode == MatchMode::Phrase {
+            require_stop_words(&mut scoring, &fields, &mut parts, has_required_word).await?;
+        }
+        Ok(ScoredGroup {
+            part_indexes,
+            statistics,
+            fields,
+            parts,
+            max_inexact_score,
+            _memory: memory,
+        })
     }
 }
 
 fn parse_fields<'a>(
-    execution: &Execution<'a>,
+    schema: &'a TenantSchema,
     query: &'a TextQuery,
 ) -> Result<Vec<FieldSearch<'a>>, ApiError> {
     let (mut fields, mut word_count) = (Vec::new(), 0);
     for (path, weight) in query.get_weighted_fields() {
-        let field = get_text_field(execution.snapshot.get_schema(), path)?;
+        let field = get_text_field(schema, path)?;
         let parse_query = |mode| PatternQuery::new(field.get_analyzer(), query, mode);
         let mode = query.match_mode;
         let (query, statistics) = (parse_query(mode), Default::default());
@@ -105,20 +234,20 @@ fn group_words<'a, 'b>(
 /// Sets the scores and the matches of `parts`, which for a phrase are those of [`MatchMode::All`].
 /// Returns whether any word is required.
 async fn score_words(
-    execution: &Execution<'_>,
+    scoring: &mut GroupScoring<'_, '_>,
     fields: &[FieldSearch<'_>],
     mode: MatchMode,
     parts: &mut [PartScores<'_>],
 ) -> Result<bool, ApiError> {
     let mut has_required_word = false;
     for words in group_words(fields, |field| &field.scored_query) {
-        let mut word_matches = Vec::from_iter(execution.parts.iter().map(Matches::new));
+        let mut word_matches = Vec::from_iter(scoring.parts.iter().map(Matches::new));
         let mut field_count = 0;
         for (field, index) in words {
             let (word, patterns) =
                 (&field.scored_query.words[index], field.scored_query.list_patterns(index));
             field
-                .score_word(execution, word, &patterns, field.weight, parts, &mut word_matches)
+                .score_word(scoring, word, &patterns, field.weight, parts, &mut word_matches)
                 .await?;
             field_count += usize::from(!word.is_optional());
         }
@@ -140,7 +269,7 @@ async fn score_words(
 /// Restricts the matches of `parts` to the rows with the words of a phrase that [`score_words`] does not
 /// require, so that fewer rows are read.
 async fn require_stop_words(
-    execution: &Execution<'_>,
+    scoring: &mut GroupScoring<'_, '_>,
     fields: &[FieldSearch<'_>],
     parts: &mut [PartScores<'_>],
     mut has_required_word: bool,
@@ -151,11 +280,11 @@ async fn require_stop_words(
         {
             continue;
         }
-        let mut word_matches = Vec::from_iter(execution.parts.iter().map(Matches::new));
+        let mut word_matches = Vec::from_iter(scoring.parts.iter().map(Matches::new));
         for (field, index) in words {
             let (word, patterns) = (&field.query.words[index], field.query.list_patterns(index));
             let word = QueryWord { terms: word.list_matching_terms(MatchMode::Phrase), ..*word };
-            field.score_word(execution, &word, &patterns, 0.0, parts, &mut word_matches).await?;
+            field.score_word(scoring, &word, &patterns, 0.0, parts, &mut word_matches).await?;
         }
         for (part, matches) in parts.iter_mut().zip(word_matches) {
             match has_required_word {
@@ -188,7 +317,6 @@ impl Matches {
 }
 
 struct PartScores<'a> {
-    /// Statistics omit the rows that the top-level filter hides, or scores would reveal their words.
     counted_rows: CountedRows<'a>,
     scores: Vec<f64>,
     matches: Matches,
@@ -196,13 +324,8 @@ struct PartScores<'a> {
 
 impl<'a> PartScores<'a> {
     fn new(part: &'a Part, visible_rows: Option<&'a FixedBitSet>) -> Self {
-        let counted_rows = match visible_rows {
-            Some(rows) => CountedRows::Only(rows),
-            None if part.get_live_row_count() == part.get_row_count() => CountedRows::All,
-            None => CountedRows::Except(part.get_dead_rows()),
-        };
         Self {
-            counted_rows,
+            counted_rows: get_counted_rows(part, visible_rows),
             scores: vec![0.0; part.get_row_count() as usize],
             matches: Matches::new(part),
         }
@@ -239,16 +362,17 @@ struct FieldSearch<'a> {
 impl<'a> FieldSearch<'a> {
     async fn open_parts(
         &mut self,
-        execution: &Execution<'a>,
+        schema: &'a TenantSchema,
+        group: &'a [Part],
         parts: &[PartScores<'_>],
     ) -> Result<(), ApiError> {
         let terms =
             self.query.words.iter().flat_map(|word| word.list_matching_terms(MatchMode::Phrase));
         let terms = &Vec::from_iter(BTreeSet::from_iter(terms));
-        let (schema, field_id) = (execution.snapshot.get_schema(), self.field.id);
+        let field_id = self.field.id;
         let (mut part_indexes, mut openings) = (Vec::new(), Vec::new());
         for (index, part) in
-            execution.parts.iter().enumerate().filter(|(_, part)| part.get_live_row_count() > 0)
+            group.iter().enumerate().filter(|(_, part)| part.get_live_row_count() > 0)
         {
             part_indexes.push(index);
             openings.push(PartTerms::open(
@@ -270,19 +394,21 @@ impl<'a> FieldSearch<'a> {
     /// Adds the scores of `word` in this field to `parts`, and its rows to `matches`.
     async fn score_word(
         &self,
-        execution: &Execution<'_>,
+        scoring: &mut GroupScoring<'_, '_>,
         word: &QueryWord,
         patterns: &[&WordPattern],
         weight: f64,
         parts: &mut [PartScores<'_>],
         matches: &mut [Matches],
     ) -> Result<(), ApiError> {
-        let mut field_matches = Vec::from_iter(execution.parts.iter().map(Matches::new));
+        let mut field_matches = Vec::from_iter(scoring.parts.iter().map(Matches::new));
         for &term in &word.terms {
-            let mut row_count = 0;
-            for (index, terms) in &self.parts {
-                row_count += u64::from(terms.count_postings(term, parts[*index].counted_rows)?);
-            }
+            let row_count = scoring.take_frequency(|| {
+                let counts = self.parts.iter().map(|(index, terms)| {
+                    Ok(u64::from(terms.count_postings(term, parts[*index].counted_rows)?))
+                });
+                counts.sum()
+            })?;
             let scorer = ClauseScorer::new(weight * word.term_weight, self.statistics, row_count);
             for (index, terms) in &self.parts {
                 let (scores, rows) =
@@ -296,7 +422,7 @@ impl<'a> FieldSearch<'a> {
         }
         field_matches.iter_mut().for_each(|matches| matches.rows.union_with(&matches.exact_rows));
         if !patterns.is_empty() {
-            self.score_pattern(execution, patterns, weight, parts, &mut field_matches).await?;
+            self.score_pattern(scoring, patterns, weight, parts, &mut field_matches).await?;
         }
         for (matches, field_matches) in matches.iter_mut().zip(&field_matches) {
             matches.combine(field_matches, FixedBitSet::union_with);
@@ -307,15 +433,15 @@ impl<'a> FieldSearch<'a> {
     /// Scores all words of `patterns` as one term, in the rows that are not among the exact `matches`.
     async fn score_pattern(
         &self,
-        execution: &Execution<'_>,
+        scoring: &mut GroupScoring<'_, '_>,
         patterns: &[&WordPattern],
         weight: f64,
         parts: &mut [PartScores<'_>],
         matches: &mut [Matches],
     ) -> Result<(), ApiError> {
-        let (schema, mut searches) = (execution.snapshot.get_schema(), Vec::new());
+        let (schema, mut searches) = (scoring.schema, Vec::new());
         for (index, _) in &self.parts {
-            let part = execution.parts[*index].get_data();
+            let part = scoring.parts[*index].get_data();
             let words = PartWords { part, schema, path: self.path, field: self.field };
             searches.push(async move {
                 let mut counts = words.count_matches(patterns[0]).await?;
@@ -334,6 +460,7 @@ impl<'a> FieldSearch<'a> {
             row_count += counts.rows.count_ones(..) as u64;
             counts.rows.difference_with(&matches[index].exact_rows);
         }
+        let row_count = scoring.take_frequency(|| Ok(row_count))?;
         let scorer = ClauseScorer::new(weight * PATTERN_WEIGHT, self.statistics, row_count);
         for ((index, terms), counts) in self.parts.iter().zip(&part_counts) {
             let scores = &mut parts[*index].scores[..];
@@ -347,12 +474,19 @@ impl<'a> FieldSearch<'a> {
     }
 }
 
-async fn select_best_rows(parts: &[PartScores<'_>], exact_bonus: f64, limit: usize) -> Vec<Hit> {
+/// `candidates` has the eligible matches of each part of `group`.
+async fn select_best_rows(
+    group: &ScoredGroup<'_>,
+    candidates: &[FixedBitSet],
+    exact_bonus: f64,
+    limit: usize,
+) -> Vec<Hit> {
     let (mut hits, mut min_score) = (Vec::new(), 0.0);
-    for (part_index, PartScores { scores, matches, .. }) in parts.iter().enumerate() {
+    let parts = group.part_indexes.clone().zip(&group.parts).zip(candidates);
+    for ((part_index, PartScores { scores, matches, .. }), rows) in parts {
         // Earlier parts may have left ties.
         let max_hit_count = 2 * (hits.len() + limit);
-        for ordinal in matches.rows.ones() {
+        for ordinal in rows.ones() {
             let score =
                 scores[ordinal] + exact_bonus * f64::from(matches.exact_rows.contains(ordinal));
             if score >= min_score {
@@ -368,31 +502,33 @@ async fn select_best_rows(parts: &[PartScores<'_>], exact_bonus: f64, limit: usi
     hits
 }
 
-/// The words of a pattern have no positions, so this reads the matches of `parts` in rank order.
+/// The words of a pattern have no positions, so this reads the `candidates` in rank order.
 async fn find_phrases(
-    execution: &Execution<'_>,
-    fields: &[FieldSearch<'_>],
-    mut parts: Vec<PartScores<'_>>,
+    searcher: &PartSearcher<'_>,
+    group: &ScoredGroup<'_>,
+    mut candidates: Vec<FixedBitSet>,
     exact_bonus: f64,
     limit: usize,
 ) -> Result<Vec<Hit>, ApiError> {
     let has_phrase = |row: &Row| {
-        fields.iter().any(|FieldSearch { path, field, query, .. }| {
+        group.fields.iter().any(|FieldSearch { path, field, query, .. }| {
             let match_texts = |texts: &[&str]| texts.iter().any(|text| query.matches_phrase(text));
             matches!(row.map_texts(path, field, match_texts), Ok(Some(true)))
         })
     };
     let (mut hits, mut depth, mut rejected_count) = (Vec::new(), limit, 0);
-    while hits.len() < limit && parts.iter().any(|part| !part.matches.rows.is_clear()) {
+    while hits.len() < limit && candidates.iter().any(|rows| !rows.is_clear()) {
         depth = get_next_depth(depth);
-        let mut ranked = convert_hits(&select_best_rows(&parts, exact_bonus, depth).await);
-        keep_first_by_id(execution, &mut ranked, depth, compare_scores).await?;
-        for batch in ranked.chunks(execution.get_row_batch_size()) {
+        let mut ranked =
+            convert_hits(&select_best_rows(group, &candidates, exact_bonus, depth).await);
+        keep_first_by_id(searcher, &mut ranked, depth, compare_scores).await?;
+        for batch in ranked.chunks(searcher.get_row_batch_size()) {
             let locations = Vec::from_iter(batch.iter().map(|row| row.1));
             for (&(score, location), row) in
-                batch.iter().zip(execution.read_rows(&locations, &[]).await?)
+                batch.iter().zip(searcher.snapshot.read_rows(&locations, &[]).await?)
             {
-                parts[location.part_index].matches.rows.remove(location.ordinal as usize);
+                candidates[location.part_index - group.part_indexes.start]
+                    .remove(location.ordinal as usize);
                 match has_phrase(&row) {
                     true => hits.push(Hit::new(location.part_index, location.ordinal, score)),
                     false => rejected_count += 1,

@@ -1,25 +1,25 @@
 //! Evaluates a filter to the set of matching rows.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use fixedbitset::FixedBitSet;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use lantern_api::{ApiError, Comparison, Filter, ID_FIELD, VERSION_FIELD};
+use lantern_api::{ApiError, Comparison, Filter, ID_FIELD, NodeSet, Reachable, VERSION_FIELD};
 use lantern_index::attribute::{Condition, KeyRange};
 use lantern_run::attribute::{find_rows, find_rows_with_vector};
-use lantern_run::{PartData, RunError};
+use lantern_run::{PartData, QUERY_READ_OPTIONS, RunError, TenantSchema};
 use lantern_scheduler::{MemoryAccount, yield_if_due};
+use lantern_snapshot::{Part, RowLocation};
 use lantern_threshold::Threshold;
 use serde_json::Value;
 
-use crate::element_match::find_element_matches;
-use crate::execution::Execution;
+use super::element_match::find_element_matches;
+use super::text_match::find_text_matches;
+use super::{PartSearcher, ReachableRows, ResolvedFilter};
+use crate::budget::MemoryBudget;
 use crate::row_set::RowSet;
-use crate::text_match::find_text_matches;
-use crate::traversal::find_reachable_rows;
-use lantern_run::QUERY_READ_OPTIONS;
 
 /// The members of one `$and` or `$or` that are evaluated at once. Each holds a bitmap of all rows.
 const MAX_CONCURRENT_MEMBERS: Threshold = Threshold::new(16, 1..=2);
@@ -29,63 +29,83 @@ const OPERAND_BYTES: usize = 1024;
 const LIST_VALUE_BYTES: usize = 256;
 const ID_BATCH_SIZE: Threshold = Threshold::new(4096, 1..=2);
 
-/// The rows that a traversal in `$reachable` may use.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Visibility {
-    /// For the top-level filter itself, which cannot depend on its own result.
-    AllRows,
-    /// Those that pass the top-level filter.
-    Permitted,
+/// The group of parts on which a filter is evaluated. A [`RowSet`] here has only their bitmaps.
+pub(super) struct FilterScope<'s, 'a> {
+    pub searcher: &'s PartSearcher<'a>,
+    pub part_indexes: Range<usize>,
+    pub parts: &'a [Part],
+    pub budget: &'a MemoryBudget,
+    /// It is `None` for the top-level filter itself, which cannot depend on its own result.
+    pub permission_filter: Option<ResolvedFilter<'s>>,
+    /// See [`ResolvedFilter::reachable_rows`].
+    pub reachable_rows: &'s [ReachableRows],
+}
+
+impl<'s, 'a> FilterScope<'s, 'a> {
+    pub fn new(
+        searcher: &'s PartSearcher<'a>,
+        part_indexes: Range<usize>,
+        permission_filter: Option<ResolvedFilter<'s>>,
+    ) -> Self {
+        let (parts, budget) = (&searcher.parts[part_indexes.clone()], searcher.budget);
+        Self { searcher, part_indexes, parts, budget, permission_filter, reachable_rows: &[] }
+    }
+
+    pub fn get_schema(&self) -> &'a TenantSchema {
+        self.searcher.snapshot.get_schema()
+    }
+
+    /// Adds the row at `location` of the snapshot to `rows`, if it is in one of these parts.
+    pub fn insert_row(&self, rows: &mut RowSet, location: RowLocation) {
+        if self.part_indexes.contains(&location.part_index) {
+            rows.parts[location.part_index - self.part_indexes.start]
+                .insert(location.ordinal as usize);
+        }
+    }
 }
 
 /// Returns the rows that match `filter`. Dead and hidden rows may or may not be in the result.
-pub(crate) fn evaluate_filter<'a, 'b: 'c, 'c>(
-    execution: &'a Execution<'_>,
-    filter: &'b Filter,
-    visibility: Visibility,
-) -> BoxFuture<'c, Result<RowSet<'a>, ApiError>>
-where
-    'a: 'c,
-{
+pub(super) fn evaluate_filter<'a: 'c, 'c>(
+    scope: &'c FilterScope<'_, 'a>,
+    filter: &'c Filter,
+) -> BoxFuture<'c, Result<RowSet<'a>, ApiError>> {
     async move {
         yield_if_due().await;
-        let create_empty = || RowSet::create_empty(execution.parts, &execution.budget);
+        let create_empty = || RowSet::create_empty(scope.parts, scope.budget);
         match filter {
             Filter::And(members) => {
                 let conjunction = Conjunction::from_members(members);
                 let operand_count = conjunction.comparisons.len() + conjunction.other_members.len();
-                let _reservation = execution.budget.reserve(operand_count * OPERAND_BYTES)?;
+                let _reservation = scope.budget.reserve(operand_count * OPERAND_BYTES)?;
                 let mut operands = Vec::new();
                 for (path, conditions) in conjunction.comparisons {
-                    operands.push(evaluate_conditions(execution, path, conditions).boxed());
+                    operands.push(evaluate_conditions(scope, path, conditions).boxed());
                 }
                 for member in conjunction.other_members {
-                    operands.push(evaluate_filter(execution, member, visibility));
+                    operands.push(evaluate_filter(scope, member));
                 }
                 let mut rows = combine_operands(operands, FixedBitSet::intersect_with).await?;
                 for (path, filter) in conjunction.element_matches {
-                    let matches = find_element_matches(execution, path, filter, rows, visibility);
+                    let matches = find_element_matches(scope, path, filter, rows);
                     rows = Some(Box::pin(matches).await?);
                 }
                 rows.map_or_else(|| Ok(create_empty()?.negate()), Ok)
             }
             Filter::Or(members) => {
-                let _reservation = execution.budget.reserve(members.len() * OPERAND_BYTES)?;
+                let _reservation = scope.budget.reserve(members.len() * OPERAND_BYTES)?;
                 let disjunction = Disjunction::from_members(members);
                 let mut operands = Vec::new();
                 for (path, values) in disjunction.equalities {
-                    operands.push(evaluate_membership(execution, path, values).boxed());
+                    operands.push(evaluate_membership(scope, path, values).boxed());
                 }
                 for member in disjunction.other_members {
-                    operands.push(evaluate_filter(execution, member, visibility));
+                    operands.push(evaluate_filter(scope, member));
                 }
                 combine_operands(operands, FixedBitSet::union_with)
                     .await?
                     .map_or_else(create_empty, Ok)
             }
-            Filter::Not(negated) => {
-                Ok(evaluate_filter(execution, negated, visibility).await?.negate())
-            }
+            Filter::Not(negated) => Ok(evaluate_filter(scope, negated).await?.negate()),
             Filter::Field { path, condition: lantern_api::Condition::In(ids) }
                 if path == ID_FIELD =>
             {
@@ -93,22 +113,37 @@ where
                 let mut rows = create_empty()?;
                 for batch in ids.chunks(ID_BATCH_SIZE.get_limit_for(ids.len())) {
                     yield_if_due().await;
-                    let locations = execution.locate_rows(batch).await?;
-                    locations.into_iter().flatten().for_each(|location| rows.set(location, true));
+                    let locations = scope.searcher.snapshot.locate_rows(batch).await?;
+                    locations
+                        .into_iter()
+                        .flatten()
+                        .for_each(|location| scope.insert_row(&mut rows, location));
                 }
                 Ok(rows)
             }
             Filter::Field { path, condition } => {
-                evaluate_conditions(execution, path, vec![condition]).await
+                evaluate_conditions(scope, path, vec![condition]).await
             }
             Filter::TextMatch { path, query } => {
-                Box::pin(find_text_matches(execution, path, query)).await
+                Box::pin(find_text_matches(scope, path, query)).await
             }
             Filter::ElementMatch { path, filter } => {
-                Box::pin(find_element_matches(execution, path, filter, None, visibility)).await
+                Box::pin(find_element_matches(scope, path, filter, None)).await
             }
-            Filter::Reachable(reachable) => {
-                Box::pin(find_reachable_rows(execution, reachable, visibility)).await
+            Filter::Reachable(Reachable { start: NodeSet::Query(index), steps })
+                if steps.is_empty() =>
+            {
+                let mut rows = create_empty()?;
+                let reached = &scope.reachable_rows[*index][scope.part_indexes.clone()];
+                // The bitmaps of other searchers' parts have no bits.
+                let pairs = rows.parts.iter_mut().zip(reached);
+                for (rows, ordinals) in pairs.filter(|(rows, _)| !rows.is_empty()) {
+                    ordinals.iter().for_each(|ordinal| rows.insert(ordinal as usize));
+                }
+                Ok(rows)
+            }
+            Filter::Reachable(_) => {
+                Err(ApiError::invalid_request("$reachable is not allowed here"))
             }
         }
     }
@@ -183,11 +218,11 @@ impl<'a> Disjunction<'a> {
 }
 
 async fn evaluate_membership<'a>(
-    execution: &'a Execution<'_>,
+    scope: &FilterScope<'_, 'a>,
     path: &str,
     values: Vec<&[Value]>,
 ) -> Result<RowSet<'a>, ApiError> {
-    evaluate_conditions(execution, path, vec![&lantern_api::Condition::In(values.concat())]).await
+    evaluate_conditions(scope, path, vec![&lantern_api::Condition::In(values.concat())]).await
 }
 
 async fn combine_operands<'a>(
@@ -205,22 +240,22 @@ async fn combine_operands<'a>(
 
 /// Returns the rows for which all `conditions` hold at `path`.
 async fn evaluate_conditions<'a>(
-    execution: &'a Execution<'_>,
+    scope: &FilterScope<'_, 'a>,
     path: &str,
     conditions: Vec<&lantern_api::Condition>,
 ) -> Result<RowSet<'a>, ApiError> {
     if conditions == [&lantern_api::Condition::Exists] && matches!(path, ID_FIELD | VERSION_FIELD) {
-        return Ok(RowSet::create_empty(execution.parts, &execution.budget)?.negate());
+        return Ok(RowSet::create_empty(scope.parts, scope.budget)?.negate());
     }
     if path == ID_FIELD {
         let ranges: Vec<_> = conditions.into_iter().map(get_id_range).collect();
-        let parts = execution.parts.iter();
+        let parts = scope.parts.iter();
         let evaluations = parts.map(|part| find_rows_by_id(part.get_data(), &ranges));
-        return RowSet::new(try_join_all(evaluations).await?, &execution.budget);
+        return RowSet::new(try_join_all(evaluations).await?, scope.budget);
     }
-    let is_vector_field = execution.snapshot.get_schema().vectors.contains_key(path);
+    let is_vector_field = scope.get_schema().vectors.contains_key(path);
     if is_vector_field && conditions != [&lantern_api::Condition::Exists] {
-        return RowSet::create_empty(execution.parts, &execution.budget);
+        return RowSet::create_empty(scope.parts, scope.budget);
     }
     let value_counts = conditions.iter().map(|condition| match condition {
         lantern_api::Condition::In(values) => values.len(),
@@ -229,17 +264,17 @@ async fn evaluate_conditions<'a>(
     let _reservation = MemoryAccount::get_current()
         .reserve_bytes(value_counts.sum::<usize>() * LIST_VALUE_BYTES)?;
     let conditions: Vec<_> = conditions.into_iter().map(compile_condition).collect();
-    find_rows_in_parts(execution, path, &conditions).await
+    find_rows_in_parts(scope, path, &conditions).await
 }
 
 async fn find_rows_in_parts<'a>(
-    execution: &'a Execution<'_>,
+    scope: &FilterScope<'_, 'a>,
     path: &str,
     conditions: &[Condition],
 ) -> Result<RowSet<'a>, ApiError> {
-    let schema = execution.snapshot.get_schema();
+    let schema = scope.get_schema();
     let vector_field = schema.vectors.get(path);
-    let evaluations = execution.parts.iter().map(|part| async move {
+    let evaluations = scope.parts.iter().map(|part| async move {
         match vector_field {
             Some(field) => {
                 find_rows_with_vector(part.get_data(), field.id, QUERY_READ_OPTIONS).await
@@ -247,18 +282,18 @@ async fn find_rows_in_parts<'a>(
             None => find_rows(part.get_data(), schema, path, conditions, QUERY_READ_OPTIONS).await,
         }
     });
-    RowSet::new(try_join_all(evaluations).await?, &execution.budget)
+    RowSet::new(try_join_all(evaluations).await?, scope.budget)
 }
 
 /// Returns rows whose only scalar at `path` is one of `values`. Rows with arrays are left out.
-pub(crate) async fn find_rows_with_only<'a>(
-    execution: &'a Execution<'_>,
+pub(super) async fn find_rows_with_only<'a>(
+    scope: &FilterScope<'_, 'a>,
     path: &str,
     values: &[Value],
 ) -> Result<RowSet<'a>, ApiError> {
     let (mut rows, repeated_rows) = try_join(
-        find_rows_in_parts(execution, path, &[Condition::for_values(values)]),
-        find_rows_in_parts(execution, path, &[Condition::for_repeated_values()]),
+        find_rows_in_parts(scope, path, &[Condition::for_values(values)]),
+        find_rows_in_parts(scope, path, &[Condition::for_repeated_values()]),
     )
     .await?;
     rows.combine(&repeated_rows, FixedBitSet::difference_with);

@@ -1,0 +1,172 @@
+//! Sends each phase of one search to all searchers, and merges their replies.
+//!
+//! [`crate::part_searcher`] explains the phases. With one searcher, its reply is the result.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use futures::future::{join_all, try_join_all};
+use lantern_api::{ApiError, Filter};
+use lantern_index::vector::{Candidate, sort_candidates};
+use lantern_snapshot::RowLocation;
+use tokio::sync::OnceCell;
+
+use crate::execution::Execution;
+use crate::hit::{Hit, keep_best_hits};
+use crate::part_searcher::{
+    PartSearcher, PrepareReply, PrepareRequest, RowCondition, RowSelection, ScoreReply,
+    ScoreRequest, SearchCache, SearchDefinition, TextScoring, TextStatistics,
+};
+
+pub(crate) struct Coordinator<'a> {
+    pub execution: &'a Execution<'a>,
+    definition: SearchDefinition<'a>,
+    /// In the order of [`Execution::get_searchers`].
+    searchers: Vec<(&'a PartSearcher<'a>, SearchCache<'a>)>,
+    /// The summed statistics and the `exact_bonus` of the text side, which no selection changes.
+    text_inputs: OnceCell<(TextStatistics, f64)>,
+    next_condition_id: AtomicU32,
+}
+
+impl<'a> Coordinator<'a> {
+    pub fn new(execution: &'a Execution<'a>, definition: SearchDefinition<'a>) -> Self {
+        let create_cache = |searcher| (searcher, SearchCache::new(definition));
+        Self {
+            execution,
+            definition,
+            searchers: execution.get_searchers().iter().map(create_cache).collect(),
+            text_inputs: OnceCell::new(),
+            next_condition_id: AtomicU32::new(0),
+        }
+    }
+
+    /// Returns an entry for [`RowSelection::conditions`].
+    pub fn identify_condition<'c>(&self, condition: RowCondition<'c>) -> (u32, RowCondition<'c>) {
+        (self.create_condition_id(), condition)
+    }
+
+    pub fn create_condition_id(&self) -> u32 {
+        self.next_condition_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// See [`PartSearcher::prefetch_indexes`].
+    pub async fn prefetch_indexes(&self, limit: usize) {
+        let mut prefetches = Vec::new();
+        for (searcher, _) in &self.searchers {
+            prefetches.push(searcher.prefetch_indexes(self.definition, limit));
+        }
+        join_all(prefetches).await;
+    }
+
+    #[lantern_runtime::boxed_future]
+    pub async fn count_rows(&self, selection: &RowSelection<'_>) -> Result<usize, ApiError> {
+        let request = PrepareRequest { counts_rows: true, ..PrepareRequest::default() };
+        Ok(self.prepare(selection, request).await?.row_count)
+    }
+
+    /// Returns, in ascending order, the `tested_rows` that are in `selection` and satisfy the path
+    /// and the operand of each of `element_matches`.
+    #[lantern_runtime::boxed_future]
+    pub async fn test_rows(
+        &self,
+        selection: &RowSelection<'_>,
+        tested_rows: &[RowLocation],
+        element_matches: &[(&str, &Filter)],
+    ) -> Result<Vec<RowLocation>, ApiError> {
+        let request = PrepareRequest { tested_rows, element_matches, ..PrepareRequest::default() };
+        Ok(self.prepare(selection, request).await?.passed_rows)
+    }
+
+    /// Returns the best `limit` rows in `selection` and their ties, at most `limit` from each part.
+    pub async fn find_text_hits(
+        &self,
+        selection: &RowSelection<'_>,
+        limit: usize,
+    ) -> Result<Vec<Hit>, ApiError> {
+        let compute_inputs = || async {
+            let request = PrepareRequest { computes_text_statistics: true, ..Default::default() };
+            let statistics = self.prepare(selection, request).await?.text_statistics;
+            let mut exact_bonus = 0.0;
+            if self.definition.text.is_some_and(|text| text.has_patterns()) {
+                let scoring =
+                    TextScoring { statistics: &statistics, selection, limit: 0, exact_bonus };
+                exact_bonus = Box::pin(self.score_text(scoring)).await?.max_inexact_score;
+            }
+            Ok::<_, ApiError>((statistics, exact_bonus))
+        };
+        let &(ref statistics, exact_bonus) =
+            self.text_inputs.get_or_try_init(compute_inputs).await?;
+        let scoring = TextScoring { statistics, selection, limit, exact_bonus };
+        Ok(self.score_text(scoring).await?.text_hits)
+    }
+
+    /// Returns the rows in `selection` that may be among the nearest `limit`, by ascending key.
+    pub async fn find_vector_candidates(
+        &self,
+        selection: &RowSelection<'_>,
+        limit: usize,
+    ) -> Result<Vec<Candidate>, ApiError> {
+        let request = PrepareRequest { vector_limit: Some(limit), ..Default::default() };
+        Ok(self.prepare(selection, request).await?.vector_candidates)
+    }
+
+    /// Returns the exact key of each of `locations`. See [`ScoreRequest::caches_fields`].
+    pub async fn compute_vector_keys(
+        &self,
+        locations: &[RowLocation],
+        caches_fields: bool,
+    ) -> Result<Vec<f64>, ApiError> {
+        let compute_keys = async |searcher_index: usize, vector_rows: &[RowLocation]| {
+            let (searcher, cache) = &self.searchers[searcher_index];
+            let request = ScoreRequest { vector_rows, caches_fields, text: None };
+            Ok::<_, ApiError>(searcher.score(cache, request).await?.vector_keys)
+        };
+        if self.searchers.len() == 1 {
+            return compute_keys(0, locations).await;
+        }
+        let (groups, mut requests) = (self.execution.group_by_searcher(locations), Vec::new());
+        for (searcher_index, group) in groups.iter().enumerate() {
+            requests.push(compute_keys(searcher_index, group));
+        }
+        Ok(self.execution.merge_groups(locations, try_join_all(requests).await?))
+    }
+
+    async fn prepare(
+        &self,
+        selection: &RowSelection<'_>,
+        request: PrepareRequest<'_>,
+    ) -> Result<PrepareReply, ApiError> {
+        if let [(searcher, cache)] = &self.searchers[..] {
+            return searcher.prepare(cache, selection, request).await;
+        }
+        let (mut requests, mut total) = (Vec::new(), PrepareReply::default());
+        for (searcher, cache) in &self.searchers {
+            requests.push(searcher.prepare(cache, selection, request));
+        }
+        for reply in try_join_all(requests).await? {
+            total.row_count += reply.row_count;
+            total.passed_rows.extend(reply.passed_rows);
+            total.text_statistics.add_statistics(&reply.text_statistics);
+            total.vector_candidates.extend(reply.vector_candidates);
+        }
+        total.passed_rows.sort_unstable();
+        sort_candidates(&mut total.vector_candidates);
+        Ok(total)
+    }
+
+    async fn score_text(&self, scoring: TextScoring<'_>) -> Result<ScoreReply, ApiError> {
+        let request = ScoreRequest { text: Some(scoring), ..ScoreRequest::default() };
+        if let [(searcher, cache)] = &self.searchers[..] {
+            return searcher.score(cache, request).await;
+        }
+        let (mut requests, mut total) = (Vec::new(), ScoreReply::default());
+        for (searcher, cache) in &self.searchers {
+            requests.push(searcher.score(cache, request));
+        }
+        for reply in try_join_all(requests).await? {
+            total.text_hits.extend(reply.text_hits);
+            total.max_inexact_score = total.max_inexact_score.max(reply.max_inexact_score);
+        }
+        keep_best_hits(&mut total.text_hits, scoring.limit);
+        Ok(total)
+    }
+}

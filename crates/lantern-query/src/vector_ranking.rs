@@ -1,0 +1,141 @@
+//! Ranks the vector side of a search.
+//!
+//! The searchers estimate distances from codes. This module decides which estimates may change the
+//! result, and has the searchers replace those with exact distances.
+
+use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, VectorQuery};
+use lantern_index::vector::{Candidate, sort_candidates};
+use lantern_run::VectorField;
+use lantern_snapshot::RowLocation;
+use tokio::sync::SetOnce;
+
+use crate::coordinator::Coordinator;
+use crate::fusion::RerankSelector;
+use crate::hit::{Hit, keep_best_hits};
+use crate::part_searcher::RowSelection;
+use crate::prefetch::{MAX_PREFETCHED_ROW_COUNT, join_prefetch};
+use crate::vector_search::{ScanMode, parse_query_vector};
+
+/// A fused search cares about the order of this many rows. An estimate moves a lower row by a few
+/// ranks, which hardly changes its share of a fused score.
+const FUSED_RERANK_COUNT: usize = 20;
+/// If more rows than this may be among those, the codes are too coarse to choose which to rerank.
+const MAX_SELECTIVE_RERANK_COUNT: usize = 48;
+
+/// What the caller does with the hits.
+#[derive(Clone, Copy)]
+pub(crate) enum HitUse<'a> {
+    /// It returns them, so every distance must be exact.
+    Results,
+    /// It fuses their ranks, so distances may be estimates.
+    Ranks(&'a SetOnce<RerankSelector>),
+}
+
+struct Rerank<'a, 'b> {
+    coordinator: &'a Coordinator<'b>,
+    field: &'a VectorField,
+}
+
+/// Returns the nearest `limit` rows in `allowed` and their ties, at most `limit` from each part.
+/// A score is a negated distance.
+pub(crate) async fn search_vector(
+    coordinator: &Coordinator<'_>,
+    query: &VectorQuery,
+    mode: ScanMode,
+    allowed: &RowSelection<'_>,
+    limit: usize,
+    hit_use: HitUse<'_>,
+) -> Result<Vec<Hit>, ApiError> {
+    let mut candidates = coordinator.find_vector_candidates(allowed, limit).await?;
+    let (field, vector) = parse_query_vector(coordinator.execution.snapshot.get_schema(), query)?;
+    let search = Rerank { coordinator, field };
+    match hit_use {
+        HitUse::Ranks(selector) if mode == ScanMode::Approximate => {
+            rerank_for_fusion(&search, &mut candidates, limit, selector).await?
+        }
+        _ => while rerank_candidates(&search, &mut candidates, limit).await? {},
+    }
+    let create_hit = |candidate: &Candidate| {
+        let score = -vector.convert_to_distance(candidate.key);
+        Hit::new(candidate.part_index as usize, candidate.ordinal, score)
+    };
+    let mut hits = candidates.iter().map(create_hit).collect();
+    keep_best_hits(&mut hits, limit);
+    Ok(hits)
+}
+
+fn get_location(candidate: &Candidate) -> RowLocation {
+    RowLocation { part_index: candidate.part_index as usize, ordinal: candidate.ordinal }
+}
+
+/// Returns the indexes of the estimates that may reach the nearest `limit`.
+fn find_uncertain_candidates(candidates: &[Candidate], limit: usize) -> Vec<usize> {
+    let last_key = candidates.get(limit - 1).map_or(f64::INFINITY, |candidate| candidate.key);
+    let is_uncertain = |candidate: &Candidate| !candidate.is_exact && candidate.may_reach(last_key);
+    (0..candidates.len()).filter(|&index| is_uncertain(&candidates[index])).collect()
+}
+
+/// Reranks the estimates that may reach the nearest `limit`, and returns whether there were any. A
+/// second call, against the exact last key, rarely finds one.
+async fn rerank_candidates(
+    search: &Rerank<'_, '_>,
+    candidates: &mut [Candidate],
+    limit: usize,
+) -> Result<bool, ApiError> {
+    let indexes = find_uncertain_candidates(candidates, limit);
+    let likely_rows: Vec<_> =
+        indexes.iter().take(2 * limit).map(|&index| get_location(&candidates[index])).collect();
+    replace_estimates(search, candidates, &indexes, &likely_rows).await?;
+    Ok(!indexes.is_empty())
+}
+
+/// Reranks only the likely results if the codes are precise, since those rows are read anyway.
+async fn rerank_for_fusion(
+    search: &Rerank<'_, '_>,
+    candidates: &mut [Candidate],
+    limit: usize,
+    selector: &SetOnce<RerankSelector>,
+) -> Result<(), ApiError> {
+    let mut indexes = find_uncertain_candidates(candidates, limit.min(FUSED_RERANK_COUNT));
+    if indexes.is_empty() {
+        return Ok(());
+    }
+    let mut likely_rows =
+        selector.wait().await.select_rows(candidates.iter().take(limit).map(get_location));
+    if indexes.len() <= MAX_SELECTIVE_RERANK_COUNT {
+        let is_selected = |candidate: &Candidate| {
+            !candidate.is_exact && likely_rows.contains(&get_location(candidate))
+        };
+        indexes = (0..candidates.len()).filter(|&index| is_selected(&candidates[index])).collect();
+    }
+    likely_rows.truncate(DEFAULT_SEARCH_LIMIT);
+    replace_estimates(search, candidates, &indexes, &likely_rows).await
+}
+
+/// Gives the candidates at `indexes` their exact keys, and sorts all. Unless they are many, the same
+/// reads cache their fields. If those reads have to wait, the other `likely_rows` are read meanwhile.
+async fn replace_estimates(
+    search: &Rerank<'_, '_>,
+    candidates: &mut [Candidate],
+    indexes: &[usize],
+    likely_rows: &[RowLocation],
+) -> Result<(), ApiError> {
+    if indexes.is_empty() {
+        return Ok(());
+    }
+    let locations: Vec<_> = indexes.iter().map(|&index| get_location(&candidates[index])).collect();
+    let caches_fields = !MAX_PREFETCHED_ROW_COUNT.is_exceeded_by(locations.len());
+    let mut other_rows = likely_rows.to_vec();
+    other_rows.retain(|row| !(caches_fields && locations.contains(row)));
+    let prefetch = || {
+        search.coordinator.execution.prefetch_rows(&other_rows, std::slice::from_ref(search.field))
+    };
+    let keys =
+        join_prefetch(search.coordinator.compute_vector_keys(&locations, caches_fields), prefetch)
+            .await?;
+    for (&index, key) in indexes.iter().zip(keys) {
+        candidates[index] = Candidate { key, deviation: 0.0, is_exact: true, ..candidates[index] };
+    }
+    sort_candidates(candidates);
+    Ok(())
+}
