@@ -1,6 +1,6 @@
 //! How the memory limit is divided, and the ledger account of each request.
 
-use lantern_tenant::TenantOptions;
+use lantern_tenant::{OPEN_TENANT_BYTES, TenantOptions};
 
 /// The task, the headers and the stream state of a request in progress.
 pub(crate) const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
@@ -33,6 +33,11 @@ impl MemoryLimit {
     /// Returns the bytes of schemas above which idle tenants are released early.
     pub fn get_schema_limit(self) -> u64 {
         self.get_share(5)
+    }
+
+    /// Returns how many tenants may be open, given the memory that each takes besides its data.
+    pub fn get_max_tenant_count(self) -> usize {
+        (self.get_share(10) / OPEN_TENANT_BYTES) as usize
     }
 
     /// Returns the size of all memtables above which the largest are checkpointed early.

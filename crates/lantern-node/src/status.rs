@@ -161,7 +161,7 @@ impl Node {
                 name: open.name.clone(),
                 owner: self.0.context.get_local().address.to_string(),
                 epoch: open.tenant.get_log().get_epoch(),
-                load: activity.load,
+                load: activity.get_load(self.0.context.runtime.now()),
                 commits_per_second: activity.acknowledged_commit_rate,
                 queries_per_second: activity.answered_query_rate,
                 memtable_bytes: open.tenant.get_statistics().memtable_bytes,

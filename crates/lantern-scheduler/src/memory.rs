@@ -55,6 +55,8 @@ pub enum MemoryUse {
     Index,
     /// The schemas of open tenants.
     Schema,
+    /// The tasks and the bookkeeping that every open tenant has, whatever its data.
+    Tenant,
     /// The buffers of open connections.
     Connection,
     /// The buffers of a build that frees a memtable.
@@ -176,7 +178,8 @@ impl MemoryLedger {
     /// reason, confirmed data counts with at most 7/8 of the capacity.
     fn get_free_bytes(&self, increase: u64) -> Option<u64> {
         let overcommitted_bytes = self.0.overcommitted_bytes.load(Relaxed);
-        let confirmed_uses = [MemoryUse::Memtable, MemoryUse::Index, MemoryUse::Schema];
+        let confirmed_uses =
+            [MemoryUse::Memtable, MemoryUse::Index, MemoryUse::Schema, MemoryUse::Tenant];
         let confirmed_bytes: u64 =
             confirmed_uses.map(|memory_use| self.get_bytes(memory_use)).iter().sum();
         let excess_bytes = confirmed_bytes.saturating_sub(self.0.capacity / 8 * 7);

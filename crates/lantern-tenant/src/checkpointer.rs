@@ -1,6 +1,7 @@
 //! Writes the memtable as runs, and publishes them in the manifest.
 
 mod history;
+mod release;
 mod run_replacement;
 
 use std::{
@@ -39,6 +40,8 @@ use crate::{
     view::View,
 };
 
+pub(crate) use release::ReleaseKind;
+
 /// Divides `parts` into groups of similar size, about `group_bytes` each.
 pub(crate) fn group_parts(mut parts: Vec<&PartStatistics>, group_bytes: u64) -> Vec<Vec<PartId>> {
     let total_bytes: u64 = parts.iter().map(|part| part.summary.byte_count).sum();
@@ -72,6 +75,8 @@ struct Progress {
     pin_calls: PinCalls,
     /// Whether this epoch has had a history, whose objects only the orphan collection deletes.
     has_had_history: bool,
+    /// Whether this epoch has requested an orphan collection that is not optional.
+    requires_collection: bool,
     /// The corruption that keeps checkpoints from finishing.
     failure: Option<ApiError>,
     /// When the present memtable began to fill.
@@ -136,6 +141,7 @@ impl Checkpointer {
                 unrepeatable: PinRecords::new(trailer.pin_calls, trailer.pin_call_times),
                 repeatable: trailer.repeatable_pin_calls,
             },
+            requires_collection: false,
             failure: None,
             memtable_start_time: scope.get_runtime().now(),
         });
@@ -366,17 +372,6 @@ impl Checkpointer {
         Ok(())
     }
 
-    /// Checkpoints every record and gives the tenant up.
-    pub async fn release(self: &Arc<Self>) -> Result<()> {
-        let (mut checkpoint, mut state) = self.close_log().await?;
-        self.schedule_reminder(&mut state).await?;
-        self.log.release(checkpoint.get_position(), self.encode_state(&state)).await?;
-        let mut pins = self.get_published_pins();
-        pins.retain(|position, _| state.pins.iter().any(|pin| pin.0 == *position));
-        self.record_publication(&mut checkpoint, pins, state);
-        Ok(())
-    }
-
     /// Closes admission, and returns the state after the last record without publishing it.
     pub async fn close_log(
         self: &Arc<Self>,
@@ -474,10 +469,18 @@ impl Checkpointer {
     /// Deletes the tenant's present orphans after a delay. A pass that is running may list too
     /// early for this request, so another one follows it.
     pub fn start_orphan_collection(self: &Arc<Self>) {
+        self.progress.lock().requires_collection = true;
         self.orphan_job.start_or_repeat(self, Self::collect_orphans);
     }
 
+    /// Starts a collection that a release may cancel. Call it when the previous epoch has ended with
+    /// a release, which stores a reminder for every orphan that it knows of.
+    pub fn start_optional_orphan_collection(self: &Arc<Self>) {
+        self.orphan_job.start_if_idle(self, Self::collect_orphans);
+    }
+
+    /// Returns whether a collection is pending that a release must pass on.
     pub fn is_collecting_orphans(&self) -> bool {
-        self.orphan_job.is_running()
+        self.orphan_job.is_running() && self.progress.lock().requires_collection
     }
 }

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -19,7 +20,7 @@ use lantern_snapshot::list_state_objects;
 use crate::{
     TenantContext,
     checkpoint_state::CheckpointState,
-    history::{History, Predecessor, ValueReader},
+    history::{History, Predecessor, ValueReader, format_reminder_key},
     objects::DeletionRequest,
     scope::TenantScope,
 };
@@ -111,6 +112,28 @@ impl TenantContext {
         Ok(sizes)
     }
 
+    /// Returns those keys of `sizes` that the manifest with `state` does not need. If that manifest
+    /// has no owner, no later one needs them either, unless a later epoch has written them.
+    async fn select_unneeded_keys(
+        &self,
+        tenant: &TenantName,
+        incarnation: Epoch,
+        state: &[u8],
+        sizes: BTreeMap<String, u64>,
+    ) -> Result<Vec<String>, RunError> {
+        let state = CheckpointState::decode(state)?;
+        let reader = ValueReader::new(self.store.cache.get_bucket(), tenant, Priority::Background);
+        let (history, predecessors) = (state.history.as_ref(), state.get_predecessors());
+        let mut retained =
+            list_retained_names(&reader, history, predecessors, incarnation, &sizes).await?;
+        for snapshot in state.pins.iter().map(|pin| &pin.2).chain([&state.snapshot]) {
+            for object in list_state_objects(snapshot)? {
+                retained.names.insert(get_object_name(object.handle.get_key()).to_owned());
+            }
+        }
+        Ok(sizes.into_keys().filter(|key| !retained.contains_key(key)).collect())
+    }
+
     /// Lists the objects of `tenant` up to `epoch` that the tombstone with `state` does not need.
     async fn list_erased_objects(
         &self,
@@ -119,16 +142,8 @@ impl TenantContext {
         incarnation: Epoch,
         state: &[u8],
     ) -> Result<Vec<String>, RunError> {
-        let state = CheckpointState::decode(state)?;
-        let reader = ValueReader::new(self.store.cache.get_bucket(), tenant, Priority::Background);
         let sizes = self.list_objects(tenant, epoch, Duration::ZERO).await?;
-        let (history, predecessors) = (state.history.as_ref(), state.get_predecessors());
-        let mut retained =
-            list_retained_names(&reader, history, predecessors, incarnation, &sizes).await?;
-        for object in list_state_objects(&state.snapshot)? {
-            retained.names.insert(get_object_name(object.handle.get_key()).to_owned());
-        }
-        Ok(sizes.into_keys().filter(|key| !retained.contains_key(key)).collect())
+        self.select_unneeded_keys(tenant, incarnation, state, sizes).await
     }
 
     /// Removes `tenant` from this node's cache, and deletes the objects up to `epoch` that `state`
@@ -194,5 +209,29 @@ pub(crate) async fn list_orphan_candidates(scope: &TenantScope) -> BTreeMap<Stri
             Ok(sizes) => return sizes,
             Err(error) => tracing::warn!(%tenant, %error, "listing objects failed"),
         }
+    }
+}
+
+/// Runs the orphan collection that the release of `scope` with `state` has cancelled, and then deletes
+/// the reminder at `reminder_time_ms`. After an error, that reminder has the collection repeated.
+pub(crate) async fn collect_released_tenant(
+    scope: Arc<TenantScope>,
+    log: TenantLog,
+    state: Bytes,
+    reminder_time_ms: u64,
+) {
+    let (context, tenant) = (scope.get_context(), scope.get_tenant());
+    let (sizes, ()) =
+        futures::join!(list_orphan_candidates(&scope), collect_orphaned_blobs(&scope, &log));
+    match context.select_unneeded_keys(tenant, log.get_incarnation(), &state, sizes).await {
+        Ok(keys) => {
+            for key in keys {
+                let _ = context.deletion_queue.send(DeletionRequest::Key(key));
+            }
+            scope.get_objects().wait_for_deletions(format_object_prefix(tenant)).await;
+            let reminder_key = format_reminder_key(&scope, reminder_time_ms);
+            let _ = context.deletion_queue.send(DeletionRequest::Key(reminder_key));
+        }
+        Err(error) => tracing::debug!(%tenant, %error, "cannot collect a released tenant"),
     }
 }

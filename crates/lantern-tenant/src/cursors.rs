@@ -149,7 +149,12 @@ impl Cursors {
         let expiry_job = Job::new("CursorExpiry", &scope);
         let cursors = Arc::new(Self { expiry_job, scope: scope.clone(), state });
         let mut tenants = scope.get_context().cursors.0.lock();
-        tenants.retain(|other| other.strong_count() > 0);
+        // Removing closed tenants only before the vector would grow takes amortized constant time.
+        if tenants.len() == tenants.capacity() {
+            tenants.retain(|other| other.strong_count() > 0);
+            let open_count = tenants.len();
+            tenants.reserve(open_count);
+        }
         tenants.push(Arc::downgrade(&cursors));
         cursors
     }

@@ -7,6 +7,7 @@ use std::{
 
 use lantern_api::{ApiError, DataHolder, ErrorCode, Position, TenantUsage};
 use lantern_log::TenantLog;
+use lantern_scheduler::{MemoryUse, Reservation};
 use lantern_snapshot::PartKind;
 use tokio_util::sync::DropGuard;
 
@@ -20,6 +21,7 @@ use crate::{
     head::{Head, HeadState},
     history::{History, Retention},
     maintenance::Maintenance,
+    memory::open_reservation,
     objects::ObjectRegistry,
     pins::Pins,
     read::Reads,
@@ -29,6 +31,10 @@ use crate::{
     sequencer::Sequencer,
     view::View,
 };
+
+/// The memory of an open tenant besides its schema and data: its parts, its tasks, its log and the
+/// node's entries for it. journal/many-tenants.md has the measurement.
+pub const OPEN_TENANT_BYTES: u64 = 32 << 10;
 
 /// The state of an [`Engine`] that does not depend on its log.
 pub(crate) struct RestoredState {
@@ -53,6 +59,7 @@ pub(crate) struct Engine {
     pub cursors: Arc<Cursors>,
     pub retention: Arc<Retention>,
     pub reads: Arc<Reads>,
+    _memory: Reservation,
 }
 
 impl Engine {
@@ -64,6 +71,8 @@ impl Engine {
             let message = format!("records end at position {head_position}, not {last_position}");
             return Err(ApiError::new(ErrorCode::Internal, message));
         }
+        let mut memory = open_reservation(&context.ledger, MemoryUse::Tenant);
+        memory.set_bytes(OPEN_TENANT_BYTES);
         let (scope, guard) =
             TenantScope::new(context, log.get_tenant().clone(), log.get_epoch(), objects);
         let head = Head::new(log.clone(), head);
@@ -120,6 +129,7 @@ impl Engine {
             cursors,
             retention,
             reads,
+            _memory: memory,
         };
         Ok((engine, guard))
     }

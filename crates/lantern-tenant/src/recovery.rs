@@ -61,6 +61,7 @@ pub struct Recovery {
     replay: Option<AbortOnDrop<Result<View>>>,
     /// The guard wakes the commits that wait for these records.
     deferred: Option<(DeferredRecords, DropGuard)>,
+    pub(crate) follows_release: bool,
 }
 
 impl Recovery {
@@ -85,7 +86,12 @@ impl Recovery {
         let replay = replay_records(cpu, view, records);
         let replay = has_records
             .then(|| spawn_recovery_task(&context.cpu, Class::Log, replay).abort_on_drop());
-        Ok(Self { restored, replay, deferred: None })
+        Ok(Self { restored, replay, deferred: None, follows_release: false })
+    }
+
+    /// Records whether the previous epoch has ended with a release, and not with a failure.
+    pub fn with_previous_release(self, follows_release: bool) -> Self {
+        Self { follows_release, ..self }
     }
 
     /// Adds the records, if any, that the log is still downloading. [`Self::start`] then had none.

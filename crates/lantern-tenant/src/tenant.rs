@@ -18,6 +18,7 @@ use tokio_util::sync::DropGuard;
 
 use crate::{
     Feed, ReadPosition, Recovery, SequencedCommit,
+    checkpointer::ReleaseKind,
     engine::Engine,
     error::{Result, verify_corruption},
     pins::PinCall,
@@ -53,9 +54,13 @@ pub struct TenantStatistics {
     pub dead_bytes: u64,
     /// Whether a release would end a cursor.
     pub has_cursors: bool,
+    /// Whether a release would end the view on which the pages of a search are ranked.
+    pub has_search_pages: bool,
     pub has_pins: bool,
     /// Whether a release would end a cursor, or delay a merge, a collection or a pin's expiry.
     pub is_busy: bool,
+    /// Whether a release would discard the work of a merge, a compaction or an index build.
+    pub is_rewriting: bool,
     /// The corruption that keeps checkpoints from finishing. Commits are refused with it.
     pub failure: Option<ApiError>,
 }
@@ -75,13 +80,16 @@ impl Tenant {
     pub fn start(log: TenantLog, recovery: Recovery) -> Result<Self, ApiError> {
         // A copy's reservation takes a position but no epoch, and its objects may be left.
         let is_new = log.get_epoch().0 <= 1 && log.get_checkpoint_position().0 == 0;
+        let follows_release = recovery.follows_release;
         let (engine, guard) = recovery.finish(log)?;
         let has_records = engine.head.lock_state().get_record_count() > 0;
         engine.pins.start_expiry();
         engine.retention.start_expiry();
         engine.maintenance.start_merging();
         engine.sequencer.start_indexing();
-        if !is_new {
+        if follows_release {
+            engine.checkpointer.start_optional_orphan_collection();
+        } else if !is_new {
             engine.checkpointer.start_orphan_collection();
         }
         if has_records {
@@ -475,7 +483,15 @@ impl Tenant {
     #[lantern_runtime::boxed_future]
     pub async fn release(&self) -> Result<()> {
         let engine = self.engine.clone();
-        self.end_epoch(async move { engine.checkpointer.release().await }).await
+        self.end_epoch(async move { engine.checkpointer.release(ReleaseKind::Handover).await })
+            .await
+    }
+
+    /// Like [`Self::release`], for a tenant that gets no other owner, in a process that keeps running.
+    #[lantern_runtime::boxed_future]
+    pub async fn release_idle(&self) -> Result<()> {
+        let engine = self.engine.clone();
+        self.end_epoch(async move { engine.checkpointer.release(ReleaseKind::Idle).await }).await
     }
 
     /// Starts a checkpoint in the background, unless one is running or there is nothing to write.
@@ -500,11 +516,8 @@ impl Tenant {
         let mut statistics = TenantStatistics {
             query_count: engine.reads.get_query_count(),
             row_count: view.snapshot.get_row_count(),
-            is_busy: has_cursors
-                || has_pins
-                || !engine.reads.search_pages.views.is_empty()
-                || engine.checkpointer.is_collecting_orphans()
-                || engine.maintenance.has_pending_compaction()
+            has_search_pages: !engine.reads.search_pages.views.is_empty(),
+            is_rewriting: engine.maintenance.has_pending_compaction()
                 || engine.sequencer.is_indexing(),
             has_pins,
             has_cursors,
@@ -521,12 +534,17 @@ impl Tenant {
         for part in
             view.snapshot.get_part_statistics().iter().filter(|part| part.kind == PartKind::Stored)
         {
-            statistics.is_busy |= part.is_reserved;
+            statistics.is_rewriting |= part.is_reserved;
             statistics.run_count += 1;
             statistics.run_bytes += part.summary.byte_count;
             statistics.request_bytes += part.summary.request_bytes;
             statistics.dead_bytes += RunSize::estimate(part, 0).dead_bytes;
         }
+        statistics.is_busy = has_cursors
+            || has_pins
+            || statistics.has_search_pages
+            || statistics.is_rewriting
+            || engine.checkpointer.is_collecting_orphans();
         statistics
     }
 

@@ -203,7 +203,8 @@ impl Ownership {
         let (runtime, tenant) = (&self.context.runtime, manifest.tenant.clone());
         let incarnation = manifest.incarnation;
         // In a takeover the queries of many tenants would delay the first commits.
-        let query = query.filter(|_| manifest.state == ManifestState::Released);
+        let is_released = manifest.state == ManifestState::Released;
+        let query = query.filter(|_| is_released);
         let recover = async {
             let claim = self.context.log.claim(manifest).await?;
             let claim_time = runtime.now();
@@ -220,7 +221,9 @@ impl Ownership {
             // Runs are read after the tail, so that they do not compete with it for the bucket's
             // read limit. A damaged state is reported after the open, which detaches the old stream.
             let recovery = Recovery::start(context, incarnation, position, state, records)
-                .and_then(|recovery| recovery.defer_records(deferred));
+                .and_then(|recovery| {
+                    recovery.with_previous_release(is_released).defer_records(deferred)
+                });
             let prefetch = recovery.as_ref().ok().zip(query).and_then(|(recovery, query)| {
                 let (query, reservation) =
                     self.admission.parse_body::<QueryRequest>(&query).ok()?;

@@ -32,7 +32,7 @@ pub(crate) struct Activity {
     /// When the latest query ended.
     pub last_query_time: Option<Duration>,
     /// In commits of one chunk a second.
-    pub load: f64,
+    load: f64,
     /// The rates of the latest sample alone, with the requests that have yet to succeed.
     pub latest_commit_rate: f64,
     pub latest_query_rate: f64,
@@ -56,6 +56,24 @@ impl Activity {
             totals: get_totals(statistics),
             ..Self::default()
         }
+    }
+
+    /// Stands in for the samples without requests that were skipped before `time`.
+    pub fn skip_samples(&mut self, time: Duration) {
+        let seconds = time.saturating_sub(self.sample_time).as_secs_f64();
+        if seconds >= 1.0 {
+            let weight = (-seconds / f64::from(AVERAGED_SAMPLE_COUNT)).exp();
+            self.load = BASE_LOAD + (self.load - BASE_LOAD) * weight;
+            self.recent_query_count *= (-seconds / QUERY_RETENTION.as_secs_f64()).exp();
+            self.sample_time = time;
+        }
+    }
+
+    /// Returns the average load at `now`, which decays while an idle tenant is not sampled.
+    pub fn get_load(&self, now: Duration) -> f64 {
+        let mut activity = self.clone();
+        activity.skip_samples(now.saturating_sub(Duration::from_secs(1)));
+        activity.load
     }
 
     pub fn add_sample(&mut self, statistics: &TenantStatistics, now: Duration) {

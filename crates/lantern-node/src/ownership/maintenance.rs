@@ -1,4 +1,4 @@
-//! The periodic work on open tenants: load sampling, idle release and removal of deposed ones.
+//! The periodic work on open tenants: memory bounds, load sampling and removal of deposed ones.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -6,65 +6,67 @@ use std::{
 };
 
 use lantern_api::UnavailableTenant;
-use lantern_scheduler::MemoryUse;
+use lantern_tenant::TenantError;
 
-use super::{Ownership, table::OpenTenant, tail::BandwidthEstimate};
+use super::{
+    Ownership, QUERY_RETENTION, active_tenants::ActiveTenants, idle_release::MIN_IDLE_TIME,
+    table::OpenTenant, tail::BandwidthEstimate,
+};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const TICKS_PER_SAMPLE: u64 = 10;
+pub(super) const SAMPLE_INTERVAL: Duration = TICK_INTERVAL.saturating_mul(TICKS_PER_SAMPLE as u32);
 
 /// The read lease of the shared stream is renewed for 10 s after a query that can use it, so that
 /// sparse queries on a quiet node need no barrier. That costs at most 25 PUTs.
 const LEASE_RENEWAL_TICK_COUNT: u64 = 100;
 
-/// A release can cost two PUTs, so this bounds their rate to 200 a second on a node.
-const MAX_RELEASES_PER_SAMPLE: usize = 100;
-
 /// Commits wait for a release, so a backlog of queries competes with it for no longer than this.
 const QUERY_CANCELLATION_DELAY: Duration = Duration::from_millis(300);
-
-/// A tenant is released to make room only if it has been idle for this long.
-const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
 
 impl Ownership {
     pub(super) async fn run_maintenance(self: Arc<Self>) {
         let (mut last_renewal_tick, mut bandwidth) = (0, BandwidthEstimate::default());
+        let mut active_tenants = ActiveTenants::default();
         for tick in 1u64.. {
             tokio::time::sleep(TICK_INTERVAL).await;
             if self.context.has_failed() {
                 self.abandon_all_tenants();
             }
-            let tenants = self.table.list_open();
+            let tenants = active_tenants.update_tenants(self.table.take_opened_tenants());
             tenants.iter().for_each(|open| self.remove_deposed_tenant(open));
             self.bound_tails(&tenants, &mut bandwidth);
-            self.update_memtable_budget(&tenants);
-            self.bound_key_downloads(&tenants);
+            self.update_memtable_budget();
+            self.bound_key_downloads(&self.table.list_open());
             if self.has_leased_read.swap(false, Relaxed) {
                 last_renewal_tick = tick + LEASE_RENEWAL_TICK_COUNT;
             }
             if tick <= last_renewal_tick {
-                let mut logs = tenants.iter().map(|open| open.tenant.get_log());
+                let is_shared =
+                    |open: &OpenTenant| !open.tenant.get_log().get_stream().get_id().is_dedicated();
                 // Checking the lease is what renews it.
-                logs.find(|log| !log.get_stream().get_id().is_dedicated())
-                    .map(|log| log.holds_read_lease());
+                self.table
+                    .find_first_open(is_shared)
+                    .map(|open| open.tenant.get_log().holds_read_lease());
             }
             if tick % TICKS_PER_SAMPLE == 0 {
-                tenants.iter().for_each(|open| self.sample_tenant(open));
+                self.sample_tenants(&tenants, &mut active_tenants);
                 self.release_idle_tenants(tenants);
             }
         }
     }
 
     /// Sets each tenant's guarantee, and checkpoints the largest memtables if a commit did not fit.
-    fn update_memtable_budget(&self, tenants: &[Arc<OpenTenant>]) {
+    fn update_memtable_budget(&self) {
         let budget = self.context.tenant_context.get_ledger().get_memtable_budget();
-        budget
-            .set_guaranteed_bytes(self.context.memory.get_guaranteed_memtable_bytes(tenants.len()));
+        budget.set_guaranteed_bytes(
+            self.context.memory.get_guaranteed_memtable_bytes(self.table.count_entries()),
+        );
         let mut shortage_bytes = budget.take_shortage_bytes();
         if shortage_bytes == 0 {
             return;
         }
-        let mut tenants = Vec::from_iter(tenants);
+        let mut tenants = self.table.list_open();
         tenants.sort_by_cached_key(|open| open.tenant.get_memtable_bytes());
         let mut damaged_tenants = Vec::new();
         while shortage_bytes > 0
@@ -84,52 +86,48 @@ impl Ownership {
         damaged_tenants.pop();
         for (open, failure, memtable_bytes) in damaged_tenants {
             if shortage_bytes > 0
-                && let Some(_transition) = self.table.begin_closing(open)
+                && let Some(_transition) = self.table.begin_closing(&open)
             {
                 self.unavailable.insert_tenant(&open.name, failure, self.context.runtime.now());
-                self.abandon_tenant(open, "it cannot checkpoint, and a commit needs its memory");
+                self.abandon_tenant(&open, "it cannot checkpoint, and a commit needs its memory");
                 shortage_bytes = shortage_bytes.saturating_sub(memtable_bytes);
             }
         }
     }
 
-    fn sample_tenant(&self, open: &Arc<OpenTenant>) {
-        let (now, statistics) = (self.context.runtime.now(), open.tenant.get_statistics());
-        open.activity.lock().add_sample(&statistics, now);
-        open.use_tracker.update_state(now);
-    }
-
-    fn release_idle_tenants(self: &Arc<Self>, mut tenants: Vec<Arc<OpenTenant>>) {
-        let (now, options) = (self.context.runtime.now(), &self.context.options);
-        let schema_bytes = self.context.tenant_context.get_ledger().get_bytes(MemoryUse::Schema);
-        let mean_schema_bytes = (schema_bytes / tenants.len().max(1) as u64).max(1);
-        let max_tenant_count =
-            (self.context.memory.get_schema_limit() / mean_schema_bytes) as usize;
-        let excess_count =
-            tenants.len().saturating_sub(options.max_open_tenant_count.min(max_tenant_count));
-        tenants.sort_by_cached_key(|open| open.use_tracker.get_state());
-        let idle_tenants = tenants.into_iter().enumerate().filter(|(index, open)| {
-            let timeout = if *index < excess_count { MIN_IDLE_TIME } else { options.idle_timeout };
-            open.get_idle_time(now) >= timeout && {
-                let statistics = open.tenant.get_statistics();
-                !statistics.is_busy && statistics.failure.is_none()
+    /// Samples the load of the active `tenants`, and parks those that only wait for their release.
+    fn sample_tenants(&self, tenants: &[Arc<OpenTenant>], active_tenants: &mut ActiveTenants) {
+        let now = self.context.runtime.now();
+        let max_idle_time = self.context.options.idle_timeout.min(QUERY_RETENTION);
+        for open in tenants {
+            let (statistics, mut activity) = (open.tenant.get_statistics(), open.activity.lock());
+            if open.get_idle_time(now) >= MIN_IDLE_TIME {
+                activity.skip_samples(now.saturating_sub(SAMPLE_INTERVAL));
             }
-        });
-        for (_, open) in idle_tenants.take(MAX_RELEASES_PER_SAMPLE.max(excess_count / 4)) {
-            let Some(transition) = self.table.begin_closing(&open) else { continue };
-            let ownership = self.clone();
-            self.context.runtime.spawn(async move {
-                if ownership.release_tenant(&open).await {
-                    ownership.context.counters.idle_releases.increment();
-                }
-                drop(transition);
-            });
+            activity.add_sample(&statistics, now);
+            open.use_tracker.update_state(now);
+            // Only the ticks bound the tail of a dedicated stream.
+            let has_dedicated_tail = statistics.memtable_bytes > 0
+                && open.tenant.get_log().get_stream().get_id().is_dedicated();
+            let idle_time = open.get_idle_time(now);
+            if (MIN_IDLE_TIME..max_idle_time).contains(&idle_time) && !has_dedicated_tail {
+                let timeout = (max_idle_time - idle_time).saturating_sub(SAMPLE_INTERVAL / 2);
+                active_tenants.park_tenant(open.clone(), timeout);
+            }
         }
     }
 
     /// Releases a tenant that has been taken out of service, and returns whether that succeeded.
     pub async fn release_tenant(&self, open: &OpenTenant) -> bool {
-        let mut release = std::pin::pin!(open.tenant.release());
+        self.run_release(open, open.tenant.release()).await
+    }
+
+    pub(super) async fn run_release(
+        &self,
+        open: &OpenTenant,
+        release: impl Future<Output = Result<(), TenantError>>,
+    ) -> bool {
+        let mut release = std::pin::pin!(release);
         let result = match tokio::time::timeout(QUERY_CANCELLATION_DELAY, &mut release).await {
             Ok(result) => result,
             Err(_elapsed) => {

@@ -4,8 +4,10 @@
 //! wait. `acquisition` opens tenants, and `takeover` starts that after a failure.
 
 mod acquisition;
+mod active_tenants;
 mod activity;
 mod damaged_tenants;
+mod idle_release;
 mod key_downloads;
 mod maintenance;
 mod request_budget;

@@ -86,18 +86,22 @@ pub(crate) enum Opening {
 
 /// Holds an entry only for a tenant that is open or changing, so an idle one costs no memory.
 #[derive(Clone, Default)]
-pub(crate) struct TenantTable(Arc<RwLock<BTreeMap<TenantName, Entry>>>);
+pub(crate) struct TenantTable {
+    entries: Arc<RwLock<BTreeMap<TenantName, Entry>>>,
+    /// The tenants that were opened since the last [`Self::take_opened_tenants`].
+    opened_tenants: Arc<Mutex<Vec<Arc<OpenTenant>>>>,
+}
 
 impl TenantTable {
     pub fn find_open(&self, name: &TenantName) -> Option<Arc<OpenTenant>> {
-        match self.0.read().get(name)? {
+        match self.entries.read().get(name)? {
             Entry::Open(open) => Some(open.clone()),
             Entry::Changing(..) => None,
         }
     }
 
     pub fn contains_tenant(&self, name: &TenantName) -> bool {
-        self.0.read().contains_key(name)
+        self.entries.read().contains_key(name)
     }
 
     pub fn list_open(&self) -> Vec<Arc<OpenTenant>> {
@@ -105,16 +109,36 @@ impl TenantTable {
             Entry::Open(open) => Some(open.clone()),
             Entry::Changing(..) => None,
         };
-        self.0.read().values().filter_map(get_open).collect()
+        self.entries.read().values().filter_map(get_open).collect()
+    }
+
+    /// Returns the first open tenant for which `predicate` holds.
+    pub fn find_first_open(
+        &self,
+        predicate: impl Fn(&OpenTenant) -> bool,
+    ) -> Option<Arc<OpenTenant>> {
+        self.entries.read().values().find_map(|entry| match entry {
+            Entry::Open(open) if predicate(open) => Some(open.clone()),
+            _ => None,
+        })
+    }
+
+    /// Returns the number of tenants that are open or changing.
+    pub fn count_entries(&self) -> usize {
+        self.entries.read().len()
+    }
+
+    pub fn take_opened_tenants(&self) -> Vec<Arc<OpenTenant>> {
+        std::mem::take(&mut self.opened_tenants.lock())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.read().is_empty()
+        self.entries.read().is_empty()
     }
 
     /// Starts a transition for a tenant that has no entry.
     pub fn begin_opening(&self, name: &TenantName) -> Opening {
-        let mut entries = self.0.write();
+        let mut entries = self.entries.write();
         match entries.get(name) {
             Some(Entry::Open(open)) => Opening::Open(open.clone()),
             Some(Entry::Changing(waiter, _)) => Opening::InProgress(waiter.clone()),
@@ -126,7 +150,7 @@ impl TenantTable {
     pub async fn wait_for_transition(&self, name: &TenantName) -> Option<Transition> {
         let (sender, receiver) = oneshot::channel();
         {
-            let mut entries = self.0.write();
+            let mut entries = self.entries.write();
             match entries.get_mut(name) {
                 Some(Entry::Open(_)) => return None,
                 Some(Entry::Changing(_, queue)) => queue.push_back(sender),
@@ -138,7 +162,7 @@ impl TenantTable {
 
     /// Takes `open` out of service, unless another task has already done so.
     pub fn begin_closing(&self, open: &Arc<OpenTenant>) -> Option<Transition> {
-        let mut entries = self.0.write();
+        let mut entries = self.entries.write();
         matches!(entries.get(&open.name), Some(Entry::Open(entry)) if Arc::ptr_eq(entry, open))
             .then(|| self.insert_transition(&mut entries, &open.name))
     }
@@ -192,8 +216,9 @@ impl Transition {
 
 impl Drop for Transition {
     fn drop(&mut self) {
-        let mut entries = self.table.0.write();
+        let mut entries = self.table.entries.write();
         if let Some(open) = self.open.take() {
+            self.table.opened_tenants.lock().push(open.clone());
             entries.insert(self.name.clone(), Entry::Open(open));
         } else if let Some(Entry::Changing(_, queue)) = entries.get_mut(&self.name)
             && let Some(successor) = queue.pop_front()

@@ -91,7 +91,7 @@ impl Ownership {
     }
 
     /// Requests the checkpoints that the tail bound and the memory limit need, and tells
-    /// admission how much space is left.
+    /// admission how much space is left. `tenants` has every tenant with a dedicated tail.
     pub(super) fn bound_tails(
         &self,
         tenants: &[Arc<OpenTenant>],
@@ -107,13 +107,8 @@ impl Ownership {
         let free_tail_bytes =
             stream.map_or(u64::MAX, |stream| self.bound_shared_tail(&stream, &tail));
         let memtable_bytes = self.context.tenant_context.get_metrics().memtable_bytes;
-        self.bound_memtables(
-            tenants,
-            &tail,
-            memtable_bytes,
-            self.compute_max_uncovered_bytes(bandwidth),
-        );
-        self.bound_run_headers(tenants);
+        self.bound_memtables(&tail, memtable_bytes, self.compute_max_uncovered_bytes(bandwidth));
+        self.bound_run_headers();
         let free_memtable_bytes =
             self.context.memory.get_memtable_limit().saturating_sub(memtable_bytes);
         self.admission.set_free_log_bytes(free_tail_bytes.min(free_memtable_bytes));
@@ -177,13 +172,13 @@ impl Ownership {
     }
 
     /// Frees the run headers of the least recently used tenants while there are too many.
-    fn bound_run_headers(&self, tenants: &[Arc<OpenTenant>]) {
+    fn bound_run_headers(&self) {
         let is_over_limit = || {
             self.context.tenant_context.get_metrics().index_bytes
                 > self.context.memory.get_index_limit()
         };
         if is_over_limit() {
-            let mut tenants: Vec<_> = tenants.iter().collect();
+            let mut tenants = self.table.list_open();
             tenants.sort_by_cached_key(|open| open.use_tracker.get_state());
             for open in tenants.into_iter().take_while(|_| is_over_limit()) {
                 open.tenant.release_headers();
@@ -196,19 +191,14 @@ impl Ownership {
     /// A tenant that writes `r` bytes a second and checkpoints every `t` seconds holds `r * t / 2`.
     /// For a given sum of those, the checkpoints are fewest if `r * t * t`, which is its size times
     /// its age, is the same for all tenants.
-    fn bound_memtables(
-        &self,
-        tenants: &[Arc<OpenTenant>],
-        tail: &StreamTail,
-        memtable_bytes: u64,
-        max_bytes: u64,
-    ) {
+    fn bound_memtables(&self, tail: &StreamTail, memtable_bytes: u64, max_bytes: u64) {
         let target_bytes = self.context.memory.get_memtable_target();
         let mut excess_bytes = memtable_bytes.saturating_sub(target_bytes.min(max_bytes));
         if excess_bytes == 0 {
             return;
         }
         let ages: BTreeMap<_, _> = tail.tenants.iter().map(|pin| (&pin.tenant, pin.age)).collect();
+        let tenants = self.table.list_open();
         let mut sizes: Vec<_> =
             tenants.iter().map(|open| (open.tenant.get_memtable_bytes(), open)).collect();
         // The records of the other tenants are in dedicated streams, or pin those of failed nodes.

@@ -6,6 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 /// Sorts the least recently used tenant first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +25,8 @@ pub(super) struct UseTracker {
     finished_count: AtomicU64,
     /// The state and `finished_count` at the last sample.
     sample: Mutex<(UseState, u64)>,
+    /// Is notified by a request that finds no other one running.
+    request_event: Notify,
 }
 
 /// Keeps its tenant in use until it is dropped.
@@ -37,8 +40,22 @@ impl Drop for RunningRequest<'_> {
 
 impl UseTracker {
     pub fn begin_request(&self) -> RunningRequest<'_> {
-        self.started_count.fetch_add(1, Relaxed);
+        if self.started_count.fetch_add(1, Relaxed) <= self.finished_count.load(Relaxed) {
+            self.request_event.notify_one();
+        }
         RunningRequest(self)
+    }
+
+    /// Returns whether a request has been running since the last sample.
+    pub fn has_recent_request(&self) -> bool {
+        self.started_count.load(Relaxed) > self.sample.lock().1
+    }
+
+    /// Completes once [`Self::has_recent_request`] holds.
+    pub async fn wait_for_request(&self) {
+        while !self.has_recent_request() {
+            self.request_event.notified().await;
+        }
     }
 
     pub fn update_state(&self, now: Duration) {

@@ -44,7 +44,11 @@ impl AccountState {
             // Stored data counts towards no share, so a tenant that loads data can still read it.
             if !matches!(
                 self.memory_use,
-                MemoryUse::Memtable | MemoryUse::Cursor | MemoryUse::Index | MemoryUse::Schema
+                MemoryUse::Memtable
+                    | MemoryUse::Cursor
+                    | MemoryUse::Index
+                    | MemoryUse::Schema
+                    | MemoryUse::Tenant
             ) {
                 self.ledger.get_tenant_total(self.tenant).fetch_add(difference, Relaxed);
             }

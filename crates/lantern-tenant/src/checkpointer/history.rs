@@ -238,12 +238,13 @@ impl Checkpointer {
     pub(super) async fn schedule_reminder(
         &self,
         state: &mut CheckpointState,
+        has_orphans: bool,
     ) -> Result<(), RunError> {
         let needs_cleaning =
             state.pins.iter().any(|pin| pin.1.contains_key(&Some(CLEANING_PIN_ID.into())));
         if needs_cleaning
             || self.needs_compaction()
-            || self.is_collecting_orphans()
+            || has_orphans
             || self.is_history_shortened(state)
         {
             return store_reminder(&self.scope, self.scope.get_store_time_ms()).await;

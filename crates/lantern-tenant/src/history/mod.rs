@@ -42,7 +42,7 @@ pub(crate) use self::{
     archive::UnarchivedRecords,
     copy_cleaning::CLEANING_PIN_ID,
     predecessors::{Predecessor, update_predecessors},
-    reminders::store_reminder,
+    reminders::{format_reminder_key, store_reminder},
     retention::Retention,
     store::ValueReader,
     timestamp_offset::TimestampOffset,

@@ -28,7 +28,7 @@ pub fn parse_reminder_key(key: &str) -> Option<(u64, TenantName)> {
     Some((time_ms.parse().ok()?, tenant.parse().ok()?))
 }
 
-fn format_reminder_key(scope: &TenantScope, time_ms: u64) -> String {
+pub(crate) fn format_reminder_key(scope: &TenantScope, time_ms: u64) -> String {
     format!("{REMINDER_PREFIX}{time_ms:016}/{}", scope.get_tenant())
 }
 

@@ -1,0 +1,54 @@
+//! Gives a tenant up, and passes on the work that its epoch has not finished.
+//!
+//! A released tenant may never be opened again, so whatever must still happen gets a reminder
+//! before the manifest write. In return, the next epoch owes no orphan collection, and can itself be
+//! released at any time. Only a crash right after a release and a PUT that lands late leave orphans
+//! without a reminder. Those wait for the daily sweep, or for an epoch that lasts some minutes.
+
+use std::sync::Arc;
+
+use super::Checkpointer;
+use crate::{collection::collect_released_tenant, error::Result, history::store_reminder};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReleaseKind {
+    /// Another node may open the tenant at once, and this process may exit.
+    Handover,
+    /// The tenant stays without an owner, and this process keeps running.
+    Idle,
+}
+
+impl Checkpointer {
+    /// Checkpoints every record and gives the tenant up.
+    pub async fn release(self: &Arc<Self>, kind: ReleaseKind) -> Result<()> {
+        let (mut checkpoint, mut state) = self.close_log().await?;
+        // The release cancels the running merges, whose uploads become orphans.
+        let parts = checkpoint.get_view().snapshot.get_part_statistics();
+        let has_orphans = self.is_collecting_orphans() || parts.iter().any(|part| part.is_reserved);
+        self.schedule_reminder(&mut state, has_orphans && kind == ReleaseKind::Handover).await?;
+        let mut collection_reminder = None;
+        if kind == ReleaseKind::Idle {
+            if let Some(seconds) = state.pins.iter().flat_map(|pin| pin.1.values()).min() {
+                store_reminder(&self.scope, seconds * 1000).await?;
+            }
+            if has_orphans {
+                // The reminder would open the tenant again, so it is only the fallback for a crash.
+                let delay_ms = self.scope.get_options().orphan_collection_delay.as_millis() as u64;
+                let time_ms = self.scope.get_store_time_ms() + delay_ms;
+                store_reminder(&self.scope, time_ms).await?;
+                collection_reminder = Some(time_ms);
+            }
+        }
+        let encoded_state = self.encode_state(&state);
+        self.log.release(checkpoint.get_position(), encoded_state.clone()).await?;
+        if let Some(time_ms) = collection_reminder {
+            let (scope, log) = (self.scope.clone(), self.log.clone());
+            let collection = collect_released_tenant(scope, log, encoded_state, time_ms);
+            self.scope.get_runtime().spawn(collection);
+        }
+        let mut pins = self.get_published_pins();
+        pins.retain(|position, _| state.pins.iter().any(|pin| pin.0 == *position));
+        self.record_publication(&mut checkpoint, pins, state);
+        Ok(())
+    }
+}
