@@ -152,13 +152,34 @@ def test_slow_reply_of_healthy_node_is_awaited(create_client):
     assert len(request_bodies) == 1
 
 
-def test_attempt_is_repeated_once_a_healthy_node_would_have_answered(create_client, monkeypatch):
-    monkeypatch.setattr("lantern_client._calls.NODE_TIMEOUT_SECONDS", 0, raising=False)
+def test_unanswered_attempt_is_hedged(create_client):
     call_ended = threading.Event()
     replies = [lambda path, body: call_ended.wait(2 * TIMEOUT_SECONDS) and DISCONNECT, *[COMMITTED] * 5]
     with serve_replies(*replies) as (url, _), contextlib.ExitStack() as cleanup:
         cleanup.callback(call_ended.set)
         assert create_client(url).get_tenant("notes").commit(Transaction().delete("a")) == COMMITTED[1]
+
+
+@pytest.mark.parametrize("hedge_reply", [create_error(429, "refused", True), create_error(401, "refused"), DISCONNECT])
+def test_slow_attempt_outlasts_its_failed_hedge(create_client, hedge_reply):
+    has_hedge = threading.Event()
+
+    def reply_after_hedge(path, body):
+        assert has_hedge.wait(TIMEOUT_SECONDS)
+        time.sleep(1.5)
+        return COMMITTED
+
+    with serve_replies(reply_after_hedge, *[lambda path, body: has_hedge.set() or hedge_reply] * 3) as (url, _):
+        assert create_client(url).get_tenant("notes").commit(Transaction().delete("a")) == COMMITTED[1]
+
+
+def test_hedge_is_repeated_and_its_abort_ends_the_call(create_client):
+    call_ended = threading.Event()
+    replies = [lambda path, body: call_ended.wait(2 * TIMEOUT_SECONDS) and DISCONNECT] * 2
+    with serve_replies(*replies, create_error(412, "aborted")) as (url, _), contextlib.ExitStack() as cleanup:
+        cleanup.callback(call_ended.set)
+        with pytest.raises(AbortedError):
+            create_client(url).get_tenant("notes").commit(Transaction().delete("a"))
 
 
 def test_lost_reply_is_replayed(create_client, cluster, notes):
@@ -263,38 +284,3 @@ async def test_tasks_commit_exactly_once_through_a_takeover(private_cluster):
         replies = await asyncio.gather(*map(insert_row, range(1000)))
         replies.append(await insert_row(1000))
         check_insertions(replies, (await tenant.describe())["row_count"])
-
-
-@pytest.mark.parametrize("is_async", [False, True])
-def test_reply_timeout_includes_concurrent_uploads(is_async, monkeypatch):
-    monkeypatch.setattr("lantern_client._calls.NODE_TIMEOUT_SECONDS", 0)
-    transactions = [Transaction().upsert("a", {"text": "x" * length}) for length in (500_000, 1)]
-
-    async def send_commits(url):
-        if is_async:
-            async with AsyncClient(url, timeout=TIMEOUT_SECONDS) as client:
-                await asyncio.gather(*map(client.get_tenant("notes").commit, transactions))
-        else:
-            with Client(url, timeout=TIMEOUT_SECONDS) as client, ThreadPoolExecutor(2) as executor:
-                list(executor.map(client.get_tenant("notes").commit, transactions))
-
-    with serve_replies(*[lambda path, body: time.sleep(5) or COMMITTED] * 2, COMMITTED) as (url, request_bodies):
-        asyncio.run(send_commits(url))
-    assert len(request_bodies) == 2
-
-
-@pytest.mark.parametrize("is_async", [False, True])
-def test_reply_timeout_includes_the_uploads_of_other_clients(is_async, monkeypatch):
-    monkeypatch.setattr("lantern_client._calls.NODE_TIMEOUT_SECONDS", 0)
-
-    def commit_text(url, text_length):
-        transaction = Transaction().upsert("a", {"text": "x" * text_length})
-        if is_async:
-            return asyncio.run(AsyncClient(url, timeout=TIMEOUT_SECONDS).get_tenant("notes").commit(transaction))
-        with Client(url, timeout=TIMEOUT_SECONDS) as client:
-            return client.get_tenant("notes").commit(transaction)
-
-    replies = [lambda path, body: time.sleep(5) or COMMITTED] * 2
-    with serve_replies(*replies, COMMITTED) as (url, request_bodies), ThreadPoolExecutor(2) as executor:
-        list(executor.map(commit_text, [url, url], [500_000, 1]))
-    assert len(request_bodies) == 2

@@ -1,7 +1,7 @@
 /** Ties all attempts of a change to one incarnation of its tenant, so that it takes effect at most once. */
 
 import { type ErrorDetails, LanternError } from "./errors.js";
-import { type Call, MAX_REQUEST_BYTES, NODE_TIMEOUT_MS, type Router } from "./routing.js";
+import { type Call, MAX_REQUEST_BYTES, type Router } from "./routing.js";
 import { addPendingRequest, type PendingRequests, type TenantGeneration, type TenantSession } from "./sessions.js";
 import { generateUuid, type Transaction } from "./transaction.js";
 
@@ -161,7 +161,7 @@ export class ChangeSender {
 
   #lookUp(path: string, call: Call, callDeadline: number, tenantPath = this.tenantPath): Promise<Generation> {
     const deadline = Math.min(callDeadline, performance.now() + this.router.getClientTimeoutMs());
-    const lookup = { ...call, path: tenantPath + path, body: undefined, nodeTimeoutMs: NODE_TIMEOUT_MS };
+    const lookup = { ...call, path: tenantPath + path, body: undefined };
     return this.router.sendCall({ ...lookup, method: "GET" }, deadline);
   }
 }

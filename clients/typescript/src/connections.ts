@@ -4,6 +4,8 @@ import http from "node:http";
 import https from "node:https";
 import tls from "node:tls";
 
+import { HedgeSchedule, isUsableHedgeStatus, MAX_HEDGE_COUNT } from "./hedging.js";
+
 const CONNECT_TIMEOUT_MS = 2000;
 // A paused or partitioned node does not answer `/healthz`. Probing it while a reply is outstanding fails the request
 // over to another node without limiting how long a healthy node may take.
@@ -21,10 +23,8 @@ export interface Request {
   path: string;
   headers: Record<string, string>;
   body?: Buffer;
-  /** The time from getting a connection to the head of the reply. */
-  replyTimeoutMs?: number;
-  /** Returns the time that is added once `replyTimeoutMs` has passed. */
-  getUploadMs?: () => number;
+  /** The time for which the request asks the node to hold its reply. */
+  waitMs?: number;
   /** Receives the status of each probe that is answered while the reply is outstanding. */
   recordProbeStatus?: (status: number) => void;
 }
@@ -48,11 +48,24 @@ export class TransportError extends Error {
 /** The cause of a `TransportError` when the attempt's timeout passed. */
 export class TimeoutError extends Error {}
 
+interface ProbeResult {
+  status: number;
+  durationMs: number;
+}
+
+/** What an attempt needs of its pool while it is slow. */
+interface Monitor {
+  probeNode: () => Promise<ProbeResult | undefined>;
+  /** Sends the request again. Returns `undefined` if too many hedges are running. */
+  sendHedge: (signal: AbortSignal) => Promise<Reply> | undefined;
+}
+
 export class ConnectionPool {
   readonly #tlsOptions: https.AgentOptions;
   readonly #httpAgent: http.Agent;
   readonly #httpsAgent: https.Agent;
-  readonly #probes = new Map<string, Promise<Reply | undefined>>();
+  readonly #probes = new Map<string, Promise<ProbeResult | undefined>>();
+  #hedgeCount = 0;
 
   constructor(caCertificates: string | undefined) {
     const ca = caCertificates && [...tls.rootCertificates, caCertificates];
@@ -65,7 +78,14 @@ export class ConnectionPool {
   /** Makes one attempt. Rejects with a `TransportError` if it gets no reply. */
   sendRequest(url: string, request: Request, timeoutMs: number): Promise<Reply> {
     const agent = url.startsWith("https:") ? this.#httpsAgent : this.#httpAgent;
-    return exchangeMessages(url, request, { agent }, Math.min(timeoutMs, MAX_TIMER_MS), () => this.#probeNode(url));
+    const timerMs = Math.min(timeoutMs, MAX_TIMER_MS);
+    const sendHedge = (signal: AbortSignal): Promise<Reply> | undefined => {
+      if (this.#hedgeCount >= MAX_HEDGE_COUNT) return undefined;
+      this.#hedgeCount++;
+      const options = { ...this.#tlsOptions, agent: false, signal };
+      return exchangeMessages(url, request, options, timerMs).finally(() => this.#hedgeCount--);
+    };
+    return exchangeMessages(url, request, { agent }, timerMs, { probeNode: () => this.#probeNode(url), sendHedge });
   }
 
   close(): void {
@@ -74,11 +94,12 @@ export class ConnectionPool {
   }
 
   /** Concurrent callers share one probe. It has its own connection, because all pooled ones may be blocked. */
-  #probeNode(url: string): Promise<Reply | undefined> {
+  #probeNode(url: string): Promise<ProbeResult | undefined> {
     let probe = this.#probes.get(url);
     if (!probe) {
-      const request = { method: "GET", path: "/healthz", headers: {} };
+      const [request, startTime] = [{ method: "GET", path: "/healthz", headers: {} }, performance.now()];
       probe = exchangeMessages(url, request, { ...this.#tlsOptions, agent: false }, PROBE_TIMEOUT_MS)
+        .then(({ status }) => ({ status, durationMs: performance.now() - startTime }))
         .catch(() => undefined)
         .finally(() => this.#probes.delete(url));
       this.#probes.set(url, probe);
@@ -89,10 +110,10 @@ export class ConnectionPool {
 
 function exchangeMessages(
   url: string,
-  { method, path, headers, body, replyTimeoutMs = Infinity, getUploadMs, recordProbeStatus }: Request,
+  { method, path, headers, body, waitMs = 0, recordProbeStatus }: Request,
   options: https.RequestOptions,
   timeoutMs: number,
-  probeNode?: () => Promise<Reply | undefined>,
+  monitor?: Monitor,
 ): Promise<Reply> {
   return new Promise((resolve, reject) => {
     const usesTls = url.startsWith("https:");
@@ -100,10 +121,12 @@ function exchangeMessages(
     const timers: NodeJS.Timeout[] = [];
     let wasSent = false;
     let isSettled = false;
-    let replyTimer: NodeJS.Timeout | undefined;
+    let hedgeSchedule: HedgeSchedule | undefined;
+    let hedgeController: AbortController | undefined;
     const stopTimers = (): void => {
       isSettled = true;
       timers.forEach(clearTimeout);
+      hedgeController?.abort();
     };
     const failAttempt = (error: Error): void => {
       if (isSettled) return;
@@ -114,26 +137,31 @@ function exchangeMessages(
     const failWithMessage = (message: string): void => failAttempt(new Error(message));
 
     timers.push(setTimeout(() => failAttempt(new TimeoutError("the timeout has passed")), timeoutMs));
-    if (probeNode) {
+    if (monitor) {
+      const acceptHedgeReply = (reply: Reply): void => {
+        if (isSettled || !isUsableHedgeStatus(reply.status)) return;
+        stopTimers();
+        request.destroy();
+        resolve(reply);
+      };
       const checkNode = async (): Promise<void> => {
-        const probeReply = await probeNode();
-        if (!probeReply) return failWithMessage("the node does not answer /healthz");
-        recordProbeStatus?.(probeReply.status);
-        if (!isSettled) probeTimer.refresh();
+        const probe = await monitor.probeNode();
+        if (!probe) return failWithMessage("the node does not answer /healthz");
+        recordProbeStatus?.(probe.status);
+        if (isSettled) return;
+        probeTimer.refresh();
+        if (!wasSent || !hedgeSchedule?.isDue(probe.durationMs)) return;
+        hedgeController?.abort();
+        hedgeController = new AbortController();
+        const hedge = monitor.sendHedge(hedgeController.signal);
+        if (hedge) hedgeSchedule.recordHedge();
+        hedge?.then(acceptHedgeReply, () => undefined);
       };
       const probeTimer = setTimeout(() => void checkNode(), PROBE_INTERVAL_MS);
       timers.push(probeTimer);
     }
     request.on("socket", (socket) => {
-      if (!isSettled && replyTimeoutMs < timeoutMs) {
-        replyTimer = setTimeout(() => {
-          const uploadMs = getUploadMs?.() ?? 0;
-          if (replyTimeoutMs + uploadMs >= timeoutMs) return;
-          replyTimer = setTimeout(failWithMessage, uploadMs, "the node has not replied within its own timeout");
-          timers.push(replyTimer);
-        }, replyTimeoutMs);
-        timers.push(replyTimer);
-      }
+      hedgeSchedule = new HedgeSchedule(body?.length ?? 0, waitMs);
       // A connection that passes directly from one request to a queued one does not set `reusedSocket`.
       wasSent = !socket.connecting;
       if (wasSent) return;
@@ -146,7 +174,6 @@ function exchangeMessages(
     });
     request.on("error", failAttempt);
     request.on("response", (response) => {
-      clearTimeout(replyTimer);
       const chunks: Buffer[] = [];
       response.on("data", (chunk: Buffer) => chunks.push(chunk));
       response.on("error", failAttempt);

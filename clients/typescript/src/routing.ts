@@ -13,13 +13,6 @@ const MAX_BACKOFF_MS = 1000;
 const URL_EXCLUSION_MS = 10_000;
 /** An attempt that has lasted this long has had a probe answered, even by a proxy that does not route `/healthz`. */
 const REACHABLE_ATTEMPT_MS = 10_000;
-/**
- * A node answers a query within its `timeout_ms`, and any other call but maintenance within this time. An attempt that
- * also exceeds the margin and the time for its upload is lost, even if probes on other connections are answered.
- */
-export const NODE_TIMEOUT_MS = 20_000;
-const REPLY_MARGIN_MS = 3000;
-const MIN_UPLOAD_BYTES_PER_MS = 16;
 export const MAX_REQUEST_BYTES = 32 << 20;
 const ERROR_CLASSES = { refused: RefusedError, aborted: AbortedError, unknown: UnknownOutcomeError };
 
@@ -30,8 +23,8 @@ export interface Call {
   /** Whether `path` still lacks the UUIDv7 of a new pin id, which takes its time from the lookup. */
   needsPinUuid?: boolean;
   timeoutMs: number;
-  /** The time within which a healthy node starts its reply. */
-  nodeTimeoutMs?: number;
+  /** The time for which the call asks the node to hold its reply. */
+  waitMs?: number;
   body?: string | Buffer;
   session?: TenantSession;
   requestId?: string;
@@ -117,9 +110,6 @@ async function prepareBody(call: Call, hasUnknownAttempt: boolean): Promise<Buff
   return body;
 }
 
-/** The size of the request bodies of all clients' running attempts, which share the uplink. */
-let inFlightBytes = 0;
-
 export class Router {
   readonly headers: Record<string, string> = { "content-type": "application/json" };
   readonly clockSamples = new ClockSamples();
@@ -153,7 +143,6 @@ export class Router {
     const isRead = call.method === "GET" || call.isQuery;
     let hasUnknownAttempt = call.hasUnknownAttempt ?? false;
     let failure: AttemptFailure | undefined;
-    let durationMs = 0;
     let unreachableDeadline = performance.now() + this.getClientTimeoutMs();
     for (let backoffMs = INITIAL_BACKOFF_MS; ; backoffMs = Math.min(MAX_BACKOFF_MS, 2 * backoffMs)) {
       const attemptBody = await prepareBody(call, hasUnknownAttempt);
@@ -162,17 +151,15 @@ export class Router {
       const url = owner?.url ?? (this.#urls[this.#urlIndex] as string);
       const sendTime = performance.now();
       const timeoutMs = Math.max(1, deadline - sendTime);
-      const replyTimeoutMs = Math.max((call.nodeTimeoutMs ?? Infinity) + REPLY_MARGIN_MS, 2 * durationMs);
       let hasReachedNode = false;
       const recordProbeStatus = (status: number): void => {
         // A proxy without a reachable node answers a probe with a 5xx `status`.
         hasReachedNode ||= status < 500;
       };
-      const options = { replyTimeoutMs, recordProbeStatus };
-      const attempt = await this.#sendAttempt(call, attemptBody, url, timeoutMs, options, owner?.databaseId);
+      const attempt = await this.#sendAttempt(call, attemptBody, url, timeoutMs, recordProbeStatus, owner?.databaseId);
       if ("result" in attempt) return attempt.result as T;
 
-      durationMs = performance.now() - sendTime;
+      const durationMs = performance.now() - sendTime;
       attempt.details = call.reviseError?.(attempt.details, durationMs, hasUnknownAttempt) ?? attempt.details;
       // `request_expired` reports on the commit that was looked up.
       if (isRead && attempt.details.code !== "request_expired") attempt.details.outcome = "refused";
@@ -212,25 +199,18 @@ export class Router {
   }
 
   async #sendAttempt(
-    { method, path, session, getHeaders }: Call,
+    { method, path, waitMs, session, getHeaders }: Call,
     body: Buffer,
     url: string,
     timeoutMs: number,
-    options: Pick<Request, "replyTimeoutMs" | "recordProbeStatus">,
+    recordProbeStatus: Request["recordProbeStatus"],
     expectedDatabaseId: string | undefined,
   ): Promise<{ result: unknown } | AttemptFailure> {
     try {
       const [headers, sendTime] = [{ ...this.headers, ...getHeaders?.() }, performance.now()];
       if (expectedDatabaseId) headers["lantern-database"] = expectedDatabaseId;
-      const getUploadMs = (): number => inFlightBytes / MIN_UPLOAD_BYTES_PER_MS;
-      inFlightBytes += body.length;
-      let reply: Reply;
-      try {
-        const request = { method, path, body, headers, getUploadMs, ...options };
-        reply = await this.pool.sendRequest(url, request, timeoutMs);
-      } finally {
-        inFlightBytes -= body.length;
-      }
+      const request = { method, path, body, headers, waitMs, recordProbeStatus };
+      const reply = await this.pool.sendRequest(url, request, timeoutMs);
       const databaseId = reply.headers["lantern-database"]?.toString();
       if (expectedDatabaseId && databaseId !== expectedDatabaseId) {
         throw new TransportError(new Error(`the server is not a node of database ${expectedDatabaseId}`), true);

@@ -7,7 +7,7 @@ import { LanternError } from "./errors.js";
 import { LoadCommits } from "./load-commits.js";
 import { runLoad, startSource } from "./loading.js";
 import type { LoadEdgesOptions, LoadOptions, LoadProgress, Records } from "./loading.js";
-import { type Call, NODE_TIMEOUT_MS, type Router } from "./routing.js";
+import { type Call, type Router } from "./routing.js";
 import { addCopyTarget, addSnapshotPin, recordPinRenewal, removeSnapshotPin } from "./sessions.js";
 import type { PendingRequests, TenantGeneration, TenantSession } from "./sessions.js";
 import { generateRequestId, type Transaction } from "./transaction.js";
@@ -15,7 +15,6 @@ import type * as api from "./types.js";
 
 /** A query's own `timeout_ms` must expire before the call does, so that the error names it. */
 const QUERY_TIMEOUT_MARGIN_MS = 1000;
-const DEFAULT_QUERY_TIMEOUT_MS = 10_000;
 
 /** By tenant name, where the first commit of a transaction is recorded, so that other clients find that too. */
 const transactionRecords = new WeakMap<Transaction, Map<string, PendingRequests>>();
@@ -100,8 +99,7 @@ export class Tenant {
     const parameters = new URLSearchParams({ after: `${after}`, limit: `${limit}`, wait_ms: `${waitMs}` });
     if (vectorEncoding) parameters.set("vector_encoding", vectorEncoding);
     if (cursor !== undefined) parameters.set("cursor", cursor);
-    const nodeTimeoutMs = NODE_TIMEOUT_MS + waitMs;
-    return this.#sendCall("GET", `/changes?${parameters.toString()}`, { timeoutMs, nodeTimeoutMs });
+    return this.#sendCall("GET", `/changes?${parameters.toString()}`, { timeoutMs, waitMs });
   }
 
   /** Returns the range of positions that can be read and restored. */
@@ -187,7 +185,6 @@ export class Tenant {
     return this.#sendCall("POST", "/query", {
       body: encodeJson({ ...options, queries: queries.map(encodeQueryVector) }),
       timeoutMs: Math.max(this.#client.timeoutMs, minTimeoutMs),
-      nodeTimeoutMs: options.timeout_ms ?? DEFAULT_QUERY_TIMEOUT_MS,
       isQuery: true,
       getHeaders: () => ({ "lantern-clock": this.#router.clockSamples.formatHeader(this.#session.ownerId) }),
     });
@@ -322,7 +319,6 @@ export class Tenant {
   #createCall(method: Call["method"], path: string, overrides: Partial<Call>): Call {
     const { timeoutMs = this.#client.timeoutMs } = overrides;
     // A node does not apply its own timeout to the calls that have a longer one here.
-    const nodeTimeoutMs = overrides.timeoutMs === undefined ? NODE_TIMEOUT_MS : undefined;
-    return { method, path: this.#path + path, timeoutMs, nodeTimeoutMs, session: this.#session, ...overrides };
+    return { method, path: this.#path + path, timeoutMs, session: this.#session, ...overrides };
   }
 }

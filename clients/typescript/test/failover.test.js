@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
+import net from "node:net";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -132,7 +133,7 @@ test("a slow reply of a healthy node is awaited", async (context) => {
   assert.deepEqual(await tenant.commit(new Transaction().delete("a")), COMMITTED[1]);
 });
 
-test("an attempt is repeated once a healthy node would have answered", async (context) => {
+test("an unanswered attempt is hedged", async (context) => {
   const { url } = await serveReplies(context, [new Promise(() => {}), ...Array(5).fill(COMMITTED)]);
   assert.equal((await new Client(url, { timeoutMs }).getTenant("notes").query([], { timeout_ms: 1 })).position, 5);
 });
@@ -198,11 +199,43 @@ test("the request id of a copy is resolved in its target", async (context) => {
   assert.equal((await otherHandle.resolve("copy")).outcome, "committed");
 });
 
-test("the reply timeout includes concurrent uploads", async (context) => {
-  const slowReply = new Promise((resolve) => setTimeout(resolve, 5000, COMMITTED));
-  const { url } = await serveReplies(context, [slowReply, slowReply, [200, { position: 6 }]]);
-  const tenant = new Client(url, { timeoutMs }).getTenant("notes");
-  const commit = tenant.commit(new Transaction().upsert("a", { text: "x".repeat(500_000) }));
-  const replies = await Promise.all([commit, tenant.query([], { timeout_ms: 1 })]);
-  assert.deepEqual(replies.map((reply) => reply.position), [5, 5]);
+test("a slow attempt outlasts its failed hedge", async (context) => {
+  const runCommit = async (hedgeReply) => {
+    const { url } = await serveReplies(context, [sleep(5500, COMMITTED), hedgeReply, hedgeReply]);
+    assert.deepEqual(await new Client(url, { timeoutMs }).getTenant("notes").commit(new Transaction()), COMMITTED[1]);
+  };
+  await Promise.all([createError(429, "refused", true), createError(401, "refused"), DISCONNECT].map(runCommit));
+});
+
+test("a hedge is repeated, and its abort ends the call", async (context) => {
+  const noReply = new Promise(() => {});
+  const { url } = await serveReplies(context, [noReply, noReply, createError(412, "aborted")]);
+  await assert.rejects(new Client(url, { timeoutMs }).getTenant("notes").commit(new Transaction()), AbortedError);
+});
+
+test("concurrent uploads on a slow link are sent once", async (context) => {
+  const [packetBytes, bytesPerMs, commitCount] = [1400, 20, 16];
+  const { url, requestBodies } = await serveReplies(context, Array(2 * commitCount).fill(COMMITTED));
+  let [linkQueue, sentCommitCount] = [Promise.resolve(), 0];
+  const relayUploads = async (source, target) => {
+    for await (const chunk of source) {
+      sentCommitCount += chunk.includes("/commit HTTP/1.1");
+      for (let offset = 0; offset < chunk.length; offset += packetBytes) {
+        const packet = chunk.subarray(offset, offset + packetBytes);
+        await (linkQueue = linkQueue.then(() => sleep(packet.length / bytesPerMs)));
+        target.write(packet);
+      }
+    }
+  };
+  const relay = net.createServer((source) => {
+    const target = net.connect(new URL(url).port, "127.0.0.1").on("error", () => source.destroy());
+    target.pipe(source);
+    relayUploads(source, target).catch(() => {}).finally(() => target.destroy());
+  });
+  await once(relay.listen(0, "127.0.0.1"), "listening");
+  context.after(() => relay.close());
+  const tenant = new Client(`http://127.0.0.1:${relay.address().port}`, { timeoutMs }).getTenant("notes");
+  const commitRow = () => tenant.commit(new Transaction().upsert("a", { text: "x".repeat(15_000) }));
+  await Promise.all(Array.from({ length: commitCount }, commitRow));
+  assert.deepEqual([sentCommitCount, requestBodies.length], [commitCount, commitCount]);
 });

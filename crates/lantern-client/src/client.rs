@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -26,7 +27,8 @@ use crate::{
     Error, TenantClient,
     changes::CallKind,
     connections::{ConnectionPools, MAX_CONCURRENT_REQUEST_COUNT},
-    probes::{IN_FLIGHT_UPLOADS, Probes},
+    hedging::{HedgeSchedule, MAX_HEDGE_COUNT, is_usable_hedge_status},
+    probes::Probes,
     session::{ClockSamples, FollowedOwner, TenantSession},
 };
 
@@ -80,6 +82,7 @@ struct ClientState {
     pools: ConnectionPools,
     headers: Mutex<header::HeaderMap>,
     request_permits: Semaphore,
+    hedge_permits: Semaphore,
     probes: Probes,
     options: ClientOptions,
     urls: Vec<Url>,
@@ -101,8 +104,8 @@ pub(crate) struct Call<'a> {
     pub(crate) target: Option<&'a str>,
     pub(crate) body: Bytes,
     pub(crate) timeout: Duration,
-    /// The time within which a healthy node starts its reply.
-    pub(crate) node_timeout: Duration,
+    /// The time for which the call asks the node to hold its reply.
+    pub(crate) wait_time: Duration,
     pub(crate) session: Option<&'a Mutex<TenantSession>>,
     pub(crate) kind: CallKind<'a>,
     pub(crate) conditions: RequestConditions,
@@ -143,6 +146,7 @@ impl Client {
                 .map_err(|error| Error::Configuration(error.to_string()))?,
             headers: Mutex::default(),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
+            hedge_permits: Semaphore::new(MAX_HEDGE_COUNT),
             probes: Probes::default(),
             url_index: AtomicUsize::new(rand::random_range(0..urls.len())),
             exclusion_ends: Mutex::default(),
@@ -203,7 +207,7 @@ impl Client {
             target: None,
             body: Bytes::new(),
             timeout,
-            node_timeout: Duration::MAX,
+            wait_time: Duration::ZERO,
             session: None,
             kind,
             conditions: RequestConditions::default(),
@@ -251,7 +255,6 @@ impl Client {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,
             };
-            call.node_timeout = call.node_timeout.max(2 * send_time.elapsed());
             call.revise_error(&mut failure.error, send_time);
             if matches!(call.kind, CallKind::Read | CallKind::Query) {
                 failure.error.mark_as_read();
@@ -316,22 +319,64 @@ impl Client {
         deadline: Instant,
         has_reached_node: &mut bool,
     ) -> Result<T, AttemptFailure> {
-        let create_failure =
-            |outcome, cause: &str| AttemptFailure::from_transport(base_url, outcome, cause.into());
-        let health_url = join_url(base_url, &["healthz"]);
-        let probe_pool = self.0.pools.get_probe_pool();
+        let (pool, _stream) = (self.0.pools.reserve_stream().await).map_err(|error| {
+            AttemptFailure::from_transport(base_url, Outcome::Refused, error.into())
+        })?;
+        let exchange_messages =
+            |pool| self.exchange_messages(pool, call, base_url, database_id, deadline);
+        // It never completes without a usable reply.
+        let send_hedge = |permit| async move {
+            if let Ok(pool) = self.0.pools.get_hedge_pool() {
+                let result = exchange_messages(pool).await;
+                if result.as_ref().err().is_none_or(|failure| {
+                    let code = failure.error.get_code();
+                    code.is_some_and(|code| is_usable_hedge_status(code.get_http_status()))
+                }) {
+                    return result;
+                }
+            }
+            drop(permit);
+            std::future::pending().await
+        };
+        let monitor_attempt = async {
+            let health_url = join_url(base_url, &["healthz"]);
+            let mut schedule = HedgeSchedule::new(call.body.len(), call.wait_time);
+            let mut hedge: Option<Pin<Box<_>>> = None;
+            loop {
+                let has_hedge = hedge.is_some();
+                let probe = tokio::select! {
+                    biased;
+                    result = async { hedge.as_mut().expect("has_hedge is true").await }, if has_hedge => {
+                        return result;
+                    }
+                    probe = self.0.probes.wait_for_probe(self.0.pools.get_probe_pool(), &health_url) => probe,
+                };
+                let Some(status) = probe.status else {
+                    let cause = "the node does not answer /healthz".into();
+                    return Err(AttemptFailure::from_transport(base_url, Outcome::Unknown, cause));
+                };
+                // A proxy without a reachable node answers a probe with a 5xx `status`.
+                *has_reached_node |= !status.is_server_error();
+                if schedule.is_due(probe.duration) {
+                    drop(hedge.take());
+                    if let Ok(permit) = self.0.hedge_permits.try_acquire() {
+                        schedule.record_hedge();
+                        hedge = Some(Box::pin(send_hedge(permit)));
+                    }
+                }
+            }
+        };
         tokio::select! {
             biased;
-            result = self.exchange_messages(call, base_url, database_id, deadline) => result,
-            () = self.0.probes.wait_for_failure(probe_pool, health_url, has_reached_node) => {
-                Err(create_failure(Outcome::Unknown, "the node does not answer /healthz"))
-            }
+            result = exchange_messages(pool) => result,
+            result = monitor_attempt => result,
         }
     }
 
     /// With a `database_id`, only a node of that database may execute or answer the request.
     async fn exchange_messages<T: DeserializeOwned>(
         &self,
+        pool: &reqwest::Client,
         call: &Call<'_>,
         base_url: &Url,
         database_id: Option<&str>,
@@ -351,7 +396,6 @@ impl Client {
             url.query_pairs_mut().append_pair(name, value);
         }
         let (headers, send_time) = (self.0.headers.lock().clone(), Instant::now());
-        let (pool, _stream) = self.0.pools.reserve_stream().await.map_err(convert_error)?;
         let request = pool.request(call.method.clone(), url).headers(headers);
         let response = (call.conditions.format_headers())
             .chain(database_id.map(|id| (DATABASE_HEADER, id.to_owned())))
@@ -359,11 +403,8 @@ impl Client {
             .header(header::CONTENT_TYPE, "application/json")
             .body(call.body.clone())
             .timeout(deadline.saturating_duration_since(Instant::now()))
-            .send();
-        let response = IN_FLIGHT_UPLOADS
-            .wait_for_reply(call.node_timeout, call.body.len() as u64, response)
+            .send()
             .await
-            .map_err(|error| create_failure(Outcome::Unknown, error.into()))?
             .map_err(convert_error)?;
         let get_header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
         if let Some(id) = database_id.filter(|id| get_header(DATABASE_HEADER) != Some(id)) {

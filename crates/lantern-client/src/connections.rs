@@ -22,17 +22,28 @@ pub(crate) struct ConnectionPools {
     certificates: Vec<Certificate>,
     call_pools: [(OnceLock<reqwest::Client>, Semaphore); CALL_POOL_COUNT],
     probe_pool: reqwest::Client,
+    hedge_pool: OnceLock<reqwest::Client>,
 }
 
 impl ConnectionPools {
     pub(crate) fn new(certificates: Vec<Certificate>) -> reqwest::Result<Self> {
         let call_pools =
             std::array::from_fn(|_| (OnceLock::new(), Semaphore::new(MAX_STREAM_COUNT)));
-        Ok(Self { probe_pool: create_pool(&certificates)?, certificates, call_pools })
+        let probe_pool = configure_pool(&certificates).build()?;
+        Ok(Self { probe_pool, hedge_pool: OnceLock::new(), certificates, call_pools })
     }
 
     pub(crate) fn get_probe_pool(&self) -> &reqwest::Client {
         &self.probe_pool
+    }
+
+    /// Returns a pool that opens a new connection for each request.
+    pub(crate) fn get_hedge_pool(&self) -> reqwest::Result<&reqwest::Client> {
+        if let Some(pool) = self.hedge_pool.get() {
+            return Ok(pool);
+        }
+        let pool = configure_pool(&self.certificates).pool_max_idle_per_host(0).build()?;
+        Ok(self.hedge_pool.get_or_init(|| pool))
     }
 
     /// Returns the first pool with a free stream.
@@ -52,12 +63,12 @@ impl ConnectionPools {
         if let Some(pool) = pool.get() {
             return Ok((pool, permit));
         }
-        let new_pool = create_pool(&self.certificates)?;
+        let new_pool = configure_pool(&self.certificates).build()?;
         Ok((pool.get_or_init(|| new_pool), permit))
     }
 }
 
-fn create_pool(certificates: &[Certificate]) -> reqwest::Result<reqwest::Client> {
+fn configure_pool(certificates: &[Certificate]) -> reqwest::ClientBuilder {
     reqwest::Client::builder()
         .tls_certs_merge(certificates.iter().cloned())
         .redirect(reqwest::redirect::Policy::none())
@@ -68,5 +79,4 @@ fn create_pool(certificates: &[Certificate]) -> reqwest::Result<reqwest::Client>
         .http2_initial_connection_window_size(16 << 20)
         .http2_keep_alive_interval(PROBE_INTERVAL)
         .http2_keep_alive_timeout(PROBE_TIMEOUT)
-        .build()
 }

@@ -24,6 +24,7 @@ mod changes;
 mod client;
 mod connections;
 mod error;
+mod hedging;
 mod pages;
 mod probes;
 mod session;

@@ -22,7 +22,6 @@ use crate::{
     changes::CallKind,
     client::Call,
     generate_request_id,
-    probes::NODE_TIMEOUT,
     session::{PinRemoval, TenantSession},
 };
 
@@ -234,7 +233,7 @@ impl TenantClient {
         let mut call = self.create_call(Method::POST, &["query"]);
         call.body = encode_body(request);
         call.timeout = call.timeout.max(request.get_timeout() + QUERY_TIMEOUT_MARGIN);
-        (call.kind, call.node_timeout) = (CallKind::Query, request.get_timeout());
+        call.kind = CallKind::Query;
         let response: QueryResponse = self.client.send(call).await?;
         self.observe_position(response.position);
         Ok(response)
@@ -300,7 +299,6 @@ impl TenantClient {
         let mut call = self.create_call(Method::PUT, path_segments);
         call.body = encode_body(&PinRequest { ttl_seconds });
         call.timeout = self.client.get_options().maintenance_timeout;
-        call.node_timeout = Duration::MAX;
         call
     }
 
@@ -355,7 +353,7 @@ impl TenantClient {
     fn create_maintenance_call<'a>(&'a self, route: &'a str) -> Call<'a> {
         let timeout = self.client.get_options().maintenance_timeout;
         let call = self.create_call(Method::POST, &[route]);
-        Call { timeout, node_timeout: Duration::MAX, kind: CallKind::Maintenance, ..call }
+        Call { timeout, kind: CallKind::Maintenance, ..call }
     }
 
     fn observe_status(&self, status: RequestStatus) -> RequestStatus {
@@ -368,7 +366,7 @@ impl TenantClient {
     fn create_call<'a>(&'a self, method: Method, path_segments: &[&'a str]) -> Call<'a> {
         let path_segments = [&["v1", "tenants", self.name.as_str()], path_segments].concat();
         let call = self.client.create_call(method, path_segments);
-        Call { session: Some(&self.session), node_timeout: NODE_TIMEOUT, ..call }
+        Call { session: Some(&self.session), ..call }
     }
 
     async fn send<T: DeserializeOwned>(

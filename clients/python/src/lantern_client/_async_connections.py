@@ -6,15 +6,16 @@ import io
 import ssl
 import time
 from collections import defaultdict
-from collections.abc import AsyncGenerator, Callable, Mapping
+from collections.abc import AsyncGenerator, Mapping
 from contextvars import ContextVar
+from dataclasses import dataclass
 from typing import Any
 
 import aiohttp
 
+from ._hedging import MAX_HEDGE_COUNT, HedgeSchedule, is_usable_hedge_status
 from ._routing import (
     CONNECT_TIMEOUT_SECONDS,
-    IN_FLIGHT_UPLOADS,
     MAX_IDLE_SECONDS,
     PROBE_INTERVAL_SECONDS,
     PROBE_TIMEOUT_SECONDS,
@@ -47,9 +48,7 @@ class AsyncConnectionPool:
         self._tls_context = tls_context
         self._pools: dict[asyncio.AbstractEventLoop, tuple[EventLoopPool, AsyncGenerator[None, None]]] = {}
 
-    async def send_request(
-        self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float, reply_timeout: float
-    ) -> Reply:
+    async def send_request(self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float) -> Reply:
         """Makes one attempt. Raises `TransportError` if it gets no reply."""
         loop = asyncio.get_running_loop()
         if loop not in self._pools:
@@ -60,12 +59,38 @@ class AsyncConnectionPool:
             finalizer = pool.create_finalizer()
             self._pools[loop] = pool, finalizer
             await anext(finalizer)
-        return await self._pools[loop][0].send_request(url, call, headers, deadline, reply_timeout)
+        return await self._pools[loop][0].send_request(url, call, headers, deadline)
 
     async def close(self) -> None:
         """Closes the connections of the running loop. Every other loop closes its own when it shuts down."""
         if entry := self._pools.pop(asyncio.get_running_loop(), None):
             await entry[1].aclose()
+
+
+@dataclass(eq=False, slots=True)
+class Attempt:
+    """An outstanding request."""
+
+    url: str
+    call: Call[Any]
+    headers: Mapping[str, str]
+    timeout: asyncio.Timeout
+    # Absent while the attempt waits for a connection.
+    hedge_schedule: HedgeSchedule | None = None
+    hedge: asyncio.Task[None] | None = None
+    hedge_reply: Reply | None = None
+
+    def expire_timeout(self) -> None:
+        if not self.timeout.expired():
+            self.timeout.reschedule(0)
+
+    async def exchange_messages(self, session: aiohttp.ClientSession) -> Reply:
+        call = self.call
+        body = call.body if len(call.body) <= MAX_UNCHUNKED_BYTES else io.BytesIO(call.body)
+        async with session.request(
+            call.method, self.url + call.path, data=body, headers=self.headers, allow_redirects=False
+        ) as response:
+            return Reply(response.status, response.headers, await response.read())
 
 
 class EventLoopPool:
@@ -75,33 +100,29 @@ class EventLoopPool:
         self._tls_context = tls_context
         self._session: aiohttp.ClientSession | None = None
         self._semaphore = asyncio.Semaphore(MAX_CONNECTION_COUNT)
-        self._attempts: defaultdict[str, dict[asyncio.Timeout, Call[Any]]] = defaultdict(dict)
+        self._attempts: defaultdict[str, set[Attempt]] = defaultdict(set)
+        self._hedges: set[asyncio.Task[None]] = set()
         self._monitors: dict[str, asyncio.Task[None]] = {}
 
-    async def send_request(
-        self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float, reply_timeout: float
-    ) -> Reply:
+    async def send_request(self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float) -> Reply:
         if url not in self._monitors:
             self._monitors[url] = asyncio.create_task(self._monitor_node(url))
-        body = call.body if len(call.body) <= MAX_UNCHUNKED_BYTES else io.BytesIO(call.body)
-        timeout = asyncio.timeout(deadline - time.monotonic())
+        attempt = Attempt(url, call, headers, asyncio.timeout(deadline - time.monotonic()))
         _is_connecting.set(True)
         try:
-            async with timeout:
-                self._attempts[url][timeout] = call
-                async with (
-                    self._semaphore,
-                    self._limit_reply_time(call, reply_timeout) as cancel_reply_timeout,
-                    self._get_session().request(
-                        call.method, url + call.path, data=body, headers=headers, allow_redirects=False
-                    ) as response,
-                ):
-                    cancel_reply_timeout()
-                    return Reply(response.status, response.headers, await response.read())
+            async with attempt.timeout:
+                self._attempts[url].add(attempt)
+                async with self._semaphore:
+                    attempt.hedge_schedule = HedgeSchedule(call.body, call.wait_seconds)
+                    return await attempt.exchange_messages(self._get_session())
         except (aiohttp.ClientError, OSError) as error:
-            raise TransportError(error, was_sent=not _is_connecting.get()) from error
+            if attempt.hedge_reply:
+                return attempt.hedge_reply
+            raise TransportError(error, was_sent=bool(attempt.hedge) or not _is_connecting.get()) from error
         finally:
-            self._attempts[url].pop(timeout, None)
+            self._attempts[url].discard(attempt)
+            if attempt.hedge:
+                attempt.hedge.cancel()
 
     async def create_finalizer(self) -> AsyncGenerator[None, None]:
         """Closes the pool when the generator is closed. `asyncio.run` does that before it closes its loop."""
@@ -111,48 +132,31 @@ class EventLoopPool:
             await self._close_connections()
 
     async def _close_connections(self) -> None:
-        monitors, self._monitors = list(self._monitors.values()), {}
-        for monitor in monitors:
-            monitor.cancel()
-        await asyncio.gather(*monitors, return_exceptions=True)
+        tasks, self._monitors = [*self._monitors.values(), *self._hedges], {}
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
         if self._session:
             await self._session.close()
             self._session = None
 
-    @contextlib.asynccontextmanager
-    async def _limit_reply_time(
-        self, call: Call[Any], reply_timeout: float
-    ) -> AsyncGenerator[Callable[[], None], None]:
-        """Expires after `reply_timeout` plus the upload time of the requests that are in flight at that time."""
-        loop = asyncio.get_running_loop()
-        async with asyncio.timeout(None) as timeout:
-
-            def schedule_expiry() -> None:
-                timeout.reschedule(loop.time() + IN_FLIGHT_UPLOADS.get_upload_seconds())
-
-            def cancel_timeout() -> None:
-                timer_cleanup.close()
-                if not timeout.expired():
-                    timeout.reschedule(None)
-
-            with IN_FLIGHT_UPLOADS.track_body(call.body), contextlib.ExitStack() as timer_cleanup:
-                if reply_timeout < call.timeout:
-                    timer_cleanup.callback(loop.call_later(reply_timeout, schedule_expiry).cancel)
-                yield cancel_timeout
-
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
-            self._session = aiohttp.ClientSession(
-                connector=TrackingConnector(limit=0, keepalive_timeout=MAX_IDLE_SECONDS, ssl=self._tls_context or True),
-                timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_SECONDS),
-                cookie_jar=aiohttp.DummyCookieJar(),
-            )
-            # aiohttp would repeat a PUT or DELETE on a broken connection, and hide the unanswered attempt.
-            self._session._retry_connection = False
+            self._session = self._create_session()
         return self._session
 
+    def _create_session(self) -> aiohttp.ClientSession:
+        session = aiohttp.ClientSession(
+            connector=TrackingConnector(limit=0, keepalive_timeout=MAX_IDLE_SECONDS, ssl=self._tls_context or True),
+            timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_SECONDS),
+            cookie_jar=aiohttp.DummyCookieJar(),
+        )
+        # aiohttp would repeat a PUT or DELETE on a broken connection, and hide the unanswered attempt.
+        session._retry_connection = False
+        return session
+
     async def _monitor_node(self, url: str) -> None:
-        """Expires the attempts on `url` if one lasts for a whole interval and a probe then fails."""
+        """Probes `url` if an attempt lasts for a whole interval. A failed probe expires all attempts on it."""
         attempts = self._attempts[url]
         while True:
             earlier_attempts = set(attempts)
@@ -160,18 +164,43 @@ class EventLoopPool:
             if not attempts:
                 self._monitors.pop(url, None)
                 return
-            if not earlier_attempts.isdisjoint(attempts) and not await self._probe_node(url):
-                for timeout in attempts:
-                    if not timeout.expired():
-                        timeout.reschedule(0)
+            if earlier_attempts.isdisjoint(attempts):
+                continue
+            start_time = time.monotonic()
+            status = await self._probe_node(url)
+            for attempt in attempts:
+                if status is None:
+                    attempt.expire_timeout()
+                else:
+                    attempt.call.record_probe_status(status)
+                    self._start_due_hedge(attempt, time.monotonic() - start_time)
 
-    async def _probe_node(self, url: str) -> bool:
+    async def _probe_node(self, url: str) -> int | None:
+        """Returns the status of the reply, if there is one."""
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
                 async with self._get_session().get(f"{url}/healthz", allow_redirects=False) as response:
                     await response.read()
         except (aiohttp.ClientError, OSError):
-            return False
-        for call in self._attempts[url].values():
-            call.record_probe_status(response.status)
-        return True
+            return None
+        return response.status
+
+    def _start_due_hedge(self, attempt: Attempt, probe_seconds: float) -> None:
+        if not attempt.hedge_schedule or not attempt.hedge_schedule.is_due(probe_seconds):
+            return
+        if attempt.hedge:
+            attempt.hedge.cancel()
+        if len(self._hedges) < MAX_HEDGE_COUNT:
+            attempt.hedge_schedule.record_hedge()
+            attempt.hedge = asyncio.create_task(self._send_hedge(attempt))
+            self._hedges.add(attempt.hedge)
+            attempt.hedge.add_done_callback(self._hedges.discard)
+
+    async def _send_hedge(self, attempt: Attempt) -> None:
+        """Uses a session of its own, because the idle connections of the shared one may be dead too."""
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            async with self._create_session() as session:
+                reply = await attempt.exchange_messages(session)
+                if is_usable_hedge_status(reply.status):
+                    attempt.hedge_reply = reply
+                    attempt.expire_timeout()

@@ -74,7 +74,7 @@ class AsyncClient(BaseClient, AsyncInterface):
                         state.handle_lookup_error(error)
                 url, headers = state.prepare_attempt(self._headers)
                 try:
-                    reply = await self._pool.send_request(url, call, headers, state.deadline, state.get_reply_timeout())
+                    reply = await self._pool.send_request(url, call, headers, state.deadline)
                     return state.decode_reply(reply)
                 except (AttemptError, TransportError) as failure:
                     await asyncio.sleep(state.get_retry_delay(failure))

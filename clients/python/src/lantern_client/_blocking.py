@@ -70,7 +70,7 @@ class Client(BaseClient, BlockingInterface):
                         state.handle_lookup_error(error)
                 url, headers = state.prepare_attempt(self._headers)
                 try:
-                    reply = self._pool.send_request(url, call, headers, state.deadline, state.get_reply_timeout())
+                    reply = self._pool.send_request(url, call, headers, state.deadline)
                     return state.decode_reply(reply)
                 except (AttemptError, TransportError) as failure:
                     time.sleep(state.get_retry_delay(failure))

@@ -1,7 +1,6 @@
 """Every API call, defined once for the blocking and the asyncio client."""
 
 import functools
-import math
 import os
 import ssl
 from abc import ABC, abstractmethod
@@ -11,7 +10,7 @@ from typing import Any, Concatenate, Literal, ParamSpec, Protocol, TypeVar, Unpa
 from urllib.parse import quote, urlencode
 
 from ._encoding import encode_json, encode_query_vector, reject_missing_restrictions
-from ._routing import NODE_TIMEOUT_SECONDS, Call, CallKind, Router
+from ._routing import Call, CallKind, Router
 from ._sessions import TenantSession
 from ._transaction import Transaction, generate_request_id
 from .types import (
@@ -41,7 +40,6 @@ T_co = TypeVar("T_co", covariant=True)
 
 # A query's own `timeout_ms` must expire before the call does, so that the error names it.
 QUERY_TIMEOUT_MARGIN_SECONDS = 1.0
-DEFAULT_QUERY_TIMEOUT_MS = 10_000
 
 
 class BlockingInterface:
@@ -231,7 +229,7 @@ class BaseTenant:
             path += f"&{urlencode({'vector_encoding': vector_encoding})}"
         call = self._create_call("GET", path)
         call.timeout += wait_ms / 1000
-        call.node_timeout += wait_ms / 1000
+        call.wait_seconds = wait_ms / 1000
         return call
 
     @define_method
@@ -291,7 +289,7 @@ class BaseTenant:
         request.pop("linearizable", None)
         reject_missing_restrictions(request)
         call = self._create_call("POST", "/query", encode_json(request))
-        call.kind, call.node_timeout = "query", (options.get("timeout_ms") or DEFAULT_QUERY_TIMEOUT_MS) / 1000
+        call.kind = "query"
         if timeout_ms := options.get("timeout_ms"):
             call.timeout = max(call.timeout, timeout_ms / 1000 + QUERY_TIMEOUT_MARGIN_SECONDS)
         return call
@@ -394,7 +392,6 @@ class BaseTenant:
     def _create_call(self, method: Literal["GET", "PUT", "POST", "DELETE"], path: str, body: bytes = b"") -> Call[Any]:
         kind: CallKind = "read" if method == "GET" else "change"
         call: Call[Any] = Call(method, self._path + path, self._client.timeout, body, self._session, kind=kind)
-        call.node_timeout = NODE_TIMEOUT_SECONDS
         return call
 
     def _create_pin_deletion(self, pin_id: str) -> Call[Any]:
@@ -405,7 +402,7 @@ class BaseTenant:
     def _create_pin_call(self, path: str, ttl_seconds: int, *, needs_uuid: bool) -> Call[Any]:
         call = self._create_call("PUT", path, encode_json({"ttl_seconds": ttl_seconds}))
         call.needs_pin_uuid = needs_uuid
-        call.timeout, call.node_timeout = self._client.maintenance_timeout, math.inf
+        call.timeout = self._client.maintenance_timeout
         call.record_reply = self._session.record_pin_renewal
         return call
 

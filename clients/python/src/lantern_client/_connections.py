@@ -7,15 +7,16 @@ import os
 import selectors
 import socket
 import ssl
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from typing import Any, cast
 from urllib.parse import urlsplit
 
+from ._hedging import MAX_HEDGE_COUNT, HedgeSchedule, is_usable_hedge_status
 from ._routing import (
     CONNECT_TIMEOUT_SECONDS,
-    IN_FLIGHT_UPLOADS,
     MAX_IDLE_SECONDS,
     PROBE_INTERVAL_SECONDS,
     PROBE_TIMEOUT_SECONDS,
@@ -33,9 +34,7 @@ class MonitoredSocket(io.RawIOBase):
 
     def __init__(self, connection: socket.socket, deadline: float, probe_node: Callable[[], None]) -> None:
         self._connection = connection
-        self.deadline = deadline
-        # Replaces `deadline` once, when it has passed.
-        self.get_extended_deadline: Callable[[], float] | None = None
+        self._deadline = deadline
         self._probe_node = probe_node
 
     def sendall(self, data: bytes) -> None:
@@ -52,14 +51,8 @@ class MonitoredSocket(io.RawIOBase):
     def makefile(self, mode: str) -> io.BufferedReader:
         return io.BufferedReader(self)
 
-    def _get_remaining_seconds(self) -> float:
-        now = time.monotonic()
-        if now >= self.deadline and self.get_extended_deadline:
-            self.deadline, self.get_extended_deadline = self.get_extended_deadline(), None
-        return self.deadline - now
-
     def _transfer_bytes(self, operation: Callable[[Any], int], buffer: Any) -> int:
-        while (remaining_seconds := self._get_remaining_seconds()) > 0:
+        while (remaining_seconds := self._deadline - time.monotonic()) > 0:
             self._connection.settimeout(min(PROBE_INTERVAL_SECONDS, remaining_seconds))
             try:
                 return operation(buffer)
@@ -69,6 +62,19 @@ class MonitoredSocket(io.RawIOBase):
         raise TimeoutError("the timeout has passed")
 
 
+class Hedge:
+    """A copy of a slow request, which has a thread of its own."""
+
+    def __init__(self) -> None:
+        self.reply: Reply | None = None
+        self.has_ended = threading.Event()
+        self.is_cancelled = False
+
+    def check_cancellation(self) -> None:
+        if self.is_cancelled:
+            raise ConnectionAbortedError("the hedge was cancelled")
+
+
 class ConnectionPool:
     """Idle connections by URL. Threads can share a pool, and a forked process opens its own connections."""
 
@@ -76,30 +82,75 @@ class ConnectionPool:
         self._tls_context = tls_context
         # Each has the time at which it became idle.
         self._idle_connections: defaultdict[tuple[int, str], list[tuple[socket.socket, float]]] = defaultdict(list)
+        self._hedge_permits = threading.Semaphore(MAX_HEDGE_COUNT)
 
-    def send_request(
-        self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float, reply_timeout: float
-    ) -> Reply:
-        """Makes one attempt. Raises `TransportError` if it gets no reply."""
-        with IN_FLIGHT_UPLOADS.track_body(call.body):
-            return self._exchange_messages(
-                url, call, headers, deadline, reply_timeout, lambda: self._probe_node(url, call, deadline)
-            )
+    def send_request(self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float) -> Reply:
+        """Makes one attempt. Raises `TransportError` if neither it nor a hedge gets a reply."""
+        schedule = HedgeSchedule(call.body, call.wait_seconds)
+        hedge: Hedge | None = None
+
+        def check_attempt() -> None:
+            nonlocal hedge
+            if not (hedge and hedge.reply):
+                probe_seconds = self._probe_node(url, call, deadline)
+                if schedule.is_due(probe_seconds) and not (hedge and hedge.reply):
+                    hedge = self._replace_hedge(hedge, schedule, url, call, headers, deadline)
+            if hedge and hedge.reply:
+                raise ConnectionAbortedError("the hedge has a reply")
+
+        try:
+            return self._exchange_messages(url, call, headers, deadline, check_attempt)
+        except TransportError:
+            if hedge and hedge.reply:
+                return hedge.reply
+            raise
+        finally:
+            if hedge:
+                hedge.is_cancelled = True
 
     def close(self) -> None:
         while self._idle_connections:
             for connection, _ in self._idle_connections.popitem()[1]:
                 connection.close()
 
-    def _probe_node(self, url: str, call: Call[Any], deadline: float) -> None:
+    def _replace_hedge(
+        self,
+        old_hedge: Hedge | None,
+        schedule: HedgeSchedule,
+        url: str,
+        call: Call[Any],
+        headers: Mapping[str, str],
+        deadline: float,
+    ) -> Hedge | None:
+        """Cancels `old_hedge`, starts another if a permit is free, and gives that one probe interval to finish."""
+        if old_hedge:
+            old_hedge.is_cancelled = True
+        if not self._hedge_permits.acquire(blocking=False):
+            return None
+        hedge = Hedge()
+
+        def send_hedge() -> None:
+            with contextlib.suppress(TransportError), contextlib.ExitStack() as cleanup:
+                cleanup.callback(hedge.has_ended.set)
+                cleanup.callback(self._hedge_permits.release)
+                reply = self._exchange_messages(url, call, headers, deadline, hedge.check_cancellation, is_hedge=True)
+                hedge.reply = reply if is_usable_hedge_status(reply.status) else None
+
+        schedule.record_hedge()
+        threading.Thread(target=send_hedge, name="lantern-hedge", daemon=True).start()
+        hedge.has_ended.wait(min(PROBE_INTERVAL_SECONDS, deadline - time.monotonic()))
+        return hedge
+
+    def _probe_node(self, url: str, call: Call[Any], deadline: float) -> float:
+        """Returns the duration of the probe in seconds. Raises `TimeoutError` if it gets no reply."""
         probe: Call[Any] = Call("GET", "/healthz", PROBE_TIMEOUT_SECONDS)
+        start_time = time.monotonic()
         try:
-            reply = self._exchange_messages(
-                url, probe, {}, min(deadline, time.monotonic() + probe.timeout), probe.timeout, lambda: None
-            )
+            reply = self._exchange_messages(url, probe, {}, min(deadline, start_time + probe.timeout), lambda: None)
         except TransportError as error:
             raise TimeoutError("the node does not answer /healthz") from error
         call.record_probe_status(reply.status)
+        return time.monotonic() - start_time
 
     def _exchange_messages(
         self,
@@ -107,22 +158,21 @@ class ConnectionPool:
         call: Call[Any],
         headers: Mapping[str, str],
         deadline: float,
-        reply_timeout: float,
         probe_node: Callable[[], None],
+        *,
+        is_hedge: bool = False,
     ) -> Reply:
         idle_connections = self._idle_connections[os.getpid(), url]
         try:
-            connection = _take_open_connection(idle_connections) or self._open_connection(url, deadline)
+            connection = None if is_hedge else _take_open_connection(idle_connections)
+            connection = connection or self._open_connection(url, deadline)
         except OSError as error:
             raise TransportError(error, was_sent=False) from error
         is_reusable = False
         try:
             parts = urlsplit(url)
             protocol = http.client.HTTPConnection(parts.netloc)
-            protocol.sock = MonitoredSocket(connection, min(deadline, time.monotonic() + reply_timeout), probe_node)
-            protocol.sock.get_extended_deadline = lambda: min(
-                deadline, time.monotonic() + IN_FLIGHT_UPLOADS.get_upload_seconds()
-            )
+            protocol.sock = MonitoredSocket(connection, deadline, probe_node)
             was_fully_sent = False
             # A node can refuse a large request and close the connection before it has read the body.
             with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
@@ -130,10 +180,9 @@ class ConnectionPool:
                 was_fully_sent = True
             response = http.client.HTTPResponse(cast(socket.socket, protocol.sock), method=call.method)
             response.begin()
-            protocol.sock.deadline = deadline
             reply_headers = {name.lower(): value for name, value in response.getheaders()}
             reply = Reply(response.status, reply_headers, response.read())
-            is_reusable = was_fully_sent and not response.will_close
+            is_reusable = was_fully_sent and not response.will_close and not is_hedge
             return reply
         except (OSError, http.client.HTTPException) as error:
             raise TransportError(error, was_sent=True) from error

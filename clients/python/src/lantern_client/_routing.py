@@ -1,11 +1,8 @@
 """Routing, retries and error classification, without I/O. The blocking and the asyncio client both run this code."""
 
-import contextlib
-import math
-import os
 import random
 import time
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, Self, TypeVar, cast
 from urllib.parse import urlsplit
@@ -32,11 +29,6 @@ URL_EXCLUSION_SECONDS = 10.0
 REACHABLE_ATTEMPT_SECONDS = 10.0
 # A NAT or a firewall can forget an idle connection, and then drop its packets.
 MAX_IDLE_SECONDS = 10.0
-# A node answers a query within its `timeout_ms`, and any other call but maintenance within this time. An attempt
-# that also exceeds the margin and the time for its upload is lost, even if probes on other connections are answered.
-NODE_TIMEOUT_SECONDS = 20.0
-REPLY_MARGIN_SECONDS = 3.0
-MIN_UPLOAD_BYTES_PER_SECOND = 16 << 10
 MAX_REQUEST_BYTES = 32 << 20
 # Like a retryable refusal, these can precede the check whether a copy of the request has taken effect. Another node
 # may have accepted the token: earlier, by another clock, or with another key file.
@@ -64,8 +56,8 @@ class Call(Generic[T]):
     request_id: str | None = None
     kind: CallKind = "read"
     pending_requests: PendingRequests | None = None
-    # The seconds within which a healthy node starts its reply.
-    node_timeout: float = math.inf
+    # The seconds for which the call asks the node to hold its reply.
+    wait_seconds: float = 0.0
     # The key that names the incarnation if the lookup finds the tenant absent. Without it, the call fails then.
     absent_incarnation_key: str | None = None
     # Whether `path` still lacks the UUIDv7 of a new pin id, which takes its time from the lookup.
@@ -141,31 +133,6 @@ def is_valid_url(url: str) -> bool:
     return has_address and parts.scheme in ("http", "https") and not (parts.query or parts.fragment or parts.username)
 
 
-class InFlightUploads:
-    """The request bodies of the running attempts, which share one uplink."""
-
-    def __init__(self) -> None:
-        self._byte_counts: dict[object, int] = {}
-        if hasattr(os, "register_at_fork"):
-            os.register_at_fork(after_in_child=self._byte_counts.clear)
-
-    @contextlib.contextmanager
-    def track_body(self, body: bytes) -> Iterator[None]:
-        key = object()
-        self._byte_counts[key] = len(body)
-        try:
-            yield
-        finally:
-            self._byte_counts.pop(key, None)
-
-    def get_upload_seconds(self) -> float:
-        return sum(self._byte_counts.copy().values()) / MIN_UPLOAD_BYTES_PER_SECOND
-
-
-# All clients of the process share this.
-IN_FLIGHT_UPLOADS = InFlightUploads()
-
-
 class Router:
     """The URLs of a cluster, and the one in use."""
 
@@ -214,7 +181,6 @@ class RetryState(Generic[T]):
         self._owner: FollowedOwner | None = None
         self._backoff = INITIAL_BACKOFF_SECONDS
         self._send_time = 0.0
-        self._attempt_seconds = 0.0
         self._drop_generation: int | None = None
         self._incarnation = call.pending_requests.get(call.request_id or "") if call.pending_requests else None
         self._has_unknown_attempt = self._incarnation is not None and call.kind != "read"
@@ -242,11 +208,11 @@ class RetryState(Generic[T]):
         timeout = min(self._client_timeout, self.deadline - time.monotonic())
         if self._needs_source_lookup:
             path = f"{call.source_path}/incarnation"
-            return Call("GET", path, timeout, request_id=call.request_id, node_timeout=NODE_TIMEOUT_SECONDS)
+            return Call("GET", path, timeout, request_id=call.request_id)
         if not call.session or call.generation or call.kind not in ("request", "change") or not self._needs_lookup:
             return None
         path = call.session.path + ("/incarnation" if call.kind == "request" else "/generation")
-        return Call("GET", path, timeout, b"", call.session, call.request_id, node_timeout=NODE_TIMEOUT_SECONDS)
+        return Call("GET", path, timeout, b"", call.session, call.request_id)
 
     def set_generation(self, generation: Mapping[str, Any]) -> None:
         if self._needs_source_lookup:
@@ -304,10 +270,6 @@ class RetryState(Generic[T]):
         self._set_pending(True)
         return self._url, headers
 
-    def get_reply_timeout(self) -> float:
-        """Returns the seconds for which the next attempt waits for the head of its reply, without upload time."""
-        return max(self._call.node_timeout + REPLY_MARGIN_SECONDS, 2 * self._attempt_seconds)
-
     def decode_reply(self, reply: Reply) -> T:
         """Returns the body of a successful reply. Raises `AttemptError` for any other."""
         if self._owner and reply.headers.get("lantern-database") != self._owner.database_id:
@@ -341,7 +303,7 @@ class RetryState(Generic[T]):
 
     def get_retry_delay(self, failure: "AttemptError | TransportError") -> float:
         """Returns the seconds until the next attempt. Raises the call's error if there is to be none."""
-        error, self._attempt_seconds = self._convert_failure(failure), time.monotonic() - self._send_time
+        error, attempt_seconds = self._convert_failure(failure), time.monotonic() - self._send_time
         if error.details.get("retryable"):
             if self._call.session:
                 self._call.session.followed_owner = None
@@ -351,7 +313,7 @@ class RetryState(Generic[T]):
             self._backoff = min(MAX_BACKOFF_SECONDS, 2 * self._backoff)
             retry_time = time.monotonic() + delay
             has_reached_node = isinstance(failure, AttemptError) or self._call.has_reached_node
-            if has_reached_node or self._attempt_seconds >= REACHABLE_ATTEMPT_SECONDS:
+            if has_reached_node or attempt_seconds >= REACHABLE_ATTEMPT_SECONDS:
                 self._unreachable_deadline = retry_time + self._client_timeout
             if retry_time < min(self.deadline, self._unreachable_deadline):
                 self._previous_error = error

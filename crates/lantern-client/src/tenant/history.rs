@@ -44,7 +44,7 @@ impl TenantClient {
             call.parameters.push(("vector_encoding", "base64".to_owned()));
         }
         call.timeout += Duration::from_millis(request.wait_ms);
-        call.node_timeout += Duration::from_millis(request.wait_ms);
+        call.wait_time = Duration::from_millis(request.wait_ms);
         self.client.send(call).await
     }
 

@@ -44,7 +44,7 @@ async fn call_that_waits_for_a_connection_avoids_a_url_that_failed_meanwhile() {
 }
 
 #[tokio::test]
-async fn attempt_is_repeated_once_a_healthy_node_would_have_answered() {
+async fn unanswered_attempt_is_hedged() {
     let (url, socket) = reserve_closed_port();
     let has_received = Arc::new(AtomicBool::new(false));
     let answer_query = axum::routing::post(async move |_body: String| {
@@ -59,33 +59,53 @@ async fn attempt_is_repeated_once_a_healthy_node_would_have_answered() {
     create_tenant(ClientOptions::new([url])).query(request).await.unwrap();
 }
 
-#[tokio::test]
-async fn reply_timeout_includes_concurrent_uploads() {
+/// Commits `transaction` to a server that answers the first request after 6 s, later ones with
+/// `hedge_error`, and probes after `probe_delay`. Returns the number of requests.
+async fn count_requests_of_slow_commit(
+    transaction: Transaction,
+    hedge_error: ErrorCode,
+    probe_delay: Duration,
+) -> usize {
     let (url, socket) = reserve_closed_port();
-    let attempt_count = Arc::new(AtomicUsize::new(0));
-    let received_count = attempt_count.clone();
-    let answer_query = axum::routing::post(async move |_body: String| {
-        received_count.fetch_add(1, Relaxed);
-        tokio::time::sleep(Duration::from_secs(4)).await;
-        json!({"position": 9, "results": []}).to_string()
-    });
-    let block_commit =
-        axum::routing::post(async |_body: String| std::future::pending::<()>().await);
-    let router = create_router()
-        .route("/v1/tenants/a/query", answer_query)
-        .route("/v1/tenants/a/commit", block_commit);
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let received_count = request_count.clone();
+    let answer_commit = async move |_body: String| {
+        let (status, body) = if received_count.fetch_add(1, Relaxed) == 0 {
+            tokio::time::sleep(Duration::from_secs(6)).await;
+            create_commit_reply()
+        } else {
+            create_error_reply(hedge_error)
+        };
+        (StatusCode::from_u16(status).unwrap(), body)
+    };
+    let answer_probe = axum::routing::get(move || tokio::time::sleep(probe_delay));
+    let router = create_router().route("/healthz", answer_probe).fallback(answer_commit);
     tokio::spawn(axum::serve(socket.listen(16).unwrap(), router).into_future());
-    let tenant = create_tenant(ClientOptions::new([url]));
-    let transaction = (0..2000).fold(Transaction::new(), |transaction, index| {
+    create_tenant(ClientOptions::new([url])).commit(&transaction.into()).await.unwrap();
+    request_count.load(Relaxed)
+}
+
+#[tokio::test]
+async fn slow_attempt_outlasts_its_failed_hedge() {
+    let count_requests =
+        |error| count_requests_of_slow_commit(Transaction::new(), error, Duration::ZERO);
+    let request_counts = tokio::join!(
+        count_requests(ErrorCode::Overloaded),
+        count_requests(ErrorCode::Unauthenticated)
+    );
+    assert!(request_counts.0 > 1 && request_counts.1 > 1, "{request_counts:?}");
+}
+
+#[tokio::test]
+async fn upload_on_a_congested_link_is_sent_once() {
+    let transaction = (0..150).fold(Transaction::new(), |transaction, index| {
         transaction.delete(format!("{index:0100}").as_str())
     });
-    let commit = transaction.into();
-    let request = QueryRequest { timeout_ms: Some(1), ..Default::default() };
-    tokio::select! {
-        result = tenant.commit(&commit) => panic!("the commit ended: {result:?}"),
-        result = tenant.query(request) => result.unwrap(),
-    };
-    assert_eq!(attempt_count.load(Relaxed), 1);
+    let probe_delay = Duration::from_millis(400);
+    assert_eq!(
+        count_requests_of_slow_commit(transaction, ErrorCode::Overloaded, probe_delay).await,
+        1
+    );
 }
 
 #[tokio::test]
