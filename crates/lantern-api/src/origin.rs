@@ -6,7 +6,7 @@ use http::{header, request::Parts, uri::Authority};
 
 use crate::{ApiError, ErrorCode, abbreviate_text};
 
-/// Browsers name the page's origin in every request that is not a plain GET. No reply has CORS
+/// Browsers name the page's origin in every request that is not a plain GET. A refused origin gets no CORS
 /// headers, so a page of another origin cannot read the reply to a GET. A proxy may rewrite `Host`,
 /// so the browser's own comparison in `Sec-Fetch-Site`, which no page can set, counts too.
 pub fn check_origin(request: &Parts) -> Result<(), ApiError> {

@@ -102,6 +102,16 @@ impl Query {
         }
     }
 
+    /// Returns the `cursor` key, if this type of query has one.
+    pub fn get_cursor_mut(&mut self) -> Option<&mut Option<String>> {
+        match self {
+            Self::Scan(ScanQuery { cursor, .. }) | Self::Edges(EdgesQuery { cursor, .. }) => {
+                Some(cursor)
+            }
+            Self::Get(_) | Self::Search(_) | Self::Count(_) | Self::Traverse(_) => None,
+        }
+    }
+
     /// Returns the cursor of a `scan` or an `edges` query.
     pub fn get_cursor(&self) -> Option<&str> {
         match self {

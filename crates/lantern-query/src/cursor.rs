@@ -3,7 +3,7 @@
 //! A cursor is URL-safe base64 of `version: u8`, `checksum: u64`, `varint(position)` and the key's
 //! strings. The checksum also covers the tenant and the query, which catches a cursor that is sent
 //! with another one. It is no authentication: a cursor only chooses where a result starts, among
-//! rows that the request may read anyway.
+//! rows that the request may read anyway. The server signs the cursors of tokens that may not read the past.
 
 use std::hash::Hasher;
 

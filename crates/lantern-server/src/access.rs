@@ -13,7 +13,9 @@ static UNRESTRICTED_CLAIMS: LazyLock<Arc<Claims>> =
 /// Returns what the sender of a request may do.
 pub(crate) fn authenticate(state: &ServerState, request: &Parts) -> Result<Arc<Claims>, ApiError> {
     check_database_id(state, request)?;
-    check_origin(request)?;
+    if state.cors_policy.find_allowed_origin(&request.headers).is_none() {
+        check_origin(request)?;
+    }
     let verifier = state.credentials.token_verifier.load();
     let Some(verifier) = verifier.as_ref() else {
         if state.is_on_loopback {

@@ -5,10 +5,12 @@
 #![recursion_limit = "256"]
 
 mod access;
+mod audit_log;
 mod backup_time;
 mod body;
 mod connection;
 mod console;
+mod cors;
 mod credentials;
 mod history;
 mod listener;
@@ -18,6 +20,7 @@ mod peer;
 mod peer_connections;
 mod peer_secret;
 mod reply;
+mod restricted_query;
 mod route_table;
 mod routes;
 mod tenant_routes;
@@ -41,7 +44,8 @@ use lantern_runtime::Runtime;
 pub use openapi::create_openapi_document;
 
 use crate::{
-    credentials::Credentials, listener::Listener, metrics::HttpMetrics, peer_secret::PeerSecret,
+    audit_log::AuditLog, cors::CorsPolicy, credentials::Credentials, listener::Listener,
+    metrics::HttpMetrics, peer_secret::PeerSecret,
 };
 
 /// The settings of a [`Server`].
@@ -55,6 +59,9 @@ pub struct ServerOptions {
     /// Permits a non-loopback `listen_address` without `auth_keys_path`.
     pub allows_anonymous_access: bool,
     pub tls_files: Option<TlsFiles>,
+    /// The origins of other sites whose pages may send requests, or `*`.
+    pub cors_origins: Vec<String>,
+    pub audit_log_path: Option<PathBuf>,
     /// The node's settings, except for its `advertise_url`.
     pub node_options: NodeOptions,
 }
@@ -79,6 +86,8 @@ pub(crate) struct ServerState {
     node: Node,
     database_id: axum::http::HeaderValue,
     credentials: Arc<Credentials>,
+    cors_policy: CorsPolicy,
+    audit_log: Option<AuditLog>,
     peer_secret: Arc<PeerSecret>,
     metrics: HttpMetrics,
     advertise_url: reqwest::Url,
@@ -109,6 +118,8 @@ impl Server {
                  to give everyone who reaches it full access"
             )));
         }
+        let cors_policy = CorsPolicy::parse_origins(&options.cors_origins)?;
+        let audit_log = options.audit_log_path.as_deref().map(AuditLog::open).transpose()?;
         let scheme = if options.tls_files.is_some() { "https" } else { "http" };
         let credentials = Credentials::load(options.auth_keys_path, options.tls_files)?;
         let (socket, bound_address) = listener::bind_socket(address)
@@ -143,6 +154,8 @@ impl Server {
             database_id: access::encode_database_id(node.get_database_id()),
             node,
             credentials,
+            cors_policy,
+            audit_log,
             peer_secret,
             metrics: HttpMetrics::default(),
             advertise_url: parsed_url,
@@ -174,5 +187,6 @@ impl Server {
         tracing::info!("drained; forwarding requests until --shutdown-grace ends");
         grace_period.await;
         self.listener.stop().await;
+        self.state.audit_log.iter().for_each(AuditLog::close);
     }
 }

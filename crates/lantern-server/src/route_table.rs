@@ -9,6 +9,7 @@ use crate::{
     console::{CONSOLE_FILES, ConsoleFile},
     peer::PEER_PATH,
     tenant_routes::{TENANT_ROUTES, TenantRoute},
+    token::Scope,
 };
 
 const TENANT_PREFIX: &str = "/v1/tenants/";
@@ -34,6 +35,14 @@ impl Route {
     pub(crate) fn find_operation(self) -> Option<TenantOperation> {
         let Self::Tenant(route) = self else { return None };
         (route.create_operation)("").ok()
+    }
+
+    /// Returns whether the route needs `admin`, as a copy does for its target.
+    pub(crate) fn needs_admin_scope(self) -> bool {
+        match self {
+            Self::Tenant(route) => route.scope == Scope::Admin || route.name == "copy",
+            _ => matches!(self, Self::Cluster),
+        }
     }
 
     pub(crate) fn get_name(self) -> &'static str {

@@ -23,10 +23,14 @@ use serde::Deserialize;
 use crate::{
     ServerState,
     access::authenticate,
+    audit_log::AuditEntry,
     body::{attach_body, discard_body, read_body},
+    cors::serve_origin,
+    history::{adapt_request, execute_long_poll},
     metrics,
     peer::handle_peer_request,
     reply::{convert_error, convert_reply, create_json_response, create_response},
+    restricted_query::RestrictedQuery,
     route_table::{Route, decode_parameters, list_allowed_methods, select_route},
     token::{Claims, Scope, TenantSelection},
 };
@@ -42,13 +46,21 @@ const MAX_AUTHENTICATION_AGE: Duration = Duration::from_millis(10);
 const TRACE_ID_HEADER: HeaderName = HeaderName::from_static("lantern-trace-id");
 
 pub(crate) async fn dispatch_request(state: Arc<ServerState>, request: Request) -> Response {
+    if state.cors_policy.find_allowed_origin(request.headers()).is_some() {
+        let route_request = |request| route_request(&state, request).boxed();
+        return Box::pin(serve_origin(request, route_request)).await;
+    }
+    route_request(&state, request).await
+}
+
+async fn route_request(state: &Arc<ServerState>, request: Request) -> Response {
     let (method, path) = (request.method(), request.uri().path());
     let (route, is_head) = (select_route(method, path), method == Method::HEAD);
     let mut response = match route {
         Route::Health => create_json_response(&serde_json::json!({"status": "ok"})),
-        Route::Readiness => report_readiness(&state),
-        Route::Peer => handle_peer_request(&state, request).await,
-        _ => handle_request(&state, route, request).await,
+        Route::Readiness => report_readiness(state),
+        Route::Peer => handle_peer_request(state, request).await,
+        _ => handle_request(state, route, request).await,
     };
     if is_head && let Some(length) = std::mem::take(response.body_mut()).size_hint().exact() {
         response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
@@ -71,15 +83,33 @@ async fn handle_request(state: &ServerState, route: Route, request: Request) -> 
     let (mut request, mut body) = request.into_parts();
     let mut timer =
         route.find_operation().and_then(|operation| state.node.start_request_timer(&operation));
-    let execution = execute_route(state, route, &mut request, &mut body, trace_id, timer.as_mut());
+    let start_audit_entry =
+        |request: &Parts| AuditEntry::start(state, route, request, trace_id).map(Box::new);
+    let mut audit_entry = route.needs_admin_scope().then(|| start_audit_entry(&request)).flatten();
+    let execution = execute_route(
+        state,
+        route,
+        &mut request,
+        &mut body,
+        trace_id,
+        timer.as_mut(),
+        audit_entry.as_deref_mut(),
+    );
     let result = AssertUnwindSafe(execution).catch_unwind().await.unwrap_or_else(|_| {
         Err(ApiError::new(ErrorCode::Internal, "the handler panicked; see the node's log"))
     });
+    let status = match &result {
+        Ok(response) => response.status().as_u16(),
+        Err(error) => error.code.get_http_status(),
+    };
     if let Some(timer) = timer {
-        timer.record_reply(match &result {
-            Ok(response) => response.status().as_u16(),
-            Err(error) => error.code.get_http_status(),
-        });
+        timer.record_reply(status);
+    }
+    if audit_entry.is_none() && matches!(status, 401 | 403) {
+        audit_entry = start_audit_entry(&request);
+    }
+    if let Some(audit_entry) = audit_entry {
+        audit_entry.finish(status);
     }
     let mut response = match result {
         Ok(response) => response,
@@ -118,6 +148,7 @@ async fn execute_route(
     body: &mut Body,
     trace_id: u128,
     timer: Option<&mut RequestTimer<'_>>,
+    audit_entry: Option<&mut AuditEntry<'_>>,
 ) -> Result<Response, ApiError> {
     // The console's files hold no data, and its sign-in page has to load without a token.
     if let Route::Console(file) = route {
@@ -125,6 +156,11 @@ async fn execute_route(
     }
     let claims = authenticate(state, request)?;
     let describe_request = || format!("{} {}", request.method, abbreviate_text(request.uri.path()));
+    // These routes need no other scope, and their figures include hidden rows.
+    if claims.has_only_query_scope() && matches!(route, Route::TenantList | Route::Metrics) {
+        let message = "a token with the scope query can only send queries";
+        return Err(ApiError::new(ErrorCode::Forbidden, message));
+    }
     match route {
         Route::Tenant(route) => {
             let [tenant, parameter] = decode_parameters(route, request.uri.path())?;
@@ -155,11 +191,27 @@ async fn execute_route(
             }
             let head = &*request;
             let mut request = NodeRequest { tenant, operation, body, conditions, trace_id };
-            crate::history::adapt_request(&mut request, &head.uri, &claims)?;
+            adapt_request(&mut request, &head.uri, &claims)?;
+            if let Some(audit_entry) = audit_entry {
+                audit_entry.record_request(&request);
+            }
+            let is_restricted = request.operation == TenantOperation::Query
+                && !claims.scopes.contains(&Scope::Read);
+            let restricted_query = is_restricted
+                .then(|| RestrictedQuery::restrict_request(&claims, &mut request.body))
+                .transpose()?;
             let tenant = request.tenant.clone();
-            let mut reply = execution_account.attach_to(state.node.handle_request(request)).await;
-            if is_long_poll {
+            let mut reply = if is_long_poll {
+                let reply = execution_account.attach_to(execute_long_poll(state, request)).await;
                 authenticate(state, head)?;
+                reply
+            } else {
+                execution_account.attach_to(state.node.handle_request(request)).await
+            };
+            if let Some(query) = restricted_query.filter(|_| reply.status == 200) {
+                query.sign_cursors(&mut reply.body).map_err(|error| {
+                    ApiError::new(ErrorCode::Internal, format!("cannot sign the cursors: {error}"))
+                })?;
             }
             if let Some(timer) = timer {
                 timer.record_quota_refusal(tenant, &reply);

@@ -23,7 +23,11 @@ pub(crate) struct TenantRoute {
 impl TenantRoute {
     /// Returns a scope that suffices instead of `scope`. A copy looks up its source with `read`.
     pub(crate) fn find_alternative_scope(&self) -> Option<Scope> {
-        (self.name == "get_incarnation").then_some(Scope::Read)
+        match self.name {
+            "get_incarnation" => Some(Scope::Read),
+            "query" => Some(Scope::Query),
+            _ => None,
+        }
     }
 
     pub(crate) fn get_path(&self) -> String {

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, fmt, path::Path, sync::Arc};
 
 use base64_simd::URL_SAFE_NO_PAD;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
-use lantern_api::{ApiError, ErrorCode, TenantName};
+use lantern_api::{ApiError, ErrorCode, Filter, TenantName};
 use serde::{Deserialize, Serialize};
 
 use crate::{ServerError, credentials::load_file};
@@ -21,6 +21,8 @@ const DEFAULT_AUDIENCE: &str = "lantern";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Scope {
+    /// Only queries of the present state, of the rows that the token's filter matches.
+    Query,
     /// Queries and tenant metadata.
     Read,
     /// Commits and their request ids.
@@ -54,7 +56,7 @@ pub enum TenantSelection {
 }
 
 /// What a token permits.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Claims {
     /// The Unix time, in seconds, from which the token is invalid.
     #[serde(rename = "exp")]
@@ -62,13 +64,57 @@ pub struct Claims {
     #[serde(flatten)]
     pub tenants: TenantSelection,
     pub scopes: BTreeSet<Scope>,
+    /// A permission filter that the holder cannot remove.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Filter>,
+    /// Names the holder in the audit log.
+    #[serde(rename = "sub", skip_serializing_if = "Option::is_none")]
+    pub subject: Option<serde_json::Value>,
+    #[serde(skip)]
+    pub(crate) identity: TokenIdentity,
+}
+
+/// What a verified token has besides its payload.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct TokenIdentity {
+    pub key_id: Option<String>,
+    /// Signs the cursors of this token. Its holder cannot compute it.
+    pub cursor_secret: String,
 }
 
 impl Claims {
+    /// Creates claims without a filter or a subject.
+    pub fn new(expires_at: u64, tenants: TenantSelection, scopes: BTreeSet<Scope>) -> Self {
+        Self {
+            expires_at,
+            tenants,
+            scopes,
+            filter: None,
+            subject: None,
+            identity: Default::default(),
+        }
+    }
+
+    /// Fails if another scope could bypass the filter, or if no query could have that filter.
+    pub fn check_filter(&self) -> Result<(), String> {
+        let Some(filter) = &self.filter else { return Ok(()) };
+        if !self.has_only_query_scope() {
+            return Err("a token with a filter must have the scope query and no other".into());
+        }
+        let request = serde_json::json!({"filter": filter, "queries": [{"type": "count"}]});
+        lantern_api::parse_request::<lantern_api::QueryRequest>(request.to_string().as_bytes())
+            .map(drop)
+            .map_err(|error| format!("the token's filter is invalid: {}", error.message))
+    }
+
+    pub(crate) fn has_only_query_scope(&self) -> bool {
+        self.scopes.iter().eq(&[Scope::Query])
+    }
+
     /// Returns the claims of every request to a node without authentication.
     pub(crate) fn create_unrestricted() -> Self {
         let scopes = [Scope::Read, Scope::Write, Scope::Admin].into();
-        Self { expires_at: u64::MAX, tenants: TenantSelection::Prefix(String::new()), scopes }
+        Self::new(u64::MAX, TenantSelection::Prefix(String::new()), scopes)
     }
 
     /// Requires `scope` for `tenant`, or for every tenant if it is `None`.
@@ -132,6 +178,13 @@ impl Key {
     fn decode_secret(&self) -> Vec<u8> {
         URL_SAFE_NO_PAD.decode_to_vec(&self.encoded_secret).unwrap_or_default()
     }
+}
+
+/// Returns the HMAC-SHA256 of `message`, in base64url.
+pub(crate) fn sign_message(secret: &[u8], message: &str) -> String {
+    EncodingKey::from_secret(secret)
+        .and_then(|key| jsonwebtoken::crypto::sign(message.as_bytes(), &key, Algorithm::HS256))
+        .expect("a secret has at least the size of the hash")
 }
 
 /// The content of a key file. Every key in it is accepted.
@@ -200,10 +253,14 @@ impl TokenVerifier {
         validation.required_spec_claims.clear();
         validation.validate_exp = false;
         validation.validate_aud = false;
-        let token = DecodingKey::from_secret(&key.decode_secret())
+        let payload = DecodingKey::from_secret(&key.decode_secret())
             .and_then(|key| jsonwebtoken::decode::<Payload>(token, &key, &validation))
             .map_err(|error| format!("the token's signature or claims are invalid: {error}"))?;
-        token.claims.into_claims(key.audience.as_deref().unwrap_or(DEFAULT_AUDIENCE), unix_time)
+        let audience = key.audience.as_deref().unwrap_or(DEFAULT_AUDIENCE);
+        // The space keeps this message apart from those that a token's signature covers.
+        let cursor_secret = sign_message(&key.decode_secret(), &format!("cursors {token}"));
+        let identity = TokenIdentity { key_id: header.kid, cursor_secret };
+        Ok(Claims { identity, ..payload.claims.into_claims(audience, unix_time)? })
     }
 }
 
@@ -212,7 +269,11 @@ mod tests {
     use super::*;
 
     fn create_claims(tenants: TenantSelection) -> Claims {
-        Claims { expires_at: 100, tenants, scopes: [Scope::Read].into() }
+        Claims::new(100, tenants, [Scope::Read].into())
+    }
+
+    fn remove_identity(claims: Arc<Claims>) -> Claims {
+        Claims { subject: None, identity: Default::default(), ..Claims::clone(&claims) }
     }
 
     #[test]
@@ -221,7 +282,7 @@ mod tests {
         let verifier = TokenVerifier::new(KeySet { keys: vec![key.clone()] });
         let claims = create_claims(TenantSelection::Prefix("lab-".into()));
         let token = key.sign_token(&claims);
-        assert_eq!(*verifier.verify_token(&token, 99).unwrap(), claims);
+        assert_eq!(remove_identity(verifier.verify_token(&token, 99).unwrap()), claims);
         assert_eq!(verifier.verify_token(&token, 100), Err("the token has expired".into()));
         for id in ["a", "b"] {
             let foreign_token = Key::generate(id.into()).sign_token(&claims);
@@ -257,6 +318,8 @@ mod tests {
             (r#""exp": -1, "tenants": ["a"]"#, "expired"),
             (r#""exp": 100, "nbf": 61, "tenants": ["a"]"#, "nbf"),
             (r#""exp": 100, "aud": "billing", "tenants": ["a"]"#, "aud"),
+            (r#""exp": 100, "filter": {"team": "a"}, "tenants": ["a"]"#, "scope query"),
+            (r#""exp": 100, "filter": null, "tenants": ["a"]"#, "null"),
             (r#""exp": 100, "aud": [], "tenants": ["a"]"#, "aud"),
         ];
         for (members, cause) in cases {
@@ -278,7 +341,11 @@ mod tests {
             r#""exp": 100, "iss": "https://example.org", "sub": "7", "jti": "x", "custom": {}"#,
         ] {
             let members = format!(r#""tenant_prefix": "lab-", {members}"#);
-            assert_eq!(verify_members(&members, 0).as_deref(), Ok(&expected), "{members}");
+            assert_eq!(
+                verify_members(&members, 0).map(remove_identity).as_ref(),
+                Ok(&expected),
+                "{members}"
+            );
             assert!(verify_members(&members, 101).is_err());
         }
     }

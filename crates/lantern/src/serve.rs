@@ -52,6 +52,18 @@ pub struct ServeArguments {
     /// Serve without tokens on an address other than loopback
     #[arg(long, env = "LANTERN_NO_AUTH", value_parser = BoolishValueParser::new())]
     no_auth: bool,
+    /// Let browsers send requests from pages of these origins, separated by commas, or of any with `*`
+    #[arg(
+        long,
+        env = "LANTERN_CORS_ORIGINS",
+        value_name = "LIST",
+        value_delimiter = ',',
+        requires = "auth_keys"
+    )]
+    cors_origins: Vec<String>,
+    /// Append a JSON line to this file for each call that needs the admin scope, and each refused token
+    #[arg(long, env = "LANTERN_AUDIT_LOG", value_name = "FILE")]
+    audit_log: Option<PathBuf>,
     /// Serve TLS with this PEM certificate chain, which is reloaded when it changes
     #[arg(long, env = "LANTERN_TLS_CERT", value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -237,6 +249,8 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
         advertise_url: arguments.advertise,
         auth_keys_path: arguments.auth_keys,
         allows_anonymous_access: arguments.no_auth,
+        cors_origins: arguments.cors_origins,
+        audit_log_path: arguments.audit_log,
         tls_files: arguments.tls_cert.zip(arguments.tls_key).map(|(certificate_path, key_path)| {
             TlsFiles { certificate_path, key_path, authority_path: arguments.tls_ca }
         }),

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use lantern_api::TenantName;
+use lantern_api::{Filter, TenantName};
 use lantern_server::token::{Claims, Key, KeySet, Scope, TenantSelection};
 
 #[derive(Subcommand)]
@@ -37,9 +37,15 @@ pub enum TokenCommand {
         key_id: Option<String>,
         #[command(flatten)]
         tenants: TenantArguments,
-        /// The scopes, separated by commas: read, write, admin
+        /// The scopes, separated by commas: query, read, write, admin
         #[arg(long, required = true, value_delimiter = ',')]
         scopes: Vec<Scope>,
+        /// Limit its queries to the rows that match this filter; needs `--scopes query`
+        #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Filter>(text))]
+        filter: Option<Filter>,
+        /// Who holds it, for the audit log
+        #[arg(long, value_name = "NAME")]
+        subject: Option<String>,
         /// The lifetime, such as 15m or 90d
         #[arg(long, default_value = "24h", value_parser = humantime::parse_duration)]
         ttl: Duration,
@@ -84,17 +90,17 @@ pub fn run_command(command: TokenCommand) -> Result<()> {
             key_set.keys.retain(|key| key.id != key_id);
             write_key_file(&path, &key_set)?;
         }
-        TokenCommand::Create { file, key_id, tenants, scopes, ttl } => {
+        TokenCommand::Create { file, key_id, tenants, scopes, filter, subject, ttl } => {
             let key_set = KeySet::read_file(&file.auth_keys)?;
-            let claims = Claims {
-                expires_at: UNIX_EPOCH.elapsed()?.saturating_add(ttl).as_secs(),
-                tenants: match tenants.tenant_prefix {
-                    Some(prefix) => TenantSelection::Prefix(prefix.to_string()),
-                    None if tenants.all_tenants => TenantSelection::Prefix(String::new()),
-                    None => TenantSelection::Names(tenants.tenants.into_iter().collect()),
-                },
-                scopes: scopes.into_iter().collect(),
+            let tenants = match tenants.tenant_prefix {
+                Some(prefix) => TenantSelection::Prefix(prefix.to_string()),
+                None if tenants.all_tenants => TenantSelection::Prefix(String::new()),
+                None => TenantSelection::Names(tenants.tenants.into_iter().collect()),
             };
+            let expires_at = UNIX_EPOCH.elapsed()?.saturating_add(ttl).as_secs();
+            let mut claims = Claims::new(expires_at, tenants, scopes.into_iter().collect());
+            (claims.filter, claims.subject) = (filter, subject.map(Into::into));
+            claims.check_filter().map_err(anyhow::Error::msg)?;
             println!("{}", find_key(&key_set, key_id.as_deref())?.sign_token(&claims));
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lantern_api::TenantName;
+use lantern_api::{Filter, TenantName};
 use serde::{Deserialize, Deserializer};
 
 use super::{Claims, Scope, TenantSelection};
@@ -13,7 +13,7 @@ const MILLISECOND_TIMES: std::ops::Range<f64> = 1e12..3e12;
 /// How far the issuer's clock may be ahead of the node's.
 const CLOCK_SKEW_SECONDS: f64 = 60.0;
 
-/// A repeated member is an error. Other claims, such as `iss` and `sub`, are ignored: the key
+/// A repeated member is an error. Other claims, such as `iss`, are ignored: the key
 /// identifies the issuer.
 #[derive(Deserialize)]
 pub(super) struct Payload {
@@ -24,6 +24,9 @@ pub(super) struct Payload {
     tenants: Option<BTreeSet<TenantName>>,
     tenant_prefix: Option<String>,
     scopes: BTreeSet<Scope>,
+    #[serde(default, deserialize_with = "deserialize_non_null")]
+    filter: Option<Filter>,
+    sub: Option<serde_json::Value>,
 }
 
 #[derive(Deserialize)]
@@ -73,6 +76,8 @@ impl Payload {
             return Err(format!("the token's nbf is {start}, but the time is {unix_time}"));
         }
         // The cast rounds down, and saturates.
-        Ok(Claims { expires_at: self.exp as u64, tenants, scopes: self.scopes })
+        let claims = Claims::new(self.exp as u64, tenants, self.scopes);
+        let claims = Claims { filter: self.filter, subject: self.sub, ..claims };
+        claims.check_filter().map(|()| claims)
     }
 }

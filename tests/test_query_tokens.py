@@ -1,0 +1,171 @@
+"""Tokens with the scope `query`, their filters, and their use from browsers."""
+
+import json
+import subprocess
+import urllib.error
+import urllib.request
+
+import pytest
+
+from lantern_client import Client, Transaction
+from local_cluster import TIMEOUT_SECONDS, create_credentials, run_lantern, start_cluster
+
+ORIGIN = "https://app.example.org"
+TOKEN_FILTER = {"readers": "ann"}
+SCHEMA = {"vectors": {"embedding": {"dimensions": 2, "metric": "euclidean"}}, "text": {"body": {"language": "english"}}}
+ROW_COUNT = 30
+
+
+class Deployment:
+    def __init__(self, urls, key_path, client):
+        self.urls, self.key_path, self.client = urls, key_path, client
+
+    def create_token(self, *flags):
+        return run_lantern("token", "create", "--auth-keys", self.key_path, "--all-tenants", "--scopes=query", *flags)
+
+    def send_request(self, token, method, path, body=None, headers=(), node_index=0):
+        request = urllib.request.Request(
+            self.urls[node_index] + path,
+            None if body is None else json.dumps(body).encode(),
+            dict(headers) | ({"Authorization": f"Bearer {token}"} if token else {}),
+            method=method,
+        )
+        try:
+            response = urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS)
+        except urllib.error.HTTPError as error:
+            response = error
+        with response:
+            return response.status, json.loads(response.read() or "null"), response.headers
+
+    def query(self, token, tenant_name, body, node_index=0):
+        return self.send_request(token, "POST", f"/v1/tenants/{tenant_name}/query", body, node_index=node_index)[:2]
+
+    def create_tenant(self, name, indexes):
+        """Each third row is hidden from `TOKEN_FILTER`. Each row links to the next two."""
+        tenant, transaction = self.client.get_tenant(name), Transaction()
+        tenant.put_schema(SCHEMA)
+        tenant.put_settings({"retention_seconds": 3600})
+        for index in indexes:
+            fields = {"readers": ["ann"] if index % 3 else ["bob"], "index": index, "embedding": [index, 0]}
+            transaction.upsert(f"r{index:02}", fields | {"body": "wave " * (1 + index % 4) + f"word{index % 5}"})
+            for target in {index + 1, index + 2} & set(indexes):
+                transaction.upsert_edge(f"r{index:02}", "next", f"r{target:02}")
+        tenant.commit(transaction)
+        return tenant
+
+
+@pytest.fixture(scope="module")
+def deployment(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("query_tokens")
+    key_path, token = create_credentials(directory)
+    flags = ["--auth-keys", key_path, "--cors-origins", "HTTPS://App.example.org:443/,http://localhost:5173"]
+    with (
+        start_cluster(directory / "cluster", 2, flags) as cluster,
+        Client(cluster.urls, token=token, timeout=TIMEOUT_SECONDS) as client,
+    ):
+        deployment = Deployment(cluster.urls, key_path, client)
+        deployment.create_tenant("shared", range(ROW_COUNT))
+        deployment.create_tenant("visible", [index for index in range(ROW_COUNT) if index % 3])
+        yield deployment
+
+
+@pytest.fixture(scope="module")
+def token(deployment):
+    return deployment.create_token("--filter", json.dumps(TOKEN_FILTER))
+
+
+REACHABLE = {"$reachable": {"start": "r01", "steps": [{"max_depth": 2}]}}
+QUERIES = [
+    {"type": "get", "ids": ["r00", "r01", "missing"]},
+    {"type": "scan"},
+    {"type": "scan", "filter": {"$not": TOKEN_FILTER}},
+    {"type": "scan", "filter": REACHABLE},
+    {"type": "count", "group_by": "readers"},
+    {"type": "edges"},
+    {"type": "traverse", "start": ["r00", "r02"], "steps": [{"max_depth": 3}]},
+    {"type": "search", "text": {"field": "body", "query": "wave word3"}, "limit": 30},
+    {"type": "search", "text": {"field": "body", "query": "wor", "prefix": True}, "limit": 30},
+    {"type": "search", "vector": {"field": "embedding", "value": [3, 0]}, "text": {"field": "body", "query": "word0"}},
+    {"type": "search", "vector": {"field": "embedding", "id": "r03"}},
+]
+
+
+@pytest.mark.parametrize("own_filter", [None, {}, {"index": {"$gt": 1}}, {"$or": [{}, {"readers": "bob"}]}])
+@pytest.mark.parametrize("query", QUERIES, ids=json.dumps)
+def test_reply_equals_that_of_a_tenant_without_the_hidden_rows(deployment, token, query, own_filter):
+    body = {"queries": [query]} | ({} if own_filter is None else {"filter": own_filter})
+    expected = deployment.query(deployment.create_token(), "visible", body)
+    assert expected[0] == (400 if "id" in query.get("vector", {}) else 200)
+    assert [deployment.query(token, "shared", body, node_index) for node_index in (0, 1)] == [expected] * 2
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [{"at_position": 3}, {"at_time": "2027-01-01T00:00:00Z"}, {"explain": True}, {"filter": {"$not": REACHABLE}}],
+    ids=json.dumps,
+)
+def test_keys_that_could_reveal_hidden_rows_are_refused(deployment, token, keys):
+    status, reply = deployment.query(token, "shared", {"queries": [{"type": "count"}]} | keys)
+    assert (status, reply["error"]["code"]) == (403, "forbidden")
+
+
+def test_every_other_route_is_refused(deployment, token):
+    paths = deployment.send_request(token, "GET", "/openapi.json")[1]["paths"]
+    routes = {(method.upper(), path) for path, methods in paths.items() for method in methods if method != "parameters"}
+    routes -= {("POST", "/v1/tenants/{tenant}/query"), ("POST", "/v1/commits")}
+    routes = {route for route in routes if route[1].startswith("/v1/")} | {("GET", "/metrics")}
+    assert len(routes) > 25
+    for method, path in routes:
+        path = path.format(tenant="shared", id="a", name="body", position=1)
+        assert deployment.send_request(token, method, path)[0] == 403, (method, path)
+
+
+def test_cursor_works_only_with_the_token_that_received_it(deployment, token):
+    tenant = deployment.create_tenant("revoked", range(ROW_COUNT))
+    scan = {"type": "scan", "limit": 2, "select": []}
+    # The same request by a token with `read` returns the cursor that a holder could compute.
+    unsigned_cursor = tenant.query(scan, filter=TOKEN_FILTER)["results"][0]["next_cursor"]
+    cursor = deployment.query(token, "revoked", {"queries": [scan]})[1]["results"][0]["next_cursor"]
+    tenant.commit(Transaction().patch("r04", {"readers": []}))
+
+    def read_page(token, cursor):
+        return deployment.query(token, "revoked", {"queries": [scan | {"cursor": cursor}]}, node_index=1)
+
+    assert [row["id"] for row in read_page(token, cursor)[1]["results"][0]["rows"]] == ["r04", "r05"]
+    later_token = deployment.create_token("--filter", json.dumps(TOKEN_FILTER), "--ttl=1h")
+    for status, reply in [read_page(later_token, cursor), read_page(token, unsigned_cursor), read_page(token, "")]:
+        assert status == 400
+        assert "returned to this token" in reply["error"]["message"]
+
+
+def test_sdk_searches_and_pages_with_the_token(deployment, token):
+    with Client(deployment.urls, token=token, timeout=TIMEOUT_SECONDS) as client:
+        tenant = client.get_tenant("shared")
+        pages = tenant.query_pages({"type": "scan", "limit": 7})
+        indexes = [row["fields"]["index"] for page in pages for row in page["rows"]]
+        assert indexes == [index for index in range(ROW_COUNT) if index % 3]
+        [result] = tenant.query({"type": "search", "vector": {"field": "embedding", "value": [0, 0]}})["results"]
+        assert result["rows"][0]["id"] == "r01"
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [["--scopes=read", "--filter={}"], ['--filter={"readers": {"in": ["ann"]}}'], ['--filter={"$id": {"$ne": 1}}']],
+)
+def test_token_with_an_unenforceable_filter_is_not_created(deployment, flags):
+    with pytest.raises(subprocess.CalledProcessError):
+        deployment.create_token(*flags)
+
+
+def test_only_listed_origins_get_cors_headers(deployment, token):
+    path, body = "/v1/tenants/shared/query", {"queries": [{"type": "count"}]}
+    preflight = {"Access-Control-Request-Method": "POST", "Access-Control-Request-Headers": "authorization"}
+    status, _, headers = deployment.send_request(None, "OPTIONS", path, headers=preflight | {"Origin": ORIGIN})
+    assert (status, headers["Access-Control-Allow-Headers"]) == (200, "authorization")
+    for sent_token, origin, expected in [
+        (token, ORIGIN, (200, ORIGIN)),
+        (None, ORIGIN, (401, ORIGIN)),
+        (token, ORIGIN + ".example.com", (403, None)),
+    ]:
+        status, _, headers = deployment.send_request(sent_token, "POST", path, body, {"Origin": origin})
+        assert (status, headers["Access-Control-Allow-Origin"]) == expected
