@@ -191,7 +191,7 @@ export class Tenant {
   }
 
   /** Yields the pages of `query`, all at the position of the first. */
-  async *queryPages<const Q extends api.ScanQuery | api.EdgesQuery>(
+  async *queryPages<const Q extends api.ScanQuery | api.EdgesQuery | api.AggregateQuery>(
     query: Q,
     options: api.QueryOptions = {},
   ): AsyncGenerator<api.QueryResult<Q>, void> {

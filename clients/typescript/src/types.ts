@@ -75,6 +75,15 @@ export interface CountQuery {
   limit?: number;
 }
 
+export interface AggregateQuery {
+  type: "aggregate";
+  filter?: Filter;
+  group_by?: readonly (string | { field: string; interval: "hour" | "day" | "week" | "month" | "year" })[];
+  metrics?: Record<string, { sum: string } | { avg: string } | { min: string } | { max: string } | { distinct: string }>;
+  limit?: number;
+  cursor?: string;
+}
+
 export interface EdgesQuery {
   type: "edges";
   source?: Nodes;
@@ -99,7 +108,7 @@ export interface TraverseQuery extends RowSelection {
   steps: readonly TraversalStep[];
 }
 
-export type Query = GetQuery | SearchQuery | ScanQuery | CountQuery | EdgesQuery | TraverseQuery;
+export type Query = GetQuery | SearchQuery | ScanQuery | CountQuery | AggregateQuery | EdgesQuery | TraverseQuery;
 
 /** The top-level keys of a query request. */
 export interface QueryOptions {
@@ -136,9 +145,11 @@ export interface Edge {
 
 export type QueryResult<Q extends Query> = { truncated?: boolean; next_cursor?: string } & (Q extends CountQuery
   ? { count: number; groups?: { value: unknown; count: number }[] }
-  : Q extends EdgesQuery
-    ? { edges: Edge[] }
-    : { rows: Row[] });
+  : Q extends AggregateQuery
+    ? { groups: { key: unknown[]; count: number; metrics: Record<keyof Q["metrics"], unknown> }[] }
+    : Q extends EdgesQuery
+      ? { edges: Edge[] }
+      : { rows: Row[] });
 
 export interface PositionResponse {
   position: number;

@@ -6,6 +6,7 @@
 #[macro_use]
 mod tagged;
 
+mod aggregate;
 mod cluster;
 mod commit;
 mod conditions;
@@ -34,6 +35,7 @@ mod tenant;
 mod vector;
 mod write_version;
 
+pub use aggregate::*;
 pub use cluster::*;
 pub use commit::*;
 pub use conditions::*;

@@ -6,6 +6,10 @@ pub const MAX_REQUEST_BYTES: usize = 32 << 20;
 pub const MAX_OPERATION_COUNT: usize = 10_000;
 /// The queries of one request.
 pub const MAX_QUERY_COUNT: usize = 32;
+/// The fields in `group_by` of an aggregate.
+pub const MAX_GROUP_FIELD_COUNT: usize = 4;
+/// The `metrics` of an aggregate.
+pub const MAX_METRIC_COUNT: usize = 32;
 /// The resolved effects of a commit.
 pub const MAX_EFFECT_BYTES: usize = 64 << 20;
 /// The fields and vectors of a row, or the fields of an edge.

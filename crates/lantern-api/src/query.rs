@@ -9,7 +9,10 @@ use utoipa::{
     openapi::{ArrayBuilder, ObjectBuilder, OneOfBuilder, RefOr, Schema, Type},
 };
 
-use crate::{Boost, Filter, Position, SnippetOptions, VectorEncoding, is_default, reject_null};
+use crate::{
+    AggregateQuery, Boost, Filter, Position, SnippetOptions, VectorEncoding, is_default,
+    reject_null,
+};
 
 /// The default `limit` of `search`.
 pub const DEFAULT_SEARCH_LIMIT: usize = 10;
@@ -72,6 +75,7 @@ define_tagged_enum! {
         "search" => Search(SearchQuery),
         "scan" => Scan(ScanQuery),
         "count" => Count(CountQuery),
+        "aggregate" => Aggregate(AggregateQuery),
         "edges" => Edges(EdgesQuery),
         "traverse" => Traverse(TraverseQuery),
     }
@@ -85,6 +89,7 @@ impl Query {
             Self::Search(query) => query.limit.unwrap_or(DEFAULT_SEARCH_LIMIT),
             Self::Scan(ScanQuery { limit, .. })
             | Self::Count(CountQuery { limit, .. })
+            | Self::Aggregate(AggregateQuery { limit, .. })
             | Self::Edges(EdgesQuery { limit, .. })
             | Self::Traverse(TraverseQuery { limit, .. }) => limit.unwrap_or(DEFAULT_LIMIT),
         }
@@ -97,6 +102,7 @@ impl Query {
             Self::Search(_) => "search",
             Self::Scan(_) => "scan",
             Self::Count(_) => "count",
+            Self::Aggregate(_) => "aggregate",
             Self::Edges(_) => "edges",
             Self::Traverse(_) => "traverse",
         }
@@ -105,19 +111,19 @@ impl Query {
     /// Returns the `cursor` key, if this type of query has one.
     pub fn get_cursor_mut(&mut self) -> Option<&mut Option<String>> {
         match self {
-            Self::Scan(ScanQuery { cursor, .. }) | Self::Edges(EdgesQuery { cursor, .. }) => {
-                Some(cursor)
-            }
+            Self::Scan(ScanQuery { cursor, .. })
+            | Self::Edges(EdgesQuery { cursor, .. })
+            | Self::Aggregate(AggregateQuery { cursor, .. }) => Some(cursor),
             Self::Get(_) | Self::Search(_) | Self::Count(_) | Self::Traverse(_) => None,
         }
     }
 
-    /// Returns the cursor of a `scan` or an `edges` query.
+    /// Returns the cursor of a `scan`, `edges` or `aggregate` query.
     pub fn get_cursor(&self) -> Option<&str> {
         match self {
-            Self::Scan(ScanQuery { cursor, .. }) | Self::Edges(EdgesQuery { cursor, .. }) => {
-                cursor.as_deref()
-            }
+            Self::Scan(ScanQuery { cursor, .. })
+            | Self::Edges(EdgesQuery { cursor, .. })
+            | Self::Aggregate(AggregateQuery { cursor, .. }) => cursor.as_deref(),
             _ => None,
         }
     }

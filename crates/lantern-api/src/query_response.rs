@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer, ser::SerializeMap};
 use serde_json::Value;
 use utoipa::ToSchema;
 
@@ -28,7 +28,7 @@ pub struct QueryResult {
     pub count: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub groups: Option<Vec<ResultGroup>>,
-    /// Continues a `scan` or an `edges` query at the same position.
+    /// Continues a `scan`, `edges` or `aggregate` query at the same position.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next_cursor: Option<String>,
     /// Whether a limit cut short a result that has no cursor.
@@ -71,10 +71,26 @@ pub struct ResultEdge {
     pub fields: Fields,
 }
 
-/// The row count for one value of `group_by`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+/// One group of a `count`, which has `value`, or of an `aggregate`, which has `key` and `metrics`.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, ToSchema)]
 pub struct ResultGroup {
-    #[serde(deserialize_with = "crate::deserialize_verbatim")]
+    #[serde(default, deserialize_with = "crate::deserialize_verbatim")]
     pub value: Value,
+    /// One scalar for each field of `group_by`.
+    pub key: Option<Vec<Value>>,
     pub count: u64,
+    pub metrics: Option<BTreeMap<String, Value>>,
+}
+
+impl Serialize for ResultGroup {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(None)?;
+        match &self.key {
+            Some(key) => map.serialize_entry("key", key)?,
+            None => map.serialize_entry("value", &self.value)?,
+        }
+        map.serialize_entry("count", &self.count)?;
+        self.metrics.iter().try_for_each(|metrics| map.serialize_entry("metrics", metrics))?;
+        map.end()
+    }
 }

@@ -52,6 +52,10 @@ fn check_query(query: &Query, earlier_queries: &[Query]) -> Result<(), ApiError>
         }
         Query::Scan(scan) => check_optional_filter(scan.filter.as_ref(), earlier_queries),
         Query::Count(count) => check_optional_filter(count.filter.as_ref(), earlier_queries),
+        Query::Aggregate(aggregate) => {
+            aggregate.validate()?;
+            check_optional_filter(aggregate.filter.as_ref(), earlier_queries)
+        }
         Query::Edges(edges) => {
             for (key, nodes) in [("source", &edges.source), ("target", &edges.target)] {
                 nodes.iter().try_for_each(|nodes| check_node_set(key, nodes, earlier_queries))?;
@@ -84,10 +88,15 @@ fn check_paths(query: &Query) -> Result<(), ApiError> {
             (&scan.select, scan.order_by.as_ref().map(|order| ("order_by.field", &order.field)))
         }
         Query::Count(count) => (&None, count.group_by.as_ref().map(|path| ("group_by", path))),
-        Query::Edges(_) => (&None, None),
+        Query::Edges(_) | Query::Aggregate(_) => (&None, None),
         Query::Traverse(traverse) => (&traverse.select, None),
     };
-    let mut paths = select.iter().flatten().map(|path| ("select", path)).chain(path);
+    let aggregate_paths = match query {
+        Query::Aggregate(aggregate) => aggregate.list_paths(),
+        _ => Vec::new(),
+    };
+    let mut paths =
+        select.iter().flatten().map(|path| ("select", path)).chain(path).chain(aggregate_paths);
     paths.clone().try_for_each(|(key, path)| check_path_length(key, path))?;
     match paths.find(|(_, path)| !is_valid_path(path)) {
         Some((key, path)) => Err(ApiError::invalid_request(format!(
@@ -161,9 +170,11 @@ fn check_node_set(key: &str, nodes: &NodeSet, earlier_queries: &[Query]) -> Resu
     match nodes {
         NodeSet::Ids(ids) => check_ids(key, ids),
         NodeSet::Query(index) => match earlier_queries.get(*index) {
-            None | Some(Query::Count(_) | Query::Edges(_)) => Err(ApiError::invalid_request(
-                format!("{key}.query is {index}; it must be an earlier query that returns rows"),
-            )),
+            None | Some(Query::Count(_) | Query::Aggregate(_) | Query::Edges(_)) => {
+                Err(ApiError::invalid_request(format!(
+                    "{key}.query is {index}; it must be an earlier query that returns rows"
+                )))
+            }
             Some(_) => Ok(()),
         },
     }

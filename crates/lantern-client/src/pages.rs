@@ -1,6 +1,6 @@
 //! Paging through a `scan` or an `edges` query.
 
-use lantern_api::{EdgesQuery, Query, QueryRequest, QueryResult, ScanQuery};
+use lantern_api::{QueryRequest, QueryResult};
 
 use crate::{Error, TenantClient};
 
@@ -32,10 +32,11 @@ impl QueryPages {
 }
 
 fn get_cursor_slot(request: &mut QueryRequest) -> Result<&mut Option<String>, Error> {
-    match request.queries.as_mut_slice() {
-        [Query::Scan(ScanQuery { cursor, .. }) | Query::Edges(EdgesQuery { cursor, .. })] => {
-            Ok(cursor)
-        }
-        _ => Err(Error::Configuration("paging needs exactly one scan or edges query".into())),
-    }
+    let slot = match request.queries.as_mut_slice() {
+        [query] => query.get_cursor_mut(),
+        _ => None,
+    };
+    slot.ok_or_else(|| {
+        Error::Configuration("paging needs exactly one scan, edges or aggregate query".into())
+    })
 }

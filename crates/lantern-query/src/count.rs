@@ -65,7 +65,9 @@ pub(crate) async fn run_count(
     let groups = if path == ID_FIELD {
         let locations = find_first_rows_by_id(execution, &allowed, limit).await?;
         let ids = execution.read_ids(&locations).await?;
-        ids.into_iter().map(|id| ResultGroup { value: id.as_str().into(), count: 1 }).collect()
+        ids.into_iter()
+            .map(|id| ResultGroup { value: id.as_str().into(), count: 1, ..Default::default() })
+            .collect()
     } else {
         let groups = find_largest_groups(execution, path, &allowed, limit).await?;
         resolve_strings(execution, path, groups, limit).await?
@@ -205,7 +207,7 @@ async fn resolve_strings(
     select_first(&mut groups)?;
     let decode_group = |Group { value, count, written_timestamp, .. }| {
         let value = written_timestamp.or_else(|| decode_value(&value));
-        Ok(ResultGroup { value: value.ok_or_else(report_corruption)?, count })
+        Ok(ResultGroup { value: value.ok_or_else(report_corruption)?, count, ..Default::default() })
     };
     groups.into_iter().map(decode_group).collect()
 }

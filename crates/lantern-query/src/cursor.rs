@@ -73,6 +73,9 @@ impl CursorScope<'_> {
                 Some(filter) => json!(["edges", edges.source, edges.target, edges.label, filter]),
                 None => json!(["edges", edges.source, edges.target, edges.label]),
             },
+            Query::Aggregate(aggregate) => {
+                json!(["aggregate", aggregate.filter, aggregate.group_by])
+            }
             _ => json!(null),
         };
         let mut hasher = XxHash64::with_seed(0);

@@ -25,7 +25,7 @@ use crate::ranking::IdSource;
 use crate::row_set::RowSet;
 use crate::shards::Shards;
 use crate::traversal::{FilterResolution, Visibility, resolve_filter};
-use crate::{count, edges, get, scan, search, traversal};
+use crate::{aggregate, count, edges, get, scan, search, traversal};
 
 pub(crate) struct Execution<'a> {
     pub snapshot: &'a Snapshot,
@@ -138,6 +138,9 @@ impl<'a> Execution<'a> {
                 Box::pin(traversal::run_traverse(self, query, &project(&query.select), page)).await
             }
             Query::Count(query) => Box::pin(count::run_count(self, query, page)).await,
+            Query::Aggregate(query) => {
+                Box::pin(aggregate::run_aggregate(self, query, scope, page)).await
+            }
             Query::Edges(query) => Box::pin(edges::run_edges(self, query, scope, page)).await,
         }
     }

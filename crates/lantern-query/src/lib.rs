@@ -10,6 +10,7 @@
 //! The queries of a request, the conditions of a filter and the parts of a snapshot are all read
 //! concurrently, so the number of bucket round trips of a cold query does not depend on their count.
 
+mod aggregate;
 mod boost;
 mod budget;
 mod coordinator;

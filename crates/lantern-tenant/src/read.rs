@@ -84,10 +84,10 @@ impl Reads {
         let position = self.log.get_confirmed_position();
         // The snapshots of pins and pages are kept here, and most scans return a cursor.
         let has_pages = request.has_paged_search()
-            || request
-                .queries
-                .iter()
-                .any(|query| matches!(query, Query::Scan(_)) || query.get_cursor().is_some());
+            || request.queries.iter().any(|query| {
+                matches!(query, Query::Scan(_) | Query::Aggregate(_))
+                    || query.get_cursor().is_some()
+            });
         if has_pages || request.has_fixed_position() || request.min_position > Some(position) {
             return None;
         }

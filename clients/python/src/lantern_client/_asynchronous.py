@@ -9,7 +9,7 @@ from ._loading import LoadOptions, LoadProgress, run_async_load
 from ._routing import AttemptError, Call, RetryState, TransportError
 from ._tables import Records
 from .errors import LanternError
-from .types import EdgesQuery, QueryOptions, QueryResult, ScanQuery
+from .types import AggregateQuery, EdgesQuery, QueryOptions, QueryResult, ScanQuery
 
 T = TypeVar("T")
 
@@ -18,7 +18,7 @@ class AsyncTenant(BaseTenant, AsyncInterface):
     """The handle of one tenant. It has the methods of `Tenant`, and they return coroutines."""
 
     async def query_pages(
-        self, query: ScanQuery | EdgesQuery, **options: Unpack[QueryOptions]
+        self, query: ScanQuery | EdgesQuery | AggregateQuery, **options: Unpack[QueryOptions]
     ) -> AsyncIterator[QueryResult]:
         """Yields the pages of `query`, all at the position of the first."""
         query = query.copy()

@@ -10,7 +10,7 @@ from ._loading import LoadOptions, LoadProgress, run_blocking_load
 from ._routing import AttemptError, Call, RetryState, TransportError
 from ._tables import Records
 from .errors import LanternError
-from .types import EdgesQuery, QueryOptions, QueryResult, ScanQuery
+from .types import AggregateQuery, EdgesQuery, QueryOptions, QueryResult, ScanQuery
 
 T = TypeVar("T")
 
@@ -18,7 +18,7 @@ T = TypeVar("T")
 class Tenant(BaseTenant, BlockingInterface):
     """The handle of one tenant. All handles of a client for one name share a position."""
 
-    def query_pages(self, query: ScanQuery | EdgesQuery, **options: Unpack[QueryOptions]) -> Iterator[QueryResult]:
+    def query_pages(self, query: ScanQuery | EdgesQuery | AggregateQuery, **options: Unpack[QueryOptions]) -> Iterator[QueryResult]:
         """Yields the pages of `query`, all at the position of the first."""
         query = query.copy()
         while True:

@@ -135,6 +135,30 @@ class CountQuery(TypedDict, total=False):
     limit: int
 
 
+class IntervalField(TypedDict):
+    field: str
+    interval: Literal["hour", "day", "week", "month", "year"]
+
+
+class AggregateMetric(TypedDict, total=False):
+    """Has exactly one key, whose value is a field name."""
+
+    sum: str
+    avg: str
+    min: str
+    max: str
+    distinct: str
+
+
+class AggregateQuery(TypedDict, total=False):
+    type: Required[Literal["aggregate"]]
+    filter: Filter
+    group_by: Sequence[str | IntervalField]
+    metrics: Mapping[str, AggregateMetric]
+    limit: int
+    cursor: str
+
+
 class EdgesQuery(TypedDict, total=False):
     type: Required[Literal["edges"]]
     source: Nodes
@@ -151,7 +175,7 @@ class TraverseQuery(RowSelection):
     steps: Sequence[TraversalStep]
 
 
-Query: TypeAlias = GetQuery | SearchQuery | ScanQuery | CountQuery | EdgesQuery | TraverseQuery
+Query: TypeAlias = GetQuery | SearchQuery | ScanQuery | CountQuery | AggregateQuery | EdgesQuery | TraverseQuery
 
 
 class QueryOptions(TypedDict, total=False):
@@ -191,8 +215,12 @@ class Edge(TypedDict):
 
 
 class Group(TypedDict):
-    value: Any
+    """A group of a `count` has `value`, and one of an `aggregate` has `key` and `metrics`."""
+
+    value: NotRequired[Any]
+    key: NotRequired[list[Any]]
     count: int
+    metrics: NotRequired[dict[str, Any]]
 
 
 class QueryResult(TypedDict, total=False):

@@ -29,6 +29,7 @@ pub use postings::Postings;
 pub use row_keys::{MAX_PATH_BYTES, RowKeys, encode_path, encode_vector_path, is_under_field};
 pub use timestamp::{format_timestamp_seconds, parse_timestamp_seconds};
 pub use value::{
-    STRING_PREFIX_BYTES, convert_version_1_timestamp, decode_value, encode_exact_value,
-    encode_indexed_value, get_order_prefix, is_hashed_value, is_timestamp_value,
+    ENCODED_NULL, STRING_PREFIX_BYTES, convert_version_1_timestamp, decode_encoded_number,
+    decode_value, encode_exact_value, encode_indexed_value, get_order_prefix, is_hashed_value,
+    is_timestamp_value,
 };

@@ -30,6 +30,9 @@ pub(super) mod tag {
     pub const WRITTEN_TIMESTAMP: u8 = 7;
 }
 
+/// The encoding of `null`, which sorts before every other scalar.
+pub const ENCODED_NULL: &[u8] = &[tag::NULL];
+
 const SIGN_BIT: u64 = 1 << 63;
 
 /// Writes the number `float + remainder`. Trailing zero bytes are dropped, which keeps the order
@@ -152,6 +155,11 @@ pub fn decode_value(encoded: &[u8]) -> Option<Value> {
         [tag::STRING, payload @ ..] => str::from_utf8(payload).ok().map(Value::from),
         _ => None,
     }
+}
+
+/// Like [`decode_value`], but returns `None` for any other type than a number.
+pub fn decode_encoded_number(encoded: &[u8]) -> Option<Number> {
+    decode_number(encoded.strip_prefix(&[tag::NUMBER])?)
 }
 
 fn decode_number(payload: &[u8]) -> Option<Number> {

@@ -2,6 +2,7 @@
 //! property tests. It copies its state on every commit and indexes nothing. The only code that it
 //! shares with the engine is the request types and the text analyzer.
 
+mod aggregate;
 mod compare;
 mod declarations;
 mod field_updates;

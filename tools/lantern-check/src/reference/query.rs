@@ -66,6 +66,7 @@ impl<'a> View<'a> {
             Query::Search(search) => self.search_rows(search, query.get_limit())?,
             Query::Scan(scan) => self.scan_rows(scan),
             Query::Count(count) => self.count_rows(count),
+            Query::Aggregate(aggregate) => self.aggregate_rows(aggregate),
             Query::Edges(edges) => self.list_edges(edges),
             Query::Traverse(traverse) => self.traverse_rows(traverse),
         };
@@ -76,7 +77,7 @@ impl<'a> View<'a> {
             | cut_page(&mut result.groups, offset, limit);
         match query {
             Query::Search(_) => {}
-            Query::Scan(_) | Query::Edges(_) => {
+            Query::Scan(_) | Query::Edges(_) | Query::Aggregate(_) => {
                 result.next_cursor =
                     has_more.then(|| format!("{}:{}", self.position, offset + limit));
             }
@@ -186,7 +187,11 @@ impl<'a> View<'a> {
             let are_equal =
                 |left: &Value, right: &Value| compare_at_path(path, left, right).is_eq();
             let mut groups: Vec<_> = (values.chunk_by(are_equal))
-                .map(|equal| ResultGroup { value: equal[0].clone(), count: equal.len() as u64 })
+                .map(|equal| ResultGroup {
+                    value: equal[0].clone(),
+                    count: equal.len() as u64,
+                    ..Default::default()
+                })
                 .collect();
             groups.sort_by_key(|group| std::cmp::Reverse(group.count));
             groups

@@ -377,6 +377,17 @@ impl Generator {
                 |g| json!({"field": g.generate_path(), "direction": g.choose(&["asc", "desc"])}),
             ),
             "count" => self.set_sometimes(&mut query, "group_by", 70, |g| g.generate_path().into()),
+            "aggregate" => {
+                query["group_by"] = self.generate_list(3, |g| match g.draw_chance(30) {
+                    true => json!({"field": g.choose(&["s", "tags"]), "interval": g.choose(&["hour", "day", "week", "month", "year"])}),
+                    false => g.generate_path().replace("$id", "n").into(),
+                });
+                for name in ["a", "b", "c"] {
+                    let function = self.choose(&["sum", "avg", "min", "max", "distinct"]);
+                    let path = self.generate_path().replace("$id", "tags").replace("extra", "n");
+                    query["metrics"][name] = json!({function: path});
+                }
+            }
             "edges" => {
                 self.set_sometimes(&mut query, "source", 60, |g| {
                     g.generate_nodes(row_result_count)
@@ -391,10 +402,10 @@ impl Generator {
                 query["steps"] = self.generate_steps();
             }
         }
-        if matches!(query_type, "search" | "scan" | "count") {
+        if matches!(query_type, "search" | "scan" | "count" | "aggregate") {
             self.set_sometimes(&mut query, "filter", 70, Self::generate_filter);
         }
-        if !matches!(query_type, "count" | "edges") {
+        if !matches!(query_type, "count" | "aggregate" | "edges") {
             let selections =
                 [json!(["*"]), json!([]), json!(["n", "point", "o.k"]), json!(["o.k.k"])];
             self.set_sometimes(&mut query, "select", 50, |g| g.choose(&selections));

@@ -262,7 +262,7 @@ impl Comparison {
 
     /// Follows each side's own cursors, with commits and compactions between the pages.
     async fn compare_pages(&mut self) {
-        for query_type in ["scan", "scan", "edges"] {
+        for query_type in ["scan", "scan", "edges", "aggregate", "aggregate", "aggregate"] {
             let query = self.generator.generate_query(query_type, 0);
             let mut request = self.generator.generate_request(vec![query]);
             let mut model_request = request.clone();
