@@ -62,22 +62,27 @@ interface Monitor {
 
 export class ConnectionPool {
   readonly #tlsOptions: https.AgentOptions;
-  readonly #httpAgent: http.Agent;
-  readonly #httpsAgent: https.Agent;
+  readonly #agents: Record<"http" | "https", http.Agent>;
+  /** A long poll holds its connection, so it must not count toward the limit of the other calls. */
+  readonly #longPollAgents: Record<"http" | "https", http.Agent>;
   readonly #probes = new Map<string, Promise<ProbeResult | undefined>>();
   #hedgeCount = 0;
 
   constructor(caCertificates: string | undefined) {
     const ca = caCertificates && [...tls.rootCertificates, caCertificates];
     this.#tlsOptions = ca ? { secureContext: tls.createSecureContext({ ca }) } : {};
-    const options = { keepAlive: true, noDelay: true, maxSockets: MAX_CONNECTION_COUNT, timeout: MAX_IDLE_MS };
-    this.#httpAgent = new http.Agent(options);
-    this.#httpsAgent = new https.Agent({ ...options, ...this.#tlsOptions });
+    const createAgents = (maxSockets: number): Record<"http" | "https", http.Agent> => {
+      const options = { keepAlive: true, noDelay: true, maxSockets, timeout: MAX_IDLE_MS };
+      return { http: new http.Agent(options), https: new https.Agent({ ...options, ...this.#tlsOptions }) };
+    };
+    this.#agents = createAgents(MAX_CONNECTION_COUNT);
+    this.#longPollAgents = createAgents(Infinity);
   }
 
   /** Makes one attempt. Rejects with a `TransportError` if it gets no reply. */
   sendRequest(url: string, request: Request, timeoutMs: number): Promise<Reply> {
-    const agent = url.startsWith("https:") ? this.#httpsAgent : this.#httpAgent;
+    const agents = request.waitMs ? this.#longPollAgents : this.#agents;
+    const agent = url.startsWith("https:") ? agents.https : agents.http;
     const timerMs = Math.min(timeoutMs, MAX_TIMER_MS);
     const sendHedge = (signal: AbortSignal): Promise<Reply> | undefined => {
       if (this.#hedgeCount >= MAX_HEDGE_COUNT) return undefined;
@@ -89,8 +94,7 @@ export class ConnectionPool {
   }
 
   close(): void {
-    this.#httpAgent.destroy();
-    this.#httpsAgent.destroy();
+    for (const agent of [this.#agents, this.#longPollAgents].flatMap(Object.values<http.Agent>)) agent.destroy();
   }
 
   /** Concurrent callers share one probe. It has its own connection, because all pooled ones may be blocked. */

@@ -112,7 +112,8 @@ class EventLoopPool:
         try:
             async with attempt.timeout:
                 self._attempts[url].add(attempt)
-                async with self._semaphore:
+                # A long poll holds its connection, so it must not count toward the limit of the other calls.
+                async with contextlib.nullcontext() if call.wait_seconds else self._semaphore:
                     attempt.hedge_schedule = HedgeSchedule(call.body, call.wait_seconds)
                     return await attempt.exchange_messages(self._get_session())
         except (aiohttp.ClientError, OSError) as error:
