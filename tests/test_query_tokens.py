@@ -81,6 +81,7 @@ QUERIES = [
     {"type": "scan", "filter": {"$not": TOKEN_FILTER}},
     {"type": "scan", "filter": REACHABLE},
     {"type": "count", "group_by": "readers"},
+    {"type": "aggregate", "group_by": ["readers"], "metrics": {"total": {"sum": "index"}}},
     {"type": "edges"},
     {"type": "traverse", "start": ["r00", "r02"], "steps": [{"max_depth": 3}]},
     {"type": "search", "text": {"field": "body", "query": "wave word3"}, "limit": 30},

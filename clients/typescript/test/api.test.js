@@ -268,3 +268,27 @@ test("an integer option can exceed 2 ** 53", async () => {
   const { quotas } = await tenant.putSettings({ quotas: { logical_bytes: 1e16 } });
   assert.equal(Number(quotas.logical_bytes), 1e16);
 });
+
+test("waiting polls do not block a commit", async () => {
+  const tenant = await createTenant();
+  await tenant.putSettings({ retention_seconds: 600 });
+  const { position } = await tenant.commit(new Transaction().upsert("first", {}));
+  const polls = Array.from({ length: 300 }, () => tenant.getChanges(position, { waitMs: 30_000 }));
+  await new Promise((resolve) => setTimeout(resolve, 1000));
+  await tenant.commit(new Transaction().upsert("second", {}));
+  const changeCounts = (await Promise.all(polls)).map((page) => page.changes.length);
+  assert.deepEqual(changeCounts, Array(300).fill(1));
+});
+
+test("an aggregate has pages, and sums of 64 bits", async () => {
+  const tenant = await createTenant();
+  const rows = { a: { team: "x", n: 2n ** 63n }, b: { team: "x", n: 1 }, c: { n: 0.5 } };
+  await tenant.commit(Object.entries(rows).reduce((all, row) => all.upsert(...row), new Transaction()));
+  const query = { type: "aggregate", group_by: ["team"], metrics: { total: { sum: "n" } }, limit: 1 };
+  const groups = [];
+  for await (const page of tenant.queryPages(query)) groups.push(...page.groups);
+  assert.deepEqual(groups, [
+    { key: [null], count: 1, metrics: { total: 0.5 } },
+    { key: ["x"], count: 2, metrics: { total: 2n ** 63n + 1n } },
+  ]);
+});

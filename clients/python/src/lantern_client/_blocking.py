@@ -18,7 +18,9 @@ T = TypeVar("T")
 class Tenant(BaseTenant, BlockingInterface):
     """The handle of one tenant. All handles of a client for one name share a position."""
 
-    def query_pages(self, query: ScanQuery | EdgesQuery | AggregateQuery, **options: Unpack[QueryOptions]) -> Iterator[QueryResult]:
+    def query_pages(
+        self, query: ScanQuery | EdgesQuery | AggregateQuery, **options: Unpack[QueryOptions]
+    ) -> Iterator[QueryResult]:
         """Yields the pages of `query`, all at the position of the first."""
         query = query.copy()
         while True:
