@@ -1,0 +1,191 @@
+"""The LlamaIndex stores, through LlamaIndex's indexes and against its in-memory stores."""
+
+import asyncio
+import itertools
+
+import pytest
+from llama_index.core import PropertyGraphIndex, StorageContext, VectorStoreIndex
+from llama_index.core.embeddings import MockEmbedding
+from llama_index.core.graph_stores import ChunkNode, EntityNode, Relation, SimplePropertyGraphStore
+from llama_index.core.graph_stores.types import KG_NODES_KEY, KG_RELATIONS_KEY
+from llama_index.core.indices.property_graph import VectorContextRetriever
+from llama_index.core.llms import MockLLM
+from llama_index.core.schema import NodeRelationship, RelatedNodeInfo, TextNode, TransformComponent
+from llama_index.core.vector_stores import MetadataFilter, MetadataFilters, SimpleVectorStore, VectorStoreQuery
+
+from lantern_client import Transaction
+from lantern_client.llama_index import LanternPropertyGraphStore, LanternVectorStore
+
+WORDS = ["seal", "lease", "epoch", "merge"]
+
+
+class WordEmbedding(MockEmbedding):
+    def _get_text_embedding(self, text):
+        return [text.lower().count(word) + 0.01 for word in WORDS]
+
+    _get_query_embedding = _get_text_embedding
+
+    async def _aget_text_embedding(self, text):
+        return self._get_text_embedding(text)
+
+    _aget_query_embedding = _aget_text_embedding
+
+
+EMBEDDING = WordEmbedding(len(WORDS))
+
+
+def create_nodes():
+    return [
+        TextNode(
+            id_=f"n{index:02}",
+            text=f"{WORDS[index % 4]} number{index}",
+            embedding=[1.0, index, 0.5, -1.0],
+            metadata={"year": 2000 + index, "tags": WORDS[: index % 4]} | ({"doc_id": "own"} if index % 5 == 0 else {}),
+            relationships={NodeRelationship.SOURCE: RelatedNodeInfo(node_id=f"d{index % 3}")},
+        )
+        for index in range(12)
+    ]
+
+
+CONDITIONS = [
+    *(MetadataFilter(key="year", operator=operator, value=2004) for operator in ["==", "!=", ">", ">=", "<", "<="]),
+    *(MetadataFilter(key="year", operator=operator, value=[2001, 2007]) for operator in ["in", "nin"]),
+    *(MetadataFilter(key="tags", operator=operator, value=["seal", "epoch"]) for operator in ["any", "all"]),
+    MetadataFilter(key="tags", operator="contains", value="lease"),
+    MetadataFilter(key="tags", operator="is_empty", value=None),
+    MetadataFilter(key="absent", operator="!=", value="x"),
+]
+
+
+def test_filtered_searches_equal_those_of_the_simple_store(tenant):
+    stores = [LanternVectorStore(tenant), SimpleVectorStore()]
+    for store in stores:
+        store.add(create_nodes())
+    combinations = itertools.product(["and", "or", "not"], CONDITIONS, [[], CONDITIONS[2:3]])
+    for condition, first, others in combinations:
+        filters = MetadataFilters(filters=[first, *others], condition=condition)
+        actual, expected = (store.query(VectorStoreQuery([1, 2.2, 0, 0], 5, filters=filters)) for store in stores)
+        assert actual.ids == expected.ids, filters
+        assert actual.similarities == pytest.approx(expected.similarities, abs=1e-6)
+
+
+def test_nodes_are_returned_as_they_were_added(tenant):
+    store = LanternVectorStore(tenant)
+    assert store.query(VectorStoreQuery([1, 0, 0, 0])).ids == []
+    LanternVectorStore(tenant).add(create_nodes())
+    assert store.get_nodes() == create_nodes()
+    own_filter = MetadataFilters(filters=[MetadataFilter(key="doc_id", value="own")])
+    assert [node.node_id for node in store.get_nodes(["n00", "n01", "n05"], own_filter)] == ["n00", "n05"]
+    assert store.query(VectorStoreQuery([1, 0, 0, 0], 20, doc_ids=["d1"], node_ids=["n01", "n02"])).ids == ["n01"]
+
+
+def test_deletions_keep_other_nodes_and_other_rows(tenant):
+    store = LanternVectorStore(tenant)
+    store.add(create_nodes())
+    tenant.commit(Transaction().upsert("foreign", {"ref_doc_id": "d0"}))
+    store.delete("d0")
+    store.delete_nodes([])
+    store.delete_nodes(["n01", "n10"], MetadataFilters(filters=CONDITIONS[2:3]))
+    with pytest.raises(ValueError, match="needs node_ids or filters"):
+        store.delete_nodes(filters=MetadataFilters(filters=[]))
+    assert [node.node_id for node in store.get_nodes()] == ["n01", "n02", "n04", "n05", "n07", "n08", "n11"]
+    store.clear()
+    assert tenant.describe()["row_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("mode", "alpha", "expected_id"),
+    [("default", None, "a"), ("text_search", None, "b"), ("hybrid", 1, "a"), ("hybrid", 0, "b")],
+)
+def test_index_retrieves_in_each_mode(tenant, mode, alpha, expected_id):
+    nodes = [TextNode(id_="a", text="seal"), TextNode(id_="b", text="seal lease lease fencing")]
+    context = StorageContext.from_defaults(vector_store=LanternVectorStore(tenant))
+    VectorStoreIndex(nodes, storage_context=context, embed_model=EMBEDDING)
+    index = VectorStoreIndex.from_vector_store(LanternVectorStore(tenant), embed_model=EMBEDDING)
+    retriever = index.as_retriever(similarity_top_k=1, vector_store_query_mode=mode, alpha=alpha)
+    for results in [retriever.retrieve("seal fencing"), asyncio.run(retriever.aretrieve("seal fencing"))]:
+        assert [result.node_id for result in results] == [expected_id]
+
+
+def test_unsupported_search_is_refused(tenant):
+    store = LanternVectorStore(tenant)
+    text_filter = MetadataFilters(filters=[MetadataFilter(key="a", operator="text_match", value="b")])
+    for query, cause in [
+        (VectorStoreQuery([1], mode="svm"), "mode"),
+        (VectorStoreQuery([1], filters=text_filter), "text"),
+    ]:
+        with pytest.raises(ValueError, match=cause):
+            store.query(query)
+
+
+def fill_graph(store):
+    """The entities form the chain seal, lease, epoch, merge."""
+    store.upsert_nodes([EntityNode(name=word, label="term", properties={"odd": i % 2}) for i, word in enumerate(WORDS)])
+    store.upsert_nodes([ChunkNode(id_="chunk", text="A seal ends a lease")])
+    relations = [("seal", "ends", "lease"), ("lease", "needs", "epoch"), ("epoch", "ends", "merge")]
+    store.upsert_relations(
+        [
+            Relation(source_id=source, label=label, target_id=target, properties={"source": "book"})
+            for source, label, target in [*relations, ("chunk", "mentions", "seal")]
+        ]
+    )
+    return store
+
+
+@pytest.mark.parametrize(
+    "selection",
+    [
+        {},
+        {"entity_names": ["lease"]},
+        {"relation_names": ["ends"]},
+        {"ids": ["seal", "lease"], "relation_names": ["needs", "mentions"]},
+        {"properties": {"odd": 1}},
+    ],
+)
+def test_triplets_equal_those_of_the_simple_store(tenant, selection):
+    stores = [fill_graph(LanternPropertyGraphStore(tenant)), fill_graph(SimplePropertyGraphStore())]
+    actual, expected = (sorted(store.get_triplets(**selection), key=str) for store in stores)
+    assert actual == expected
+
+
+def test_relation_map_has_the_nearest_triplets(tenant):
+    store = fill_graph(LanternPropertyGraphStore(tenant))
+
+    def list_sources(**options):
+        return [triplet[0].id for triplet in store.get_rel_map([EntityNode(name="seal")], **options)]
+
+    assert list_sources(depth=1) == ["seal", "chunk"]
+    assert list_sources(depth=3, ignore_rels=["mentions"]) == ["seal", "lease", "epoch"]
+    assert list_sources(depth=3, limit=3) == ["seal", "chunk", "lease"]
+
+
+def test_graph_deletions_remove_only_what_they_select(tenant):
+    store = fill_graph(LanternPropertyGraphStore(tenant))
+    store.delete()
+    store.delete_llama_nodes(node_ids=["missing"])
+    store.delete(entity_names=["seal"], relation_names=["ends"])
+    store.delete(ids=["chunk"])
+    assert [node.id for node in store.get()] == sorted(WORDS)
+    assert [triplet[0].id for triplet in store.get_triplets(ids=WORDS)] == ["epoch", "lease"]
+
+
+class PairExtractor(TransformComponent):
+    """Takes a text of three words for one triplet."""
+
+    def __call__(self, nodes, **kwargs):
+        for node in nodes:
+            source, label, target = node.text.split()
+            node.metadata[KG_NODES_KEY] = [EntityNode(name=source), EntityNode(name=target)]
+            node.metadata[KG_RELATIONS_KEY] = [Relation(source_id=source, label=label, target_id=target)]
+        return nodes
+
+
+def test_property_graph_index_retrieves_a_triplet_with_its_text(tenant):
+    store = LanternPropertyGraphStore(tenant)
+    nodes = [TextNode(text="seal ends lease"), TextNode(text="epoch precedes merge")]
+    options = {"kg_extractors": [PairExtractor()], "embed_model": EMBEDDING, "llm": MockLLM(), "use_async": False}
+    index = PropertyGraphIndex(nodes, property_graph_store=store, **options)
+    retriever = VectorContextRetriever(store, embed_model=EMBEDDING, similarity_top_k=1)
+    [result] = index.as_retriever(sub_retrievers=[retriever], use_async=False).retrieve("merge")
+    assert "epoch -> precedes -> merge" in result.text
+    assert result.node_id == nodes[1].node_id
