@@ -42,6 +42,25 @@ impl TestTenant {
         self.restore_backup_with(backup, &options).await?;
         Ok(copy.list_ids(json!({})).await)
     }
+
+    /// Restores a state that ended at `time_ms` without a recorded time. If that is refused as
+    /// ambiguous, it passes the time that the error names, which must be less than 3 s later.
+    async fn restore_undated_generation(
+        &self,
+        backup: &MemoryBucket,
+        time_ms: u64,
+    ) -> Result<Value, String> {
+        let result = self.restore_generation(backup, time_ms).await;
+        let Some((_, advice)) =
+            result.as_ref().err().and_then(|error| error.split_once("pass --at "))
+        else {
+            return result;
+        };
+        let named_time_ms =
+            lantern_api::parse_time_ms("--at", advice.split(' ').next().unwrap()).unwrap();
+        assert!((time_ms..time_ms + 3000).contains(&named_time_ms), "{advice}");
+        self.restore_generation(backup, named_time_ms).await
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -261,7 +280,7 @@ async fn first_run_with_a_retention_dates_the_state_of_an_earlier_release() {
     sleep_seconds(60).await;
     tenant.call_operation(Delete, json!({"purge": true})).await;
     tenant.write_generation(&backup, Some(3600)).await.unwrap();
-    let result = tenant.restore_generation(&backup, time_ms).await;
+    let result = tenant.restore_undated_generation(&backup, time_ms).await;
     assert_eq!(result, Ok(json!(["a"])), "the replaced state is dated too late");
 }
 
@@ -282,7 +301,7 @@ async fn state_of_an_earlier_release_has_the_time_of_its_last_manifest_after_a_k
         let result = timeout(Duration::from_millis(kill_delay_ms), run).await;
         sleep_seconds(60).await;
         tenant.write_generation(&backup, Some(3600)).await.unwrap();
-        assert_eq!(tenant.restore_generation(&backup, time_ms).await, Ok(json!(["a"])));
+        assert_eq!(tenant.restore_undated_generation(&backup, time_ms).await, Ok(json!(["a"])));
         let message = tenant.restore_generation(&backup, commit_time_ms).await.unwrap_err();
         assert!(message.contains("precedes the oldest"), "{message}");
         if result.is_ok() {
