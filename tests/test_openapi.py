@@ -61,6 +61,10 @@ def test_samples_of_the_manual_conform(api_schema, node_url):
         jsonschema_rs.validate({"$ref": f"#/components/schemas/{schema_name}", "components": components}, body)
         case = api_schema[f"{TENANT_PATH}/{route}"]["POST"].Case(path_parameters={"tenant": "manual"}, body=body)
         assert case.call_and_validate(checks=CHECKS, timeout=TIMEOUT_SECONDS).status_code == 200
+    batch = read_manual_sample("commits")
+    jsonschema_rs.validate({"$ref": "#/components/schemas/CommitBatchRequest", "components": components}, batch)
+    case = api_schema["/v1/commits"]["POST"].Case(body=batch)
+    assert case.call_and_validate(checks=CHECKS, timeout=TIMEOUT_SECONDS).json()["statuses"] == [200, 404]
 
 
 @pytest.mark.parametrize("mode", list(schemathesis.GenerationMode), ids=lambda mode: mode.value)

@@ -4,6 +4,8 @@
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
 /// The operations of a commit, and separately its preconditions.
 pub const MAX_OPERATION_COUNT: usize = 10_000;
+/// The commits of one batch.
+pub const MAX_BATCH_COMMIT_COUNT: usize = 1000;
 /// The queries of one request.
 pub const MAX_QUERY_COUNT: usize = 32;
 /// The fields in `group_by` of an aggregate.

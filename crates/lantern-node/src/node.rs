@@ -172,6 +172,16 @@ impl Node {
         self.0.router.handle_request(request)
     }
 
+    /// Like [`Self::handle_request`], for a request that this node read at the earlier `arrival_time`,
+    /// a value of [`Runtime::now`]. The deadline of a write counts from that time.
+    pub fn handle_request_since(
+        &self,
+        request: NodeRequest,
+        arrival_time: std::time::Duration,
+    ) -> impl Future<Output = NodeReply> + Send {
+        self.0.router.handle_request_since(request, arrival_time)
+    }
+
     /// Returns up to `limit` tenant names that start with `prefix` and follow `cursor`. Deleted
     /// tenants count towards `limit`.
     pub async fn list_tenants(

@@ -147,6 +147,12 @@ impl<'a> AuditEntry<'a> {
         }
     }
 
+    /// Names the tenant of one commit of a batch.
+    pub fn with_tenant(mut self, tenant: &TenantName) -> Self {
+        self.tenant = Some(tenant.to_string());
+        self
+    }
+
     pub fn finish(mut self, status: u16) {
         self.status = Some(status);
         self.outcome = match status {

@@ -8,6 +8,7 @@ mod access;
 mod audit_log;
 mod backup_time;
 mod body;
+mod commit_batch;
 mod connection;
 mod console;
 mod cors;
@@ -84,6 +85,7 @@ pub enum ServerError {
 /// What the request handlers share.
 pub(crate) struct ServerState {
     node: Node,
+    runtime: Runtime,
     database_id: axum::http::HeaderValue,
     credentials: Arc<Credentials>,
     cors_policy: CorsPolicy,
@@ -153,6 +155,7 @@ impl Server {
         let state = Arc::new(ServerState {
             database_id: access::encode_database_id(node.get_database_id()),
             node,
+            runtime: runtime.clone(),
             credentials,
             cors_policy,
             audit_log,

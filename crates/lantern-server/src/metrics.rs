@@ -74,13 +74,42 @@ impl Default for HttpMetrics {
 }
 
 impl HttpMetrics {
-    pub(crate) fn record_request(&self, route: &'static str, status: u16, duration: Duration) {
+    /// Counts and logs an answered request, or one commit of a batch.
+    pub(crate) fn record_request(
+        &self,
+        route: &'static str,
+        path: &str,
+        status: u16,
+        duration: Duration,
+        trace_id: u128,
+    ) {
         self.request_counts.get_or_create(&StatusLabels { route, status }).inc();
         self.durations.get_or_create(&RouteLabels { route }).observe(duration.as_secs_f64());
+        let (format_id, duration_ms) = (|| format!("{trace_id:032x}"), duration.as_millis() as u64);
+        // Refusals under overload are counted, not logged, so that logging adds nothing to the load.
+        if status >= 400 && (status != 429 && self.admit_log_line()) {
+            tracing::info!(
+                trace_id = format_id(),
+                route,
+                path,
+                status,
+                duration_ms,
+                "request failed"
+            );
+        } else {
+            tracing::debug!(
+                trace_id = format_id(),
+                route,
+                path,
+                status,
+                duration_ms,
+                "request answered"
+            );
+        }
     }
 
     /// Returns whether a failed request may be logged, so that an outage does not flood the log.
-    pub(crate) fn admit_log_line(&self) -> bool {
+    fn admit_log_line(&self) -> bool {
         let second = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let first = second * MAX_LOG_LINES_PER_SECOND;
         let count_line = |counter: u64| match counter.checked_sub(first) {

@@ -3,7 +3,8 @@
 use std::{borrow::Cow, collections::BTreeMap};
 
 use lantern_api::{
-    ChangesRequest, ClusterStatus, ErrorResponse, PurgeOptions, TenantList, TenantName,
+    COMMIT_BATCH_PATH, ChangesRequest, ClusterStatus, CommitBatchRequest, CommitBatchResponse,
+    ErrorResponse, PurgeOptions, TenantList, TenantName,
 };
 use serde_json::{Value, json};
 use utoipa::{
@@ -130,6 +131,15 @@ pub fn create_openapi_document() -> Value {
         }
         paths[path][route.method.as_str().to_lowercase()] = operation;
     }
+
+    let response = SchemaReference::of::<CommitBatchResponse>().register(&mut schemas);
+    let summary = "Commit independent transactions of any tenants";
+    let mut operation = describe_operation("commit_batch", summary, JSON_CONTENT_TYPE, response);
+    operation["description"] = "Each commit needs the scope `write` for its tenant.".into();
+    let request = SchemaReference::of::<CommitBatchRequest>().register(&mut schemas);
+    operation["requestBody"] = describe_body("The request", JSON_CONTENT_TYPE, request);
+    operation["requestBody"]["required"] = true.into();
+    paths[COMMIT_BATCH_PATH]["post"] = operation;
 
     let tenant_list = SchemaReference::of::<TenantList>().register(&mut schemas);
     let cluster_status = SchemaReference::of::<ClusterStatus>().register(&mut schemas);

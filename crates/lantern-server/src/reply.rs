@@ -5,7 +5,7 @@ use axum::{
     http::{HeaderName, HeaderValue, StatusCode, header},
     response::Response,
 };
-use lantern_api::{ApiError, CLOCK_HEADER};
+use lantern_api::{ApiError, CLOCK_HEADER, ErrorCode};
 use lantern_node::NodeReply;
 use serde::Serialize;
 
@@ -45,6 +45,10 @@ pub(crate) fn convert_reply(reply: NodeReply) -> Response {
 
 pub(crate) fn convert_error(error: ApiError) -> Response {
     convert_reply(error.into())
+}
+
+pub(crate) fn report_handler_panic() -> ApiError {
+    ApiError::new(ErrorCode::Internal, "the handler panicked; see the node's log")
 }
 
 /// Joins the messages of `error` and its causes.

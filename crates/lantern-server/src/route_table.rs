@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use axum::http::{HeaderValue, Method};
-use lantern_api::{ApiError, TenantOperation, abbreviate_text};
+use lantern_api::{ApiError, COMMIT_BATCH_PATH, TenantOperation, abbreviate_text};
 
 use crate::{
     console::{CONSOLE_FILES, ConsoleFile},
@@ -18,6 +18,7 @@ const TENANT_PREFIX: &str = "/v1/tenants/";
 #[derive(Clone, Copy)]
 pub(crate) enum Route {
     Tenant(&'static TenantRoute),
+    CommitBatch,
     TenantList,
     Cluster,
     Metrics,
@@ -48,6 +49,7 @@ impl Route {
     pub(crate) fn get_name(self) -> &'static str {
         match self {
             Self::Tenant(route) => route.name,
+            Self::CommitBatch => "commit_batch",
             Self::TenantList => "list_tenants",
             Self::Cluster => "get_cluster",
             Self::Metrics => "get_metrics",
@@ -84,6 +86,7 @@ fn find_route(method: &Method, path: &str) -> Option<Route> {
     }
     Some(match (method, path) {
         (&Method::POST, PEER_PATH) => Route::Peer,
+        (&Method::POST, COMMIT_BATCH_PATH) => Route::CommitBatch,
         (&Method::GET, "/healthz") => Route::Health,
         (&Method::GET, "/readyz") => Route::Readiness,
         (&Method::GET, "/v1/tenants") => Route::TenantList,

@@ -25,11 +25,14 @@ use crate::{
     access::authenticate,
     audit_log::AuditEntry,
     body::{attach_body, discard_body, read_body},
+    commit_batch::execute_batch,
     cors::serve_origin,
     history::{adapt_request, execute_long_poll},
     metrics,
     peer::handle_peer_request,
-    reply::{convert_error, convert_reply, create_json_response, create_response},
+    reply::{
+        convert_error, convert_reply, create_json_response, create_response, report_handler_panic,
+    },
     restricted_query::RestrictedQuery,
     route_table::{Route, decode_parameters, list_allowed_methods, select_route},
     token::{Claims, Scope, TenantSelection},
@@ -77,7 +80,7 @@ fn report_readiness(state: &ServerState) -> Response {
 }
 
 /// Adds what every route shares: the trace id, error replies, metrics and the log line.
-async fn handle_request(state: &ServerState, route: Route, request: Request) -> Response {
+async fn handle_request(state: &Arc<ServerState>, route: Route, request: Request) -> Response {
     let start_time = Instant::now();
     let trace_id: u128 = rand::random();
     let (mut request, mut body) = request.into_parts();
@@ -95,9 +98,8 @@ async fn handle_request(state: &ServerState, route: Route, request: Request) -> 
         timer.as_mut(),
         audit_entry.as_deref_mut(),
     );
-    let result = AssertUnwindSafe(execution).catch_unwind().await.unwrap_or_else(|_| {
-        Err(ApiError::new(ErrorCode::Internal, "the handler panicked; see the node's log"))
-    });
+    let result = AssertUnwindSafe(execution).catch_unwind().await;
+    let result = result.unwrap_or_else(|_| Err(report_handler_panic()));
     let status = match &result {
         Ok(response) => response.status().as_u16(),
         Err(error) => error.code.get_http_status(),
@@ -119,19 +121,10 @@ async fn handle_request(state: &ServerState, route: Route, request: Request) -> 
         }
     };
 
-    let (route, status, duration) =
-        (route.get_name(), response.status().as_u16(), start_time.elapsed());
-    state.metrics.record_request(route, status, duration);
-    let trace_id = format!("{trace_id:032x}");
-    let (path, duration_ms) = (request.uri.path(), duration.as_millis() as u64);
-    // Refusals under overload are counted, not logged, so that logging adds nothing to the load.
-    if status >= 400 && (status != 429 && state.metrics.admit_log_line()) {
-        tracing::info!(trace_id, route, path, status, duration_ms, "request failed");
-    } else {
-        tracing::debug!(trace_id, route, path, status, duration_ms, "request answered");
-    }
-    let mut trace_id =
-        HeaderValue::try_from(trace_id).expect("hexadecimal digits are a header value");
+    let (path, status) = (request.uri.path(), response.status().as_u16());
+    state.metrics.record_request(route.get_name(), path, status, start_time.elapsed(), trace_id);
+    let mut trace_id = HeaderValue::try_from(format!("{trace_id:032x}"))
+        .expect("hexadecimal digits are a header value");
     // HPACK then does not add the unique value to its table, where it would evict the other headers.
     trace_id.set_sensitive(true);
     response.headers_mut().insert(TRACE_ID_HEADER, trace_id);
@@ -142,7 +135,7 @@ async fn handle_request(state: &ServerState, route: Route, request: Request) -> 
 }
 
 async fn execute_route(
-    state: &ServerState,
+    state: &Arc<ServerState>,
     route: Route,
     request: &mut Parts,
     body: &mut Body,
@@ -218,6 +211,9 @@ async fn execute_route(
             }
             let body = std::mem::take(&mut reply.body);
             Ok(attach_body(convert_reply(reply), body, account))
+        }
+        Route::CommitBatch => {
+            Box::pin(execute_batch(state, request, body, &claims, trace_id)).await
         }
         Route::TenantList => {
             let Query(page) = Query::try_from_uri(&request.uri).map_err(|rejection| {

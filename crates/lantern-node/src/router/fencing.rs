@@ -4,6 +4,8 @@
 //! change names the incarnation, and the drop generation, that it found when it began. The SDKs
 //! look those up once for all attempts of a call. For other clients, the receiving node does.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use lantern_api::{
     ApiError, DEFAULT_TIMEOUT_MS, ErrorCode, ErrorResponse, Outcome, RequestConditions,
@@ -25,9 +27,17 @@ const MAX_LOOKUP_COUNT: u32 = 3;
 
 impl Router {
     /// Executes a request here or on the tenant's owner. It always ends with a reply.
-    #[lantern_runtime::boxed_future]
     pub async fn handle_request(&self, request: NodeRequest) -> NodeReply {
-        let arrival_time = self.context.runtime.now();
+        self.handle_request_since(request, self.context.runtime.now()).await
+    }
+
+    /// Like [`Self::handle_request`], for a request that this node read at `arrival_time`.
+    #[lantern_runtime::boxed_future]
+    pub async fn handle_request_since(
+        &self,
+        request: NodeRequest,
+        arrival_time: Duration,
+    ) -> NodeReply {
         if request.conditions.incarnation.is_none() {
             match classify_operation(&request.operation).effect {
                 Effect::Change { .. } => {
@@ -104,9 +114,8 @@ fn create_query_timeout(body: &[u8]) -> ApiError {
         timeout_ms: Option<u64>,
     }
     let QueryHeader { timeout_ms } = serde_json::from_slice(body).unwrap_or_default();
-    let error = ApiError::query_timeout(std::time::Duration::from_millis(
-        timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS),
-    ));
+    let error =
+        ApiError::query_timeout(Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)));
     ApiError { retryable: timeout_ms.is_none(), ..error }
 }
 

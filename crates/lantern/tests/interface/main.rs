@@ -4,6 +4,7 @@
 
 mod access;
 mod commands;
+mod commit_batches;
 mod documentation;
 #[cfg(target_os = "linux")]
 mod file_size_limit;
