@@ -1,18 +1,20 @@
 //! Clock, randomness and executors, real and simulated.
 //!
 //! Everything from `lantern-node` down receives a [`Runtime`] instead of using the ambient clock,
-//! generator or executor. In production it is backed by three Tokio thread pools. In a simulation
+//! generator or executor. In production it is backed by three thread pools. In a simulation
 //! it is a [`SimulatedProcess`] on one paused Tokio thread, which a test can pause, kill or skew.
 
 // This crate is the one that wraps the ambient clock, generator and executor.
 #![allow(clippy::disallowed_methods)]
 
+mod cpu_pool;
 mod critical;
+mod io_pool;
 mod real;
 mod simulated;
 mod task;
 
-use std::{future::Future, sync::Arc, time::Duration};
+use std::{future::Future, time::Duration};
 
 /// Makes an `async fn` return a `Pin<Box<dyn Future + Send>>`, at the cost of one allocation a call.
 ///
@@ -21,6 +23,7 @@ use std::{future::Future, sync::Arc, time::Duration};
 /// Use this attribute on a large non-generic function whose work takes far longer than an allocation.
 /// `journal/build-time.md` has the measurements.
 pub use async_recursion::async_recursion as boxed_future;
+pub use cpu_pool::hand_over_thread;
 use futures::future::BoxFuture;
 pub use real::ThreadPools;
 pub use simulated::SimulatedProcess;
@@ -43,14 +46,14 @@ pub struct Runtime(Backend);
 
 #[derive(Clone)]
 enum Backend {
-    Real(Arc<real::PoolHandles>),
+    Real(real::Executor),
     Simulated(SimulatedProcess),
 }
 
 impl Runtime {
     /// Uses the real clocks and generator, and runs all pools on the calling Tokio runtime.
     pub fn from_current() -> Self {
-        Self(Backend::Real(Arc::new(real::PoolHandles::from_current())))
+        Self(Backend::Real(real::Executor::Tokio(tokio::runtime::Handle::current())))
     }
 
     /// Creates the runtime of a new [`SimulatedProcess`] on the calling Tokio runtime.
@@ -114,7 +117,7 @@ impl Runtime {
     /// Returns the number of cores that the pools are sized for; a simulated process has 2.
     pub fn get_core_count(&self) -> usize {
         match &self.0 {
-            Backend::Real(handles) => handles.core_count,
+            Backend::Real(executor) => executor.get_core_count(),
             Backend::Simulated(_) => 2,
         }
     }
@@ -122,7 +125,7 @@ impl Runtime {
     /// Returns the number of threads in `pool`.
     pub fn get_thread_count(&self, pool: Pool) -> usize {
         match &self.0 {
-            Backend::Real(handles) => handles.get_handle(pool).metrics().num_workers(),
+            Backend::Real(executor) => executor.get_thread_count(pool),
             Backend::Simulated(_) if pool != Pool::Io => real::count_compute_threads(2),
             Backend::Simulated(_) => 2,
         }
@@ -142,13 +145,10 @@ impl Runtime {
     }
 
     /// Returns how often the threads of `pool` have run out of work, or `None` while one has none.
-    /// Two equal counts mean that tasks were queued the whole time. A simulated pool is always idle.
+    /// Two equal counts mean that tasks were queued the whole time. Only a real [`Pool::Io`] has a count.
     pub fn get_park_count(&self, pool: Pool) -> Option<u64> {
-        let Backend::Real(handles) = &self.0 else { return None };
-        let metrics = handles.get_handle(pool).metrics();
-        let counts =
-            (0..metrics.num_workers()).map(|index| metrics.worker_park_unpark_count(index));
-        counts.map(|count| (count % 2 == 0).then_some(count / 2)).sum()
+        let (Backend::Real(executor), Pool::Io) = (&self.0, pool) else { return None };
+        executor.get_io_park_count()
     }
 
     /// Runs `future` on [`Pool::Io`].
@@ -167,12 +167,20 @@ impl Runtime {
         self.spawn_boxed(pool, Box::pin(future))
     }
 
-    /// Takes a boxed future, so that Tokio's task code is compiled once for each output type `T`.
+    /// Takes a boxed future, so that the executors' task code is compiled once for each output type `T`.
     fn spawn_boxed<T: Send + 'static>(&self, pool: Pool, future: BoxFuture<'static, T>) -> Task<T> {
-        Task::new(match &self.0 {
-            Backend::Real(handles) => handles.get_handle(pool).spawn(future),
-            Backend::Simulated(process) => process.spawn(future),
-        })
+        match &self.0 {
+            Backend::Real(executor) => executor.spawn_task(pool, future),
+            Backend::Simulated(process) => Task::from_tokio(process.spawn(future)),
+        }
+    }
+
+    /// Calls the short `function` after the current poll. On a thread of [`Pool::Write`] or
+    /// [`Pool::Compute`], that takes no task. Elsewhere, a task on another thread may call it sooner.
+    pub fn call_after_poll(&self, function: impl FnOnce() + Send + 'static) {
+        if let Err(function) = cpu_pool::defer_call(function) {
+            self.spawn(async move { function() });
+        }
     }
 
     /// Runs a function that blocks on the local disk. A simulated process runs it inline.
@@ -181,9 +189,9 @@ impl Runtime {
         function: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         match &self.0 {
-            Backend::Real(handles) => {
+            Backend::Real(executor) => {
                 let function: Box<dyn FnOnce() -> T + Send> = Box::new(function);
-                Task::new(handles.get_handle(Pool::Io).spawn_blocking(function)).await
+                Task::from_tokio(executor.get_tokio_handle().spawn_blocking(function)).await
             }
             Backend::Simulated(_) => function(),
         }

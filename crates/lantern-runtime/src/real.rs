@@ -1,14 +1,20 @@
 //! The production clock and thread pools.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 
+use async_task::{Runnable, ScheduleInfo, WithInfo};
+use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Handle;
 
-use crate::{Backend, Pool, Runtime};
+use crate::{
+    Backend, Pool, Runtime, Task,
+    cpu_pool::CpuPool,
+    io_pool::{IoPool, get_park_count},
+};
 
 /// The commit path needs about 60 µs of an I/O thread, so 8 threads carry more than a node's share
-/// of the bucket. More threads only add work stealing and wake-ups.
+/// of the bucket.
 const MAX_IO_THREAD_COUNT: usize = 8;
 
 /// When cores are contended, a write thread gets half the CPU weight of an I/O thread, and four times
@@ -17,53 +23,37 @@ const MAX_IO_THREAD_COUNT: usize = 8;
 const WRITE_NICE_INCREMENT: i32 = 3;
 const COMPUTE_NICE_INCREMENT: i32 = 9;
 
-/// Owns the three thread pools of a node. Dropping it cancels their tasks.
+/// The three thread pools of a node. Their threads run until the process exits.
+#[derive(Clone, Copy)]
 pub struct ThreadPools {
-    io: tokio::runtime::Runtime,
-    write: tokio::runtime::Runtime,
-    compute: tokio::runtime::Runtime,
+    io: &'static IoPool,
+    write: &'static CpuPool,
+    compute: &'static CpuPool,
     core_count: usize,
 }
 
 impl ThreadPools {
     /// Starts pools sized for `core_count` cores.
     pub fn start(core_count: usize) -> io::Result<Self> {
-        let create_builder = |name: &str, thread_count: usize| {
-            let mut builder = Builder::new_multi_thread();
-            builder.enable_all().thread_name(name).worker_threads(thread_count.max(1));
-            builder
-        };
         // A backlog of commits and their retries must be able to take cores from queries.
-        let io_thread_count = (core_count * 3).div_ceil(4).min(MAX_IO_THREAD_COUNT);
+        let io = IoPool::start((core_count * 3).div_ceil(4).clamp(1, MAX_IO_THREAD_COUNT))?;
+        let (thread_count, reactor) = (count_compute_threads(core_count).max(1), &io.reactors[0]);
         Ok(Self {
-            io: create_builder("io", io_thread_count).build()?,
-            write: create_builder("write", count_compute_threads(core_count))
-                .on_thread_start(|| lower_thread_priority(WRITE_NICE_INCREMENT))
-                .build()?,
-            compute: create_builder("compute", count_compute_threads(core_count))
-                .on_thread_start(|| lower_thread_priority(COMPUTE_NICE_INCREMENT))
-                .build()?,
+            io,
+            write: CpuPool::start("write", thread_count, WRITE_NICE_INCREMENT, reactor)?,
+            compute: CpuPool::start("compute", thread_count, COMPUTE_NICE_INCREMENT, reactor)?,
             core_count,
         })
     }
 
     /// Returns the handle that the rest of the node uses.
     pub fn get_runtime(&self) -> Runtime {
-        Runtime(Backend::Real(Arc::new(PoolHandles {
-            io: self.io.handle().clone(),
-            write: self.write.handle().clone(),
-            compute: self.compute.handle().clone(),
-            core_count: self.core_count,
-        })))
+        Runtime(Backend::Real(Executor::Pools(*self)))
     }
 
-    /// Runs `future` to completion, then stops the pools without waiting for their other tasks.
+    /// Runs `future` to completion on the calling thread, without waiting for any other task.
     pub fn run_to_completion<F: Future>(self, future: F) -> F::Output {
-        let output = self.io.block_on(future);
-        for pool in [self.compute, self.write, self.io] {
-            pool.shutdown_background();
-        }
-        output
+        self.io.reactors[0].block_on(future)
     }
 }
 
@@ -72,38 +62,66 @@ pub(crate) fn count_compute_threads(core_count: usize) -> usize {
     core_count + core_count.div_ceil(2)
 }
 
-fn lower_thread_priority(nice_increment: i32) {
-    // Only Linux applies `nice` to the calling thread instead of the whole process. A failure
-    // leaves the default priority, which is still correct.
-    if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(nice_increment);
+#[derive(Clone)]
+pub(crate) enum Executor {
+    Pools(ThreadPools),
+    /// One Tokio runtime runs the tasks of all pools.
+    Tokio(Handle),
+}
+
+impl Executor {
+    pub(crate) fn spawn_task<T: Send + 'static>(
+        &self,
+        pool: Pool,
+        future: BoxFuture<'static, T>,
+    ) -> Task<T> {
+        let pools = match self {
+            Self::Pools(pools) => *pools,
+            Self::Tokio(runtime) => return Task::from_tokio(runtime.spawn(future)),
+        };
+        let builder = async_task::Builder::new().propagate_panic(true);
+        let (runnable, task) = builder.spawn(|()| future, WithInfo(create_scheduler(pools, pool)));
+        runnable.schedule();
+        Task::from_pool(task)
     }
-}
 
-pub(crate) struct PoolHandles {
-    io: Handle,
-    write: Handle,
-    compute: Handle,
-    pub(crate) core_count: usize,
-}
-
-impl PoolHandles {
-    pub(crate) fn from_current() -> Self {
-        let core_count = Handle::current().metrics().num_workers();
-        Self {
-            io: Handle::current(),
-            write: Handle::current(),
-            compute: Handle::current(),
-            core_count,
+    /// Returns the Tokio runtime whose threads run blocking functions.
+    pub(crate) fn get_tokio_handle(&self) -> &Handle {
+        match self {
+            Self::Pools(pools) => &pools.io.reactors[0],
+            Self::Tokio(runtime) => runtime,
         }
     }
 
-    pub(crate) fn get_handle(&self, pool: Pool) -> &Handle {
-        match pool {
-            Pool::Io => &self.io,
-            Pool::Write => &self.write,
-            Pool::Compute => &self.compute,
+    pub(crate) fn get_core_count(&self) -> usize {
+        match self {
+            Self::Pools(pools) => pools.core_count,
+            Self::Tokio(runtime) => runtime.metrics().num_workers(),
         }
+    }
+
+    pub(crate) fn get_thread_count(&self, pool: Pool) -> usize {
+        match (self, pool) {
+            (Self::Pools(pools), Pool::Io) => pools.io.reactors.len(),
+            (Self::Pools(pools), Pool::Write) => pools.write.thread_count,
+            (Self::Pools(pools), Pool::Compute) => pools.compute.thread_count,
+            (Self::Tokio(_), _) => self.get_core_count(),
+        }
+    }
+
+    pub(crate) fn get_io_park_count(&self) -> Option<u64> {
+        match self {
+            Self::Pools(pools) => pools.io.get_park_count(),
+            Self::Tokio(runtime) => get_park_count(runtime),
+        }
+    }
+}
+
+fn create_scheduler(pools: ThreadPools, pool: Pool) -> impl Fn(Runnable, ScheduleInfo) {
+    move |task, info| match pool {
+        Pool::Io => pools.io.schedule_task(task),
+        Pool::Write => pools.write.schedule_task(task, info),
+        Pool::Compute => pools.compute.schedule_task(task, info),
     }
 }
 
@@ -145,3 +163,6 @@ fn read_clock(clock: ClockId) -> Duration {
     let time = clock_gettime(clock);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
+
+#[cfg(test)]
+mod tests;

@@ -7,11 +7,8 @@ use std::{
 
 use tokio::task::JoinHandle;
 
-/// Lets the task that the caller has just woken run on this thread, and the caller on any thread.
-///
-/// Tokio puts a woken task into the waking thread's LIFO slot, which no other thread steals from.
-/// `tokio::task::yield_now` would free the thread too, but keeps the caller in a list that cannot
-/// be stolen from either.
+/// Moves the caller to the end of its pool's queue, behind any task that it has just woken. If the
+/// queue is empty, it continues on the same thread. `tokio::task::yield_now` would also poll the reactor.
 pub async fn yield_to_woken_task() {
     let mut has_yielded = false;
     std::future::poll_fn(|context| {
@@ -29,11 +26,21 @@ pub async fn yield_to_woken_task() {
 /// A task is cancelled only through its own handle, which is then consumed, or together with its
 /// whole process. Awaiting a task of a terminated process never completes.
 #[derive(Debug)]
-pub struct Task<T>(Option<JoinHandle<T>>);
+pub struct Task<T>(Option<TaskHandle<T>>);
+
+#[derive(Debug)]
+enum TaskHandle<T> {
+    Tokio(JoinHandle<T>),
+    Pool(async_task::Task<T>),
+}
 
 impl<T> Task<T> {
-    pub(crate) fn new(handle: JoinHandle<T>) -> Self {
-        Self(Some(handle))
+    pub(crate) fn from_tokio(handle: JoinHandle<T>) -> Self {
+        Self(Some(TaskHandle::Tokio(handle)))
+    }
+
+    pub(crate) fn from_pool(task: async_task::Task<T>) -> Self {
+        Self(Some(TaskHandle::Pool(task)))
     }
 
     /// Cancels the task at its next await.
@@ -48,7 +55,11 @@ impl<T> Task<T> {
 
     /// Returns whether the task has completed, panicked or been cancelled.
     pub fn is_finished(&self) -> bool {
-        self.0.as_ref().is_none_or(JoinHandle::is_finished)
+        match &self.0 {
+            Some(TaskHandle::Tokio(handle)) => handle.is_finished(),
+            Some(TaskHandle::Pool(task)) => task.is_finished(),
+            None => true,
+        }
     }
 }
 
@@ -56,13 +67,24 @@ impl<T> Future for Task<T> {
     type Output = T;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
-        let Some(handle) = &mut self.0 else { return Poll::Pending };
-        let result = ready!(Pin::new(handle).poll(context));
+        let result = match &mut self.0 {
+            Some(TaskHandle::Tokio(handle)) => ready!(Pin::new(handle).poll(context)),
+            Some(TaskHandle::Pool(task)) => Ok(ready!(Pin::new(task).poll(context))),
+            None => return Poll::Pending,
+        };
         self.0 = None;
         match result.map_err(|error| error.try_into_panic()) {
             Ok(output) => Poll::Ready(output),
             Err(Ok(payload)) => std::panic::resume_unwind(payload),
             Err(Err(_cancelled)) => Poll::Pending,
+        }
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        if let Some(TaskHandle::Pool(task)) = self.0.take() {
+            task.detach();
         }
     }
 }
@@ -88,7 +110,8 @@ impl<T> Future for AbortOnDrop<T> {
 
 impl<T> Drop for AbortOnDrop<T> {
     fn drop(&mut self) {
-        if let Some(handle) = &self.0.0 {
+        // Dropping the handle of a pool's task cancels it.
+        if let Some(TaskHandle::Tokio(handle)) = self.0.0.take() {
             handle.abort();
         }
     }

@@ -3,7 +3,7 @@
 use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use lantern_api::{ApiError, Gate};
-use lantern_runtime::{Runtime, Task, yield_to_woken_task};
+use lantern_runtime::{Runtime, Task, hand_over_thread, yield_to_woken_task};
 
 use crate::{
     Class, WorkContext,
@@ -85,7 +85,8 @@ impl CpuScheduler {
         self.runtime.spawn_on(pool, self.schedule_future(context, size, future))
     }
 
-    /// Like [`Self::spawn`], but `future` runs in the caller's task, which must await it at once.
+    /// Like [`Self::spawn`], but `future` runs in the caller's task on an I/O thread, which must await it
+    /// at once.
     pub fn schedule_future<F: Future>(
         &self,
         context: WorkContext,
@@ -109,11 +110,12 @@ impl CpuScheduler {
                 registration
                     .record_poll(runtime.get_thread_cpu_time().saturating_sub(start_cpu_time));
                 if let Poll::Ready(output) = poll {
+                    hand_over_thread(|| drop(registration));
                     return output;
                 }
                 // Tokio defers the wake-up of a task that has exhausted its cooperative budget.
                 let is_out_of_budget = !tokio::task::coop::has_budget_remaining();
-                registration.release_thread(has_yielded || is_out_of_budget);
+                hand_over_thread(|| registration.release_thread(has_yielded || is_out_of_budget));
                 match is_out_of_budget {
                     true => yield_to_woken_task().await,
                     // `future` has registered this task's waker.

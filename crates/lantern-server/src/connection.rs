@@ -21,6 +21,7 @@ use futures::{
     stream::FuturesUnordered,
     task::AtomicWaker,
 };
+use lantern_runtime::Runtime;
 use tokio::task::coop::unconstrained;
 
 /// If more requests than this arrive together, one thread is not keeping up with the connection, so
@@ -35,8 +36,8 @@ const MAX_REPLY_COUNT: usize = 16;
 const MAX_ROUND_COUNT: usize = 4;
 
 /// Collects the streams that a connection accepts.
-#[derive(Clone, Default)]
-pub(crate) struct StreamExecutor(Arc<Mutex<Vec<BoxFuture<'static, ()>>>>);
+#[derive(Clone)]
+pub(crate) struct StreamExecutor(Arc<Mutex<Vec<BoxFuture<'static, ()>>>>, Runtime);
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamExecutor {
     fn execute(&self, stream: F) {
@@ -46,12 +47,16 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamE
             new_streams
                 .push(AssertUnwindSafe(unconstrained(stream)).catch_unwind().map(drop).boxed());
         } else {
-            tokio::spawn(stream);
+            self.1.spawn(stream);
         }
     }
 }
 
 impl StreamExecutor {
+    pub(crate) fn new(runtime: &Runtime) -> Self {
+        Self(Arc::default(), runtime.clone())
+    }
+
     /// Runs `connection`, which must use this executor, and its streams until all have ended.
     pub(crate) async fn run_connection<F: Future>(self, connection: F) -> F::Output {
         let (mut connection, mut streams) = (pin!(maybe_done(connection)), FuturesUnordered::new());
@@ -103,7 +108,7 @@ fn poll_streams(
 const POLLING: u8 = 1;
 const WOKEN: u8 = 2;
 
-/// Wakes `task` unless it is running. Tokio would offer a task that wakes itself to another thread.
+/// Wakes `task` unless it is running, so that it does not pass through its pool's queue for each round.
 #[derive(Default)]
 struct WakeSignal {
     /// The flags [`POLLING`] and [`WOKEN`].
@@ -128,7 +133,8 @@ mod tests {
 
     #[tokio::test]
     async fn connection_gets_the_replies_of_one_event_in_full_batches() {
-        let (executor, confirmation) = (StreamExecutor::default(), watch::Sender::new(()));
+        let (executor, confirmation) =
+            (StreamExecutor::new(&Runtime::from_current()), watch::Sender::new(()));
         let connection = executor.clone().run_connection(async {
             let (sender, mut receiver) = mpsc::unbounded_channel();
             for _ in 0..20 * MAX_REPLY_COUNT {
@@ -149,7 +155,7 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn burst_gets_other_tasks_and_a_panic_ends_only_its_stream() {
-        let executor = StreamExecutor::default();
+        let executor = StreamExecutor::new(&Runtime::from_current());
         let connection = executor.clone().run_connection(async move {
             let (sender, mut receiver) = mpsc::unbounded_channel();
             executor.execute(async { panic!("defect in a handler") });

@@ -121,7 +121,7 @@ async fn accept_connections(
                 let (state, acceptor, watcher) =
                     (state.clone(), acceptor.clone(), shutdown.watcher());
                 let head_permits = head_permits.clone();
-                tokio::spawn(async move {
+                state.runtime.clone().spawn(async move {
                     if let Err(error) =
                         serve_socket(stream, acceptor, state, watcher, head_permits).await
                     {
@@ -197,7 +197,7 @@ async fn serve_connection(
     let key = TenantKey::from_name(CONNECTION_ACCOUNT_NAME);
     let account = state.node.get_ledger().open_account(key, MemoryUse::Connection);
     let reservation = account.reserve_bytes(CONNECTION_BYTES);
-    let executor = StreamExecutor::default();
+    let executor = StreamExecutor::new(&state.runtime);
     let mut builder = Builder::new(executor.clone());
     builder
         .http1()

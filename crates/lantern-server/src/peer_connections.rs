@@ -98,8 +98,10 @@ impl PeerConnections {
             return connection.sender.clone();
         }
         let (uri, tls_connector) = (uri.clone(), self.tls_connector.clone());
+        let runtime = self.runtime.clone();
         let connect = async move {
-            let result = timeout(CONNECT_TIMEOUT, connect_to_peer(&uri, tls_connector)).await;
+            let result =
+                timeout(CONNECT_TIMEOUT, connect_to_peer(&runtime, &uri, tls_connector)).await;
             (result.unwrap_or_else(|elapsed| Err(elapsed.into()))).map_err(|error| {
                 format!("cannot connect to {uri}: {}", format_error_chain(&*error))
             })
@@ -124,6 +126,7 @@ fn is_refusal(error: &hyper::Error) -> bool {
 }
 
 async fn connect_to_peer(
+    runtime: &Runtime,
     uri: &Uri,
     tls_connector: Option<TlsConnector>,
 ) -> Result<Sender, BoxError> {
@@ -139,16 +142,18 @@ async fn connect_to_peer(
     let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
     match tls_connector {
         Some(connector) => {
-            start_http2(connector.connect(host.to_owned().try_into()?, stream).await?).await
+            start_http2(runtime, connector.connect(host.to_owned().try_into()?, stream).await?)
+                .await
         }
-        None => start_http2(stream).await,
+        None => start_http2(runtime, stream).await,
     }
 }
 
 async fn start_http2(
+    runtime: &Runtime,
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
 ) -> Result<Sender, BoxError> {
-    let executor = StreamExecutor::default();
+    let executor = StreamExecutor::new(runtime);
     let (sender, connection) = Builder::new(executor.clone())
         .timer(TokioTimer::new())
         .max_frame_size(256 << 10)
@@ -159,7 +164,8 @@ async fn start_http2(
         .keep_alive_timeout(Duration::from_secs(5))
         .handshake(TokioIo::new(stream))
         .await?;
-    tokio::spawn(executor.run_connection(connection));
+    // A task of any pool may be polling this future.
+    runtime.spawn(executor.run_connection(connection));
     Ok(sender)
 }
 

@@ -91,10 +91,9 @@ impl CacheHomes for HomeClient {
         batch.push((request, sender));
         if batch.len() == 1 {
             drop(batches);
-            // A query starts all its reads in one poll. A task that it spawns on its own pool runs
-            // on the same thread right after that poll, so the batch is complete without a timer.
+            // A query starts all its reads in one poll, so the batch is complete without a timer.
             let client = self.clone();
-            self.runtime.spawn_on(Pool::Compute, async move {
+            self.runtime.call_after_poll(move || {
                 let batch = client.batches.lock().remove(&home).unwrap_or_default();
                 client.spawn_batch(home, Channel::QueryBlocks, batch);
             });
