@@ -15,6 +15,7 @@ mod cors;
 mod credentials;
 mod history;
 mod listener;
+mod message_stream;
 mod metrics;
 mod openapi;
 mod peer;
@@ -43,6 +44,7 @@ use lantern_bucket::{Bucket, BucketError};
 use lantern_node::{ClusterError, Node, NodeOptions};
 use lantern_runtime::Runtime;
 pub use openapi::create_openapi_document;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     audit_log::AuditLog, cors::CorsPolicy, credentials::Credentials, listener::Listener,
@@ -95,6 +97,8 @@ pub(crate) struct ServerState {
     advertise_url: reqwest::Url,
     is_on_loopback: bool,
     is_stopping: AtomicBool,
+    /// Is cancelled when the listener stops, which waits for the end of every response.
+    listener_shutdown: CancellationToken,
 }
 
 /// A node that serves HTTP.
@@ -164,6 +168,7 @@ impl Server {
             advertise_url: parsed_url,
             is_on_loopback,
             is_stopping: AtomicBool::new(false),
+            listener_shutdown: CancellationToken::new(),
         });
         runtime.spawn(backup_time::poll_backup_time(bucket, Arc::downgrade(&state)));
         let listener = Listener::start(&runtime, socket, state.clone());
@@ -189,6 +194,7 @@ impl Server {
         self.state.node.drain().await;
         tracing::info!("drained; forwarding requests until --shutdown-grace ends");
         grace_period.await;
+        self.state.listener_shutdown.cancel();
         self.listener.stop().await;
         self.state.audit_log.iter().for_each(AuditLog::close);
     }

@@ -8,15 +8,14 @@ use std::{
 
 use axum::{
     BoxError,
+    body::Body,
     http::{Request, Response, Uri},
 };
-use bytes::Bytes;
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
 use h2::Reason;
-use http_body_util::Full;
 use hyper::{
     body::Incoming,
     client::conn::http2::{Builder, SendRequest},
@@ -47,7 +46,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A firewall may have dropped a connection that has been unused for longer.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
 
-type Sender = SendRequest<Full<Bytes>>;
+type Sender = SendRequest<Body>;
 type SharedSender = Shared<BoxFuture<'static, Result<Sender, String>>>;
 
 struct Connection {
@@ -79,7 +78,7 @@ impl PeerConnections {
     /// Sends `request` once, on the connection with `connection_index` to the host of its URI.
     pub(crate) async fn send_request(
         &self,
-        request: Request<Full<Bytes>>,
+        request: Request<Body>,
         connection_index: usize,
     ) -> Result<Response<Incoming>, TransportError> {
         let sender = self.ensure_connection(request.uri(), connection_index).await;
@@ -182,7 +181,7 @@ mod tests {
         let url = format!("http://{}/", listener.local_addr().unwrap());
         let connections = PeerConnections::new(Runtime::from_current(), None);
         let send_request =
-            || connections.send_request(Request::post(&url).body(Full::default()).unwrap(), 0);
+            || connections.send_request(Request::post(&url).body(Body::empty()).unwrap(), 0);
         let accept_connection =
             async || h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
 
