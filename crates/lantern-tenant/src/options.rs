@@ -37,8 +37,8 @@ pub struct TenantOptions {
     /// A query that finds this many unindexed rows has them frozen into an indexed run in memory.
     /// For fewer, a freeze costs more than it saves until the next checkpoint (`journal/query-work.md`).
     pub freeze_row_count: u64,
-    /// A `patch_where` of fewer rows logs them whole. That uploads about 1 MB, and spares the
-    /// next query the rebuild of a dictionary for each run.
+    /// A `patch_where` of fewer rows logs them whole. That uploads about 1 MB, and spares
+    /// later filters an overlay entry in each run.
     pub min_bulk_patch_row_count: usize,
     /// The pause before each attempt to activate a pending declaration. It bounds how often the rows
     /// with invalid values are read again.

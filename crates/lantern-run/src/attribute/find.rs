@@ -8,6 +8,7 @@ use lantern_index::attribute::{
 };
 
 use super::PathIndex;
+use super::patched::find_overlay;
 use super::path_index::visit_fields;
 use crate::{FieldId, PartData, ReadOptions, RunError, TenantSchema};
 
@@ -20,7 +21,8 @@ pub async fn find_rows(
     options: ReadOptions,
 ) -> Result<FixedBitSet, RunError> {
     let compares_instants = conditions.iter().any(|condition| condition.compares_instants);
-    let index = PathIndex::open_complete(part, schema, path, compares_instants, options).await?;
+    let index = PathIndex::open_unpatched(part, schema, path, compares_instants, options).await?;
+    let has_index = index.is_some();
     let Candidates { mut certain, mut possible } = match index {
         Some(index) => search_index(&index, conditions).await?,
         None => {
@@ -30,13 +32,17 @@ pub async fn find_rows(
             Candidates { certain, possible }
         }
     };
+    let is_match = |fields: &Fields| {
+        let values = collect_path_values(fields, path);
+        conditions.iter().all(|condition| values.iter().any(|value| condition.matches_value(value)))
+    };
+    if let Some(overlay) = find_overlay(part, path).filter(|_| has_index) {
+        Box::pin(overlay.correct_matches(path, is_match, &mut certain, &mut possible)).await?;
+    }
     possible.difference_with(&certain);
     if !possible.is_clear() {
-        let verify_row = |ordinal: u32, fields: &Fields| {
-            let values = collect_path_values(fields, path);
-            let holds = |condition: &Condition| values.iter().any(|v| condition.matches_value(v));
-            certain.set(ordinal as usize, conditions.iter().all(holds));
-        };
+        let verify_row =
+            |ordinal: u32, fields: &Fields| certain.set(ordinal as usize, is_match(fields));
         Box::pin(visit_fields(part, schema, &possible, options, verify_row)).await?;
     }
     Ok(certain)

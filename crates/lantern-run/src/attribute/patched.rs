@@ -1,20 +1,27 @@
-//! The dictionaries of the paths that a run's overlay changes.
+//! The values of the paths that a run's overlay changes.
 //!
-//! The first query of such a path merges its stored keys with those of the patches, in memory.
+//! A filter evaluates the stored index, and then corrects the bits of the patched rows: all rows of
+//! one patch have the same values, so each patch is tested once. That costs what the overlay holds,
+//! however large the run is.
+//!
+//! An order or a group walks the values of a path in sequence. The first such query merges the stored
+//! keys with those of the patches, in memory.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
-use lantern_api::VERSION_FIELD;
+use lantern_api::{Fields, VERSION_FIELD, estimate_parsed_bytes, parse_json};
 use lantern_index::attribute::{BlockWriter, KeyRange, encode_path};
-use lantern_scheduler::CriticalSection;
+use lantern_index::codec::DecodeError;
+use lantern_scheduler::{CriticalSection, yield_if_due};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::PathIndex;
 use super::memory::{MAX_CACHED_PATHS, PathDictionary};
-use crate::{PatchOverlay, Row, RowPatch, RowVectors, RunError};
+use super::path_index::reserve_memory;
+use crate::{OverlayEntry, PartData, PatchOverlay, Row, RowPatch, RowVectors, RunError};
 
 /// The merged dictionaries of one overlay, by dotted path.
 #[derive(Default)]
@@ -36,12 +43,57 @@ impl PatchedPaths {
 }
 
 fn changes_path(patch: &RowPatch, path: &str) -> bool {
-    path == VERSION_FIELD || patch.0.contains_key(path.split('.').next().unwrap_or(path))
+    path == VERSION_FIELD || patch.0.contains_key(get_top_level_name(path))
+}
+
+fn get_top_level_name(path: &str) -> &str {
+    path.split_once('.').map_or(path, |(name, _)| name)
+}
+
+/// Returns the overlay of `part` if it changes `path`.
+pub(super) fn find_overlay<'a>(part: &'a PartData, path: &str) -> Option<&'a PatchOverlay> {
+    let overlay = part.get_run()?.get_overlay();
+    overlay.get_entries().iter().any(|entry| changes_path(&entry.patch, path)).then_some(overlay)
+}
+
+impl OverlayEntry {
+    /// Returns the attributes of this entry's rows, reduced to the top-level field of `path`.
+    fn parse_path_fields(&self, path: &str) -> Result<Fields, RunError> {
+        let name = get_top_level_name(path);
+        let value = match self.patch.0.get(name) {
+            _ if path == VERSION_FIELD => self.version.0.into(),
+            Some(Some(json)) => {
+                let _reservation = reserve_memory(estimate_parsed_bytes(json.as_bytes()))?;
+                parse_json(json.as_bytes()).map_err(|_| {
+                    RunError::from_memory_corruption(DecodeError("patch value is not JSON"))
+                })?
+            }
+            _ => return Ok(Fields::new()),
+        };
+        Ok(Fields::from_iter([(name.to_owned(), value)]))
+    }
 }
 
 impl PatchOverlay {
-    pub(super) fn changes_path(&self, path: &str) -> bool {
-        self.get_entries().iter().any(|entry| changes_path(&entry.patch, path))
+    /// Sets the bit in `matching_rows` of each row whose `path` is patched to `is_match` of its new
+    /// fields, and removes the row from `undecided_rows`, which may have no bits.
+    pub(super) async fn correct_matches(
+        &self,
+        path: &str,
+        is_match: impl Fn(&Fields) -> bool,
+        matching_rows: &mut FixedBitSet,
+        undecided_rows: &mut FixedBitSet,
+    ) -> Result<(), RunError> {
+        // The entries of a row are in the order of their writes, so its last patch decides.
+        for entry in self.get_entries().iter().filter(|entry| changes_path(&entry.patch, path)) {
+            let is_match = is_match(&entry.parse_path_fields(path)?);
+            entry.ordinals.iter().for_each(|ordinal| matching_rows.set(ordinal as usize, is_match));
+            if !undecided_rows.is_empty() {
+                entry.ordinals.iter().for_each(|ordinal| undecided_rows.remove(ordinal as usize));
+            }
+            yield_if_due().await;
+        }
+        Ok(())
     }
 
     /// Returns the dictionary that replaces the stored `index` of `path`.

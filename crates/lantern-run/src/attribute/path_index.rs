@@ -18,6 +18,7 @@ use lantern_threshold::Threshold;
 
 use super::Directory;
 use super::memory::PathDictionary;
+use super::patched::find_overlay;
 use crate::{PartData, ReadOptions, Row, Run, RunError, SectionId, TenantSchema};
 
 /// The blocks of one read: up to about 8 MiB.
@@ -59,7 +60,7 @@ impl<'a> PathIndex<'a> {
             && ENTRIES_PER_ROW_READ
                 .is_exceeded_by(rows.len().checked_div(selected_count).unwrap_or(usize::MAX));
         if !has_few_rows
-            && let Some(index) = Self::open_complete(part, schema, path, true, options).await?
+            && let Some(index) = Self::open_complete(part, schema, path, options).await?
         {
             return Ok(index);
         }
@@ -73,10 +74,26 @@ impl<'a> PathIndex<'a> {
         Ok(Self::from_dictionary(PathDictionary::new(builder, rows.len()), rows.len()))
     }
 
-    /// Opens an index of all rows of `part`, or returns `None` if its keys cannot answer for `path`.
-    /// Unless `compares_instants` is set, it may index timestamps as plain strings.
+    /// Opens an index of all rows of `part` with the values of its overlay, or returns `None` if its
+    /// keys cannot answer for `path`.
     #[lantern_runtime::boxed_future]
     pub(super) async fn open_complete(
+        part: &'a PartData,
+        schema: &TenantSchema,
+        path: &str,
+        options: ReadOptions,
+    ) -> Result<Option<Self>, RunError> {
+        let index = Self::open_unpatched(part, schema, path, true, options).await?;
+        let Some((index, overlay)) = index.as_ref().zip(find_overlay(part, path)) else {
+            return Ok(index);
+        };
+        let dictionary = overlay.load_dictionary(path, index).await?;
+        Ok(Some(Self::from_dictionary(dictionary, index.row_count)))
+    }
+
+    /// Like [`Self::open_complete`], but a patched row has its stored values. Unless
+    /// `compares_instants` is set, the index may have timestamps as plain strings.
+    pub(super) async fn open_unpatched(
         part: &'a PartData,
         schema: &TenantSchema,
         path: &str,
@@ -95,15 +112,16 @@ impl<'a> PathIndex<'a> {
         if !masked_prefixes.is_empty() {
             index.directory = Arc::default();
         }
-        let overlay =
-            part.get_run().map(Run::get_overlay).filter(|overlay| overlay.changes_path(path));
         // The keys cannot tell whether the path is below the patched field or has a dotted name.
-        if overlay.is_some() && index.directory.has_dotted_names && path.contains('.') {
+        if index.directory.has_dotted_names
+            && path.contains('.')
+            && find_overlay(part, path).is_some()
+        {
             return Ok(None);
         }
         match &index.directory.converted_paths {
             Some(_) if path == VERSION_FIELD => return Ok(None),
-            Some(converted_paths) if compares_instants || overlay.is_some() => {
+            Some(converted_paths) if compares_instants => {
                 let conversion =
                     Box::pin(converted_paths.load_dictionary(&index.path, &index)).await?;
                 if let Some(dictionary) = conversion {
@@ -111,10 +129,6 @@ impl<'a> PathIndex<'a> {
                 }
             }
             _ => {}
-        }
-        if let Some(overlay) = overlay {
-            let dictionary = Box::pin(overlay.load_dictionary(path, &index)).await?;
-            index = Self::from_dictionary(dictionary, index.row_count);
         }
         Ok(Some(index))
     }
@@ -350,7 +364,7 @@ pub(super) async fn visit_fields(
     Ok(())
 }
 
-fn reserve_memory(byte_count: usize) -> Result<Option<Reservation>, RunError> {
+pub(super) fn reserve_memory(byte_count: usize) -> Result<Option<Reservation>, RunError> {
     let reserve = || MemoryAccount::get_current().reserve_bytes(byte_count);
     let reservation = (byte_count >= MIN_RESERVED_BYTES).then(reserve).transpose();
     reservation.map_err(|error| RunError::MemoryRefused(error.into()))

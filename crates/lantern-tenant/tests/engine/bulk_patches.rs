@@ -195,3 +195,29 @@ async fn repeated_patches_of_the_rows_of_the_same_commit_count_as_effects() {
     let error = get_api_error(result);
     assert_eq!((error.code, error.outcome), (ErrorCode::LimitExceeded, Outcome::Aborted));
 }
+
+#[tokio::test(start_paused = true)]
+async fn filter_after_a_patch_reads_only_the_blocks_of_its_value() {
+    let owner = Owner::create().await;
+    for batch in 0..4 {
+        let create_row = |index: u32| {
+            let group = format!("{:032x}", owner.get_runtime().random_u128());
+            let revision = u32::from(index < 100);
+            upsert(&format!("{batch}:{index}"), json!({"revision": revision, "groups": [group]}))
+        };
+        owner.commit((0..10_000).map(create_row).collect()).await;
+    }
+    owner.tenant.compact().await.unwrap();
+    let count_blocks = async |expected_count: u64| {
+        let count = json!({"type": "count", "filter": {"groups": "lab"}});
+        let response = owner.query(json!({"explain": true, "queries": [count]})).await.unwrap();
+        assert_eq!(response.results[0].count, Some(expected_count));
+        let counts = response.explain.unwrap().counts.unwrap();
+        counts.cache_hits + counts.cache_misses
+    };
+    let unpatched_count = count_blocks(0).await;
+    owner.commit(patch_all(json!({"groups": ["lab"]}))).await;
+    assert_eq!(owner.count_rows(json!({})).await, 40_000);
+    let patched_count = count_blocks(400).await;
+    assert!(patched_count <= unpatched_count, "{patched_count} blocks after {unpatched_count}");
+}
