@@ -4,23 +4,30 @@ use std::collections::BTreeMap;
 
 use lantern_api::limits::MAX_RESULT_COUNT;
 use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, LimitPer};
-use lantern_index::attribute::{collect_path_values, encode_exact_value};
+use lantern_index::attribute::{collect_path_values, encode_indexed_value};
 use lantern_run::Row;
 use lantern_scheduler::yield_if_due;
+use lantern_threshold::Threshold;
 use serde_json::Value;
 
 use crate::coordinator::Coordinator;
 use crate::hit::{RankedRows, compare_scores};
-use crate::part_searcher::{RowCondition, RowSelection};
+use crate::part_searcher::{CappedGroups, RowCondition, RowSelection};
 use crate::projection::parse_attributes;
 use crate::ranking::{get_next_depth, keep_first_by_id};
 use crate::search_ranking::SearchRanking;
+
+/// Reading one row costs about as much as walking the values of this many rows in the index.
+const WALKED_ROWS_PER_READ: Threshold = Threshold::new(256, 32..=256);
+/// One scalar of a capped group, and its transition in a searcher's trie.
+const CAPPED_VALUE_BYTES: usize = 256;
 
 /// Returns the best `limit` rows within the cap of `limit_per`.
 ///
 /// The ranking is extended until it has enough rows, by steps that do not depend on `limit`. Each
 /// step excludes, through the index, all rows of the values that have reached the cap, so a value
-/// with a million good rows does not have to be ranked whole.
+/// with a million good rows does not have to be ranked whole. Excluding rows with arrays takes a
+/// walk over all values of the field, so it starts once the skipped ones have cost as much.
 pub(crate) async fn rank_with_limit_per(
     coordinator: &Coordinator<'_>,
     mut ranking: SearchRanking<'_>,
@@ -33,16 +40,21 @@ pub(crate) async fn rank_with_limit_per(
     let mut reservation = execution.budget.reserve(0)?;
     let mut accepted_rows = RankedRows::new();
     let (mut read_rows, mut capped_values) = (Vec::new(), Vec::new());
+    let mut capped_sets: Vec<Vec<Vec<u8>>> = Vec::new();
+    let (mut skipped_array_count, mut walks_index) = (0, false);
     let mut depth = DEFAULT_SEARCH_LIMIT;
     loop {
         // The rows that have been neither read nor excluded.
         let mut eligible = allowed.clone();
         eligible.excluded_rows.extend(&read_rows);
-        if !capped_values.is_empty() {
-            let condition =
-                RowCondition::OutsideGroups { path: &limit_per.field, values: &capped_values };
-            eligible.conditions.push(coordinator.identify_condition(condition));
-        }
+        let groups = match walks_index {
+            true => Some(CappedGroups::ScalarSets(&capped_sets)),
+            false => (!capped_values.is_empty()).then_some(CappedGroups::Scalars(&capped_values)),
+        };
+        eligible.conditions.extend(groups.map(|groups| {
+            coordinator
+                .identify_condition(RowCondition::OutsideGroups { path: &limit_per.field, groups })
+        }));
         if depth > DEFAULT_SEARCH_LIMIT && coordinator.count_rows(&eligible).await? == 0 {
             return Ok(accepted_rows);
         }
@@ -64,16 +76,22 @@ pub(crate) async fn rank_with_limit_per(
             let locations: Vec<_> = batch.iter().map(|(_, location)| *location).collect();
             for (candidate, row) in batch.iter().zip(execution.read_rows(&locations, &[]).await?) {
                 yield_if_due().await;
-                let scalars = collect_scalars(&row, &limit_per.field)?;
+                let (scalars, is_repeated) = collect_scalars(&row, &limit_per.field)?;
                 if !scalars.is_empty() {
-                    let key_bytes = scalars.keys().map(|key| key.len() + size_of_val(key)).sum();
+                    let key_bytes: usize =
+                        scalars.keys().map(|key| key.len() + size_of_val(key)).sum();
                     let row_count =
                         row_counts.entry(scalars.keys().cloned().collect()).or_default();
                     *row_count += 1;
                     if *row_count > limit_per.limit {
+                        skipped_array_count += usize::from(is_repeated);
                         continue;
-                    } else if *row_count == limit_per.limit && scalars.len() == 1 {
-                        capped_values.extend(scalars.into_values());
+                    } else if *row_count == limit_per.limit {
+                        reservation.grow(CAPPED_VALUE_BYTES * scalars.len())?;
+                        capped_sets.push(scalars.keys().cloned().collect());
+                        if scalars.len() == 1 {
+                            capped_values.extend(scalars.into_values());
+                        }
                     }
                     reservation.grow(key_bytes)?;
                 }
@@ -87,15 +105,20 @@ pub(crate) async fn rank_with_limit_per(
                 }
             }
         }
+        let row_count = execution.snapshot.get_row_count() as usize;
+        let rows_per_read = row_count.checked_div(skipped_array_count).unwrap_or(usize::MAX);
+        walks_index = !WALKED_ROWS_PER_READ.is_exceeded_by(rows_per_read);
         if is_exhausted {
             return Ok(accepted_rows);
         }
     }
 }
 
-/// Returns the distinct scalars at `path` by their exact encoding.
-fn collect_scalars(row: &Row, path: &str) -> Result<BTreeMap<Vec<u8>, Value>, ApiError> {
+/// Returns the distinct scalars at `path` by their indexed encoding, and whether the row has several
+/// values or an array there.
+fn collect_scalars(row: &Row, path: &str) -> Result<(BTreeMap<Vec<u8>, Value>, bool), ApiError> {
     let fields = parse_attributes(row)?;
-    let values = collect_path_values(&fields, path).into_iter();
-    Ok(values.filter_map(|value| Some((encode_exact_value(value)?, value.clone()))).collect())
+    let values = collect_path_values(&fields, path);
+    let encode = |&value: &&Value| Some((encode_indexed_value(value)?, value.clone()));
+    Ok((values.iter().filter_map(encode).collect(), values.len() > 1))
 }

@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lantern_api::{ApiError, Comparison, Filter, ID_FIELD, NodeSet, Reachable, VERSION_FIELD};
 use lantern_index::attribute::{Condition, KeyRange};
-use lantern_run::attribute::{find_rows, find_rows_with_vector};
+use lantern_run::attribute::{ValueSets, find_rows, find_rows_with_vector};
 use lantern_run::{PartData, QUERY_READ_OPTIONS, RunError, TenantSchema};
 use lantern_scheduler::{MemoryAccount, yield_if_due};
 use lantern_snapshot::{Part, RowLocation};
@@ -17,7 +17,7 @@ use serde_json::Value;
 
 use super::element_match::find_element_matches;
 use super::text_match::find_text_matches;
-use super::{PartSearcher, ReachableRows, ResolvedFilter};
+use super::{CappedGroups, PartSearcher, ReachableRows, ResolvedFilter};
 use crate::budget::MemoryBudget;
 use crate::row_set::RowSet;
 
@@ -285,12 +285,23 @@ async fn find_rows_in_parts<'a>(
     RowSet::new(try_join_all(evaluations).await?, scope.budget)
 }
 
-/// Returns rows whose only scalar at `path` is one of `values`. Rows with arrays are left out.
-pub(super) async fn find_rows_with_only<'a>(
+/// Returns rows whose scalars at `path` are those of one of `groups`.
+pub(super) async fn find_group_rows<'a>(
     scope: &FilterScope<'_, 'a>,
     path: &str,
-    values: &[Value],
+    groups: CappedGroups<'_>,
 ) -> Result<RowSet<'a>, ApiError> {
+    let values = match groups {
+        CappedGroups::Scalars(values) => values,
+        CappedGroups::ScalarSets(sets) => {
+            let (sets, schema, mut searches) =
+                (ValueSets::new(sets), scope.get_schema(), Vec::new());
+            for part in scope.parts {
+                searches.push(sets.find_rows(part.get_data(), schema, path, QUERY_READ_OPTIONS));
+            }
+            return RowSet::new(try_join_all(searches).await?, scope.budget);
+        }
+    };
     let (mut rows, repeated_rows) = try_join(
         find_rows_in_parts(scope, path, &[Condition::for_values(values)]),
         find_rows_in_parts(scope, path, &[Condition::for_repeated_values()]),

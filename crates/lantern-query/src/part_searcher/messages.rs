@@ -39,11 +39,20 @@ pub(crate) struct ResolvedFilter<'a> {
 #[derive(Clone, Copy)]
 pub(crate) enum RowCondition<'a> {
     Filter(ResolvedFilter<'a>),
-    /// Excludes rows whose only scalar at `path` is one of `values`.
+    /// Excludes rows of the groups that have reached the cap of `limit_per`, but perhaps not all.
     OutsideGroups {
         path: &'a str,
-        values: &'a [Value],
+        groups: CappedGroups<'a>,
     },
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum CappedGroups<'a> {
+    /// The values of the groups with one scalar. Finding their rows takes a lookup for each, and
+    /// omits the rows with several values.
+    Scalars(&'a [Value]),
+    /// The ascending, indexed scalars of each group. Finding their rows takes a walk over all values.
+    ScalarSets(&'a [Vec<Vec<u8>>]),
 }
 
 /// Describes a set of rows: those that are live, pass `permission_filter`, satisfy all `conditions`

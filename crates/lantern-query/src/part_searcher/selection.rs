@@ -12,7 +12,7 @@ use lantern_threshold::Threshold;
 use tokio::sync::OnceCell;
 
 use super::element_match::select_element_matches;
-use super::filter::{FilterScope, evaluate_filter, find_rows_with_only};
+use super::filter::{FilterScope, evaluate_filter, find_group_rows};
 use super::{PartSearcher, PrepareRequest, ResolvedFilter, RowCondition, RowSelection};
 use crate::row_set::RowSet;
 
@@ -164,8 +164,8 @@ impl<'a> PartSearcher<'a> {
                     scope.reachable_rows = reachable_rows;
                     evaluate_filter(&scope, filter).await?
                 }
-                RowCondition::OutsideGroups { path, values } => {
-                    Box::pin(find_rows_with_only(&scope, path, values)).await?.negate()
+                RowCondition::OutsideGroups { path, groups } => {
+                    Box::pin(find_group_rows(&scope, path, groups)).await?.negate()
                 }
             });
         }

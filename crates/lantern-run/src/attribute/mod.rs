@@ -10,6 +10,7 @@ mod find;
 mod memory;
 mod patched;
 mod path_index;
+mod value_sets;
 mod version_1;
 
 use std::borrow::Cow;
@@ -27,6 +28,7 @@ pub use find::{find_rows, find_rows_with_vector};
 pub(crate) use memory::PartCache;
 pub(crate) use patched::PatchedPaths;
 pub use path_index::{PathIndex, ValueWalk};
+pub use value_sets::ValueSets;
 
 use crate::{BlockList, Row, RunError, Section};
 

@@ -460,7 +460,6 @@ async fn boosted_search_is_full_although_capped_values_fill_the_best_10_000_rows
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn limit_per_excludes_capped_arrays_without_reading_their_rows() {
     let owner = Owner::create().await;
     let create_row =
@@ -474,5 +473,43 @@ async fn limit_per_excludes_capped_arrays_without_reading_their_rows() {
     let response = json!(owner.query(json!({"explain": true, "queries": [search]})).await.unwrap());
     assert_eq!(response["results"][0]["rows"].as_array().unwrap().len(), 1);
     let row_count = response["explain"]["counts"]["rows_read"].as_u64().unwrap();
-    assert!(row_count < 1000, "known issue: the search read {row_count} rows");
+    assert!(row_count < 1000, "the search read {row_count} rows");
+}
+
+#[tokio::test(start_paused = true)]
+async fn limit_per_excludes_no_subset_or_superset_of_a_capped_array() {
+    let owner = Owner::create().await;
+    let long_tag = "t".repeat(100);
+    let create_row = |index: u32| {
+        let tags = if index.is_multiple_of(2) {
+            json!(["b", long_tag])
+        } else {
+            json!([long_tag, "b", "b"])
+        };
+        upsert(&format!("a{index}"), json!({"body": "log", "tags": tags}))
+    };
+    owner.commit((0..3000).map(create_row).collect()).await;
+    let other_tags = [
+        json!(["b"]),
+        json!([long_tag]),
+        json!(["a", "b", long_tag]),
+        json!(["b", long_tag, "z"]),
+        json!(["b", format!("{long_tag}t")]),
+        json!([]),
+    ];
+    let create_row =
+        |(index, tags)| upsert(&format!("b{index}"), json!({"body": "log", "tags": tags}));
+    owner.commit(other_tags.iter().enumerate().map(create_row).collect()).await;
+    let search = json!({
+        "type": "search",
+        "text": {"field": "body", "query": "log"},
+        "limit_per": {"field": "tags", "limit": 1},
+    });
+    for _ in 0..2 {
+        let response = owner.query(json!({"explain": true, "queries": [search]})).await.unwrap();
+        let ids = Vec::from_iter(response.results[0].rows.iter().flatten().map(|row| &row.id));
+        assert_eq!(ids, ["a0", "b0", "b1", "b2", "b3", "b4", "b5"]);
+        assert!(response.explain.unwrap().counts.unwrap().rows_read < 100);
+        owner.tenant.checkpoint().await.unwrap();
+    }
 }
