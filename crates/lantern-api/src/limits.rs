@@ -50,8 +50,6 @@ pub const MAX_MATCH_BYTES: usize = 4096;
 pub const MAX_SNIPPET_LENGTH: usize = 10_000;
 /// The words of a text query with `prefix` or `fuzzy`, summed over the fields that it searches.
 pub const MAX_PATTERN_WORD_COUNT: usize = 128;
-/// The rows that a phrase with `prefix` or `fuzzy` may read without finding the phrase in them.
-pub const MAX_REJECTED_PHRASE_ROW_COUNT: usize = 10_000;
 /// The size at which a page of results ends early.
 pub const MAX_PAGE_BYTES: usize = 32 << 20;
 /// The declared vector and text fields of a tenant.

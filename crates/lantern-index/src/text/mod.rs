@@ -4,6 +4,7 @@
 //! and from older blocks. A query is parsed into clauses ([`ParsedQuery`]), combined with the
 //! statistics of the live rows ([`Bm25Scorer`]) and evaluated on each run ([`RunSearch`]).
 
+mod adjacency;
 mod analyzed;
 mod analyzer;
 mod bitmap_block;
@@ -30,6 +31,7 @@ mod tests;
 mod word_pattern;
 mod word_segment;
 
+pub use adjacency::AdjacencyTest;
 pub use analyzed::AnalyzedText;
 pub use analyzer::{
     Analyzer, AnalyzerVersion, FRAGMENT_STEP, LEADING_FRAGMENT_OFFSET, QueryWord,

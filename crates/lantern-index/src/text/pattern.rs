@@ -65,6 +65,13 @@ impl PatternQuery {
         patterns.map(|(_, pattern)| pattern).collect()
     }
 
+    /// Returns the consecutive words of which neither has a pattern. Only their terms match them.
+    pub fn list_plain_pairs(&self) -> Vec<[&QueryWord; 2]> {
+        let is_plain = |index: usize| self.list_patterns(index).is_empty();
+        let ends = (1..self.words.len()).filter(|&index| is_plain(index - 1) && is_plain(index));
+        ends.map(|index| [&self.words[index - 1], &self.words[index]]).collect()
+    }
+
     /// Calls `visit` for each token of `text` and each range of words that it matches.
     pub(super) fn visit_matches(&self, text: &str, mut visit: impl FnMut(&Token, Range<usize>)) {
         let mut buffer = String::new();

@@ -22,6 +22,7 @@
 mod element_match;
 mod filter;
 mod messages;
+mod pattern_phrases;
 mod pattern_search;
 mod selection;
 mod text_match;

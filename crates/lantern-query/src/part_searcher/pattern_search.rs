@@ -20,15 +20,15 @@ use lantern_index::text::{
 };
 use lantern_run::text::PartTerms;
 use lantern_run::words::PartWords;
-use lantern_run::{Row, TenantSchema, TextField};
+use lantern_run::{TenantSchema, TextField};
 use lantern_scheduler::{StageTimer, yield_if_due};
 use lantern_snapshot::Part;
 
+use super::pattern_phrases::find_phrases;
 use super::text_search::{get_counted_rows, get_text_field};
 use super::{PartSearcher, ResolvedFilter, TextScoring, TextStatistics};
 use crate::budget::Reservation;
-use crate::hit::{Hit, compare_scores, convert_hits, keep_best_hits};
-use crate::ranking::{get_next_depth, keep_first_by_id};
+use crate::hit::{Hit, keep_best_hits};
 
 /// The weight of a word in a field that has it only by its pattern.
 const PATTERN_WEIGHT: f64 = 0.5;
@@ -44,11 +44,11 @@ pub(super) struct PatternSearch<'a> {
 }
 
 /// The scores of all rows of a group of parts.
-struct ScoredGroup<'a> {
-    part_indexes: Range<usize>,
+pub(super) struct ScoredGroup<'a> {
+    pub part_indexes: Range<usize>,
     /// The statistics from which the scores were computed.
     statistics: TextStatistics,
-    fields: Vec<FieldSearch<'a>>,
+    pub fields: Vec<FieldSearch<'a>>,
     parts: Vec<PartScores<'a>>,
     max_inexact_score: f64,
     _memory: Reservation<'a>,
@@ -347,11 +347,11 @@ impl<'a> PartScores<'a> {
     }
 }
 
-struct FieldSearch<'a> {
-    path: &'a str,
-    field: &'a TextField,
+pub(super) struct FieldSearch<'a> {
+    pub path: &'a str,
+    pub field: &'a TextField,
     weight: f64,
-    query: PatternQuery,
+    pub query: PatternQuery,
     /// `query` without the stop words of a phrase.
     scored_query: PatternQuery,
     statistics: FieldStatistics,
@@ -475,7 +475,7 @@ impl<'a> FieldSearch<'a> {
 }
 
 /// `candidates` has the eligible matches of each part of `group`.
-async fn select_best_rows(
+pub(super) async fn select_best_rows(
     group: &ScoredGroup<'_>,
     candidates: &[FixedBitSet],
     exact_bonus: f64,
@@ -500,47 +500,4 @@ async fn select_best_rows(
         yield_if_due().await;
     }
     hits
-}
-
-/// The words of a pattern have no positions, so this reads the `candidates` in rank order.
-async fn find_phrases(
-    searcher: &PartSearcher<'_>,
-    group: &ScoredGroup<'_>,
-    mut candidates: Vec<FixedBitSet>,
-    exact_bonus: f64,
-    limit: usize,
-) -> Result<Vec<Hit>, ApiError> {
-    let has_phrase = |row: &Row| {
-        group.fields.iter().any(|FieldSearch { path, field, query, .. }| {
-            let match_texts = |texts: &[&str]| texts.iter().any(|text| query.matches_phrase(text));
-            matches!(row.map_texts(path, field, match_texts), Ok(Some(true)))
-        })
-    };
-    let (mut hits, mut depth, mut rejected_count) = (Vec::new(), limit, 0);
-    while hits.len() < limit && candidates.iter().any(|rows| !rows.is_clear()) {
-        depth = get_next_depth(depth);
-        let mut ranked =
-            convert_hits(&select_best_rows(group, &candidates, exact_bonus, depth).await);
-        keep_first_by_id(searcher, &mut ranked, depth, compare_scores).await?;
-        for batch in ranked.chunks(searcher.get_row_batch_size()) {
-            let locations = Vec::from_iter(batch.iter().map(|row| row.1));
-            for (&(score, location), row) in
-                batch.iter().zip(searcher.snapshot.read_rows(&locations, &[]).await?)
-            {
-                candidates[location.part_index - group.part_indexes.start]
-                    .remove(location.ordinal as usize);
-                match has_phrase(&row) {
-                    true => hits.push(Hit::new(location.part_index, location.ordinal, score)),
-                    false => rejected_count += 1,
-                }
-                if hits.len() == limit {
-                    return Ok(hits);
-                }
-                let description = "with prefix or fuzzy, the count of rows that have all words but not the phrase";
-                check_limit(description, rejected_count, limits::MAX_REJECTED_PHRASE_ROW_COUNT)?;
-                yield_if_due().await;
-            }
-        }
-    }
-    Ok(hits)
 }

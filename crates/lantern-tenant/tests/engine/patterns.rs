@@ -72,22 +72,33 @@ async fn runs_store_words_from_the_first_pattern_query_on() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn pattern_queries_are_refused_past_their_limits() {
+async fn pattern_query_is_refused_past_its_word_limit() {
     let owner = Owner::create().await;
+    let request = create_request(&"seal ".repeat(129), &["fuzzy"]);
+    assert_eq!(get_api_error(owner.query(request).await).code, ErrorCode::LimitExceeded);
+}
+
+#[tokio::test(start_paused = true)]
+async fn phrase_with_a_prefix_is_found_behind_10_001_rows_with_its_words_in_another_order() {
+    let owner = Owner::create().await;
+    let create_row = |index: u32| upsert(&index.to_string(), json!({"body": "log seal old"}));
     for indexes in [0..10_000, 10_000..10_001] {
-        owner
-            .commit(
-                indexes
-                    .map(|index| upsert(&index.to_string(), json!({"body": "log seal"})))
-                    .collect(),
-            )
-            .await;
+        owner.commit(indexes.map(create_row).collect()).await;
     }
-    let mut phrase = create_request("seal lo", &["prefix"]);
-    phrase["queries"][0]["text"]["match"] = "phrase".into();
-    for request in [phrase, create_request(&"seal ".repeat(129), &["fuzzy"])] {
-        assert_eq!(get_api_error(owner.query(request).await).code, ErrorCode::LimitExceeded);
-    }
+    owner.commit(json!([upsert("match", json!({"body": "the old seal logs rank last"}))])).await;
+    let count_read_rows = async |query: &str| {
+        let text = json!({"field": "body", "query": query, "prefix": true, "match": "phrase"});
+        let request = json!({"explain": true, "queries": [{"type": "search", "text": text}]});
+        let response = owner.query(request).await.unwrap();
+        let ids = Vec::from_iter(response.results[0].rows.iter().flatten().map(|row| &row.id));
+        assert_eq!(ids, ["match"], "{query}");
+        response.explain.unwrap().counts.unwrap().rows_read
+    };
+    count_read_rows("seal lo").await;
+    owner.tenant.compact().await.unwrap();
+    count_read_rows("seal lo").await;
+    let row_count = count_read_rows("old seal lo").await;
+    assert!(row_count < 1000, "the search read {row_count} rows");
 }
 
 #[tokio::test(start_paused = true)]
