@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize, Serializer, ser::SerializeMap};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::{Explanation, Fields, Position, Snippet, is_default};
+use crate::{
+    ApiError, ErrorCode, Explanation, Fields, JsonText, Position, Snippet, is_default, parse_json,
+};
 
 /// One result for each query, all at `position`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -36,8 +38,24 @@ pub struct QueryResult {
     pub truncated: bool,
 }
 
+impl QueryResponse {
+    /// Moves the [`ResultRow::unparsed_fields`] of each row into its `fields`.
+    pub fn parse_fields(mut self) -> Result<Self, ApiError> {
+        for row in self.results.iter_mut().flat_map(|result| result.rows.iter_mut().flatten()) {
+            if let Some(json) = row.unparsed_fields.take() {
+                row.fields = parse_json(json.get_text().as_bytes()).map_err(|error| {
+                    let message =
+                        format!("the fields of row {:?} are not an object: {error}", row.id);
+                    ApiError::new(ErrorCode::Corruption, message)
+                })?;
+            }
+        }
+        Ok(self)
+    }
+}
+
 /// A row in a result.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, ToSchema)]
 pub struct ResultRow {
     pub id: String,
     /// The position of the row's last write.
@@ -45,6 +63,10 @@ pub struct ResultRow {
     #[schema(value_type = Object)]
     #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub fields: Fields,
+    /// Only a server sets this. It is serialized in place of `fields`, so that stored JSON reaches
+    /// the client without being parsed.
+    #[serde(skip)]
+    pub unparsed_fields: Option<JsonText>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub score: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -58,6 +80,42 @@ pub struct ResultRow {
     /// A shortest path of ids from a start of the traversal to this row.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub path: Option<Vec<String>>,
+}
+
+impl Serialize for ResultRow {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        fn write_optional<M: SerializeMap>(
+            map: &mut M,
+            key: &str,
+            value: &Option<impl Serialize>,
+        ) -> Result<(), M::Error> {
+            value.iter().try_for_each(|value| map.serialize_entry(key, value))
+        }
+        let Self {
+            id,
+            version,
+            fields,
+            unparsed_fields,
+            score,
+            distance,
+            highlights,
+            snippets,
+            path,
+        } = self;
+        let mut map = serializer.serialize_map(None)?;
+        map.serialize_entry("id", id)?;
+        map.serialize_entry("version", version)?;
+        match unparsed_fields {
+            Some(json) => map.serialize_entry("fields", json)?,
+            None => map.serialize_entry("fields", fields)?,
+        }
+        write_optional(&mut map, "score", score)?;
+        write_optional(&mut map, "distance", distance)?;
+        write_optional(&mut map, "highlights", highlights)?;
+        write_optional(&mut map, "snippets", snippets)?;
+        write_optional(&mut map, "path", path)?;
+        map.end()
+    }
 }
 
 /// An edge in a result.

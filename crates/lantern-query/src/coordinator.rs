@@ -2,6 +2,7 @@
 //!
 //! [`crate::part_searcher`] explains the phases. With one searcher, its reply is the result.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use futures::future::{join_all, try_join_all};
@@ -25,6 +26,8 @@ pub(crate) struct Coordinator<'a> {
     /// The summed statistics and the `exact_bonus` of the text side, which no selection changes.
     text_inputs: OnceCell<(TextStatistics, f64)>,
     next_condition_id: AtomicU32,
+    /// The results of [`Self::compute_vector_keys`] for the rows that are likely to be returned.
+    exact_keys: Mutex<Vec<(RowLocation, f64)>>,
 }
 
 impl<'a> Coordinator<'a> {
@@ -36,6 +39,7 @@ impl<'a> Coordinator<'a> {
             searchers: execution.get_searchers().iter().map(create_cache).collect(),
             text_inputs: OnceCell::new(),
             next_condition_id: AtomicU32::new(0),
+            exact_keys: Mutex::default(),
         }
     }
 
@@ -120,14 +124,25 @@ impl<'a> Coordinator<'a> {
             let request = ScoreRequest { vector_rows, caches_fields, text: None };
             Ok::<_, ApiError>(searcher.score(cache, request).await?.vector_keys)
         };
-        if self.searchers.len() == 1 {
-            return compute_keys(0, locations).await;
+        let keys = if self.searchers.len() == 1 {
+            compute_keys(0, locations).await?
+        } else {
+            let (groups, mut requests) = (self.execution.group_by_searcher(locations), Vec::new());
+            for (searcher_index, group) in groups.iter().enumerate() {
+                requests.push(compute_keys(searcher_index, group));
+            }
+            self.execution.merge_groups(locations, try_join_all(requests).await?)
+        };
+        if caches_fields {
+            let mut exact_keys = self.exact_keys.lock().expect("no holder of the lock panics");
+            exact_keys.extend(locations.iter().copied().zip(keys.iter().copied()));
         }
-        let (groups, mut requests) = (self.execution.group_by_searcher(locations), Vec::new());
-        for (searcher_index, group) in groups.iter().enumerate() {
-            requests.push(compute_keys(searcher_index, group));
-        }
-        Ok(self.execution.merge_groups(locations, try_join_all(requests).await?))
+        Ok(keys)
+    }
+
+    /// Returns some of the exact keys that the search has computed.
+    pub fn take_exact_keys(&self) -> Vec<(RowLocation, f64)> {
+        std::mem::take(&mut self.exact_keys.lock().expect("no holder of the lock panics"))
     }
 
     async fn prepare(

@@ -1,11 +1,13 @@
 //! Turns stored rows into result rows with the fields of `select`.
+//!
+//! Whole fields are copied as text. Only a `select` with vectors or dotted paths parses them.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use lantern_api::{
-    ApiError, ErrorCode, Fields, ResultRow, VectorEncoding, Verbatim, encode_vector_bytes,
-    parse_json,
+    ApiError, ErrorCode, Fields, JsonText, ResultRow, VectorEncoding, Verbatim,
+    encode_vector_bytes, parse_json, visit_stored_members,
 };
 use lantern_run::{DecodeError, Row, TenantSchema, VectorField, split_fields};
 use serde_json::Value;
@@ -22,6 +24,8 @@ pub(crate) struct Projection<'a> {
     vector_names: Vec<&'a str>,
     pub vector_fields: Vec<VectorField>,
     vector_encoding: VectorEncoding,
+    /// Whether `select` has no vector and no dotted path, and is not empty.
+    selects_whole_fields: bool,
 }
 
 impl<'a> Projection<'a> {
@@ -34,22 +38,32 @@ impl<'a> Projection<'a> {
             select.as_ref().map(|names| names.iter().map(String::as_str).collect());
         let is_selected = |name| names.as_ref().is_some_and(|names| names.contains(name));
         let selects_all = is_selected("*");
-        let (vector_names, vector_fields) = (schema.vectors.iter())
+        let (vector_names, vector_fields): (Vec<_>, _) = (schema.vectors.iter())
             .filter(|(name, _)| selects_all || is_selected(name))
             .map(|(name, field)| (name.as_str(), *field))
             .unzip();
-        Self { paths: names.filter(|_| !selects_all), vector_names, vector_fields, vector_encoding }
+        let paths = names.filter(|_| !selects_all);
+        let has_only_names = |paths: &BTreeSet<&str>| {
+            !paths.is_empty() && !paths.iter().any(|path| path.contains('.'))
+        };
+        let selects_whole_fields =
+            vector_names.is_empty() && paths.as_ref().is_none_or(has_only_names);
+        Self { paths, vector_names, vector_fields, vector_encoding, selects_whole_fields }
     }
 
     /// Has `field` read with each row, without returning it unless it is selected.
-    pub fn with_unselected_vector(mut self, field: Option<VectorField>) -> Self {
+    pub fn add_unselected_vector(&mut self, field: Option<VectorField>) {
         let field = field.filter(|field| !self.vector_fields.contains(field));
         self.vector_fields.extend(field);
-        self
     }
 
     /// `row` must have been read with `self.vector_fields`.
     pub fn project_row(&self, row: &Row) -> Result<(ResultRow, ItemSize), ApiError> {
+        let (id, version) = (row.id.to_string(), row.version);
+        if let Some((json, size)) = self.copy_stored_fields(row) {
+            let unparsed_fields = Some(json);
+            return Ok((ResultRow { id, version, unparsed_fields, ..ResultRow::default() }, size));
+        }
         let mut size = ItemSize::for_text(&row.id);
         let mut fields = match &self.paths {
             None => {
@@ -68,8 +82,29 @@ impl<'a> Projection<'a> {
             size.memory_bytes += name.len() + vector.len() / 4 * memory_bytes;
             fields.insert((*name).to_owned(), encode_vector_bytes(vector, self.vector_encoding));
         }
-        let id = row.id.to_string();
-        Ok((ResultRow { id, version: row.version, fields, ..ResultRow::default() }, size))
+        Ok((ResultRow { id, version, fields, ..ResultRow::default() }, size))
+    }
+
+    /// Returns the text of the selected fields, or `None` if they have to be parsed.
+    fn copy_stored_fields(&self, row: &Row) -> Option<(JsonText, ItemSize)> {
+        if !self.selects_whole_fields {
+            return None;
+        }
+        let mut size = ItemSize::for_text(&row.id);
+        let Some(paths) = &self.paths else {
+            size.add_json(&row.fields);
+            return Some((JsonText::new(String::from_utf8(row.fields.to_vec()).ok()?)?, size));
+        };
+        let mut pieces = Vec::with_capacity(4 * paths.len() + 1);
+        visit_stored_members(&row.fields, |name, quoted_name, value| {
+            if paths.contains(&*name) {
+                size.add_text(&name);
+                size.add_json(value.as_bytes());
+                pieces.extend([if pieces.is_empty() { "{" } else { "," }, quoted_name, ":", value]);
+            }
+        })?;
+        pieces.push(if pieces.is_empty() { "{}" } else { "}" });
+        Some((JsonText::new(pieces.concat())?, size))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The `search` query: selects the best rows of a ranking, orders their ties and reads them.
 
+use futures::future::try_join;
 use lantern_api::{
     ApiError, DEFAULT_SNIPPET_LENGTH, ID_FIELD, QueryResult, ResultRow, SearchQuery, TextQuery,
 };
@@ -28,12 +29,13 @@ use crate::vector_search::parse_query_vector;
 const MAX_UNORDERED_READ_COUNT: Threshold = Threshold::new(32, 1..=4);
 
 /// Returns the `limit` rows after `query.offset` by descending score, and perhaps ties of the last.
+/// The second list has exact vector keys that were computed on the way.
 async fn find_page_rows(
     execution: &Execution<'_>,
     query: &SearchQuery,
     excluded_row: Option<RowLocation>,
     limit: usize,
-) -> Result<RankedRows, ApiError> {
+) -> Result<(RankedRows, Vec<(RowLocation, f64)>), ApiError> {
     let offset = query.offset.unwrap_or(0);
     let depth = offset + limit;
     let definition = define_search(query, execution);
@@ -68,13 +70,13 @@ async fn find_page_rows(
     }
     ranked.drain(..offset.min(ranked.len()));
     keep_first_with_ties(&mut ranked, limit, |a, b| compare_scores(&a.0, &b.0));
-    Ok(ranked)
+    Ok((ranked, coordinator.take_exact_keys()))
 }
 
 pub(crate) async fn run_search(
     execution: &Execution<'_>,
     query: &SearchQuery,
-    projection: Projection<'_>,
+    mut projection: Projection<'_>,
     mut page: Page<'_>,
 ) -> Result<QueryResult, ApiError> {
     let schema = execution.snapshot.get_schema();
@@ -98,7 +100,8 @@ pub(crate) async fn run_search(
         };
     let (query, excluded_row) =
         resolved.as_ref().map_or((query, None), |(query, row)| (query, Some(*row)));
-    let mut ranked = find_page_rows(execution, query, excluded_row, page.limit).await?;
+    let (mut ranked, exact_keys) =
+        find_page_rows(execution, query, excluded_row, page.limit).await?;
 
     // A fused or boosted score does not give the distance, so the row's vector is read with it.
     let fused_vector =
@@ -106,13 +109,16 @@ pub(crate) async fn run_search(
             Some(vector) => Some(parse_query_vector(schema, vector)?),
             None => None,
         };
-    let projection =
-        &projection.with_unselected_vector(fused_vector.as_ref().map(|(field, _)| **field));
-    let annotate = |score: f64, row: &Row, result: &mut ResultRow, size: &mut ItemSize| {
+    let selected_vector_count = projection.vector_fields.len();
+    projection.add_unselected_vector(fused_vector.as_ref().map(|(field, _)| **field));
+    let projection = &projection;
+    let find_key = |location| exact_keys.iter().find(|key| key.0 == location).map(|key| key.1);
+    let annotate = |(score, location), row: &Row, result: &mut ResultRow, size: &mut ItemSize| {
         result.score = Some(score);
         result.distance = match &fused_vector {
-            Some((field, vector)) => (row.get_vector(field.id))
-                .map(|stored| vector.convert_to_distance(vector.compute_key(stored))),
+            Some((field, vector)) => find_key(location)
+                .or_else(|| Some(vector.compute_key(row.get_vector(field.id)?)))
+                .map(|key| vector.convert_to_distance(key)),
             None => query.vector.is_some().then_some(0.0 - score),
         };
         result.highlights =
@@ -125,13 +131,24 @@ pub(crate) async fn run_search(
     let get_locations = |ranked: &RankedRows| ranked.iter().map(|row| row.1).collect::<Vec<_>>();
     let mut result_rows = Vec::new();
     if !MAX_UNORDERED_READ_COUNT.is_exceeded_by(ranked.len()) {
-        let rows = execution.read_rows(&get_locations(&ranked), &projection.vector_fields).await?;
-        let mut rows: Vec<_> = ranked.iter().map(|row| row.0).zip(rows).collect();
-        rows.sort_by(|a, b| compare_scores(&a.0, &b.0).then_with(|| a.1.id.cmp(&b.1.id)));
-        for (score, row) in rows.into_iter().take(page.limit) {
+        // A row whose key is known is read without the vector for its distance.
+        let (keyed, unkeyed): (RankedRows, RankedRows) =
+            ranked.iter().partition(|row| find_key(row.1).is_some());
+        let locations = [&keyed, &unkeyed].map(get_locations);
+        let (keyed_rows, unkeyed_rows) = try_join(
+            execution.read_rows(&locations[0], &projection.vector_fields[..selected_vector_count]),
+            execution.read_rows(&locations[1], &projection.vector_fields),
+        )
+        .await?;
+        let mut rows = Vec::from_iter(keyed.into_iter().zip(keyed_rows));
+        rows.extend(unkeyed.into_iter().zip(unkeyed_rows));
+        rows.sort_by(|(a, left), (b, right)| {
+            compare_scores(&a.0, &b.0).then_with(|| left.id.cmp(&right.id))
+        });
+        for (hit, row) in rows.into_iter().take(page.limit) {
             yield_if_due().await;
             let (mut result_row, mut size) = projection.project_row(&row)?;
-            annotate(score, &row, &mut result_row, &mut size);
+            annotate(hit, &row, &mut result_row, &mut size);
             if !page.admit_item(size)? {
                 break;
             }
@@ -142,7 +159,7 @@ pub(crate) async fn run_search(
         let locations = get_locations(&ranked);
         result_rows = page
             .read_rows(execution, &locations, projection, |index, row, result_row, size| {
-                annotate(ranked[index].0, row, result_row, size);
+                annotate(ranked[index], row, result_row, size);
             })
             .await?;
     }

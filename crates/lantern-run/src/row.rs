@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use compact_str::CompactString;
 use lantern_api::{
-    MAX_FIELDS_DEPTH, Position, quote_excessive_nesting, split_json_object, write_json_object,
+    MAX_FIELDS_DEPTH, Position, quote_excessive_nesting, visit_stored_members, write_json_object,
 };
 use lantern_index::codec::DecodeError;
 use smallvec::SmallVec;
@@ -103,7 +103,10 @@ pub(crate) const INVALID_JSON: DecodeError = DecodeError("row fields are not a J
 
 /// Splits the JSON object `fields` into its top-level names and unparsed values.
 pub fn split_fields(fields: &[u8]) -> Result<BTreeMap<CompactString, &str>, DecodeError> {
-    split_json_object(fields).ok_or(INVALID_JSON)
+    let mut members = Vec::with_capacity(16);
+    visit_stored_members(fields, |name, _, value| members.push((name.into(), value)))
+        .ok_or(INVALID_JSON)?;
+    Ok(BTreeMap::from_iter(members))
 }
 
 /// The inverse of [`split_fields`].

@@ -158,7 +158,8 @@ impl Tenant {
 
     /// Runs validated queries, within their `timeout_ms`.
     pub async fn query(&self, request: QueryRequest) -> Result<QueryResponse> {
-        self.query_and_encode(request, Ok).await.inspect(|_| self.record_answered_query())
+        let response = self.query_and_encode(request, |response| Ok(response.parse_fields()?));
+        response.await.inspect(|_| self.record_answered_query())
     }
 
     /// Like [`Self::query`], but calls `encode` in the query's task. The deadline of the current

@@ -5,8 +5,10 @@
 //! and operands are never deserialized as either type. They use [`Verbatim`] instead of the first,
 //! and [`split_json_object`] instead of the second, at admission, in replay and in reads.
 
+mod stored;
 mod text;
 mod verbatim;
 
+pub use stored::*;
 pub use text::*;
 pub use verbatim::*;
