@@ -1,6 +1,7 @@
 //! Vector, text, attribute and edge indexes as pure functions over bytes.
 
 pub mod attribute;
+pub mod bitmap;
 pub mod bloom;
 pub mod codec;
 mod dispatch;

@@ -2,6 +2,7 @@
 
 use fixedbitset::FixedBitSet;
 use lantern_api::ApiError;
+use lantern_index::bitmap::{count_members, negate_members};
 use lantern_snapshot::{Part, RowLocation};
 
 use crate::budget::{MemoryBudget, Reservation};
@@ -41,7 +42,7 @@ impl<'a> RowSet<'a> {
     }
 
     pub fn count_rows(&self) -> usize {
-        self.parts.iter().map(|rows| rows.count_ones(..)).sum()
+        self.parts.iter().map(count_members).sum()
     }
 
     pub fn iter_locations(&self) -> impl Iterator<Item = RowLocation> {
@@ -52,7 +53,7 @@ impl<'a> RowSet<'a> {
 
     #[must_use]
     pub fn negate(mut self) -> Self {
-        self.parts.iter_mut().for_each(|rows| rows.toggle_range(..));
+        self.parts.iter_mut().for_each(negate_members);
         self
     }
 

@@ -118,9 +118,7 @@ impl Part {
 
     /// Returns the complement of [`Self::get_dead_rows`].
     pub fn compute_live_rows(&self) -> FixedBitSet {
-        let mut rows = FixedBitSet::clone(&self.dead_rows);
-        rows.toggle_range(..);
-        rows
+        lantern_index::bitmap::compute_complement(&self.dead_rows)
     }
 
     /// Returns the id of each row in `ordinals`, which may be in any order.

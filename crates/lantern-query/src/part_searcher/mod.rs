@@ -33,6 +33,7 @@ use std::ops::Range;
 use fixedbitset::FixedBitSet;
 use futures::future::{OptionFuture, join, try_join_all};
 use lantern_api::{ApiError, TextQuery};
+use lantern_index::bitmap::count_members;
 use lantern_run::CompactString;
 use lantern_scheduler::StageTimer;
 use lantern_snapshot::{Part, RowLocation, Snapshot};
@@ -121,7 +122,7 @@ impl<'a> PartSearcher<'a> {
         let rows = rows?;
         statistics_result?;
         if request.counts_rows {
-            reply.row_count = rows.iter().map(|rows| rows.count_ones(..)).sum();
+            reply.row_count = rows.iter().map(count_members).sum();
         }
         if !request.tested_rows.is_empty() {
             reply.passed_rows = Box::pin(self.test_rows(&rows, request)).await?;

@@ -10,6 +10,7 @@ mod find;
 mod memory;
 mod patched;
 mod path_index;
+mod result_cache;
 mod value_sets;
 mod version_1;
 
@@ -79,6 +80,8 @@ struct Directory {
     /// The rows of each group of consecutive blocks, kept once a range has covered the group. A
     /// wide range over unique values then decodes only the blocks at its ends.
     summaries: OnceLock<Vec<OnceLock<FixedBitSet>>>,
+    /// It is created by the first condition that combines many postings.
+    results: OnceLock<Box<result_cache::ResultCache>>,
     /// The bytes of the elements of `separators` and `summaries`.
     element_bytes: AtomicUsize,
 }
@@ -122,11 +125,13 @@ impl Section for Directory {
             element_bytes: separators.iter().map(Vec::len).sum::<usize>().into(),
             separators,
             summaries: OnceLock::new(),
+            results: OnceLock::new(),
         })
     }
 
     fn get_memory_bytes(&self) -> usize {
         self.element_bytes.load(Relaxed)
+            + self.results.get().map_or(0, |results| size_of_val(&**results))
             + self.converted_paths.as_ref().map_or(0, |paths| paths.get_memory_bytes())
             + size_of_val(&*self.blocks)
             + size_of_val(&*self.separators)

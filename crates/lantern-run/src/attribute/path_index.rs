@@ -19,6 +19,7 @@ use lantern_threshold::Threshold;
 use super::Directory;
 use super::memory::PathDictionary;
 use super::patched::find_overlay;
+use super::result_cache::{ResultCache, ResultKey};
 use crate::{PartData, ReadOptions, Row, Run, RunError, SectionId, TenantSchema};
 
 /// The blocks of one read: up to about 8 MiB.
@@ -28,6 +29,10 @@ const RANGE_BYTES: usize = 96;
 /// The fixed reservation of a request covers a smaller allocation.
 const MIN_RESERVED_BYTES: usize = 4 << 10;
 const ROW_BATCH_SIZE: Threshold = Threshold::new(256, 2..=32);
+/// In a smaller run, a condition takes a few microseconds without a cache of its results.
+const MIN_CACHED_ROW_COUNT: Threshold = Threshold::new(4096, 1..=32);
+/// A result is cached only if computing it reads this many times its own size.
+const MIN_CACHED_BYTES_FACTOR: usize = 2;
 /// Reading a row costs about as much as walking over this many dictionary entries.
 const ENTRIES_PER_ROW_READ: Threshold = Threshold::new(2000, 1..=8);
 
@@ -157,8 +162,30 @@ impl<'a> PathIndex<'a> {
     }
 
     /// Returns the rows that have a value in one of the sorted, disjoint `value_ranges`.
-    #[lantern_runtime::boxed_future]
     pub async fn find_rows(&self, value_ranges: &[KeyRange]) -> Result<FixedBitSet, RunError> {
+        let run = match self.blocks {
+            Blocks::Stored(run, _) if MIN_CACHED_ROW_COUNT.is_reached_by(self.row_count) => run,
+            _ => return Ok(self.search_blocks(value_ranges).await?.0),
+        };
+        let key = ResultKey::new(&self.path, value_ranges);
+        if let Some(rows) = self.directory.results.get().and_then(|cache| cache.find_rows(&key)) {
+            return Ok(FixedBitSet::clone(&rows));
+        }
+        let (rows, byte_count) = self.search_blocks(value_ranges).await?;
+        if byte_count >= MIN_CACHED_BYTES_FACTOR * self.row_count / 8 {
+            let cache = self.directory.results.get_or_init(|| ResultCache::new().into());
+            cache.offer_rows(run.get_cache(), key, &rows);
+        }
+        Ok(rows)
+    }
+
+    /// Like [`Self::find_rows`], without the cache. Also returns the size of the blocks and
+    /// summaries that it has combined.
+    #[lantern_runtime::boxed_future]
+    async fn search_blocks(
+        &self,
+        value_ranges: &[KeyRange],
+    ) -> Result<(FixedBitSet, usize), RunError> {
         let _reservation =
             reserve_memory(value_ranges.len() * (RANGE_BYTES + 2 * self.path.len()))?;
         let ranges: Vec<_> =
@@ -183,10 +210,13 @@ impl<'a> PathIndex<'a> {
             let summary = summaries.get(start / group_length)?;
             is_covered(start..start + group_length, &ranges[range_index]).then_some(summary)
         };
-        let mut unread = Vec::new();
+        let (mut unread, mut byte_count) = (Vec::new(), 0);
         for group in reads.chunk_by(|a, b| a.0 / group_length == b.0 / group_length) {
             match find_summary(&group[0]).and_then(OnceLock::get) {
-                Some(summary) => rows.union_with(summary),
+                Some(summary) => {
+                    rows.union_with(summary);
+                    byte_count += summary.len() / 8;
+                }
                 None => unread.push(group),
             }
         }
@@ -206,6 +236,7 @@ impl<'a> PathIndex<'a> {
                     .map(|slot| (slot, FixedBitSet::with_capacity(self.row_count)));
                 for (&(block_index, range_index), block) in group.iter().zip(&mut blocks) {
                     yield_if_due().await;
+                    byte_count += block.len();
                     let output = summary.as_mut().map_or(&mut rows, |(_, rows)| rows);
                     let result =
                         match is_covered(block_index..block_index + 1, &ranges[range_index]) {
@@ -223,7 +254,7 @@ impl<'a> PathIndex<'a> {
                 }
             }
         }
-        Ok(rows)
+        Ok((rows, byte_count))
     }
 
     /// The blocks of a group take about twice the bytes of the group's summary.
