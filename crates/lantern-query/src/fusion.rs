@@ -54,9 +54,7 @@ pub(crate) struct Side {
 
 impl Side {
     pub fn new(mut rows: RankedRows, weight: Option<f64>, candidate_count: usize) -> Self {
-        rows.sort_unstable_by(|left, right| {
-            compare_scores(&left.0, &right.0).then(left.1.cmp(&right.1))
-        });
+        rows.sort_unstable_by_key(|&(score, location)| compute_rank_key(score, location));
         Self { rows, weight: weight.unwrap_or(1.0).max(MIN_WEIGHT), candidate_count }
     }
 
@@ -103,16 +101,33 @@ impl RerankSelector {
         let text_rows = text_side.rows.iter().enumerate();
         let text_shares = text_rows.map(|(i, row)| ([text_side.get_share(i)], row.1));
         let mut shares = sum_shares(vector_shares.chain(text_shares).collect());
-        shares.sort_by(|([a], _), ([b], _)| compare_scores(&a.get_score(), &b.get_score()));
-        shares.iter().take(RERANKED_ROW_COUNT).map(|(_, row)| *row).collect()
+        let get_key = |&([share], row): &([Share; 1], _)| compute_rank_key(share.get_score(), row);
+        if shares.len() > RERANKED_ROW_COUNT {
+            shares.select_nth_unstable_by_key(RERANKED_ROW_COUNT, get_key);
+            shares.truncate(RERANKED_ROW_COUNT);
+        }
+        shares.sort_unstable_by_key(get_key);
+        shares.iter().map(|(_, row)| *row).collect()
     }
+}
+
+/// Returns an integer with the order of locations. Sorts compare it without a branch.
+fn pack_location(location: RowLocation) -> u64 {
+    (location.part_index as u64) << u32::BITS | u64::from(location.ordinal)
+}
+
+/// Returns an integer that ascends as `score` descends, and then with `location`.
+fn compute_rank_key(score: f64, location: RowLocation) -> u128 {
+    let bits = score.to_bits();
+    let descending_bits = if score.is_sign_negative() { bits } else { bits ^ (u64::MAX >> 1) };
+    u128::from(descending_bits) << u64::BITS | u128::from(pack_location(location))
 }
 
 /// Sorts `shares` by row and adds those of the same row.
 fn sum_shares<const N: usize>(
     mut shares: Vec<([Share; N], RowLocation)>,
 ) -> Vec<([Share; N], RowLocation)> {
-    shares.sort_unstable_by_key(|(_, location)| *location);
+    shares.sort_unstable_by_key(|(_, location)| pack_location(*location));
     shares.dedup_by(|(share, location), (sum, kept_location)| {
         if location == kept_location {
             *sum = std::array::from_fn(|index| sum[index].add_share(share[index]));

@@ -25,7 +25,12 @@ impl Hit {
 /// part, since ordinals are in id order. Returns the score of the last if there are `limit` hits.
 pub(crate) fn keep_best_hits(hits: &mut Vec<Hit>, limit: usize) -> Option<f64> {
     let index = limit.checked_sub(1).filter(|&index| index < hits.len())?;
-    let min_score = hits.select_nth_unstable_by(index, |a, b| b.score.total_cmp(&a.score)).1.score;
+    let (_, &mut Hit { score: min_score, .. }, others) =
+        hits.select_nth_unstable_by(index, |a, b| b.score.total_cmp(&a.score));
+    if !others.iter().any(|hit| hit.score == min_score) {
+        hits.truncate(limit);
+        return Some(min_score);
+    }
     let mut ties: Vec<Hit> = hits.iter().filter(|hit| hit.score == min_score).copied().collect();
     hits.retain(|hit| hit.score > min_score);
     let missing_count = limit - hits.len();

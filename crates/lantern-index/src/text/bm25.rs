@@ -1,5 +1,7 @@
 //! BM25 scores that depend only on the live rows, never on how they are divided into parts.
 
+use fixedbitset::FixedBitSet;
+
 use super::passes::{SearchPass, plan_passes};
 use super::search::sum_scores_by_row;
 use super::skip_entry::BlockBound;
@@ -7,6 +9,8 @@ use super::{AnalyzedText, FieldStatistics, ParsedQuery, ScoredRow};
 
 const K1: f64 = 1.2;
 const B: f64 = 0.75;
+/// With fewer postings, sorting them is cheaper than an array with a score for each row.
+const MAX_ROWS_PER_POSTING: usize = 32;
 
 /// Scores one clause.
 #[derive(Clone, Copy)]
@@ -112,18 +116,35 @@ impl<'a> Bm25Scorer<'a> {
         &self.passes
     }
 
-    /// Returns the total score of each row in `postings`, by ordinal. Whether a row matches a
-    /// conjunction or a phrase is left to the caller.
-    pub fn sum_postings<'b>(
+    /// Returns, by ordinal, the `allowed` rows of `postings` whose total score reaches `min_score`.
+    /// Whether a row matches a conjunction or a phrase is left to the caller.
+    pub fn sum_postings(
         &self,
-        postings: impl Iterator<Item = &'b RowPosting>,
+        postings: &[RowPosting],
+        allowed: &FixedBitSet,
+        min_score: f64,
     ) -> Vec<ScoredRow> {
         let score_posting = |&RowPosting { clause_index, ordinal, frequency, length }| ScoredRow {
             ordinal,
             score: self.clauses[clause_index].compute_score(frequency, length),
         };
-        let mut rows: Vec<ScoredRow> = postings.map(score_posting).collect();
-        sum_scores_by_row(&mut rows);
+        let mut rows = Vec::new();
+        if postings.len() * MAX_ROWS_PER_POSTING < allowed.len() {
+            let is_allowed = |posting: &&RowPosting| allowed.contains(posting.ordinal as usize);
+            rows.extend(postings.iter().filter(is_allowed).map(score_posting));
+            sum_scores_by_row(&mut rows);
+            rows.retain(|row| row.score >= min_score);
+            return rows;
+        }
+        let mut scores = vec![0.0; allowed.len()];
+        let mut matches = FixedBitSet::with_capacity(allowed.len());
+        for ScoredRow { ordinal, score } in postings.iter().map(score_posting) {
+            scores[ordinal as usize] += score;
+            matches.set(ordinal as usize, scores[ordinal as usize] >= min_score);
+        }
+        matches.intersect_with(allowed);
+        let create_row = |index: usize| ScoredRow { ordinal: index as u32, score: scores[index] };
+        rows.extend(matches.ones().map(create_row));
         rows
     }
 

@@ -234,11 +234,11 @@ impl<'a> QueryTerms<'a> {
                 *total += blocks.compute_statistics(counted_rows);
             }
         }
-        for (postings, total) in
-            self.find_postings(blocks).zip(&mut statistics.document_frequencies)
+        for (clause, total) in
+            self.query.get_clauses().iter().zip(&mut statistics.document_frequencies)
         {
-            if let Some(postings) = postings? {
-                *total += u64::from(counted_rows.count_postings(postings.list)?);
+            if let Some(blocks) = &blocks[clause.field_index] {
+                *total += u64::from(blocks.count_postings(clause.term, counted_rows)?);
             }
             yield_if_due().await;
         }
@@ -275,9 +275,7 @@ impl<'a> QueryTerms<'a> {
         allowed: &FixedBitSet,
         min_score: f64,
     ) -> Result<Vec<ScoredRow>, RunError> {
-        let is_allowed = |posting: &&RowPosting| allowed.contains(posting.ordinal as usize);
-        let mut rows = scorer.sum_postings(postings.iter().filter(is_allowed));
-        rows.retain(|row| row.score >= min_score);
+        let rows = scorer.sum_postings(postings, allowed, min_score);
         if self.query.is_disjunction() {
             return Ok(rows);
         }

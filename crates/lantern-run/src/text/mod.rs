@@ -13,16 +13,19 @@ mod row_text;
 mod unindexed;
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
-use lantern_cache::ReadOptions;
+use foldhash::HashMap;
+use lantern_cache::{ReadOptions, ResidentTable, Retention};
 use lantern_index::codec::{DecodeError, Reader, write_varint};
+use lantern_index::prefetch::prefetch_line;
 use lantern_index::text::{
     ClausePostings, CountedRows, FieldStatistics, RowLengths, Term, TermBlock,
 };
-use parking_lot::Mutex;
+use lantern_threshold::Threshold;
+use parking_lot::{Mutex, MutexGuard};
 
 pub(crate) use build::build_section;
 pub use part_terms::PartTerms;
@@ -31,6 +34,10 @@ pub use unindexed::estimate_analysis_bytes;
 
 use crate::field_section::{FieldIndex, load_field_index};
 use crate::{BlockAddress, BlockList, FieldId, PartData, Run, RunError, SectionId};
+
+/// Counting a shorter list takes about as long as caching its document frequency.
+const MIN_CACHED_POSTING_COUNT: Threshold = Threshold::new(1024, 1..=8);
+const MAX_CACHED_FREQUENCY_COUNT: usize = 896;
 
 /// Locates the blocks of one text field.
 #[derive(Default)]
@@ -41,8 +48,19 @@ struct TextIndex {
     postings: BlockList,
     positions: BlockList,
     first_terms: Vec<Term>,
-    /// The dead rows that the last query saw, and the statistics without them.
-    live_statistics: Mutex<Option<(Arc<FixedBitSet>, FieldStatistics)>>,
+    /// The lengths, and then the postings and the positions of each term block. It is created by
+    /// the first query.
+    resident_blocks: OnceLock<ResidentTable<Bytes>>,
+    live_counts: Mutex<Option<LiveCounts>>,
+}
+
+/// Counts of the rows that are not in `dead_rows`, which are the marks that the last query saw. Only
+/// queries without a top-level filter use them, so they reveal no hidden row.
+struct LiveCounts {
+    dead_rows: Arc<FixedBitSet>,
+    statistics: FieldStatistics,
+    /// The document frequencies of common terms.
+    frequencies: HashMap<Term, u32>,
 }
 
 impl TextIndex {
@@ -82,18 +100,30 @@ impl FieldIndex for TextIndex {
     }
 
     fn get_memory_bytes(&self) -> usize {
-        2 * size_of_val(&*self.postings) + size_of_val(&*self.first_terms)
+        let frequency_count =
+            self.live_counts.lock().as_ref().map_or(0, |counts| counts.frequencies.capacity());
+        2 * size_of_val(&*self.postings)
+            + size_of_val(&*self.first_terms)
+            + frequency_count * size_of::<(Term, u32)>()
     }
 }
 
 /// The blocks that one query needs from one text field of one run.
 pub struct TextBlocks {
     index: Arc<TextIndex>,
-    /// The ascending indexes of the term blocks that were read.
-    block_indexes: Vec<usize>,
-    /// Their postings blocks, followed by their positions blocks if those were requested.
+    /// The requested terms that the run has, in ascending order.
+    terms: Vec<FoundTerm>,
+    /// The postings blocks of the requested terms, and then their positions blocks if those were requested.
     blocks: Vec<Bytes>,
+    postings_block_count: usize,
     lengths: RowLengths,
+}
+
+struct FoundTerm {
+    term: Term,
+    /// An index into [`TextBlocks::blocks`].
+    block_index: usize,
+    index_in_block: usize,
 }
 
 impl TextBlocks {
@@ -101,39 +131,86 @@ impl TextBlocks {
     pub async fn read(
         run: &Run,
         field_id: FieldId,
-        terms: Vec<Term>,
+        mut terms: Vec<Term>,
         needs_positions: bool,
         options: ReadOptions,
     ) -> Result<Option<Self>, RunError> {
         let Some(index) = load_field_index::<TextIndex>(run, field_id, options).await? else {
             return Ok(None);
         };
-        let mut block_indexes: Vec<usize> =
-            terms.iter().flat_map(|&term| index.find_blocks(term..=term)).collect();
-        block_indexes.sort_unstable();
-        block_indexes.dedup();
-        let mut addresses: Vec<_> = block_indexes.iter().map(|&i| index.postings[i]).collect();
-        if needs_positions {
-            addresses.extend(block_indexes.iter().map(|&i| index.positions[i]));
+        terms.sort_unstable();
+        terms.dedup();
+        let (mut slots, mut found_terms) = (Vec::with_capacity(terms.len() + 1), Vec::new());
+        for term in terms {
+            let count = index.first_terms.partition_point(|&first| first <= term);
+            let Some(term_block_index) = count.checked_sub(1) else { continue };
+            let slot = (1 + 2 * term_block_index, index.postings[term_block_index]);
+            slots.extend((slots.last() != Some(&slot)).then_some(slot));
+            found_terms.push(FoundTerm { term, block_index: slots.len() - 1, index_in_block: 0 });
         }
-        addresses.push(index.lengths);
-        let mut blocks = run.read_blocks(&addresses, options).await?;
+        let postings_block_count = slots.len();
+        for block_index in (0..postings_block_count).filter(|_| needs_positions) {
+            let slot_index = slots[block_index].0;
+            slots.push((slot_index + 1, index.positions[slot_index / 2]));
+        }
+        slots.push((0, index.lengths));
+        let create_table = || ResidentTable::new(1 + 2 * index.postings.len(), Retention::Long);
+        let table = index.resident_blocks.get_or_init(create_table);
+        let mut blocks = run.read_resident_blocks(table, &slots, options).await?;
+        blocks.iter().for_each(|block| prefetch_line(block.first().unwrap_or(&0)));
+        let report = |cause| run.report_corruption(cause);
         let lengths = RowLengths::decode(blocks.pop().unwrap_or_default(), run.get_row_count())
-            .map_err(|cause| run.report_corruption(cause))?;
-        Ok(Some(Self { index, block_indexes, blocks, lengths }))
+            .map_err(report)?;
+        let mut terms = Vec::with_capacity(found_terms.len());
+        for found in found_terms {
+            let block = TermBlock::decode(&blocks[found.block_index]).map_err(report)?;
+            let index_in_block = block.find_term(found.term);
+            terms
+                .extend(index_in_block.map(|index_in_block| FoundTerm { index_in_block, ..found }));
+        }
+        Ok(Some(Self { index, terms, blocks, postings_block_count, lengths }))
     }
 
     /// Returns the postings of one of the terms that were read, or `None` if no row has it.
     pub fn find_postings(&self, term: Term) -> Result<Option<ClausePostings<'_>>, DecodeError> {
-        let block_index = self.index.find_blocks(term..=term).start;
-        let Ok(slot) = self.block_indexes.binary_search(&block_index) else { return Ok(None) };
-        let block = TermBlock::decode(&self.blocks[slot])?;
-        let Some(index) = block.find_term(term) else { return Ok(None) };
-        let positions = match self.blocks.get(self.block_indexes.len() + slot) {
-            Some(bytes) => block.get_positions(bytes, index)?,
+        let Ok(index) = self.terms.binary_search_by_key(&term, |found| found.term) else {
+            return Ok(None);
+        };
+        let FoundTerm { block_index, index_in_block, .. } = self.terms[index];
+        let block = TermBlock::decode(&self.blocks[block_index])?;
+        let positions = match self.blocks.get(self.postings_block_count + block_index) {
+            Some(bytes) => block.get_positions(bytes, index_in_block)?,
             None => &[],
         };
-        Ok(Some(ClausePostings { list: block.get_list(index)?, positions, lengths: &self.lengths }))
+        let list = block.get_list(index_in_block)?;
+        Ok(Some(ClausePostings { list, positions, lengths: &self.lengths }))
+    }
+
+    /// Returns how many of `rows` have `term`, which is one of those that were read.
+    pub fn count_postings(&self, term: Term, rows: CountedRows) -> Result<u32, DecodeError> {
+        let Some(ClausePostings { list, .. }) = self.find_postings(term)? else { return Ok(0) };
+        let is_long = MIN_CACHED_POSTING_COUNT.is_reached_by(list.get_posting_count() as usize);
+        let (CountedRows::Except(dead_rows), true) = (rows, is_long) else {
+            return rows.count_postings(list);
+        };
+        // Holding the bitmap keeps its address from being reused, and its bits from being changed.
+        let lock_counts = || {
+            MutexGuard::try_map(self.index.live_counts.lock(), |counts| {
+                counts.as_mut().filter(|counts| Arc::ptr_eq(&counts.dead_rows, dead_rows))
+            })
+            .ok()
+        };
+        if let Some(count) = lock_counts().and_then(|counts| counts.frequencies.get(&term).copied())
+        {
+            return Ok(count);
+        }
+        let count = rows.count_postings(list)?;
+        if let Some(mut counts) = lock_counts()
+            && counts.frequencies.len() < MAX_CACHED_FREQUENCY_COUNT
+        {
+            counts.frequencies.insert(term, count);
+        }
+        Ok(count)
     }
 
     pub fn compute_statistics(&self, rows: CountedRows) -> FieldStatistics {
@@ -147,7 +224,8 @@ impl TextBlocks {
     /// Returns the statistics of the rows outside `dead`, in time proportional to the rows that
     /// have died since the previous call.
     fn get_live_statistics(&self, dead: &Arc<FixedBitSet>) -> FieldStatistics {
-        let previous = self.index.live_statistics.lock().clone();
+        let copy_counts = |counts: &LiveCounts| (counts.dead_rows.clone(), counts.statistics);
+        let previous = self.index.live_counts.lock().as_ref().map(copy_counts);
         let statistics = match previous {
             Some((old_dead, statistics)) if Arc::ptr_eq(&old_dead, dead) => return statistics,
             Some((old_dead, statistics)) => {
@@ -159,7 +237,8 @@ impl TextBlocks {
                 dead,
             ),
         };
-        *self.index.live_statistics.lock() = Some((dead.clone(), statistics));
+        let (dead_rows, frequencies) = (dead.clone(), HashMap::default());
+        *self.index.live_counts.lock() = Some(LiveCounts { dead_rows, statistics, frequencies });
         statistics
     }
 }

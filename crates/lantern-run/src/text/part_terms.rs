@@ -69,7 +69,7 @@ impl<'a> PartTerms<'a> {
     /// Returns how many of the `rows` that [`Self::open`] got have `term`.
     pub fn count_postings(&self, term: Term, rows: CountedRows) -> Result<u32, RunError> {
         if let Self::Run(run, blocks) = self {
-            let count = rows.count_postings(find_list(run, blocks, term)?);
+            let count = blocks.count_postings(term, rows);
             return count.map_err(|cause| run.report_corruption(cause));
         }
         let mut count = 0;
