@@ -22,6 +22,7 @@ mod memory_part;
 mod overlay;
 mod part_data;
 mod patch;
+mod preparation;
 mod requests;
 mod row;
 mod rows;

@@ -33,6 +33,8 @@ pub(crate) struct FieldCaches {
     pub text: FieldCache<TextColumns>,
     pub words: crate::words::DerivedSegments,
     pub coarse_blocks: FieldCache<Vec<Vec<u8>>>,
+    /// Whether [`MemoryPart::prepare_for_search`] has started.
+    pub is_prepared: std::sync::atomic::AtomicBool,
 }
 
 impl MemoryPart {

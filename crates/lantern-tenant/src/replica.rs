@@ -6,11 +6,12 @@
 //! of the [`RecordSource`]. A task that can be queued takes `view_lock` within a `CriticalSection`.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_api::{Position, Query, QueryRequest, QueryResponse};
 use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request};
-use lantern_run::Destination;
+use lantern_run::{Destination, PartData};
 use lantern_runtime::{AbortOnDrop, yield_to_woken_task};
 use lantern_scheduler::{
     Class, CriticalSection, MemoryUse, Reservation, StageTimer, TaskSize, WorkContext, yield_if_due,
@@ -26,6 +27,13 @@ use crate::{
 
 /// A request that only gets at most this many rows takes about one time slice.
 const MAX_POINT_READ_ROW_COUNT: usize = 100;
+
+/// A tenant's new rows are prepared in the background for this long after its last search.
+const PREPARATION_PERIOD: Duration = Duration::from_secs(10);
+/// Applying and analyzing this many records, or one of this size, takes about 2 ms. For less, a
+/// background task would cost more than the search that does this work itself.
+const MIN_PREPARED_RECORD_COUNT: u64 = 64;
+const MIN_PREPARED_RECORD_BYTES: usize = 256 << 10;
 
 pub(crate) fn classify_query(request: &QueryRequest) -> TaskSize {
     let count_ids =
@@ -71,6 +79,8 @@ pub(crate) struct Replica {
     source: Arc<dyn RecordSource>,
     freeze_job: Job,
     edge_deletion_job: Job,
+    preparation_job: Job,
+    last_search_time: Mutex<Option<Duration>>,
     /// Held while memory parts are being frozen, because a checkpoint needs all of them.
     freeze_lock: tokio::sync::Mutex<()>,
     /// Held from reading the view until replacing it.
@@ -86,6 +96,8 @@ impl Replica {
             source,
             freeze_job: Job::new("Freeze", scope),
             edge_deletion_job: Job::new("EdgeDeletion", scope),
+            preparation_job: Job::new("Preparation", scope),
+            last_search_time: Mutex::default(),
             freeze_lock: Default::default(),
             view_lock: Default::default(),
             state: Mutex::new(AppliedState { view, indexes, provisional_view: None }),
@@ -215,12 +227,50 @@ impl Replica {
         view: &View,
         request: &QueryRequest,
     ) -> Result<QueryResponse> {
+        if request.queries.iter().any(|query| matches!(query, Query::Search(_))) {
+            *self.last_search_time.lock() = Some(self.scope.get_runtime().now());
+        }
         let context = QueryContext {
             tenant: self.scope.get_tenant(),
             memory_limit: DEFAULT_MEMORY_LIMIT,
             shard_count: self.scope.get_context().options.search_shard_count,
         };
         Ok(execute_request(&view.snapshot, request, &context).await?)
+    }
+
+    /// Returns whether `unapplied_count` records should be applied now. The newest have
+    /// `record_bytes`.
+    pub fn has_apply_backlog(&self, unapplied_count: u64, record_bytes: usize) -> bool {
+        let delays_searches = unapplied_count >= MIN_PREPARED_RECORD_COUNT
+            || record_bytes >= MIN_PREPARED_RECORD_BYTES;
+        unapplied_count >= self.scope.get_options().apply_record_count as u64
+            || delays_searches && self.is_recently_searched()
+    }
+
+    fn is_recently_searched(&self) -> bool {
+        let last_time = *self.last_search_time.lock();
+        last_time.is_some_and(|time| self.scope.get_runtime().now() < time + PREPARATION_PERIOD)
+    }
+
+    /// If the tenant is being searched, analyzes its applied rows in the background.
+    pub fn start_row_preparation(self: &Arc<Self>) {
+        if self.is_recently_searched() {
+            self.preparation_job.start_or_repeat(self, Self::prepare_rows);
+        }
+    }
+
+    async fn prepare_rows(self: Arc<Self>) -> Result<()> {
+        let view = self.get_view();
+        let prepare = async move {
+            for part in view.snapshot.load_parts().await? {
+                if let PartData::Memory(rows) = part.get_data() {
+                    rows.prepare_for_search(view.snapshot.get_schema()).await?;
+                }
+            }
+            Ok(())
+        };
+        // Searches may wait for it, so it has their class.
+        self.scope.spawn_task(Class::Query, prepare).abort_on_drop().await
     }
 
     /// Indexes the memtable in memory, because queries have to scan too much of it.

@@ -657,12 +657,13 @@ impl Sequencer {
             self.maintenance.start_checkpoint();
         }
         let applied_position = state.get_recent_records().get_applied_position();
-        if position.0 - applied_position.0 >= options.apply_record_count as u64 {
+        if self.replica.has_apply_backlog(position.0 - applied_position.0, record.len()) {
             self.apply_job.start_if_idle(self, move |sequencer| async move {
                 sequencer.log.wait_confirmed(position).await?;
                 verify_corruption(&sequencer.log, sequencer.replica.apply_confirmed().await)
-                    .await
-                    .map(drop)
+                    .await?;
+                sequencer.replica.start_row_preparation();
+                Ok(())
             });
         }
         Ok(position)

@@ -51,19 +51,21 @@ impl TenantReader {
             self.scope.drop_in_background(state.add_checkpoint(checkpoint));
             self.load_job.start_or_repeat(self, Self::load_with_retries);
         }
+        let update_bytes = update.records.iter().map(|(_, record)| record.len()).sum();
         for (position, record) in update.records {
             state.add_record(position, record);
         }
         self.update_arrival.notify_waiters();
         let (status, replica) = (state.get_status(), state.find_serving_replica());
         drop(state);
-        let max_count = self.scope.get_options().apply_record_count as u64;
         if let Some(replica) = replica
-            && status.position.0 >= replica.get_view().get_position().0 + max_count
+            && let Some(count) = status.position.0.checked_sub(replica.get_view().get_position().0)
+            && replica.has_apply_backlog(count, update_bytes)
         {
             self.apply_job.start_if_idle(&replica, async |replica| {
                 // The next query repeats a failed apply, and is then refused.
                 drop(replica.prepare_query_view().await);
+                replica.start_row_preparation();
                 Ok(())
             });
         }
