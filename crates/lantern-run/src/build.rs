@@ -60,6 +60,11 @@ pub struct BuildOptions {
     pub word_paths: Vec<String>,
     /// The vector codes that may be buffered before they are written.
     pub max_code_buffer_bytes: usize,
+    /// The output references each row file of its inputs whose dead fraction is at most this value.
+    /// With `None` it shares no object with them, and keeps none of their dead data.
+    pub max_dead_file_fraction: Option<f64>,
+    /// The cluster's write version, which decides the formats that the build may use.
+    pub write_version: u8,
 }
 
 impl BuildOptions {
@@ -71,6 +76,8 @@ impl BuildOptions {
             replace_outcome: |_| None,
             word_paths: Vec::new(),
             max_code_buffer_bytes: usize::MAX,
+            max_dead_file_fraction: None,
+            write_version: lantern_api::RELEASE_0_4_WRITE_VERSION,
         }
     }
 }
@@ -125,6 +132,8 @@ pub struct BuildOutput {
     pub maps: OrdinalMaps,
     /// The newest timestamp among the request ids that were dropped.
     pub request_horizon_ms: Option<u64>,
+    /// The size of the new objects, which excludes the reused row files.
+    pub written_bytes: u64,
 }
 
 /// Merges the live contents of `inputs` into one run, or into two if request ids are a large share.
@@ -141,9 +150,7 @@ pub async fn build_run(
 ) -> Result<BuildOutput, RunError> {
     prefetch_small_runs(inputs, options.destination.get_read_options()).await;
     let (request_bytes, data_bytes) = measure_inputs(inputs);
-    let has_many_requests = MIN_REQUEST_RUN_BYTES.is_reached_by(request_bytes as usize)
-        && MIN_REQUEST_RUN_PERCENT
-            .is_reached_by((request_bytes.saturating_mul(100) / data_bytes.max(1)) as usize);
+    let has_many_requests = needs_request_run(request_bytes, data_bytes);
     let (Destination::Bucket { key, priority }, true) = (&options.destination, has_many_requests)
     else {
         return build_sections(store, schema, inputs, inputs, options).await;
@@ -159,8 +166,16 @@ pub async fn build_run(
     Ok(BuildOutput {
         request_run: requests.run,
         request_horizon_ms: requests.request_horizon_ms,
+        written_bytes: data.written_bytes + requests.written_bytes,
         ..data
     })
+}
+
+/// Returns whether a build writes `request_bytes` of request ids beside `data_bytes` to a second run.
+pub fn needs_request_run(request_bytes: u64, data_bytes: u64) -> bool {
+    MIN_REQUEST_RUN_BYTES.is_reached_by(request_bytes as usize)
+        && MIN_REQUEST_RUN_PERCENT
+            .is_reached_by((request_bytes.saturating_mul(100) / data_bytes.max(1)) as usize)
 }
 
 /// Errors are left to the reads of the build.
@@ -222,11 +237,13 @@ async fn build_sections(
     let mut word_builder =
         words::SectionBuilder::new(&context, data_inputs, &options.word_paths).await?;
     let mut entry_sizes = Vec::new();
-    summary.logical_size = rows::build_section(
+    rows::build_section(
         &context,
+        options,
         &mut vector_builders,
         &mut word_builder,
         &mut entry_sizes,
+        &mut summary,
         writer,
     )
     .await?;
@@ -277,5 +294,11 @@ async fn build_sections(
         true => None,
         false => Some(writer.finish_run(summary, schema.get_drop_generation()).await?),
     };
-    Ok(BuildOutput { run, request_run: None, maps, request_horizon_ms })
+    Ok(BuildOutput {
+        run,
+        request_run: None,
+        maps,
+        request_horizon_ms,
+        written_bytes: writer.get_written_bytes(),
+    })
 }

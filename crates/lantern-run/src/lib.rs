@@ -35,13 +35,13 @@ pub mod words;
 
 pub use build::{
     BuildContext, BuildInput, BuildOptions, BuildOutput, DEAD_ORDINAL, OrdinalMaps, RowSource,
-    build_run,
+    build_run, needs_request_run,
 };
 pub use compact_str::CompactString;
 pub use container::{
     BLOCK_OVERHEAD_BYTES, BlockAddress, BlockList, BlockStream, Destination, QUERY_READ_OPTIONS,
-    Run, RunReference, RunReferenceV1, RunStore, RunWriter, Section, SectionId,
-    strip_object_prefix, verify_run,
+    ROW_FILE_SUFFIX, RowFile, Run, RunReference, RunReferenceV1, RunStore, RunWriter, Section,
+    SectionId, strip_object_prefix, verify_run,
 };
 pub use edges::{
     DeadEdges, Direction, Edge, EdgeListBatch, EdgePattern, EdgePatternSet, EdgePredicate,
@@ -58,6 +58,7 @@ pub use part_data::{LogicalSize, PartData, PartSummary};
 pub use patch::{BulkPatch, RowPatch};
 pub use requests::{RequestKey, RequestRecord};
 pub use row::{Row, RowVectors, limit_fields_depth, split_fields};
+pub use rows::estimate_extra_batch_bytes;
 pub use schema::{DeclaredField, FieldId, TenantSchema, TenantSchemaV1, TextField, VectorField};
 pub use sizes::SizePrecision;
 pub use table::FilterUse;

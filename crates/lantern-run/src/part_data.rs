@@ -24,7 +24,7 @@ pub struct PartSummary {
     /// The size of the largest `fields` among the edges.
     pub max_edge_field_bytes: u32,
     pub request_count: u32,
-    /// The stored size of a run, or the approximate size of a memory part.
+    /// The stored size of a run with its row files, or the approximate size of a memory part.
     pub byte_count: u64,
     /// The share of `byte_count` that request ids take.
     pub request_bytes: u64,
@@ -34,6 +34,9 @@ pub struct PartSummary {
     pub has_permanent_requests: bool,
     #[serde(default, with = "lantern_api::tagged_only")]
     pub logical_size: LogicalSize,
+    /// The share of `byte_count` that reused row files spend on rows which the run does not have.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub unused_row_bytes: u64,
 }
 
 /// The size of data as its user wrote it, without indexes or compression.

@@ -41,11 +41,17 @@ pub struct MergeOutput {
     pub(crate) part: Option<Part>,
     request_part: Option<Part>,
     request_horizon_ms: Option<u64>,
+    written_bytes: u64,
 }
 
 impl MergeOutput {
     pub fn get_input_ids(&self) -> &[PartId] {
         &self.input_ids
+    }
+
+    /// Returns the size of the objects that the merge has written.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes
     }
 
     /// Returns the new runs: usually one, none if nothing in the inputs was live, and a second if
@@ -96,6 +102,7 @@ impl Snapshot {
             part: output.run.map(create_part),
             request_part: output.request_run.map(create_part),
             request_horizon_ms: output.request_horizon_ms,
+            written_bytes: output.written_bytes,
         })
     }
 

@@ -92,7 +92,7 @@ impl PartList {
     pub fn rename_objects(&self, store: &RunStore, get_new_key: impl Fn(&str) -> String) -> Self {
         let parts = self.replace_runs(|run| {
             let mut reference = run.get_reference().clone();
-            reference.key = get_new_key(&reference.key);
+            reference.rename_objects(&get_new_key);
             Run::open(store, reference)
         });
         let marks_object = (self.get_marks_object())

@@ -58,7 +58,8 @@ impl Snapshot {
         Ok(state.into_snapshot())
     }
 
-    /// Returns the keys of the runs in which `source` reads nothing that this snapshot does not read.
+    /// Returns the keys of the runs in which `source` reads nothing that this snapshot does not read,
+    /// and those of their row files.
     pub async fn list_covering_run_keys(&self, source: &Self) -> Result<Vec<String>, RunError> {
         let (parts, source_parts) = futures::try_join!(self.load_parts(), source.load_parts())?;
         let mut keys = Vec::new();
@@ -74,7 +75,7 @@ impl Snapshot {
                 && part.data.get_masked_fields(self.get_schema())
                     == shared.data.get_masked_fields(source.get_schema())
             {
-                keys.push(run.get_reference().key.clone());
+                keys.extend(run.get_reference().iterate_file_keys().cloned());
             }
         }
         Ok(keys)

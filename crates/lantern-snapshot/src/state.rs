@@ -59,9 +59,11 @@ enum MarksLocation {
 
 impl StoredState {
     fn encode(&self, encoding: Encoding) -> Bytes {
+        // A successor may learn the write version later than the owner that wrote a row file.
+        let has_row_files = self.runs.iter().any(|run| !run.reference.row_files.is_empty());
         let bytes = match encoding {
-            Encoding::Positional => legacy::encode_state(self),
-            Encoding::Tagged => encoding.encode_value(&[FORMAT_VERSION], self, &[]),
+            Encoding::Positional if !has_row_files => legacy::encode_state(self),
+            _ => Encoding::Tagged.encode_value(&[FORMAT_VERSION], self, &[]),
         };
         // A state stays in memory while its tenant is open, so it should have no spare capacity.
         bytes.into_boxed_slice().into()
@@ -197,7 +199,7 @@ pub fn rename_state_objects(
 ) -> Result<Bytes, RunError> {
     let Some(mut stored) = decode_state(state)? else { return Ok(Bytes::new()) };
     for run in &mut stored.runs {
-        run.reference.key = get_new_key(&run.reference.key);
+        run.reference.rename_objects(&get_new_key);
     }
     if let MarksLocation::Object { key, .. } = &mut stored.marks {
         *key = get_new_key(key);
@@ -212,7 +214,7 @@ pub async fn verify_state(bucket: &Bucket, state: &[u8]) -> Vec<RunError> {
     verify_new_objects(bucket, state, &mut BTreeSet::new()).await
 }
 
-/// Like [`verify_state`], but skips the runs in `verified_keys`, and adds the others.
+/// Like [`verify_state`], but skips the runs and row files in `verified_keys`, and adds the others.
 pub async fn verify_new_objects(
     bucket: &Bucket,
     state: &[u8],
@@ -223,9 +225,10 @@ pub async fn verify_new_objects(
         other => return other.err().into_iter().collect(),
     };
     let mut errors = Vec::new();
-    for run in &stored.runs {
-        if verified_keys.insert(run.reference.key.clone()) {
-            errors.extend(verify_run(bucket, &run.reference).await);
+    for StoredRun { mut reference, .. } in stored.runs {
+        if verified_keys.insert(reference.key.clone()) {
+            reference.row_files.retain(|file| verified_keys.insert(file.key.clone()));
+            errors.extend(verify_run(bucket, &reference).await);
         }
     }
     if let MarksLocation::Object { key, .. } = stored.marks {

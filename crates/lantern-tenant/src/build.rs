@@ -10,12 +10,14 @@ use crate::{
     scope::TenantScope, view::View,
 };
 
+/// See [`BuildOptions::max_dead_file_fraction`], which must be `None` for the parts of another tenant.
 #[lantern_runtime::boxed_future]
 pub(crate) async fn merge_parts(
     scope: &TenantScope,
     view: &View,
     part_ids: Vec<PartId>,
     destination: Destination,
+    max_dead_file_fraction: Option<f64>,
 ) -> Result<MergeOutput> {
     let is_stored = matches!(destination, Destination::Bucket { .. });
     // The horizon must rise in the manifest write that drops the ids, so a freeze drops none.
@@ -45,6 +47,8 @@ pub(crate) async fn merge_parts(
         replace_outcome: redact_outcome,
         word_paths,
         max_code_buffer_bytes: max_buffer_bytes as usize,
+        max_dead_file_fraction,
+        write_version: scope.get_context().get_write_version(),
     };
     let view = view.clone();
     let build = async move { Ok(view.snapshot.merge_parts(&part_ids, &options).await?) };

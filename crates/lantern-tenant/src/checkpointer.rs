@@ -30,7 +30,7 @@ use crate::{
     collection::create_object_key,
     error::Result,
     head::Head,
-    history::{History, Predecessor},
+    history::{CLEANING_PIN_ID, History, Predecessor},
     job::Job,
     objects::ObjectSet,
     pins::{PinCalls, PinRecords, add_ended_pins},
@@ -230,18 +230,36 @@ impl Checkpointer {
             > self.scope.get_options().max_memtable_bytes / 2
     }
 
-    /// Builds one run from `part_ids` and uploads it as `key`.
+    /// Returns the dead fraction up to which a merge that the policy has selected reuses a row file.
+    pub fn get_max_dead_file_fraction(&self, checkpoint: &mut Checkpoint) -> Option<f64> {
+        // The cleaning of a copy finds the source's dead data only in the runs of the first state.
+        let cleaning_id = Some(CLEANING_PIN_ID.to_owned());
+        let is_cleaning_copy =
+            self.progress.lock().pins.values().any(|pin| pin.holders.contains_key(&cleaning_id));
+        let record_count = self.head.lock_state().get_record_count();
+        (!is_cleaning_copy)
+            .then(|| checkpoint.get_schedule().get_policy(record_count).max_dead_fraction)
+    }
+
+    /// Builds one run from `part_ids` and uploads it as `key`; see [`merge_parts`].
     pub async fn write_run(
         self: &Arc<Self>,
         view: &View,
         part_ids: Vec<PartId>,
         key: String,
         priority: Priority,
+        max_dead_file_fraction: Option<f64>,
     ) -> Result<MergeOutput> {
-        let result =
-            merge_parts(&self.scope, view, part_ids, Destination::Bucket { key, priority }).await;
+        let result = merge_parts(
+            &self.scope,
+            view,
+            part_ids,
+            Destination::Bucket { key, priority },
+            max_dead_file_fraction,
+        )
+        .await;
         let merge = result.inspect_err(|_| self.start_orphan_collection())?;
-        let byte_count = merge.list_runs().map(|run| run.get_reference().summary.byte_count).sum();
+        let byte_count = merge.get_written_bytes();
         self.scope.get_context().counters.written_run_bytes.fetch_add(byte_count, Relaxed);
         Ok(merge)
     }
@@ -301,12 +319,14 @@ impl Checkpointer {
                 (parts.iter().filter(|part| groups.len() > 1 && part.kind == PartKind::Stored))
                     .map(|part| self.start_edge_resolution(&view, part.id));
             let resolutions = join_all(resolutions.collect::<Vec<_>>());
+            let max_dead_file_fraction = self.get_max_dead_file_fraction(checkpoint);
             let builds = groups.into_iter().map(|part_ids| {
                 self.write_run(
                     &view,
                     part_ids,
                     create_object_key(&self.scope),
                     Priority::Checkpoint,
+                    max_dead_file_fraction,
                 )
             });
             // Encoding the checkpoint repeats a resolution that has failed, and reports it.

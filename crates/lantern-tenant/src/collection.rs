@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 use lantern_api::{Epoch, TenantName};
 use lantern_bucket::{BucketError, Priority};
 use lantern_log::TenantLog;
-use lantern_run::RunError;
+use lantern_run::{ROW_FILE_SUFFIX, RunError};
 use lantern_snapshot::list_state_objects;
 
 use crate::{
@@ -43,9 +43,19 @@ pub(crate) fn strip_key_suffix(key: &str) -> &str {
     key[name_offset..].find('.').map_or(key, |offset| &key[..name_offset + offset])
 }
 
-/// Returns the name that all objects of the run of `key` share, without the tenant's prefix.
+/// Returns the key of the run or of the row file that the object `key` belongs to.
+pub(crate) fn get_file_key(key: &str) -> &str {
+    let build_key = strip_key_suffix(key);
+    match key[build_key.len()..].starts_with(ROW_FILE_SUFFIX) {
+        true => &key[..build_key.len() + ROW_FILE_SUFFIX.len()],
+        false => build_key,
+    }
+}
+
+/// Returns the name that all objects of the run or the row file of `key` share, without the tenant's
+/// prefix. A row file outlives the run that wrote it, so their names differ.
 pub(crate) fn get_object_name(key: &str) -> &str {
-    strip_key_suffix(key).rsplit('/').next().unwrap_or(key)
+    get_file_key(key).rsplit('/').next().unwrap_or(key)
 }
 
 /// Returns the epoch that wrote the object `name`.

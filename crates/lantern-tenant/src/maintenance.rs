@@ -18,6 +18,7 @@ use std::{
 use lantern_api::{ApiError, Gate, Position, RELEASE_0_4_WRITE_VERSION, SettingKey};
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
+use lantern_run::needs_request_run;
 use lantern_scheduler::Class;
 use lantern_snapshot::{KeyLookups, PartId, ReplayKind};
 use parking_lot::Mutex;
@@ -149,7 +150,9 @@ impl Maintenance {
     }
 
     async fn write_checkpoint_with_retries(self: Arc<Self>) -> Result<()> {
-        if self.checkpointer.get_run_count().unwrap_or(0) > self.scope.get_options().max_run_count {
+        let parts = self.replica.get_view().snapshot.get_part_statistics();
+        let options = self.scope.get_options();
+        if options.compaction.count_tierable_runs(&parts) > options.max_run_count {
             self.pending_merges.wait_for_short_merge().await;
         }
         // A large record that filled the memtable must be part of this checkpoint.
@@ -215,8 +218,13 @@ impl Maintenance {
             self.scope.spawn_task(Class::Log, async move {
                 let permit = merge.acquire_permit().await;
                 // The newest view saves copying the rows that died while the merge waited.
-                let view = maintenance.checkpointer.lock_checkpoint().await.get_view().clone();
-                let result = maintenance.merge_runs(view, part_ids.clone()).await;
+                let mut checkpoint = maintenance.checkpointer.lock_checkpoint().await;
+                let view = checkpoint.get_view().clone();
+                let max_dead_file_fraction =
+                    maintenance.checkpointer.get_max_dead_file_fraction(&mut checkpoint);
+                drop(checkpoint);
+                let result =
+                    maintenance.merge_runs(view, part_ids.clone(), max_dead_file_fraction).await;
                 drop(permit);
                 let result = verify_corruption(&maintenance.log, result).await;
                 let mut checkpoint = maintenance.checkpointer.lock_checkpoint().await;
@@ -237,12 +245,19 @@ impl Maintenance {
     }
 
     /// Merges the reserved runs `part_ids` of a checkpoint's `view`, and installs the result.
-    async fn merge_runs(self: &Arc<Self>, view: View, part_ids: Vec<PartId>) -> Result<()> {
+    async fn merge_runs(
+        self: &Arc<Self>,
+        view: View,
+        part_ids: Vec<PartId>,
+        max_dead_file_fraction: Option<f64>,
+    ) -> Result<()> {
         let key = create_object_key(&self.scope);
         // This keeps the orphan collection away from the output.
         let _output = self.scope.get_objects().hold_objects([&key]);
-        let merges =
-            [self.checkpointer.write_run(&view, part_ids, key, Priority::Background).await?];
+        let merges = [self
+            .checkpointer
+            .write_run(&view, part_ids, key, Priority::Background, max_dead_file_fraction)
+            .await?];
         drop(view);
         self.measure_merge_output(&merges[0]).await;
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
@@ -312,20 +327,35 @@ impl Maintenance {
         let cutoff_ms = self.scope.get_context().get_request_cutoff_ms();
         let sizes: Vec<RunSize> =
             parts.iter().map(|part| RunSize::estimate(part, cutoff_ms)).collect();
-        let is_compact = sizes.iter().all(|size| size.dead_bytes == 0)
-            && parts.iter().all(|part| !part.has_old_format)
-            && match sizes[..] {
-                [] | [_] => true,
-                [first, second] => first.has_only_requests != second.has_only_requests,
-                _ => false,
-            };
-        if !is_compact {
-            let part_ids: Vec<PartId> = parts.iter().map(|part| part.id).collect();
-            let _reservation = view.reserve_parts(&part_ids)?;
+        let mut groups = self.scope.get_options().compaction.group_for_compaction(&sizes);
+        let is_clean = |index: usize| sizes[index].dead_bytes == 0 && !parts[index].has_old_format;
+        groups.retain(|indexes| match indexes[..] {
+            [index] => !is_clean(index),
+            [first, second]
+                if sizes[first].has_only_requests != sizes[second].has_only_requests =>
+            {
+                let request_bytes =
+                    sizes[first].live_request_bytes + sizes[second].live_request_bytes;
+                let data_bytes =
+                    sizes[first].get_live_data_bytes() + sizes[second].get_live_data_bytes();
+                !(is_clean(first)
+                    && is_clean(second)
+                    && needs_request_run(request_bytes, data_bytes))
+            }
+            _ => true,
+        });
+        if !groups.is_empty() {
+            let list_part_ids =
+                |indexes: &[usize]| Vec::from_iter(indexes.iter().map(|&index| parts[index].id));
+            let _reservation = view.reserve_parts(&list_part_ids(&groups.concat()))?;
             // Checkpoints and merges of newer runs go on meanwhile.
             let _gate_guard = gate_guard.downgrade();
-            drop(checkpoint);
-            self.merge_runs(view, part_ids).await?;
+            drop((view, checkpoint));
+            for indexes in groups {
+                // The newest view does not keep the inputs of the earlier groups in the bucket.
+                let view = self.checkpointer.lock_checkpoint().await.get_view().clone();
+                self.merge_runs(view, list_part_ids(&indexes), None).await?;
+            }
             let mut checkpoint = self.checkpointer.lock_checkpoint().await;
             self.checkpointer.record_compaction(checkpoint.get_position(), true);
             if !checkpoint.is_published() {

@@ -218,13 +218,15 @@ pub(crate) async fn estimate_build_memory(
     max_code_buffer_bytes: u64,
 ) -> Result<u64, RunError> {
     let (mut working_bytes, mut output_bytes) = (0, 0u64);
-    let (mut row_count, mut row_bytes) = (0, 0u64);
+    let (mut row_count, mut row_bytes, mut file_count) = (0, 0u64, 0);
     let (schema, mut unindexed_bytes) = (snapshot.get_schema(), 0u64);
     let term_bytes = schema.iterate_text_fields().next().map_or(0, |_| BUILD_TERM_BYTES);
     for part in snapshot.load_parts().await?.iter().filter(|part| part_ids.contains(&part.get_id()))
     {
         let summary = part.get_data().get_summary();
         output_bytes = output_bytes.saturating_add(summary.byte_count);
+        file_count +=
+            part.get_data().get_run().map_or(0, |run| run.get_reference().row_files.len());
         row_count += u64::from(part.get_live_row_count());
         row_bytes = row_bytes.saturating_add(summary.logical_size.row_bytes);
         if schema
@@ -247,7 +249,8 @@ pub(crate) async fn estimate_build_memory(
     }
     working_bytes += estimate_code_buffer_bytes(schema, row_count, row_bytes)
         .min(max_code_buffer_bytes)
-        + estimate_analysis_bytes(unindexed_bytes);
+        + estimate_analysis_bytes(unindexed_bytes)
+        + lantern_run::estimate_extra_batch_bytes(file_count);
     working_bytes += if indexes_words { estimate_word_buffer_bytes(row_bytes) } else { 0 };
     Ok(working_bytes + output_bytes.min(MAX_OUTPUT_BUFFER_BYTES))
 }

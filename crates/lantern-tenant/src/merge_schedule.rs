@@ -103,7 +103,7 @@ impl MergeSchedule {
     }
 
     /// Returns the compaction policy for the present conditions of the tenant.
-    fn get_policy(&self, record_count: u64) -> CompactionPolicy {
+    pub fn get_policy(&self, record_count: u64) -> CompactionPolicy {
         self.context.options.compaction.apply_conditions(TenantConditions {
             is_idle: self.is_idle(record_count),
             ..self.conditions
@@ -137,7 +137,9 @@ impl MergeSchedule {
         let (part_ids, sizes, other_live_bytes) = self.list_candidates(parts);
         // A tenant that is never open for long still needs a bound on its runs. If a release has a
         // preparation, only that enforces the bound, because no commit waits for it.
-        let has_few_runs = sizes.len() < self.context.options.max_run_count / 4;
+        let options = &self.context.options;
+        let run_count = sizes.iter().filter(|size| options.compaction.is_tierable(size)).count();
+        let has_few_runs = run_count < options.max_run_count / 4;
         if self.is_closing && (has_few_runs || self.is_release_prepared) {
             return Vec::new();
         }
@@ -164,8 +166,9 @@ impl MergeSchedule {
         // A small merge waits for the next checkpoint, which does it without more requests.
         let input_bytes: u64 = indexes.iter().map(|&index| sizes[index].get_total_bytes()).sum();
         let is_small = input_bytes < options.max_inline_merge_bytes / 2;
-        let can_wait =
-            is_small && !self.is_idle(record_count) && parts.len() < options.max_run_count / 2;
+        let can_wait = is_small
+            && !self.is_idle(record_count)
+            && options.compaction.count_tierable_runs(parts) < options.max_run_count / 2;
         (!indexes.is_empty() && !can_wait && !self.is_closing)
             .then(|| indexes.into_iter().map(|index| part_ids[index]).collect())
     }

@@ -23,8 +23,8 @@ pub struct TenantOptions {
     /// A merge that rewrites at most this many bytes of runs is done by a checkpoint, which saves
     /// a run PUT and a manifest write. Larger ones would delay the trimming of the log.
     pub max_inline_merge_bytes: u64,
-    /// With more runs than this, each checkpoint first waits for a short merge. That paces commits
-    /// to what merges achieve.
+    /// With more runs than this that tiering can merge, each checkpoint first waits for a short merge.
+    /// That paces commits to what merges achieve.
     pub max_run_count: usize,
     /// The background merges of one tenant that may run or wait for a permit.
     pub max_merge_count: usize,

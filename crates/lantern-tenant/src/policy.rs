@@ -3,7 +3,7 @@
 //! Runs are unordered, so any subset can be merged. Two rules select one, in this order:
 //!
 //! - **Tiering** bounds the run count. The smallest runs are merged once their total is
-//!   `growth_factor` times the largest of them, so a byte is rewritten once for each such factor.
+//!   `growth_factor` times the largest of them, so a row is indexed once for each such factor.
 //!   The factor falls to 2 as the runs pile up, and a pile is merged in several short merges.
 //! - **Cleaning** bounds space. While the tenant as a whole has too many dead bytes, the run with
 //!   the highest dead fraction is rewritten. A threshold for the tenant lets old runs become much
@@ -11,16 +11,23 @@
 //!   Much smaller runs join the merge, which saves them a tiering merge of their own. A long
 //!   cleaning leaves the smallest ones to tiering, which removes them sooner.
 //!
+//! Under both rules, a merge copies only the row files whose dead fraction exceeds the tenant's
+//! threshold. So tiering writes little more than indexes, and can afford a low growth factor. And the
+//! output of a cleaning is below the threshold, so cleaning always ends.
+//!
 //! Runs that hold only request ids are a class of their own. Ids outlive rows by far, so counting
 //! them as live data would hide dead rows, and merging them with rows would copy them for ever.
 
-use lantern_snapshot::PartStatistics;
+use lantern_snapshot::{PartKind, PartStatistics};
 
 /// The typical size of an edge in both of its tables.
 const EDGE_BYTES: u64 = 40;
 
-/// A tenant with a higher dead fraction is tiered by `churn_growth_factor`.
-const MIN_CHURN_DEAD_FRACTION: f64 = 0.02;
+/// A run joins a cleaning whose output is at least this many times larger.
+const MIN_JOINING_SIZE_RATIO: u64 = 4;
+
+/// A long cleaning leaves to tiering the runs below `max_short_merge_bytes` divided by this number.
+const SHORT_MERGE_RUN_COUNT: u64 = 8;
 
 /// The growth factor of a tenant with many runs.
 const MIN_GROWTH_FACTOR: f64 = 2.0;
@@ -28,9 +35,9 @@ const MIN_GROWTH_FACTOR: f64 = 2.0;
 /// The size of one run, as the policy sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct RunSize {
-    /// Bytes that a merge would write again.
+    /// Bytes that the output of a merge would need.
     pub live_bytes: u64,
-    /// Bytes that a merge would reclaim.
+    /// Bytes that a merge would reclaim if it reused no row file.
     pub dead_bytes: u64,
     /// The share of `live_bytes` that request ids take.
     pub live_request_bytes: u64,
@@ -46,7 +53,10 @@ impl RunSize {
             (bytes as f64 * (numerator as f64 / denominator.max(1) as f64).min(1.0)).ceil() as u64
         };
         let summary = &part.summary;
-        let data_bytes = summary.byte_count.saturating_sub(summary.request_bytes);
+        let data_bytes = summary
+            .byte_count
+            .saturating_sub(summary.request_bytes)
+            .saturating_sub(summary.unused_row_bytes);
         let edge_bytes = match summary.row_count {
             0 => data_bytes,
             _ => (u64::from(summary.edge_count) * EDGE_BYTES).min(data_bytes / 2),
@@ -68,6 +78,7 @@ impl RunSize {
             part.overlay_size.row_count,
             16 * u64::from(summary.row_count),
         );
+        dead_bytes += summary.unused_row_bytes.min(summary.byte_count);
         let mut live_request_bytes = summary.request_bytes;
         if let Some((oldest_ms, newest_ms)) = summary.request_time_range_ms {
             let expired_ms = request_cutoff_ms.saturating_sub(oldest_ms);
@@ -97,8 +108,13 @@ impl RunSize {
         }
     }
 
+    /// Returns the live bytes that count in the run's class.
+    fn get_class_bytes(&self) -> u64 {
+        if self.has_only_requests { self.live_bytes } else { self.get_live_data_bytes() }
+    }
+
     fn get_dead_fraction(&self) -> f64 {
-        self.dead_bytes as f64 / self.get_total_bytes().max(1) as f64
+        self.dead_bytes as f64 / (self.get_class_bytes() + self.dead_bytes).max(1) as f64
     }
 }
 
@@ -107,9 +123,6 @@ impl RunSize {
 pub struct CompactionPolicy {
     /// A tiering merge writes at least this many times the live bytes of its largest input.
     pub growth_factor: f64,
-    /// Replaces `growth_factor` in a tenant whose rows are overwritten or deleted. Cleaning will
-    /// rewrite its runs anyway, so a tiering merge lowers the run count only until then.
-    pub churn_growth_factor: f64,
     /// The growth factor is at most half of the distance to this number of runs. Runs above half of
     /// `max_run_bytes` cannot be merged with each other, and do not count.
     pub max_tiered_run_count: usize,
@@ -117,7 +130,7 @@ pub struct CompactionPolicy {
     pub max_short_merge_bytes: u64,
     /// Runs below this size count as this size: their PUT costs more than their bytes.
     pub min_run_bytes: u64,
-    /// Tiering never writes a run above this size, which bounds the duration of one merge.
+    /// No merge of several runs writes a run above this size, which bounds the duration of one merge.
     pub max_run_bytes: u64,
     /// The ratio of dead bytes to all bytes above which a tenant that is being written is cleaned.
     pub max_dead_fraction: f64,
@@ -129,12 +142,11 @@ pub struct CompactionPolicy {
 impl Default for CompactionPolicy {
     fn default() -> Self {
         Self {
-            growth_factor: 4.0,
-            churn_growth_factor: 8.0,
+            growth_factor: 3.0,
             max_tiered_run_count: 24,
             max_short_merge_bytes: 1 << 30,
             min_run_bytes: 32 << 10,
-            max_run_bytes: 4 << 30,
+            max_run_bytes: 8 << 30,
             max_dead_fraction: 0.26,
             settled_dead_fraction: 0.18,
         }
@@ -151,11 +163,10 @@ impl CompactionPolicy {
             let mut tenant_size = RunSize { live_bytes: other_live_bytes, ..Default::default() };
             for &index in &candidates {
                 let run = &runs[index];
-                tenant_size.live_bytes +=
-                    if has_only_requests { run.live_bytes } else { run.get_live_data_bytes() };
+                tenant_size.live_bytes += run.get_class_bytes();
                 tenant_size.dead_bytes += run.dead_bytes;
             }
-            let mut selected = self.select_for_tiering(runs, candidates.clone(), tenant_size);
+            let mut selected = self.select_for_tiering(runs, candidates.clone());
             if selected.is_empty() {
                 selected = self.select_for_cleaning(runs, candidates.clone(), tenant_size);
                 self.add_small_runs(runs, candidates, &mut selected);
@@ -192,21 +203,43 @@ impl CompactionPolicy {
         }
     }
 
-    fn select_for_tiering(
-        &self,
-        runs: &[RunSize],
-        mut indexes: Vec<usize>,
-        tenant_size: RunSize,
-    ) -> Vec<usize> {
-        let growth_factor = match tenant_size.get_dead_fraction() > MIN_CHURN_DEAD_FRACTION {
-            true => self.churn_growth_factor,
-            false => self.growth_factor,
-        };
+    /// Returns the number of stored runs that are small enough to be merged with each other.
+    pub(crate) fn count_tierable_runs(&self, parts: &[PartStatistics]) -> usize {
+        let runs = parts.iter().filter(|part| part.kind == PartKind::Stored);
+        runs.filter(|run| self.is_tierable(&RunSize::estimate(run, 0))).count()
+    }
+
+    pub(crate) fn is_tierable(&self, run: &RunSize) -> bool {
+        run.live_bytes <= self.max_run_bytes / 2
+    }
+
+    /// Divides the indexes of all `runs` into few merges of at most `max_run_bytes`, by first fit in
+    /// descending order of size.
+    pub(crate) fn group_for_compaction(&self, runs: &[RunSize]) -> Vec<Vec<usize>> {
+        let mut indexes = Vec::from_iter(0..runs.len());
+        indexes.sort_by_key(|&index| std::cmp::Reverse(runs[index].live_bytes));
+        let mut groups: Vec<(u64, Vec<usize>)> = Vec::new();
+        for index in indexes {
+            let run_bytes = runs[index].live_bytes;
+            match groups
+                .iter_mut()
+                .find(|(group_bytes, _)| group_bytes + run_bytes <= self.max_run_bytes)
+            {
+                Some((group_bytes, group)) => {
+                    *group_bytes += run_bytes;
+                    group.push(index);
+                }
+                None => groups.push((run_bytes, vec![index])),
+            }
+        }
+        groups.into_iter().map(|(_, group)| group).collect()
+    }
+
+    fn select_for_tiering(&self, runs: &[RunSize], mut indexes: Vec<usize>) -> Vec<usize> {
         indexes.sort_by_key(|&index| runs[index].live_bytes);
-        let run_count =
-            indexes.partition_point(|&index| runs[index].live_bytes <= self.max_run_bytes / 2);
+        let run_count = indexes.partition_point(|&index| self.is_tierable(&runs[index]));
         let max_factor = self.max_tiered_run_count.saturating_sub(run_count) as f64 / 2.0;
-        let growth_factor = growth_factor.min(max_factor.max(MIN_GROWTH_FACTOR));
+        let growth_factor = self.growth_factor.min(max_factor.max(MIN_GROWTH_FACTOR));
         let mut total_bytes = 0;
         let mut selected_count = 0;
         for (count, &index) in (1..).zip(&indexes) {
@@ -248,12 +281,12 @@ impl CompactionPolicy {
         selected
     }
 
-    /// Adds to `selected` those of `indexes` that are `growth_factor` times smaller than it.
+    /// Adds to `selected` those of `indexes` that are much smaller than it.
     fn add_small_runs(&self, runs: &[RunSize], mut indexes: Vec<usize>, selected: &mut Vec<usize>) {
         let mut output_bytes: u64 = selected.iter().map(|&index| runs[index].live_bytes).sum();
-        let max_small_bytes = (output_bytes as f64 / self.growth_factor) as u64;
+        let max_small_bytes = output_bytes / MIN_JOINING_SIZE_RATIO;
         let min_small_bytes = match output_bytes > self.max_short_merge_bytes {
-            true => (self.max_short_merge_bytes as f64 / self.churn_growth_factor) as u64,
+            true => self.max_short_merge_bytes / SHORT_MERGE_RUN_COUNT,
             false => 0,
         };
         indexes.retain(|index| !selected.is_empty() && !selected.contains(index));
@@ -361,23 +394,37 @@ mod tests {
     #[test]
     fn growth_factor_falls_as_runs_pile_up() {
         let count_selected = |run_count| {
-            let sizes = (0..run_count).map(|index| (1.3_f64.powi(index) * MIB as f64) as u64);
+            let sizes =
+                (0..run_count).map(|index| (1.6_f64.powi(index) * (32 << 10) as f64) as u64);
             let runs: Vec<_> = sizes.map(|size| create_run(size, size / 10)).collect();
             CompactionPolicy::default().select_runs(&runs, 0).len()
         };
-        assert_eq!([count_selected(14), count_selected(16)], [0, 16]);
+        assert_eq!([count_selected(18), count_selected(19)], [0, 19]);
     }
 
     #[test]
-    fn tiering_waits_for_more_runs_under_churn() {
+    fn tiering_starts_at_three_equal_runs_with_or_without_churn() {
         let count_selected = |run_count, dead_bytes| {
             let runs = vec![create_run(10 * MIB, dead_bytes); run_count];
             CompactionPolicy::default().select_runs(&runs, 0).len()
         };
         assert_eq!(
-            [count_selected(4, 0), count_selected(7, MIB), count_selected(8, MIB)],
-            [4, 0, 8]
+            [
+                count_selected(2, 0),
+                count_selected(3, 0),
+                count_selected(2, MIB),
+                count_selected(3, MIB)
+            ],
+            [0, 3, 0, 3]
         );
+    }
+
+    #[test]
+    fn request_ids_do_not_make_cleaning_select_a_run_below_the_threshold() {
+        let run_with_requests =
+            RunSize { live_request_bytes: 10 * MIB, ..create_run(20 * MIB, 6 * MIB) };
+        let runs = [create_run(30 * MIB, 10 * MIB), run_with_requests];
+        assert_eq!(CompactionPolicy::default().select_runs(&runs, 0), [1]);
     }
 
     #[test]

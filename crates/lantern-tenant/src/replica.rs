@@ -282,7 +282,8 @@ impl Replica {
         if !part_ids.is_empty() {
             let _reservation = view.reserve_parts(&part_ids)?;
             drop(view_guard);
-            let merge = merge_parts(&self.scope, &view, part_ids, Destination::Memory).await?;
+            let merge =
+                merge_parts(&self.scope, &view, part_ids, Destination::Memory, None).await?;
             self.install_merges(&[merge]).await?;
             self.scope.get_context().counters.freeze_count.fetch_add(1, Relaxed);
         }

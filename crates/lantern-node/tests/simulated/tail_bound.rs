@@ -40,6 +40,16 @@ async fn takeover_after_scattered_overwrites_downloads_few_key_blocks() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn scattered_overwrites_start_no_checkpoint() {
+    let (fixture, upserts) = create_large_key_table().await;
+    let read_manifest = || fixture.cluster.store.inspect_object("tenants/tenant0/manifest");
+    let manifest = read_manifest();
+    fixture.commit_operations(upserts).await;
+    sleep_seconds(60).await;
+    assert_eq!(read_manifest(), manifest);
+}
+
+#[tokio::test(start_paused = true)]
 async fn takeover_right_after_a_burst_of_scattered_overwrites_meets_the_bound() {
     let (fixture, upserts) = create_large_key_table().await;
     fixture.commit_operations(upserts).await;

@@ -17,7 +17,7 @@ use parking_lot::RwLock;
 use super::header::{RunHeader, SectionLocation};
 use super::{
     BLOCK_OVERHEAD_BYTES, BlockAddress, OBJECT_PREFIX, PAYLOAD_BASE, RunReference, Section,
-    SectionId,
+    SectionId, compute_row_file_base,
 };
 use crate::{PatchOverlay, RunError};
 
@@ -90,6 +90,20 @@ impl Run {
                 extents.push(Extent { addresses: *end..*end + size, object_index, object_offset });
                 *end += size;
                 object_offset += size;
+            }
+        }
+        let mut object_index = reference.objects.len();
+        for (file_index, file) in reference.row_files.iter().enumerate() {
+            let mut end = compute_row_file_base(file_index);
+            for object in file.iterate_descriptors() {
+                let addresses = end..end + u64::from(object.payload_bytes);
+                end = addresses.end;
+                extents.push(Extent {
+                    addresses,
+                    object_index,
+                    object_offset: OBJECT_PREFIX.len() as u64,
+                });
+                object_index += 1;
             }
         }
         extents.sort_unstable_by_key(|extent| extent.addresses.start);

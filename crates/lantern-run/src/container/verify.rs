@@ -6,7 +6,6 @@ use lantern_bucket::{Bucket, Priority};
 use lantern_index::codec::DecodeError;
 
 use super::reference::ObjectDescriptor;
-use super::reference::format_object_key;
 use super::{OBJECT_PREFIX, RunReference};
 use crate::RunError;
 
@@ -17,8 +16,8 @@ const CONCURRENT_READS: usize = 4;
 #[lantern_runtime::boxed_future]
 pub async fn verify_run(bucket: &Bucket, reference: &RunReference) -> Vec<RunError> {
     let mut checks = Vec::new();
-    for (key, descriptor) in reference.get_object_keys().zip(&reference.objects) {
-        checks.push(verify_object(bucket, key, *descriptor));
+    for (key, _, descriptor) in reference.iterate_descriptors() {
+        checks.push(verify_object(bucket, key, descriptor));
     }
     let results: Vec<_> = stream::iter(checks).buffered(CONCURRENT_READS).collect().await;
     results.into_iter().filter_map(Result::err).collect()
@@ -40,11 +39,9 @@ async fn verify_object(
 impl RunReference {
     /// Checks the `content` of the object at `object_index` of [`Self::get_object_keys`].
     pub fn verify_object(&self, object_index: usize, content: &[u8]) -> Result<(), RunError> {
-        verify_content(
-            format_object_key(&self.key, object_index),
-            self.objects[object_index],
-            content,
-        )
+        let (key, _, descriptor) = (self.iterate_descriptors().nth(object_index))
+            .ok_or(RunError::InvalidArgument("object_index exceeds the object count of the run"))?;
+        verify_content(key, descriptor, content)
     }
 }
 

@@ -13,8 +13,8 @@ use lantern_threshold::Threshold;
 use super::header::{SectionLocation, SectionLocations, encode_header};
 use super::reference::{ObjectDescriptor, derive_object_seed, format_object_key};
 use super::{
-    BLOCK_OVERHEAD_BYTES, BlockAddress, OBJECT_PREFIX, PAYLOAD_BASE, Run, RunReference, RunStore,
-    SectionId,
+    BLOCK_OVERHEAD_BYTES, BlockAddress, OBJECT_PREFIX, PAYLOAD_BASE, ROW_FILE_SUFFIX, RowFile, Run,
+    RunReference, RunStore, SectionId,
 };
 use crate::{PartSummary, RunError};
 
@@ -51,16 +51,17 @@ impl Destination {
             Self::Bucket { key, .. } => key,
         }
     }
-
-    fn compute_checksum_seed(&self) -> u64 {
-        twox_hash::XxHash3_64::oneshot(self.get_key().as_bytes())
-    }
 }
 
-#[derive(Clone, Copy)]
+fn compute_checksum_seed(key: &str) -> u64 {
+    twox_hash::XxHash3_64::oneshot(key.as_bytes())
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum BlockKind {
     Index,
     Payload,
+    RowFile,
 }
 
 /// An object that is being filled with blocks of one kind.
@@ -82,10 +83,15 @@ pub struct RunWriter {
     store: RunStore,
     destination: Destination,
     /// By [`BlockKind`], as is `byte_counts`.
-    buffers: [ObjectBuffer; 2],
-    byte_counts: [u64; 2],
-    size_hint: u64,
+    buffers: [ObjectBuffer; 3],
+    byte_counts: [u64; 3],
+    /// The expected size of the blocks of each kind.
+    size_hints: [u64; 3],
     descriptors: Vec<ObjectDescriptor>,
+    /// The row files of the run. The last is the new one while `is_writing_row_file` is set.
+    row_files: Vec<RowFile>,
+    is_writing_row_file: bool,
+    written_bytes: u64,
     memory_objects: Vec<Bytes>,
     uploads: VecDeque<AbortOnDrop<Result<(), BucketError>>>,
     locations: SectionLocations,
@@ -94,22 +100,73 @@ pub struct RunWriter {
 impl RunWriter {
     /// `size_hint` estimates the size of the run, to avoid reallocation.
     pub fn new(store: RunStore, destination: Destination, size_hint: u64) -> Self {
+        let size_hint = size_hint.saturating_add(size_hint / 2);
         Self {
             store,
             destination,
             buffers: Default::default(),
-            byte_counts: [0; 2],
-            size_hint: size_hint.saturating_add(size_hint / 2),
+            byte_counts: [0; 3],
+            size_hints: [size_hint / 4, size_hint, 0],
             descriptors: Vec::new(),
+            row_files: Vec::new(),
+            is_writing_row_file: false,
+            written_bytes: 0,
             memory_objects: Vec::new(),
             uploads: VecDeque::new(),
             locations: SectionLocations::default(),
         }
     }
 
-    /// Returns the total size of the blocks so far.
+    /// Returns the total size of the blocks so far, without those of the row file.
     pub fn get_byte_count(&self) -> u64 {
-        self.byte_counts.iter().sum()
+        self.byte_counts[BlockKind::Index as usize] + self.byte_counts[BlockKind::Payload as usize]
+    }
+
+    /// Returns the size of the objects that this writer has finished.
+    pub(crate) fn get_written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
+    /// Makes the run reference `reused_files`. With `new_file_bytes`, which is an estimate, it gets
+    /// one more file, to which [`Self::write_row_block`] appends until [`Self::finish_row_file`].
+    pub(crate) fn set_row_files(
+        &mut self,
+        reused_files: Vec<RowFile>,
+        new_file_bytes: Option<u64>,
+    ) {
+        self.row_files = reused_files;
+        if let Some(byte_count) = new_file_bytes {
+            let key = format!("{}{ROW_FILE_SUFFIX}", self.destination.get_key());
+            self.row_files.push(RowFile {
+                seed: compute_checksum_seed(&key),
+                key,
+                objects: Vec::new(),
+            });
+            self.is_writing_row_file = true;
+            self.size_hints[BlockKind::RowFile as usize] = byte_count + byte_count / 8;
+        }
+        if !self.row_files.is_empty() {
+            // The index is copied into the buffer of the payload in the end.
+            self.size_hints[BlockKind::Payload as usize] /= 4;
+        }
+    }
+
+    /// Appends a block of rows. In a new row file, the result is relative to the start of that file.
+    pub(crate) async fn write_row_block(
+        &mut self,
+        content: &[u8],
+    ) -> Result<BlockAddress, RunError> {
+        match self.is_writing_row_file {
+            true => self.append_block(BlockKind::RowFile, content).await,
+            false => self.write_payload_block(content).await,
+        }
+    }
+
+    /// Starts the upload of the last object of the new row file, if there is one.
+    pub(crate) async fn finish_row_file(&mut self) -> Result<(), RunError> {
+        self.finish_object(&[BlockKind::RowFile]).await?;
+        self.is_writing_row_file = false;
+        Ok(())
     }
 
     /// Appends an index block. Waits only when uploads have fallen behind.
@@ -137,12 +194,8 @@ impl RunWriter {
         }
         let (buffer, offset) = (&mut self.buffers[kind as usize], self.byte_counts[kind as usize]);
         if buffer.bytes.is_empty() {
-            let capacity = match (offset, kind) {
-                (0, BlockKind::Index) => self.size_hint / 4,
-                (0, BlockKind::Payload) => self.size_hint,
-                // A run that has filled an object is large, whatever its hint.
-                _ => u64::MAX,
-            };
+            // A run that has filled an object is large, whatever its hint.
+            let capacity = if offset == 0 { self.size_hints[kind as usize] } else { u64::MAX };
             buffer.bytes.reserve(capacity.min(MAX_OBJECT_BYTES.get_value() as u64) as usize);
             buffer.bytes.extend_from_slice(OBJECT_PREFIX);
         }
@@ -178,7 +231,8 @@ impl RunWriter {
     async fn finish_object(&mut self, kinds: &[BlockKind]) -> Result<(), RunError> {
         let mut buffers = <[ObjectBuffer; 2]>::default();
         for &kind in kinds {
-            buffers[kind as usize] = std::mem::take(&mut self.buffers[kind as usize]);
+            buffers[usize::from(kind != BlockKind::Index)] =
+                std::mem::take(&mut self.buffers[kind as usize]);
         }
         let [index_bytes, payload_bytes] =
             buffers.each_ref().map(|buffer| buffer.get_blocks().len() as u32);
@@ -196,15 +250,20 @@ impl RunWriter {
                 payload.bytes
             }
         };
-        let object_index = self.descriptors.len();
+        self.written_bytes += object.len() as u64;
         let Destination::Bucket { key, priority } = &self.destination else {
             object.shrink_to_fit();
             self.descriptors.push(ObjectDescriptor { index_bytes, payload_bytes, checksum: 0 });
             self.memory_objects.push(object.into());
             return Ok(());
         };
+        let row_file = self.row_files.last_mut().filter(|_| kinds == [BlockKind::RowFile]);
+        let (key, object_index) = match &row_file {
+            Some(file) => (&file.key, file.objects.len()),
+            None => (key, self.descriptors.len()),
+        };
         // A block's object and offset are known only now.
-        let seed = derive_object_seed(self.destination.compute_checksum_seed(), object_index);
+        let seed = derive_object_seed(compute_checksum_seed(key), object_index);
         let mut offset = OBJECT_PREFIX.len() as u64;
         for length in index.block_lengths.into_iter().chain(payload.block_lengths) {
             apply_checksum_seed(&mut object, BlockRange { offset, length }, seed);
@@ -212,13 +271,16 @@ impl RunWriter {
         }
         let checksum = twox_hash::XxHash3_64::oneshot(&object);
         let descriptor = ObjectDescriptor { index_bytes, payload_bytes, checksum };
-        self.descriptors.push(descriptor);
+        let handle = descriptor.create_handle(format_object_key(key, object_index), Some(seed));
+        match row_file {
+            Some(file) => file.objects.push((payload_bytes, checksum)),
+            None => self.descriptors.push(descriptor),
+        }
         if self.uploads.len() >= MAX_CONCURRENT_UPLOADS
             && let Some(oldest) = self.uploads.pop_front()
         {
             oldest.await?;
         }
-        let handle = descriptor.create_handle(format_object_key(key, object_index), Some(seed));
         let (store, priority) = (self.store.clone(), *priority);
         let upload = async move { store.write_object(&handle, object.into(), priority).await };
         // In a task of its own, the upload proceeds while the build computes.
@@ -245,11 +307,20 @@ impl RunWriter {
             upload.await?;
         }
         let objects = std::mem::take(&mut self.descriptors);
-        summary.byte_count = objects.iter().map(ObjectDescriptor::get_length).sum();
+        let row_files = std::mem::take(&mut self.row_files);
+        summary.byte_count = objects.iter().map(ObjectDescriptor::get_length).sum::<u64>()
+            + row_files.iter().map(RowFile::count_bytes).sum::<u64>();
         let key = self.destination.get_key().to_owned();
-        let checksum_seed = Some(self.destination.compute_checksum_seed());
-        let reference =
-            RunReference { key, objects, header, summary, drop_generation, checksum_seed };
+        let checksum_seed = Some(compute_checksum_seed(&key));
+        let reference = RunReference {
+            key,
+            objects,
+            header,
+            summary,
+            drop_generation,
+            checksum_seed,
+            row_files,
+        };
         let run = match &self.destination {
             Destination::Bucket { .. } => Run::open(&self.store, reference),
             Destination::Memory => {

@@ -1,4 +1,5 @@
-//! Copies the live rows of a build's inputs, and passes their vectors to the vector section.
+//! Copies or references the live rows of a build's inputs, and passes their vectors to the vector
+//! section.
 
 use std::collections::VecDeque;
 
@@ -7,14 +8,23 @@ use lantern_index::codec::write_varint;
 use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 
-use super::directory::RowGroup;
-use super::read::{RowDecoder, find_groups, read_stored_rows};
+use super::directory::{FileRow, LocationEncoder, RowEntry};
+use super::file_reuse::FilePlan;
+use super::groups::RowGroup;
+use super::read::{RowDecoder, find_entries, read_stored_rows};
 use super::{StoredRow, version_1};
 use crate::vector::IndexBuilder;
-use crate::{BuildContext, DEAD_ORDINAL, LogicalSize, PartData, RunError, RunWriter, VectorField};
+use crate::{
+    BuildContext, BuildOptions, DEAD_ORDINAL, PartData, PartSummary, RunError, RunWriter,
+    VectorField,
+};
 
 /// The stored bytes that one step reads from all inputs.
 const BATCH_BYTES: Threshold = Threshold::new(8 << 20, 1024..=8192);
+/// A batch reads from all row files of the inputs. It grows by [`BATCH_BYTES`] for this many files,
+/// so that a read from the bucket gets about 256 KiB of each.
+const FILES_PER_BATCH_UNIT: usize = 32;
+const MAX_BATCH_UNIT_COUNT: usize = 4;
 /// The memory of a row in a batch, besides its blocks.
 const ROW_OVERHEAD_BYTES: usize = 256;
 /// The memory of each vector of a row in a batch after the first, besides its components.
@@ -25,6 +35,15 @@ const SIZE_LOOKUP_ROW_COUNT: Threshold = Threshold::new(1024, 1..=16);
 const MAX_GROUP_BYTES: Threshold = Threshold::new(4 << 10, 32..=1024);
 /// Bounds the entries that a read skips.
 const MAX_GROUP_ROW_COUNT: Threshold = Threshold::new(64, 1..=8);
+
+fn count_batch_units(input_file_count: usize) -> usize {
+    (input_file_count / FILES_PER_BATCH_UNIT).clamp(1, MAX_BATCH_UNIT_COUNT)
+}
+
+/// Returns the memory that the two batches of a build take more because of its inputs' row files.
+pub fn estimate_extra_batch_bytes(input_file_count: usize) -> u64 {
+    (2 * (count_batch_units(input_file_count) - 1) * BATCH_BYTES.get_value()) as u64
+}
 
 struct RowInput<'a> {
     context: &'a BuildContext<'a>,
@@ -52,12 +71,10 @@ impl RowInput<'_> {
                 let table = version_1::open_table(run, options).await?;
                 ordinals.iter().map(|&ordinal| table.estimate_entry_bytes(ordinal)).collect()
             }
-            PartData::Run(run) => (find_groups(run, &ordinals, options).await?.iter())
-                .map(|group| {
-                    let length = group.vectors_length.saturating_add(group.fields_length);
-                    (length / group.row_count) as usize
-                })
-                .collect(),
+            PartData::Run(run) => {
+                let entries = find_entries(run, &ordinals, options).await?;
+                entries.iter().map(RowEntry::estimate_stored_bytes).collect()
+            }
         };
         Ok(())
     }
@@ -110,7 +127,8 @@ struct GroupWriter {
 }
 
 impl GroupWriter {
-    async fn add_row(&mut self, row: &StoredRow, writer: &mut RunWriter) -> Result<(), RunError> {
+    /// Returns the index of `row` among the written rows.
+    async fn add_row(&mut self, row: &StoredRow, writer: &mut RunWriter) -> Result<u32, RunError> {
         let byte_count = self.fields_block.len() + self.vectors_block.len();
         if MAX_GROUP_BYTES.is_exceeded_by(byte_count + row.count_stored_bytes())
             || MAX_GROUP_ROW_COUNT.is_reached_by(self.row_count as usize)
@@ -119,7 +137,7 @@ impl GroupWriter {
         }
         row.encode(&mut self.fields_block, &mut self.vectors_block);
         self.row_count += 1;
-        Ok(())
+        Ok(self.previous_group.get_ordinals().end + self.row_count - 1)
     }
 
     async fn write_group(&mut self, writer: &mut RunWriter) -> Result<(), RunError> {
@@ -130,9 +148,9 @@ impl GroupWriter {
         let mut vectors_length = 0;
         // A row without vectors takes one byte.
         if self.vectors_block.len() > row_count as usize {
-            vectors_length = writer.write_payload_block(&self.vectors_block).await?.length;
+            vectors_length = writer.write_row_block(&self.vectors_block).await?.length;
         }
-        let fields = writer.write_payload_block(&self.fields_block).await?;
+        let fields = writer.write_row_block(&self.fields_block).await?;
         let group = RowGroup {
             offset: fields.offset - u64::from(vectors_length),
             first_ordinal: self.previous_group.get_ordinals().end,
@@ -148,14 +166,34 @@ impl GroupWriter {
     }
 }
 
-/// Writes the section, appends the size of each row to `entry_sizes`, and returns their total.
+/// Writes the section, appends the size of each row to `entry_sizes`, and adds their totals to `summary`.
 pub(crate) async fn build_section(
     context: &BuildContext<'_>,
+    options: &BuildOptions,
     vector_builders: &mut [IndexBuilder<'_>],
     word_builder: &mut crate::words::SectionBuilder<'_>,
     entry_sizes: &mut Vec<u8>,
+    summary: &mut PartSummary,
     writer: &mut RunWriter,
-) -> Result<LogicalSize, RunError> {
+) -> Result<(), RunError> {
+    let mut plan = Box::pin(FilePlan::create(context, options)).await?;
+    let copied_file_number = plan.new_file_bytes.map_or(0, |_| plan.reused_groups.len() + 1);
+    writer.set_row_files(std::mem::take(&mut plan.reused_files), plan.new_file_bytes);
+    summary.unused_row_bytes = plan.unused_bytes;
+    // A row that stays in its file is read only for the indexes that are not merged from the inputs' own.
+    let reads_reused_rows = !vector_builders.is_empty() || !word_builder.is_empty();
+    let is_read = |source| reads_reused_rows || plan.find_reused_row(source).is_none();
+    let (mut size_lookups, mut file_count) = (Vec::new(), 0);
+    for input in context.inputs {
+        let run = input.data.get_run().filter(|run| !run.get_reference().row_files.is_empty());
+        file_count += run.map_or(0, |run| run.get_reference().row_files.len());
+        size_lookups.push(match run.filter(|_| !reads_reused_rows) {
+            Some(run) => Some(run.load_row_sizes(context.read_options).await?),
+            None => None,
+        });
+    }
+    let batch_unit_count = count_batch_units(file_count);
+
     let vector_fields: Vec<_> =
         context.schema.iterate_vector_fields().map(|(_, field)| *field).collect();
     let create_input = |index| RowInput {
@@ -166,14 +204,17 @@ pub(crate) async fn build_section(
         ordinals: Vec::new(),
     };
     let mut inputs: Vec<_> = (0..context.inputs.len()).map(create_input).collect();
-    let (mut groups, mut size, mut end) = (GroupWriter::default(), LogicalSize::default(), 0);
+    let (mut groups, mut locations) = (GroupWriter::default(), LocationEncoder::default());
+    let (size, mut end) = (&mut summary.logical_size, 0);
     let mut rows = Vec::new();
     // Each step reads one batch while it writes the one before.
     while end < context.row_sources.len() || !rows.is_empty() {
         let (start, mut batch_bytes) = (end, 0);
         inputs.iter_mut().for_each(|input| input.ordinals.clear());
-        while let Some(source) =
-            context.row_sources.get(end).filter(|_| !BATCH_BYTES.is_reached_by(batch_bytes))
+        while let Some(source) = context
+            .row_sources
+            .get(end)
+            .filter(|_| !BATCH_BYTES.is_reached_by(batch_bytes / batch_unit_count))
         {
             let input = &mut inputs[source.input_index as usize];
             if input.row_sizes.is_empty() {
@@ -188,7 +229,7 @@ pub(crate) async fn build_section(
             let patch_bytes =
                 run.map_or(0, |run| run.get_overlay().count_patch_bytes(source.ordinal));
             batch_bytes += ROW_OVERHEAD_BYTES + row_bytes + patch_bytes;
-            input.ordinals.push(source.ordinal);
+            input.ordinals.extend(is_read(*source).then_some(source.ordinal));
             end += 1;
         }
         let mut reads = Vec::new();
@@ -203,15 +244,28 @@ pub(crate) async fn build_section(
                 if !word_builder.is_empty() {
                     word_builder.add_row(ordinal, &row, writer).await?;
                 }
-                let vector_bytes: usize = row.vectors.iter().map(|(_, vector)| vector.length).sum();
-                let row_bytes = (row.id.len() + row.fields.length + vector_bytes) as u64;
+                let source = context.row_sources[ordinal as usize];
+                let reused_row = plan.find_reused_row(source);
+                let row_bytes = match (reused_row, &size_lookups[source.input_index as usize]) {
+                    (Some(_), Some(get_row_bytes)) => get_row_bytes(source.ordinal),
+                    _ => row.count_logical_bytes(),
+                } as u64;
                 write_varint(entry_sizes, row_bytes);
                 size.row_bytes += row_bytes;
                 size.max_row_bytes = size.max_row_bytes.max(row_bytes);
-                if !context.is_in_memory {
-                    row.compress_values();
+                let location = match reused_row {
+                    Some(location) => location,
+                    None => {
+                        if !context.is_in_memory {
+                            row.compress_values();
+                        }
+                        let row_index = groups.add_row(&row, writer).await?;
+                        FileRow { file_number: copied_file_number, row_index }
+                    }
+                };
+                if !plan.reused_groups.is_empty() {
+                    locations.add_row(location);
                 }
-                groups.add_row(&row, writer).await?;
                 yield_if_due().await;
             }
             Ok(())
@@ -219,10 +273,17 @@ pub(crate) async fn build_section(
         let (input_rows, ()) = futures::try_join!(try_join_all(reads), write_rows)?;
         let mut input_rows: Vec<_> = input_rows.into_iter().map(Vec::into_iter).collect();
         for source in &context.row_sources[start..end] {
-            rows.extend(input_rows[source.input_index as usize].next());
+            rows.extend(match is_read(*source) {
+                true => input_rows[source.input_index as usize].next(),
+                false => Some(StoredRow::default()),
+            });
         }
     }
     groups.write_group(writer).await?;
-    writer.set_section_header(crate::SectionId::Rows, groups.header).await?;
-    Ok(size)
+    writer.finish_row_file().await?;
+    let mut files = vec![&[][..]];
+    files.extend(plan.reused_groups.iter().map(|groups| &groups[..]));
+    files.resize(files.len().max(copied_file_number + 1), &[]);
+    files[copied_file_number] = &groups.header;
+    writer.set_section_header(crate::SectionId::Rows, locations.encode_header(&files)).await
 }

@@ -1,147 +1,174 @@
-//! The header of the row section: where the blocks of each row group are.
+//! The header of the row section: the file, the group and the entry of each row.
 //!
 //! ```text
-//! header = first_offset:varint group*
-//! group  = (fields_length << 1 | has_new_shape):varint (row_count:varint vectors_length:varint)?
+//! header   = groups                                            a run without row files
+//!          | 0x00 file_count:varint (groups:bytes){file_count} location*
+//! location = (file_number << 1 | has_gap):varint gap:varint?   one for each ordinal
 //! ```
 //!
-//! A typical group is one row, so the header stays in this form in memory, at 2 bytes a group.
-
-use std::ops::Range;
+//! File number 0 is the run's own payload, and number `n` is row file `n - 1` of its reference. The
+//! first form never starts with 0, because its first offset is a payload address.
+//!
+//! The rows of a file are in id order like those of the run, so a location needs only the number of
+//! the file's rows that it skips. Without locations, the run has all rows of its files in order.
 
 use bytes::Bytes;
-use lantern_index::codec::{DecodeError, Reader, write_varint};
-use lantern_threshold::Threshold;
+use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
 
-use crate::{BlockAddress, Section};
+use super::groups::{GroupCursor, GroupList, RowGroup};
+use crate::Section;
+use crate::container::compute_row_file_base;
 
-/// A lookup decodes half this many groups on average. Each restart point takes 32 bytes.
-const RESTART_INTERVAL: Threshold = Threshold::new(32, 1..=4);
-
-/// Consecutive rows: a block of their vectors, if they have any, and then a block of their fields.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) struct RowGroup {
-    pub offset: u64,
-    pub first_ordinal: u32,
-    pub row_count: u32,
-    pub vectors_length: u32,
-    pub fields_length: u32,
+/// A row of a file.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FileRow {
+    pub file_number: usize,
+    pub row_index: u32,
 }
 
-impl RowGroup {
-    pub fn get_ordinals(&self) -> Range<u32> {
-        self.first_ordinal..self.first_ordinal.saturating_add(self.row_count)
-    }
+/// The blocks of a row, and its entry in them.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RowEntry {
+    pub file_number: usize,
+    pub group: RowGroup,
+    pub entry_index: u32,
+}
 
-    pub fn get_vectors_address(&self) -> Option<BlockAddress> {
-        let address = BlockAddress { offset: self.offset, length: self.vectors_length };
-        (address.length > 0).then_some(address)
-    }
-
-    pub fn get_fields_address(&self) -> BlockAddress {
-        let offset = self.offset.saturating_add(self.vectors_length.into());
-        BlockAddress { offset, length: self.fields_length }
-    }
-
-    /// Appends this group to `header`. It must directly follow `previous`, unless it is the first.
-    pub fn encode(&self, previous: &Self, header: &mut Vec<u8>) {
-        if header.is_empty() {
-            write_varint(header, self.offset);
-        }
-        let has_new_shape =
-            (self.row_count, self.vectors_length) != (previous.row_count, previous.vectors_length);
-        write_varint(header, u64::from(self.fields_length) << 1 | u64::from(has_new_shape));
-        if has_new_shape {
-            write_varint(header, self.row_count.into());
-            write_varint(header, self.vectors_length.into());
-        }
-    }
-
-    /// Replaces this group with its successor.
-    #[inline]
-    fn decode_next(&mut self, reader: &mut Reader) -> Result<(), DecodeError> {
-        self.offset = self.get_fields_address().get_end();
-        self.first_ordinal = self.get_ordinals().end;
-        let tagged_length = reader.read_varint_u32()?;
-        self.fields_length = tagged_length >> 1;
-        if tagged_length & 1 == 1 {
-            self.row_count = reader.read_varint_u32()?;
-            self.vectors_length = reader.read_varint_u32()?;
-        }
-        Ok(())
+impl RowEntry {
+    /// Returns the mean stored size of the rows of the group.
+    pub fn estimate_stored_bytes(&self) -> usize {
+        (self.group.vectors_length.saturating_add(self.group.fields_length) / self.group.row_count)
+            as usize
     }
 }
 
 pub(super) struct RowDirectory {
-    header: Bytes,
-    /// Decoded groups, each with the offset of its successor in `header`.
-    restart_points: Vec<(RowGroup, usize)>,
+    /// By file number.
+    pub files: Vec<GroupList>,
+    /// The rows of all files are numbered consecutively by *slot*. This has the first slot of each file.
+    first_slots: Vec<u32>,
+    /// The slot of each ordinal, or nothing if they are equal.
+    slots: Vec<u32>,
     pub row_count: u32,
 }
 
 impl RowDirectory {
-    /// Returns the last restart point at or before `ordinal`. Groups usually have equal row counts,
-    /// which gives its index without the CPU cache misses of a binary search.
-    fn find_restart_point(&self, ordinal: u32) -> Option<&(RowGroup, usize)> {
-        let points = &self.restart_points;
-        let is_before = |(group, _): &(RowGroup, usize)| group.first_ordinal <= ordinal;
-        let stride = points.get(1).map_or(1, |(group, _)| group.first_ordinal.max(1));
-        let index = (ordinal / stride) as usize;
-        if points.get(index).is_some_and(is_before) && !points.get(index + 1).is_some_and(is_before)
-        {
-            return points.get(index);
-        }
-        points[..points.partition_point(is_before)].last()
+    /// `ordinal` must be below the row count.
+    pub fn find_file_row(&self, ordinal: u32) -> FileRow {
+        let slot = self.slots.get(ordinal as usize).copied().unwrap_or(ordinal);
+        let file_number = self.first_slots.partition_point(|&first_slot| first_slot <= slot) - 1;
+        FileRow { file_number, row_index: slot - self.first_slots[file_number] }
     }
 
-    pub fn create_cursor(&self) -> GroupCursor<'_> {
-        GroupCursor { directory: self, group: RowGroup::default(), reader: Reader::new(&[]) }
+    pub fn create_cursor(&self) -> EntryCursor<'_> {
+        EntryCursor { directory: self, file_number: 0, groups: self.files[0].create_cursor() }
+    }
+
+    fn decode_slots(&self, reader: &mut Reader) -> Result<Vec<u32>, DecodeError> {
+        const INVALID_LOCATION: DecodeError = DecodeError("row location is outside its file");
+        let mut next_indexes = vec![0u32; self.files.len()];
+        let mut slots =
+            Vec::with_capacity(reader.get_remaining().len().min(self.row_count as usize));
+        while !reader.is_empty() {
+            let tag = reader.read_varint_u32()? as usize;
+            let gap = if tag & 1 == 1 { reader.read_varint_u32()? } else { 0 };
+            let next_index = next_indexes.get_mut(tag >> 1).ok_or(INVALID_LOCATION)?;
+            let row_index = next_index.saturating_add(gap);
+            if row_index >= self.files[tag >> 1].row_count {
+                return Err(INVALID_LOCATION);
+            }
+            *next_index = row_index + 1;
+            slots.push(self.first_slots[tag >> 1] + row_index);
+        }
+        slots.shrink_to_fit();
+        Ok(slots)
     }
 }
 
 impl Section for RowDirectory {
     fn decode(header: Bytes) -> Result<Self, DecodeError> {
-        let reader = &mut Reader::new(&header);
-        let mut group = RowGroup { offset: reader.read_varint()?, ..RowGroup::default() };
-        let (mut restart_points, mut group_count) = (Vec::new(), 0);
-        while !reader.is_empty() {
-            group.decode_next(reader)?;
-            if group_count % RESTART_INTERVAL.get_limit_for(group_count + 1) == 0 {
-                restart_points.push((group, header.len() - reader.get_remaining().len()));
+        let mut reader = Reader::new(header.strip_prefix(&[0]).unwrap_or_default());
+        let mut files = Vec::new();
+        if !reader.is_empty() {
+            for file_number in 0..reader.read_count()? {
+                let base = file_number.checked_sub(1).map_or(0, compute_row_file_base);
+                files.push(GroupList::decode(header.slice_ref(reader.read_bytes()?), base)?);
             }
-            group_count += 1;
         }
-        restart_points.shrink_to_fit();
-        Ok(Self { header, restart_points, row_count: group.get_ordinals().end })
+        if files.is_empty() {
+            files.push(GroupList::decode(header.clone(), 0)?);
+        }
+        let (mut first_slots, mut row_count) = (Vec::with_capacity(files.len()), 0u32);
+        for file in &files {
+            first_slots.push(row_count);
+            row_count = (row_count.checked_add(file.row_count))
+                .ok_or(DecodeError("row files have 2^32 rows"))?;
+        }
+        let mut directory = Self { files, first_slots, slots: Vec::new(), row_count };
+        if !reader.is_empty() {
+            directory.slots = directory.decode_slots(&mut reader)?;
+            directory.row_count = directory.slots.len() as u32;
+        }
+        Ok(directory)
     }
 
     fn get_memory_bytes(&self) -> usize {
-        size_of_val(&*self.restart_points)
+        let file_bytes: usize = self.files.iter().map(GroupList::get_memory_bytes).sum();
+        file_bytes + size_of_val(&*self.first_slots) + size_of_val(&*self.slots)
     }
 }
 
-/// Finds groups in any order, and without a search if the ordinals ascend in small steps.
-pub(super) struct GroupCursor<'a> {
+/// Finds entries in any order, and without a search if successive ones are close in one file.
+pub(super) struct EntryCursor<'a> {
     directory: &'a RowDirectory,
-    group: RowGroup,
-    reader: Reader<'a>,
+    file_number: usize,
+    groups: GroupCursor<'a>,
 }
 
-impl GroupCursor<'_> {
-    pub fn find_group(&mut self, ordinal: u32) -> Result<RowGroup, DecodeError> {
-        let distance = ordinal.wrapping_sub(self.group.first_ordinal) as usize;
-        if distance >= RESTART_INTERVAL.get_value() * self.group.row_count as usize
-            || ordinal < self.group.first_ordinal
-        {
-            let &(group, offset) = self
-                .directory
-                .find_restart_point(ordinal)
-                .ok_or(DecodeError("row directory is empty"))?;
-            (self.group, self.reader) = (group, Reader::new(&self.directory.header[offset..]));
+impl EntryCursor<'_> {
+    pub fn find_entry(&mut self, ordinal: u32) -> Result<RowEntry, DecodeError> {
+        if ordinal >= self.directory.row_count {
+            return Err(DecodeError("ordinal exceeds the row count"));
         }
-        while self.group.get_ordinals().end <= ordinal {
-            self.group.decode_next(&mut self.reader)?;
+        let FileRow { file_number, row_index } = self.directory.find_file_row(ordinal);
+        if file_number != self.file_number {
+            (self.file_number, self.groups) =
+                (file_number, self.directory.files[file_number].create_cursor());
         }
-        Ok(self.group)
+        let group = self.groups.find_group(row_index)?;
+        Ok(RowEntry { file_number, group, entry_index: row_index - group.first_ordinal })
+    }
+}
+
+/// Encodes the locations of a run's rows, in ordinal order.
+#[derive(Default)]
+pub(super) struct LocationEncoder {
+    /// For each file, the index after its last encoded row.
+    next_indexes: Vec<u32>,
+    locations: Vec<u8>,
+}
+
+impl LocationEncoder {
+    pub fn add_row(&mut self, FileRow { file_number, row_index }: FileRow) {
+        if file_number >= self.next_indexes.len() {
+            self.next_indexes.resize(file_number + 1, 0);
+        }
+        let gap = row_index - std::mem::replace(&mut self.next_indexes[file_number], row_index + 1);
+        write_varint(&mut self.locations, (file_number as u64) << 1 | u64::from(gap > 0));
+        if gap > 0 {
+            write_varint(&mut self.locations, gap.into());
+        }
+    }
+
+    /// Returns the section header. `files` has the encoded groups of each file number.
+    pub fn encode_header(self, files: &[&[u8]]) -> Vec<u8> {
+        if let [own_groups] = files {
+            return own_groups.to_vec();
+        }
+        let mut header = vec![0];
+        write_varint(&mut header, files.len() as u64);
+        files.iter().for_each(|groups| write_bytes(&mut header, groups));
+        header.extend_from_slice(&self.locations);
+        header
     }
 }

@@ -90,6 +90,12 @@ impl StoredRow {
         self.id.len() + self.fields.data.len() + vector_bytes
     }
 
+    /// Returns the size of the id and of the values without compression.
+    pub fn count_logical_bytes(&self) -> usize {
+        let vector_bytes: usize = self.vectors.iter().map(|(_, vector)| vector.length).sum();
+        self.id.len() + self.fields.length + vector_bytes
+    }
+
     /// Compresses the values that are not compressed yet, where that makes them shorter.
     pub fn compress_values(&mut self) {
         if !self.fields.is_compressed()

@@ -9,7 +9,8 @@ use lantern_index::prefetch::prefetch_prefix;
 use lantern_scheduler::{Counter, MemoryAccount, Reservation, attach_guard, yield_if_due};
 use lantern_threshold::Threshold;
 
-use super::directory::{RowDirectory, RowGroup};
+use super::directory::{RowDirectory, RowEntry};
+use super::groups::RowGroup;
 use super::{StoredRow, version_1};
 use crate::table::MIN_TRACKED_READ_BYTES;
 use crate::{BlockAddress, PartData, Row, Run, RunError, SectionId, TenantSchema, VectorField};
@@ -127,9 +128,9 @@ pub(crate) async fn read_stored_rows(
         let rows = Box::pin(version_1::read_rows(run, ordinals, vector_fields, options)).await?;
         return Ok((rows, Reservation::default()));
     }
-    let groups = find_groups(run, ordinals, options).await?;
+    let entries = find_entries(run, ordinals, options).await?;
     let columns = if vector_fields.is_empty() { &[FIELDS][..] } else { &[VECTORS, FIELDS] };
-    read_columns(run, ordinals, &groups, columns, options).await
+    read_columns(run, &entries, columns, options).await
 }
 
 /// Returns the vector of each row in `ordinals` of a run of version 2.
@@ -140,9 +141,9 @@ pub(crate) async fn read_vectors(
     caches_fields: bool,
     options: ReadOptions,
 ) -> Result<Vec<Option<Bytes>>, RunError> {
-    let groups = find_groups(run, ordinals, options).await?;
+    let entries = find_entries(run, ordinals, options).await?;
     let columns = if caches_fields { &[VECTORS, FIELDS][..] } else { &[VECTORS] };
-    let row_sizes = groups.iter().map(|group| {
+    let row_sizes = entries.iter().map(|RowEntry { group, .. }| {
         let blocks = columns.iter().filter_map(|column| (column.get_address)(group));
         blocks.map(|block| block.length as usize).sum::<usize>() / group.row_count as usize
     });
@@ -151,8 +152,8 @@ pub(crate) async fn read_vectors(
         MAX_VECTOR_READ_BYTES.get_limit_for(ordinals.len() * row_bytes).div_ceil(row_bytes);
     let has_several_windows = ordinals.len() > window_size;
     let mut vectors = Vec::with_capacity(ordinals.len());
-    for (ordinals, groups) in ordinals.chunks(window_size).zip(groups.chunks(window_size)) {
-        for row in read_columns(run, ordinals, groups, columns, options).await?.0 {
+    for entries in entries.chunks(window_size) {
+        for row in read_columns(run, entries, columns, options).await?.0 {
             let vector = row.decompress_vector(field).map_err(|cause| run.report_corruption(cause));
             vectors.push(match vector? {
                 // A slice would keep its block alive.
@@ -164,24 +165,30 @@ pub(crate) async fn read_vectors(
     Ok(vectors)
 }
 
-async fn load_directory(run: &Run, options: ReadOptions) -> Result<Arc<RowDirectory>, RunError> {
+pub(super) async fn load_directory(
+    run: &Run,
+    options: ReadOptions,
+) -> Result<Arc<RowDirectory>, RunError> {
     let directory = run.get_section::<RowDirectory>(SectionId::Rows, options).await?;
-    match directory.row_count == run.get_row_count() {
+    let file_count = 1 + run.get_reference().row_files.len();
+    match (directory.row_count, directory.files.len()) == (run.get_row_count(), file_count) {
         true => Ok(directory),
-        false => Err(run.report_corruption(DecodeError("row directory has the wrong row count"))),
+        false => Err(run
+            .report_corruption(DecodeError("row directory has the wrong row count or file count"))),
     }
 }
 
-/// Returns the group of each of `ordinals`.
-pub(super) async fn find_groups(
+/// Returns the entry of each of `ordinals`.
+pub(super) async fn find_entries(
     run: &Run,
     ordinals: &[u32],
     options: ReadOptions,
-) -> Result<Vec<RowGroup>, RunError> {
+) -> Result<Vec<RowEntry>, RunError> {
     let directory = load_directory(run, options).await?;
     let mut cursor = directory.create_cursor();
-    let groups: Result<_, _> = ordinals.iter().map(|&ordinal| cursor.find_group(ordinal)).collect();
-    groups.map_err(|cause| run.report_corruption(cause))
+    let entries: Result<_, _> =
+        ordinals.iter().map(|&ordinal| cursor.find_entry(ordinal)).collect();
+    entries.map_err(|cause| run.report_corruption(cause))
 }
 
 /// One of the two blocks of a group.
@@ -197,35 +204,39 @@ const FIELDS: Column = Column {
     decode_entry: StoredRow::decode_fields,
 };
 
-/// Reads `columns` of the rows `ordinals`, which are in `groups`, in one round trip.
+/// Reads `columns` of the rows at `entries` in one round trip.
 async fn read_columns(
     run: &Run,
-    ordinals: &[u32],
-    groups: &[RowGroup],
+    entries: &[RowEntry],
     columns: &[Column],
     options: ReadOptions,
 ) -> Result<(Vec<StoredRow>, Reservation), RunError> {
-    let mut addresses = Vec::with_capacity(columns.len() * groups.len());
-    for group in groups {
-        addresses.extend(columns.iter().filter_map(|column| (column.get_address)(group)));
+    let mut addresses = Vec::with_capacity(columns.len() * entries.len());
+    for entry in entries {
+        addresses.extend(columns.iter().filter_map(|column| (column.get_address)(&entry.group)));
     }
     addresses.sort_unstable();
     addresses.dedup();
     let (blocks, reservation) = run.read_reserved_blocks(&addresses, options).await?;
     blocks.iter().take(MAX_PREFETCHED_BLOCK_COUNT).for_each(|block| prefetch_prefix(block));
-    let mut rows: Vec<_> = ordinals.iter().map(|_| StoredRow::default()).collect();
+    let mut rows: Vec<_> = entries.iter().map(|_| StoredRow::default()).collect();
     for column in columns {
-        // `reader` is at the entry of `next_ordinal` in `blocks[block_index]`.
-        let (mut reader, mut block_index, mut next_ordinal) = (Reader::new(&[]), 0, u32::MAX);
-        for ((row, &ordinal), group) in rows.iter_mut().zip(ordinals).zip(groups) {
-            let Some(address) = (column.get_address)(group) else { continue };
-            if next_ordinal > ordinal || next_ordinal <= group.first_ordinal {
+        // `reader` is at the entry `next_index` of `blocks[block_index]`.
+        let (mut reader, mut block_index, mut next_index) = (Reader::new(&[]), 0, u32::MAX);
+        for (row, entry) in rows.iter_mut().zip(entries) {
+            let Some(address) = (column.get_address)(&entry.group) else { continue };
+            if next_index > entry.entry_index || addresses[block_index] != address {
                 block_index = addresses.partition_point(|other| *other < address);
-                (reader, next_ordinal) = (Reader::new(&blocks[block_index]), group.first_ordinal);
+                (reader, next_index) = (Reader::new(&blocks[block_index]), 0);
             }
-            (column.decode_entry)(row, &mut reader, &blocks[block_index], ordinal - next_ordinal)
-                .map_err(|cause| run.report_corruption(cause))?;
-            next_ordinal = ordinal + 1;
+            (column.decode_entry)(
+                row,
+                &mut reader,
+                &blocks[block_index],
+                entry.entry_index - next_index,
+            )
+            .map_err(|cause| run.report_corruption(cause))?;
+            next_index = entry.entry_index + 1;
         }
     }
     Ok((rows, reservation))

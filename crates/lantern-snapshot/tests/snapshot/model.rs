@@ -321,6 +321,8 @@ async fn run_steps(steps: Vec<Step>) {
                 let part_ids: Vec<_> = parts.map(|(part, _)| part.id).collect();
                 let reservation = snapshot.reserve_parts(&part_ids).unwrap();
                 let mut options = fixture.create_build_options(0);
+                options.max_dead_file_fraction =
+                    [None, Some(0.3), Some(0.7), Some(1.0)][usize::from(part_mask >> 14)];
                 if is_in_memory {
                     options = BuildOptions { destination: Destination::Memory, ..options };
                 }

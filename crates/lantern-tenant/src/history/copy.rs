@@ -1,6 +1,6 @@
 //! Builds the first checkpoint state of a copy. The two tenants share no object.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, Position, RestoreRequest, TenantName};
@@ -56,7 +56,7 @@ async fn copy_live_data(
             false => rewritten_ids.push(run.id),
         }
     }
-    let (bucket, mut copied_keys) = (source.get_store().cache.get_bucket(), Vec::new());
+    let (bucket, mut copied_keys) = (source.get_store().cache.get_bucket(), BTreeSet::new());
     for part in snapshot.load_parts().await? {
         if let Some(run) = part.get_data().get_run()
             && !rewritten_ids.contains(&part.get_id())

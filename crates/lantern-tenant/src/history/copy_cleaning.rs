@@ -48,6 +48,7 @@ pub(super) async fn list_runs_with_dead_data(snapshot: &Snapshot) -> Result<Vec<
     let dead_parts = parts.filter(|(has_request_table, part)| {
         (*has_request_table && part.summary.request_count == 0)
             || part.dead_row_count > 0
+            || part.summary.unused_row_bytes > 0
             || part.dead_edge_count > 0
             || part.overlay_size.row_count > 0
             || part.has_masked_fields
@@ -110,7 +111,9 @@ impl Engine {
             let size = MergeSize::estimate(&self.scope, view, &[part_id]);
             let pending_merge = PendingMerges::default().add_merge(&self.scope, size);
             let _permit = pending_merge.acquire_permit().await;
-            self.checkpointer.write_run(view, vec![part_id], key, Priority::Background).await?
+            self.checkpointer
+                .write_run(view, vec![part_id], key, Priority::Background, None)
+                .await?
         };
         self.checkpointer.replace_run(&merge).await?;
         for (view, _) in self.cursors.list_views() {

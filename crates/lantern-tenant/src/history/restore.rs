@@ -209,7 +209,7 @@ pub(super) async fn rewrite_parts(
     let run_bytes = RESTORE_RUN_BYTES.get_limit_for(total_bytes) as u64;
     let builds = group_parts(selected_parts, run_bytes).into_iter().map(|part_ids| {
         let destination = Destination::Bucket { key: create_object_key(scope), priority };
-        merge_parts(scope, &view, part_ids, destination)
+        merge_parts(scope, &view, part_ids, destination, None)
     });
     let merges = try_join_all(builds).await?;
     Ok(view.replace_parts(scope.get_objects(), &merges)?.snapshot)

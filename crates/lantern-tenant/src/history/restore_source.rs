@@ -10,7 +10,7 @@ use lantern_snapshot::{PartKind, Snapshot, verify_new_objects};
 use super::{PreparedRestore, restore::RestoreBase};
 use crate::{
     checkpointer::group_parts,
-    collection::{create_object_key, strip_key_suffix},
+    collection::{create_object_key, get_file_key},
     engine::Engine,
     error::Result,
     scope::TenantScope,
@@ -38,7 +38,7 @@ impl PreparedRestore {
             return errors.pop().map_or(Ok(()), |error| Err(error.into()));
         }
         let mut keys = self.source.snapshot.get_object_keys();
-        keys.retain(|key| !skipped_keys.contains(strip_key_suffix(key)));
+        keys.retain(|key| !skipped_keys.contains(get_file_key(key)));
         let checks = stream::iter(keys).map(|key| async move {
             let first_byte = bucket.get_range(&key, 0..1, Priority::Checkpoint).await?;
             first_byte.map(drop).ok_or(RunError::NotFound { key })
@@ -64,7 +64,13 @@ impl Engine {
         }
         try_join_all(resolutions).await?;
         for (part_ids, key) in groups.into_iter().zip(keys) {
-            builds.push(self.checkpointer.write_run(source, part_ids, key, Priority::Checkpoint));
+            builds.push(self.checkpointer.write_run(
+                source,
+                part_ids,
+                key,
+                Priority::Checkpoint,
+                None,
+            ));
         }
         let merges = try_join_all(builds).await?;
         restore.source = source.clone().replace_parts(objects, &merges)?;

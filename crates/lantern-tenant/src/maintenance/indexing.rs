@@ -157,9 +157,13 @@ impl Maintenance {
         };
         let reservation = view.reserve_parts(&part_ids)?;
         let merge = self.pending_merges.add_merge(&self.scope, size);
+        let max_dead_file_fraction = self.checkpointer.get_max_dead_file_fraction(&mut checkpoint);
         drop(checkpoint);
-        let result =
-            verify_corruption(&self.log, self.merge_runs(view, part_ids.clone()).await).await;
+        let result = verify_corruption(
+            &self.log,
+            self.merge_runs(view, part_ids.clone(), max_dead_file_fraction).await,
+        )
+        .await;
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
         drop((merge, reservation));
         match &result {

@@ -33,6 +33,13 @@ async fn patch_and_its_replay_and_checkpoint_transfer_no_rows() {
     };
     owner.commit((0..5000).map(create_row).collect()).await;
     owner.tenant.compact().await.unwrap();
+    sleep_seconds(10).await;
+    // Any read of a row now fails. Each of the three successors may download the small index whole.
+    let (row_keys, index_keys): (Vec<_>, _) =
+        owner.list_run_keys().into_iter().partition(|key| key.contains(".rows"));
+    assert_eq!([row_keys.len(), index_keys.len()], [1, 1]);
+    owner.client.overwrite_object(&row_keys[0], None);
+    let index_bytes = owner.client.inspect_object(&index_keys[0]).unwrap().len() as u64;
     let start_bytes = count_transferred_bytes(&owner);
     let owner = owner.take_over().await;
     let position = owner.commit(patch_all(json!({"groups": ["lab"]}))).await.position;
@@ -41,7 +48,10 @@ async fn patch_and_its_replay_and_checkpoint_transfer_no_rows() {
     let owner = owner.take_over().await;
     assert_eq!(owner.count_rows(json!({"groups": "lab", "$version": position})).await, 5000);
     let byte_count = count_transferred_bytes(&owner) - start_bytes;
-    assert!(byte_count < 1 << 20, "{byte_count} bytes for 24 MB of rows");
+    assert!(
+        index_bytes < 512 << 10 && byte_count < 3 * index_bytes + (512 << 10),
+        "{byte_count} bytes for 24 MB of rows"
+    );
 }
 
 #[tokio::test(start_paused = true)]

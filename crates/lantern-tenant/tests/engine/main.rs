@@ -28,6 +28,7 @@ mod recall;
 mod relevance;
 mod request_ids;
 mod resources;
+mod row_files;
 mod schema;
 mod storage_quota;
 mod support;

@@ -85,9 +85,6 @@ struct Arguments {
     /// The compaction policy's `growth_factor`.
     #[arg(long)]
     growth_factor: Option<f64>,
-    /// The compaction policy's `churn_growth_factor`.
-    #[arg(long)]
-    churn_growth_factor: Option<f64>,
     /// The size of the disk cache, which is in a temporary directory.
     #[arg(long, default_value_t = 40)]
     cache_gib: u64,
@@ -152,8 +149,6 @@ fn create_node_options(arguments: &Arguments, cache_directory: &Path) -> NodeOpt
         arguments.freeze_rows.unwrap_or(options.tenant.freeze_row_count);
     let policy = &mut options.tenant.compaction;
     policy.growth_factor = arguments.growth_factor.unwrap_or(policy.growth_factor);
-    policy.churn_growth_factor =
-        arguments.churn_growth_factor.unwrap_or(policy.churn_growth_factor);
     policy.max_dead_fraction = arguments.max_dead_fraction.unwrap_or(policy.max_dead_fraction);
     for bytes in [
         &mut policy.min_run_bytes,

@@ -26,6 +26,7 @@ mod replay;
 mod restored_runs;
 mod restores;
 mod reused_names;
+mod row_files;
 mod schema_races;
 mod upgrades;
 mod values;

@@ -7,9 +7,21 @@ use lantern_threshold::{Shrinking, ShrunkThresholds, ThresholdCounts};
 use serde_json::json;
 
 use super::{Comparison, run_seeds};
-use crate::support::parse;
+use crate::support::{parse, upsert};
 
 impl Comparison {
+    /// Checkpoints only new rows, so that every merge can reuse all row files of its inputs.
+    async fn merge_many_row_files(&mut self) {
+        for file_index in 0..8 {
+            let create_upsert = |index| {
+                upsert(&format!("{index}/{file_index}"), json!({"padding": "p".repeat(200)}))
+            };
+            self.compare_commit((0..12).map(create_upsert).collect(), Vec::new()).await;
+            self.owner.tenant.checkpoint().await.unwrap();
+        }
+        self.compare_all_query_types().await;
+    }
+
     /// The search may miss a row, but must fill its limit with current rows that pass its filters.
     async fn check_approximate_search(&mut self) {
         let vector =
@@ -61,6 +73,9 @@ fn tenant_with_shrunk_thresholds_matches_the_reference_model_on_both_sides_of_ea
         }
         if seed % 4 == 0 {
             comparison.run_indexing_steps(12).await;
+        }
+        if seed % 4 == 1 {
+            comparison.merge_many_row_files().await;
         }
         counts.borrow_mut().add_counts(thresholds.into_counts());
     });
