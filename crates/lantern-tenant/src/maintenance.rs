@@ -112,6 +112,11 @@ impl Maintenance {
         Err(if self.log.is_deposed() { TenantError::NotOwner } else { error.into() })
     }
 
+    /// Returns false while a damaged run keeps checkpoints from finishing.
+    pub fn can_checkpoint(&self) -> bool {
+        self.checkpointer.get_run_count().is_ok()
+    }
+
     pub fn estimate_key_download(&self) -> KeyDownloadEstimate {
         if self.head.lock_state().get_memtable_bytes() == 0 {
             return KeyDownloadEstimate::default();

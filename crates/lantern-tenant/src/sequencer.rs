@@ -6,6 +6,7 @@
 //! evaluation. Concurrent duplicates need no reservation: only the first passes the check.
 
 mod append_gate;
+mod backpressure;
 mod copy_requests;
 mod indexing;
 mod load_commits;
@@ -418,6 +419,14 @@ impl Sequencer {
             {
                 let class = if exclusive_guard.is_some() { Class::Log } else { Class::Commit };
                 growth = self.measure_growth(record.clone(), quota, class).boxed().await?;
+            }
+            if let Some((request, reads)) = &reads
+                && exclusive_guard.is_none()
+                && !has_filter(request)
+                && !is_small_blind_write(request, &reads.schema)
+                && reads.rows.is_empty()
+            {
+                self.wait_for_memtable_space(&record).boxed().await;
             }
             let shared_guard = match exclusive_guard {
                 None => Some(self.append_gate.lock_shared().await),

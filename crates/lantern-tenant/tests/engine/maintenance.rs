@@ -89,6 +89,18 @@ async fn commits_are_refused_while_checkpoints_lag() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn large_commits_wait_while_checkpoints_lag() {
+    let owner = &Owner::create_with(create_small_options()).await;
+    let write_batches = async |client_index: u64| {
+        for revision in 0..10 {
+            owner.write_rows(100, 10 * client_index + revision).await;
+            assert!(owner.tenant.get_memtable_bytes() < 2 * owner.options.max_memtable_bytes);
+        }
+    };
+    join_all((0..3).map(write_batches)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn compaction_removes_deleted_data_from_the_bucket() {
     let owner = Owner::create().await;
     owner.write_rows(20, 1).await;

@@ -1,0 +1,58 @@
+//! Delays large commits while checkpoints lag, instead of refusing them.
+//!
+//! A bulk load always outruns checkpoints. A refused batch has been sent and parsed for nothing, and
+//! its client backs off for longer than the checkpoint takes, so cores idle. A batch that waits here
+//! is appended as soon as there is space. The memory of requests bounds how many wait.
+//!
+//! Small commits do not wait, since thousands of them would exhaust the connections. Large ones
+//! start to wait below the limits, which leaves the remainder to the tenant's small commits.
+
+use std::time::Duration;
+
+use lantern_api::ErrorCode;
+use lantern_scheduler::WorkContext;
+
+use super::Sequencer;
+use crate::memory::measure_record;
+
+/// A checkpoint of a full memtable takes about half of this time.
+const MAX_WAIT_TIME: Duration = Duration::from_secs(4);
+/// The checkpoints of other tenants free space too, so there is no single event to wait for.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A commit waits unless the memtable could be larger by its size divided by this number.
+const HEADROOM_DIVISOR: u64 = 8;
+
+impl Sequencer {
+    /// Returns when the memtable has space for `record`, or after a timeout. The append then decides.
+    pub(super) async fn wait_for_memtable_space(&self, record: &[u8]) {
+        let (runtime, schema) =
+            (self.scope.get_runtime(), self.head.lock_state().get_schema().clone());
+        let (start_time, mut record_bytes) = (runtime.now(), None);
+        let remaining_time =
+            WorkContext::get_current().deadline.map(|time| time.saturating_sub(start_time));
+        let end_time =
+            start_time + remaining_time.map_or(MAX_WAIT_TIME, |time| MAX_WAIT_TIME.min(time / 2));
+        let budget = self.scope.get_context().get_ledger().get_memtable_budget();
+        while runtime.now() < end_time && !self.log.is_deposed() {
+            let [backlog_bytes, held_bytes] = {
+                let state = self.head.lock_state();
+                [state.get_backlog_bytes(), state.get_memtable_bytes()]
+            }
+            .map(|byte_count| byte_count + byte_count / HEADROOM_DIVISOR);
+            // Measuring a record may parse it, so that is left to tenants near their share.
+            let exceeds_share = budget.needs_checkpoint(held_bytes) && {
+                let record_bytes =
+                    *record_bytes.get_or_insert_with(|| measure_record(record, &schema).byte_count);
+                (budget.reserve_record(held_bytes, record_bytes))
+                    .is_err_and(|error| error.code == ErrorCode::Overloaded)
+            };
+            let is_full =
+                exceeds_share || backlog_bytes > self.scope.get_options().max_memtable_bytes;
+            if !is_full || !self.maintenance.can_checkpoint() {
+                return;
+            }
+            self.maintenance.start_checkpoint();
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
