@@ -47,3 +47,12 @@ One node with `--cores 2` on one core of a shared machine, offered 7,000 commits
 | Share of the core used | 0.91; 0.92 | 0.97; 0.97 |
 | p99 of refusals, ms | 51; 138 | 21; 14 |
 | Failed queries of 301 | 42; 28 | 6; 0 |
+
+## Idle cores on a saturated node
+
+At full size, a node that refused 10,000 commits a second used 2.55 of its four cores: 1.7 on the I/O threads, and 0.35, 0.3 and 0.2 for checkpoints,
+queries and merges. Those three are in the ratio of their weights in the fair queue, so that queue was the limit, and not the kernel.
+
+On saturated I/O threads, a small commit takes a grant from the same queue. It holds that for a whole round of its thread's task queue, behind the
+refusals, and is charged only its 60 µs of CPU time. So waiting commits held nearly all six grants, and each other class got as little CPU time
+as the commits achieved. Their turns now have a queue and a limit of their own.

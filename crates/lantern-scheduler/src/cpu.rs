@@ -8,7 +8,7 @@ use lantern_runtime::{Runtime, Task, hand_over_thread, yield_to_woken_task};
 use crate::{
     Class, WorkContext,
     cpu_times::CpuTimes,
-    threads::{GroupKey, PoolThreads, Registration},
+    threads::{GroupKey, Lane, PoolThreads, Registration},
     time_slice::run_time_slice,
 };
 
@@ -82,7 +82,7 @@ impl CpuScheduler {
         F: Future<Output: Send + 'static> + Send + 'static,
     {
         let pool = GroupKey::new(context, size).select_pool();
-        self.runtime.spawn_on(pool, self.schedule_future(context, size, future))
+        self.runtime.spawn_on(pool, self.run_polls(Lane::Pools, context, size, future))
     }
 
     /// Like [`Self::spawn`], but `future` runs in the caller's task on an I/O thread, which must await it
@@ -93,8 +93,18 @@ impl CpuScheduler {
         size: TaskSize,
         future: F,
     ) -> impl Future<Output = F::Output> + use<F> {
+        self.run_polls(Lane::IoThreads, context, size, future)
+    }
+
+    fn run_polls<F: Future>(
+        &self,
+        lane: Lane,
+        context: WorkContext,
+        size: TaskSize,
+        future: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
         let mut registration =
-            Registration::new(self.threads.clone(), GroupKey::new(context, size));
+            Registration::new(self.threads.clone(), GroupKey::new(context, size), lane);
         let runtime = self.runtime.clone();
         async move {
             let mut future = pin!(context.attach_to(future));

@@ -1,4 +1,10 @@
 //! Grants threads to tasks, one poll at a time.
+//!
+//! The tasks of the write and compute pools wait in one fair queue for a number of grants that follows
+//! from the core count. A grant must stand for a busy core, or else cores stay idle while tasks wait.
+//! A small commit on a saturated I/O thread breaks that: it holds its turn for a whole round of that
+//! thread's queue, and uses a core for a small part of it. So these turns have a queue and a limit of
+//! their own, and the threads' priorities divide the cores between them and the pools.
 
 use std::{
     collections::BTreeMap,
@@ -54,7 +60,6 @@ impl GroupKey {
         }
     }
 
-    /// These run on the I/O threads.
     fn is_small_commit(self) -> bool {
         (self.class, self.size) == (Class::Commit, TaskSize::Short)
     }
@@ -77,11 +82,24 @@ struct Group {
     backlog: Backlog,
 }
 
+/// Where the polls of a task run, which selects its queue.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Lane {
+    Pools,
+    IoThreads,
+}
+
+struct LaneState {
+    queue: FairQueue<Arc<TaskState>>,
+    running_count: usize,
+}
+
 pub(crate) struct TaskState {
     group: GroupKey,
+    lane: Lane,
     /// Changed only under the pool's lock.
     has_thread: AtomicBool,
-    /// Whether its thread is not counted in [`PoolState::running_count`]. Changed under the same lock.
+    /// Whether its thread is not counted in [`LaneState::running_count`]. Changed under the same lock.
     has_extra_turn: AtomicBool,
     waker: AtomicWaker,
     pub critical_section_count: AtomicU32,
@@ -102,9 +120,9 @@ pub(crate) struct PoolThreads {
 }
 
 struct PoolState {
-    queue: FairQueue<Arc<TaskState>>,
+    pools: LaneState,
+    io_threads: LaneState,
     groups: BTreeMap<GroupKey, Group>,
-    running_count: usize,
     long_poll_count: usize,
     spawned_count: u64,
     refused_small_commit_count: u64,
@@ -112,6 +130,13 @@ struct PoolState {
 }
 
 impl PoolState {
+    fn get_lane(&mut self, task: &TaskState) -> &mut LaneState {
+        match task.lane {
+            Lane::Pools => &mut self.pools,
+            Lane::IoThreads => &mut self.io_threads,
+        }
+    }
+
     fn get_group(&mut self, task: &TaskState) -> &mut Group {
         self.groups.entry(task.group).or_insert_with(|| Group {
             task_count: 0,
@@ -121,7 +146,7 @@ impl PoolState {
     }
 
     fn grant_thread(&mut self, task: &TaskState) {
-        self.running_count += usize::from(!task.has_extra_turn.load(Relaxed));
+        self.get_lane(task).running_count += usize::from(!task.has_extra_turn.load(Relaxed));
         self.long_poll_count += usize::from(task.group.has_long_polls());
         self.get_group(task).running_count += 1;
         task.has_thread.store(true, Relaxed);
@@ -129,11 +154,12 @@ impl PoolState {
 
     fn release_thread(&mut self, task: &TaskState, cpu_time: Duration) {
         if task.has_thread.swap(false, Relaxed) {
-            self.running_count -= usize::from(!task.has_extra_turn.swap(false, Relaxed));
+            self.get_lane(task).running_count -=
+                usize::from(!task.has_extra_turn.swap(false, Relaxed));
             self.long_poll_count -= usize::from(task.group.has_long_polls());
             self.get_group(task).running_count -= 1;
             let GroupKey { tenant, class, .. } = task.group;
-            self.queue.charge(class, tenant, (cpu_time.as_nanos() as u64).max(1));
+            self.get_lane(task).queue.charge(class, tenant, (cpu_time.as_nanos() as u64).max(1));
             self.meter.record_poll(tenant, class, cpu_time);
         }
     }
@@ -144,11 +170,7 @@ impl PoolState {
         if !self.refused_small_commit_count.is_multiple_of(REFUSALS_PER_EXTRA_TURN) {
             return None;
         }
-        let (_, task) = self.queue.pop_eligible(|key, task| match key.class {
-            _ if task.group.is_small_commit() => Eligibility::Ready,
-            Class::Commit => Eligibility::SkipTenant,
-            _ => Eligibility::SkipClass,
-        })?;
+        let (_, task) = self.io_threads.queue.pop()?;
         self.get_group(&task).backlog.remove_waiter();
         task.has_extra_turn.store(true, Relaxed);
         self.grant_thread(&task);
@@ -167,17 +189,22 @@ impl PoolState {
             return None;
         }
         self.get_group(task).backlog.add_waiter(now);
-        Some(self.queue.push_ranked(task.group.class, task.group.tenant, rank, task.clone()))
+        Some(self.get_lane(task).queue.push_ranked(
+            task.group.class,
+            task.group.tenant,
+            rank,
+            task.clone(),
+        ))
     }
 }
 
 impl PoolThreads {
     pub fn new(runtime: &Runtime) -> Arc<Self> {
-        let queue = FairQueue::new(CPU_WEIGHTS);
+        let create_lane = || LaneState { queue: FairQueue::new(CPU_WEIGHTS), running_count: 0 };
         let state = PoolState {
-            queue,
+            pools: create_lane(),
+            io_threads: create_lane(),
             groups: BTreeMap::new(),
-            running_count: 0,
             long_poll_count: 0,
             spawned_count: 0,
             refused_small_commit_count: 0,
@@ -213,7 +240,8 @@ impl PoolThreads {
         let state = self.state.lock();
         Class::ALL.map(|class| CpuUsage {
             cpu_time: state.meter.class_times[class as usize],
-            queue_length: state.queue.count_items(class),
+            queue_length: state.pools.queue.count_items(class)
+                + state.io_threads.queue.count_items(class),
         })
     }
 
@@ -234,25 +262,39 @@ impl PoolThreads {
         result
     }
 
+    fn dispatch_task(&self, state: &mut PoolState) -> Option<Arc<TaskState>> {
+        let task = self.pop_io_task(state).or_else(|| self.pop_pool_task(state))?;
+        state.get_group(&task).backlog.remove_waiter();
+        state.grant_thread(&task);
+        Some(task)
+    }
+
+    fn pop_io_task(&self, state: &mut PoolState) -> Option<Arc<TaskState>> {
+        let LaneState { queue, running_count } = &mut state.io_threads;
+        if *running_count >= self.thread_count || queue.is_empty() {
+            return None;
+        }
+        queue.pop().map(|(_, task)| task)
+    }
+
     /// A poll cannot be preempted, except by the kernel. So the threads beyond the core count are
     /// reserved for groups that have none, which then do not wait for another group's long poll.
     /// For the same reason, tasks with long polls never hold more threads than there are cores.
-    fn dispatch_task(&self, state: &mut PoolState) -> Option<Arc<TaskState>> {
-        if state.running_count >= self.thread_count || state.queue.is_empty() {
+    fn pop_pool_task(&self, state: &mut PoolState) -> Option<Arc<TaskState>> {
+        let LaneState { queue, running_count } = &mut state.pools;
+        if *running_count >= self.thread_count || queue.is_empty() {
             return None;
         }
-        let has_free_core = state.running_count < self.core_count;
+        let has_free_core = *running_count < self.core_count;
         let admits_long_poll = state.long_poll_count < self.core_count;
-        let (_, task) = state.queue.pop_eligible(|_, task| {
-            // On the I/O threads, one turn at a time would limit a tenant's rate.
+        let (_, task) = queue.pop_eligible(|_, task| {
+            // These are small administrative calls, which must not wait for each other's turns.
             let is_small_commit = task.group.is_small_commit();
             let is_eligible =
                 (has_free_core || is_small_commit || state.groups[&task.group].running_count == 0)
                     && (admits_long_poll || !task.group.has_long_polls());
             if is_eligible { Eligibility::Ready } else { Eligibility::SkipTenant }
         })?;
-        state.get_group(&task).backlog.remove_waiter();
-        state.grant_thread(&task);
         Some(task)
     }
 }
@@ -271,9 +313,10 @@ pub(crate) struct Registration {
 
 impl Registration {
     /// Registers a task, and requests the thread for its first poll.
-    pub fn new(pool: Arc<PoolThreads>, group: GroupKey) -> Self {
+    pub fn new(pool: Arc<PoolThreads>, group: GroupKey, lane: Lane) -> Self {
         let task = Arc::new(TaskState {
             group,
+            lane,
             has_thread: false.into(),
             has_extra_turn: false.into(),
             waker: AtomicWaker::new(),
@@ -329,7 +372,8 @@ impl Drop for Registration {
     fn drop(&mut self) {
         self.pool.update_state(|state, now| {
             state.release_thread(&self.task, self.poll_cpu_time.unwrap_or_default());
-            let is_queued = self.queue_key.is_some_and(|key| state.queue.remove(key).is_some());
+            let queue = &mut state.get_lane(&self.task).queue;
+            let is_queued = self.queue_key.is_some_and(|key| queue.remove(key).is_some());
             let group = state.get_group(&self.task);
             if is_queued {
                 group.backlog.remove_waiter();

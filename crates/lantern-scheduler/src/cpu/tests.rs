@@ -199,3 +199,19 @@ async fn bulk_tasks_leave_a_thread_to_a_small_commit() {
     );
     assert_eq!(task.await, 1);
 }
+
+/// A saturated I/O thread polls a commit long after its turn has begun. Here it never does.
+#[tokio::test(start_paused = true)]
+async fn turns_of_small_commits_on_the_io_threads_leave_no_core_idle() {
+    let (cpu, commit_context) = (create_scheduler(), create_context(Class::Commit, 0));
+    let schedule_commit = |_| cpu.schedule_future(commit_context, TaskSize::Short, async {});
+    let commits = Vec::from_iter((0..10).map(schedule_commit));
+    assert_eq!(cpu.count_waiting_tasks(Class::Commit, TaskSize::Short), 7);
+    assert_eq!(cpu.get_usage()[Class::Commit as usize].queue_length, 7);
+    let spawn_task =
+        |_| spawn_polls(&cpu, create_context(Class::Checkpoint, 0), TaskSize::Unbounded, 10);
+    let latencies = tokio::time::timeout(1000 * POLL_TIME, join_all((0..2).map(spawn_task)));
+    assert_eq!(latencies.await.unwrap(), [10, 10]);
+    join_all(commits).await;
+    assert_eq!(cpu.count_waiting_tasks(Class::Commit, TaskSize::Short), 0);
+}
