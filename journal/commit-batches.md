@@ -14,3 +14,20 @@ One Python core made 1,350 commits a second, so a peak of 25,000 needed 19 cores
 | The owner and the status of each commit | Two arrays beside `results` | Extra keys in a result would make it differ from the usual reply |
 | The deadline | It counts from the arrival of the batch | Counting from the start of each commit would extend it under overload |
 | Metrics | Each commit counts under the route `commit` | The alerts would not see the SDKs' commits |
+
+## The SDKs
+
+A batch replaces only the transport of one attempt, below the retry loop. So the rules for incarnations, unknown outcomes and failover exist once.
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| When a batch is sent | When the tasks that were runnable at its first commit have run | A timer adds latency. Waiting for the previous batch's reply adds a whole commit's |
+| Which commits share one | Small ones without a filter or a load ticket, whose tenants last had the same owner | With any owner, one node's failure would delay every tenant's commits by its takeover |
+| A node of 0.3.0, or a proxy that routes only `/v1/tenants/` | Any 3xx or 4xx reply but 401, 408 and 429 makes the same attempt send the commits alone | A version lookup cannot tell which node a load balancer picks next |
+
+The first TypeScript version gained nothing, although every commit succeeded: the incarnation lookup copied its commit's call, joined a batch, and got the URL
+marked as rejecting batches. The fallback hid that, so the tests now count requests.
+
+With the request gone, building a transaction was nearly half of the Python time. It now searches a short operation's JSON for `null` before it visits
+the values for NaN, and formats a UUID itself. In V8, an object literal that adds keys after a spread took 3.2 µs against 0.2 for `Object.assign`.
+The largest remaining cost in Node.js is garbage collection, at a quarter.

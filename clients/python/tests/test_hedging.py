@@ -10,10 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from commit_proxy import start_commit_proxy
-from lantern_client import AsyncClient, Client, Transaction
+from lantern_client import AsyncClient, Client, Transaction, _batches
 from local_cluster import TIMEOUT_SECONDS
 
 PACKET_BYTES = 1400
+REQUEST_ID_KEY = b'"request_id"'
 
 
 @pytest.mark.parametrize("route", ["commit", "checkpoint"])
@@ -41,15 +42,18 @@ def test_call_leaves_a_paused_node_behind_a_load_balancer_within_seconds(cluster
 
 @contextlib.contextmanager
 def start_shared_uplink(target_url, bytes_per_second):
-    """Relays connections whose uploads share one link, packet by packet. Yields its URL and the commit requests."""
+    """Relays connections whose uploads share one link, packet by packet. Yields its URL and the sent commits."""
     host, port = target_url.removeprefix("http://").split(":")
-    link, commit_requests, loop = asyncio.Lock(), [], asyncio.new_event_loop()
+    link, sent_commits, loop = asyncio.Lock(), [], asyncio.new_event_loop()
 
     async def relay_packets(reader, writer, is_upload):
         with contextlib.suppress(ConnectionError), contextlib.closing(writer):
+            text = b""
             while packet := await reader.read(PACKET_BYTES):
                 if is_upload:
-                    commit_requests.extend([packet] * packet.count(b"/commit HTTP/1.1"))
+                    # The key may cross the end of a packet.
+                    text = text[1 - len(REQUEST_ID_KEY) :] + packet
+                    sent_commits.extend([packet] * text.count(REQUEST_ID_KEY))
                     async with link:
                         await asyncio.sleep(len(packet) / bytes_per_second)
                 writer.write(packet)
@@ -72,15 +76,17 @@ def start_shared_uplink(target_url, bytes_per_second):
     thread = threading.Thread(target=run_loop)
     thread.start()
     try:
-        yield url, commit_requests
+        yield url, sent_commits
     finally:
         loop.call_soon_threadsafe(is_stopped.set)
         thread.join()
 
 
 @pytest.mark.parametrize("is_async", [False, True])
-def test_concurrent_uploads_on_a_slow_link_are_sent_once(cluster, tenant, is_async):
-    """The link needs 12 s for all commits."""
+@pytest.mark.parametrize("max_batched_bytes", [0, _batches.MAX_BATCHED_COMMIT_BYTES])
+def test_concurrent_uploads_on_a_slow_link_are_sent_once(cluster, tenant, is_async, max_batched_bytes, monkeypatch):
+    """The link needs 12 s for all commits, which are sent alone or in batches."""
+    monkeypatch.setattr(_batches, "MAX_BATCHED_COMMIT_BYTES", max_batched_bytes)
     tenant.put_schema()
     transactions = [Transaction().upsert(str(index), {"text": "x" * 15_000}) for index in range(16)]
 
@@ -92,15 +98,15 @@ def test_concurrent_uploads_on_a_slow_link_are_sent_once(cluster, tenant, is_asy
             with Client(url, timeout=TIMEOUT_SECONDS) as client, ThreadPoolExecutor(len(transactions)) as executor:
                 list(executor.map(client.get_tenant(tenant.name).commit, transactions))
 
-    with start_shared_uplink(cluster.urls[0], 20_000) as (url, commit_requests):
+    with start_shared_uplink(cluster.urls[0], 20_000) as (url, sent_commits):
         asyncio.run(send_commits(url))
-    assert len(commit_requests) == len(transactions)
+    assert len(sent_commits) == len(transactions)
 
 
 def test_upload_beside_those_of_other_processes_is_sent_once(cluster, tenant):
     """The link needs 30 s for all commits, and no process knows of the other uploads."""
     tenant.put_schema()
-    with start_shared_uplink(cluster.urls[0], 4000) as (url, commit_requests):
+    with start_shared_uplink(cluster.urls[0], 4000) as (url, sent_commits):
         program = (
             "from lantern_client import Client, Transaction;"
             f"tenant = Client({url!r}, timeout={TIMEOUT_SECONDS}).get_tenant({tenant.name!r});"
@@ -108,4 +114,4 @@ def test_upload_beside_those_of_other_processes_is_sent_once(cluster, tenant):
         )
         processes = [subprocess.Popen([sys.executable, "-c", program]) for _ in range(3)]
         assert [process.wait() for process in processes] == [0] * 3
-    assert len(commit_requests) == 3
+    assert len(sent_commits) == 3

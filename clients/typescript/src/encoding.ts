@@ -9,6 +9,8 @@ const LONG_INTEGER_PATTERN = /[:,[]\s*-?\d{16,}\s*[,\]}]/;
 const STRING_OR_NUMBER_PATTERN = /"[^"\\]*(?:\\.[^"\\]*)*"|(-?\d+)([.eE][\d.eE+-]*)?/g;
 /** With the `u` flag, a surrogate pair is one character outside this range. */
 const UNPAIRED_SURROGATE_PATTERN = /[\ud800-\udfff]/u;
+/** A text without a match needs no escape and has no surrogate. */
+const ESCAPE_PATTERN = /[^ !#-[\]-\ud7ff]/;
 /** Without one of these keys, a request matches every row or edge. */
 const RESTRICTING_KEYS = ["filter", "edge_filter", "source", "label", "target"];
 
@@ -77,6 +79,7 @@ export function describeFailedOperation(message: string, body: Buffer): string {
  * more rows. An error names `path`, the keys that lead to the value.
  */
 export function encodeJson(value: unknown, isInFilter = false, path = ""): string {
+  if (typeof value === "string" && !ESCAPE_PATTERN.test(value)) return `"${value}"`;
   if (typeof value === "string" && !value.isWellFormed()) {
     const index = value.search(UNPAIRED_SURROGATE_PATTERN);
     const digits = value.charCodeAt(index).toString(16).toUpperCase();
@@ -97,7 +100,7 @@ export function encodeJson(value: unknown, isInFilter = false, path = ""): strin
   }
   if (value instanceof Base64Vector) return `"${encodeVector(value.values)}"`;
   if (Array.isArray(value) || ArrayBuffer.isView(value)) {
-    return `[${Array.from(value as ArrayLike<unknown>, (element) => encodeJson(element, isInFilter, path)).join(",")}]`;
+    return `[${Array.from(value as ArrayLike<unknown>).map((element) => encodeJson(element, isInFilter, path)).join(",")}]`;
   }
   // `toJSON` returns null for an invalid date, and a year outside RFC 3339 would not compare as an instant.
   if (value instanceof Date && !(value.getUTCFullYear() >= 0 && value.getUTCFullYear() <= 9999)) {
@@ -108,7 +111,8 @@ export function encodeJson(value: unknown, isInFilter = false, path = ""): strin
   if (tag !== "[object Object]") throw createError(path, `JSON cannot represent ${tag}`);
   rejectGetters(value, path);
   let members = "";
-  for (const [key, member] of Object.entries(value)) {
+  for (const key of Object.keys(value)) {
+    const member = (value as Record<string, unknown>)[key];
     if (member === undefined && !isInFilter) continue;
     const isFilter = isInFilter || key === "filter" || key === "edge_filter";
     const encoded = encodeJson(member, isFilter, path ? `${path}.${key}` : key);

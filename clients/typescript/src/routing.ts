@@ -2,6 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { CommitBatcher } from "./batches.js";
 import { type ConnectionPool, type Reply, type Request, TimeoutError, TransportError } from "./connections.js";
 import { decodeJson, describeFailedOperation } from "./encoding.js";
 import { AbortedError, type ErrorContext, type ErrorDetails, RefusedError, UnknownOutcomeError } from "./errors.js";
@@ -28,6 +29,8 @@ export interface Call {
   body?: string | Buffer;
   session?: TenantSession;
   requestId?: string;
+  /** The tenant of a commit that may share a batch. */
+  batchTenant?: string;
   /** Whether a `POST` writes nothing, so that its outcome is never unknown. */
   isQuery?: boolean;
   /** Whether an earlier call with this request id may have taken effect. */
@@ -115,6 +118,7 @@ export class Router {
   readonly clockSamples = new ClockSamples();
   readonly #exclusionEnds = new Map<string, number>();
   readonly #urls: string[];
+  readonly #batcher: CommitBatcher;
   #urlIndex: number;
 
   constructor(
@@ -130,6 +134,7 @@ export class Router {
       if (!url) throw new TypeError(`urls contains "${text}", expected http://HOST[:PORT] or https://HOST[:PORT]`);
       return url;
     });
+    this.#batcher = new CommitBatcher(pool);
     this.#urlIndex = Math.floor(Math.random() * urls.length);
   }
 
@@ -171,7 +176,7 @@ export class Router {
       // A refusal says nothing about an earlier attempt.
       if (hasUnknownAttempt && details.outcome === "refused") details.outcome = "unknown";
       if (details.retryable) {
-        if (session) session.followedOwner = undefined;
+        if (session) session.followedOwner = session.ownerUrl = undefined;
         this.#leaveUrl(url, attempt.details.code !== "transport");
       }
       const delayMs = (attempt.retryAfterMs ?? 0) + backoffMs * Math.random();
@@ -199,7 +204,7 @@ export class Router {
   }
 
   async #sendAttempt(
-    { method, path, waitMs, session, getHeaders }: Call,
+    { method, path, waitMs, session, batchTenant, getHeaders }: Call,
     body: Buffer,
     url: string,
     timeoutMs: number,
@@ -207,10 +212,12 @@ export class Router {
     expectedDatabaseId: string | undefined,
   ): Promise<{ result: unknown } | AttemptFailure> {
     try {
-      const [headers, sendTime] = [{ ...this.headers, ...getHeaders?.() }, performance.now()];
+      const [headers, sendTime] = [Object.assign({}, this.headers, getHeaders?.()), performance.now()];
       if (expectedDatabaseId) headers["lantern-database"] = expectedDatabaseId;
       const request = { method, path, body, headers, waitMs, recordProbeStatus };
-      const reply = await this.pool.sendRequest(url, request, timeoutMs);
+      const reply = await (batchTenant === undefined
+        ? this.pool.sendRequest(url, request, timeoutMs)
+        : this.#batcher.sendCommit(url, { tenant: batchTenant, ownerUrl: session?.ownerUrl, request, timeoutMs }));
       const databaseId = reply.headers["lantern-database"]?.toString();
       if (expectedDatabaseId && databaseId !== expectedDatabaseId) {
         throw new TransportError(new Error(`the server is not a node of database ${expectedDatabaseId}`), true);
@@ -227,8 +234,9 @@ export class Router {
       if (session) session.position = Math.max(session.position, result.position ?? 0);
       const clockHeader = reply.headers["lantern-clock"]?.toString();
       if (session && clockHeader) session.ownerId = this.clockSamples.recordHeader(clockHeader, sendTime);
+      if (session) session.ownerUrl = reply.headers["lantern-owner"]?.toString();
       if (session && this.followsOwner) {
-        const ownerUrl = normalizeUrl(reply.headers["lantern-owner"]?.toString() ?? "");
+        const ownerUrl = normalizeUrl(session.ownerUrl ?? "");
         // The token is never sent over a weaker scheme than the configured one.
         const isUsable = ownerUrl && databaseId && ownerUrl.split(":")[0] === url.split(":")[0];
         session.followedOwner = isUsable ? { url: ownerUrl, databaseId } : undefined;

@@ -27,6 +27,8 @@ export interface FollowedOwner {
 export interface TenantSession {
   position: number;
   followedOwner?: FollowedOwner;
+  /** The `Lantern-Owner` of the last successful reply, unless an attempt has failed since. */
+  ownerUrl?: string;
   ownerId?: string;
   incarnation?: number;
   /** The last lookup of the vector fields, which holds only for its own incarnation. */

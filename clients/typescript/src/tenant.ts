@@ -137,7 +137,9 @@ export class Tenant {
     const records = transactionRecords.get(transaction) ?? new Map<string, PendingRequests>();
     const pendingRequests = records.get(this.name) ?? this.#session.pendingRequests;
     transactionRecords.set(transaction, records.set(this.name, pendingRequests));
-    const call = this.#createCall("POST", "/commit", { requestId: transaction.requestId });
+    // A filter or a load ticket can make a commit take seconds, for which its whole batch would wait.
+    const batchTenant = transaction.hasFilter || transaction.generation?.load_ticket ? undefined : this.name;
+    const call = this.#createCall("POST", "/commit", { requestId: transaction.requestId, batchTenant });
     return this.#changes.sendWithIncarnation(call, transaction.requestId, pendingRequests, transaction);
   }
 

@@ -56,6 +56,8 @@ export class Transaction {
   /** By field name, each array that is encoded as base64, after its operation's index and key. */
   readonly #arrays = new Map<string, [number, string, FloatArray][]>();
   #byteCount = 0;
+  /** @internal Whether an operation selects its rows by a filter. */
+  hasFilter = false;
   /** @internal With this, a commit fails after a deletion, a restore or a field drop, instead of moving on. */
   generation?: TenantGeneration;
   /** @internal The owner holds the content of a transaction with this token, so `encode` omits it. */
@@ -143,6 +145,8 @@ export class Transaction {
 
   #addOperation(operation: Record<string, unknown>): this {
     const [index, key] = [this.#operations.length, operation.op === "upsert" ? "fields" : "set"];
+    this.hasFilter ||= "filter" in operation;
+    if (operation[key] === undefined) return this.#setOperation(index, operation);
     const record = (operation[key] ?? {}) as { toJSON?: () => unknown };
     const fields = (typeof record.toJSON === "function" ? record.toJSON() : record) as Record<string, unknown>;
     const arrays = Object.entries(fields).filter((entry): entry is [string, FloatArray] => isFloatArray(entry[1]));
@@ -156,9 +160,10 @@ export class Transaction {
     return this;
   }
 
-  #setOperation(index: number, operation: Record<string, unknown>): void {
+  #setOperation(index: number, operation: Record<string, unknown>): this {
     const encoded = Buffer.from((index > 0 ? "," : "") + encodeOperation(operation));
     this.#byteCount += encoded.length - (this.#operations[index]?.length ?? 0);
     this.#operations[index] = encoded;
+    return this;
   }
 }

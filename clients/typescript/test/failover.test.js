@@ -235,7 +235,8 @@ test("concurrent uploads on a slow link are sent once", async (context) => {
   await once(relay.listen(0, "127.0.0.1"), "listening");
   context.after(() => relay.close());
   const tenant = new Client(`http://127.0.0.1:${relay.address().port}`, { timeoutMs }).getTenant("notes");
-  const commitRow = () => tenant.commit(new Transaction().upsert("a", { text: "x".repeat(15_000) }));
+  // The filter keeps each commit in a request of its own.
+  const commitRow = () => tenant.commit(new Transaction().upsert("a", { text: "x".repeat(15_000) }).deleteWhere({ a: 1 }));
   await Promise.all(Array.from({ length: commitCount }, commitRow));
   assert.deepEqual([sentCommitCount, requestBodies.length], [commitCount, commitCount]);
 });

@@ -1,5 +1,7 @@
 //! Connections, routing and retries.
 
+mod batches;
+
 use std::{
     collections::HashMap,
     pin::Pin,
@@ -23,6 +25,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
+use self::batches::{BatchResult, Batches};
 use crate::{
     Error, TenantClient,
     changes::CallKind,
@@ -82,6 +85,7 @@ struct ClientState {
     pools: ConnectionPools,
     headers: Mutex<header::HeaderMap>,
     request_permits: Semaphore,
+    batches: Mutex<Batches>,
     hedge_permits: Semaphore,
     probes: Probes,
     options: ClientOptions,
@@ -103,6 +107,8 @@ pub(crate) struct Call<'a> {
     /// The tenant that the call changes, if that is not the one in its path.
     pub(crate) target: Option<&'a str>,
     pub(crate) body: Bytes,
+    /// The tenant of a commit that may share a batch. `body` then starts with the `{` of an object with keys.
+    pub(crate) batch_tenant: Option<&'a TenantName>,
     pub(crate) timeout: Duration,
     /// The time for which the call asks the node to hold its reply.
     pub(crate) wait_time: Duration,
@@ -115,6 +121,8 @@ pub(crate) struct Call<'a> {
 
 struct AttemptFailure {
     error: Error,
+    /// The HTTP status, if there was a reply.
+    status: Option<StatusCode>,
     retry_after: Option<Duration>,
     /// Whether a proxy has rejected the request, and would reject every retry.
     is_final: bool,
@@ -127,7 +135,7 @@ impl AttemptFailure {
         source: Box<dyn std::error::Error + Send + Sync>,
     ) -> Self {
         let error = Error::Transport { url: url.to_string(), outcome, source };
-        Self { error, retry_after: None, is_final: false }
+        Self { error, status: None, retry_after: None, is_final: false }
     }
 }
 
@@ -147,6 +155,7 @@ impl Client {
             headers: Mutex::default(),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             hedge_permits: Semaphore::new(MAX_HEDGE_COUNT),
+            batches: Mutex::default(),
             probes: Probes::default(),
             url_index: AtomicUsize::new(rand::random_range(0..urls.len())),
             exclusion_ends: Mutex::default(),
@@ -206,6 +215,7 @@ impl Client {
             parameters: Vec::new(),
             target: None,
             body: Bytes::new(),
+            batch_tenant: None,
             timeout,
             wait_time: Duration::ZERO,
             session: None,
@@ -224,9 +234,13 @@ impl Client {
         let mut backoff = INITIAL_BACKOFF;
         let mut previous_error = None;
         let mut unreachable_deadline = Instant::now() + self.0.options.timeout;
+        let (mut is_batched, mut has_rejected_batch) = (self.can_batch(call), false);
         loop {
             // The URL is chosen afterwards, because the one in use can fail during this wait.
-            let permit = timeout_at(deadline, self.0.request_permits.acquire()).await;
+            let permit = match is_batched {
+                true => None,
+                false => Some(timeout_at(deadline, self.0.request_permits.acquire()).await),
+            };
             let url_index = self.0.url_index.load(Relaxed);
             let owner = call.session.and_then(|session| session.lock().followed_owner.clone());
             let owner = owner.filter(|owner| !self.is_excluded(&owner.url));
@@ -241,11 +255,26 @@ impl Client {
             let send_time = Instant::now();
             let mut has_reached_node = false;
             let result = match permit {
-                Ok(_) => {
+                None => match Box::pin(self.send_batched_attempt(
+                    call,
+                    base_url,
+                    database_id,
+                    deadline,
+                    &mut has_reached_node,
+                ))
+                .await
+                {
+                    BatchResult::Attempted(result) => result,
+                    BatchResult::Unbatched { is_rejected } => {
+                        (is_batched, has_rejected_batch) = (false, is_rejected);
+                        continue;
+                    }
+                },
+                Some(Ok(_)) => {
                     self.send_attempt(call, base_url, database_id, deadline, &mut has_reached_node)
                         .await
                 }
-                Err(_) => {
+                Some(Err(_)) => {
                     let cause = "all connections were busy until the timeout".into();
                     Err(AttemptFailure::from_transport(base_url, Outcome::Refused, cause))
                 }
@@ -255,6 +284,9 @@ impl Client {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,
             };
+            if has_rejected_batch && matches!(failure.error, Error::Transport { .. }) {
+                failure.error.merge_unknown_attempt();
+            }
             call.revise_error(&mut failure.error, send_time);
             if matches!(call.kind, CallKind::Read | CallKind::Query) {
                 failure.error.mark_as_read();
@@ -274,7 +306,8 @@ impl Client {
                 return Err(failure.error);
             }
             if let Some(session) = call.session {
-                session.lock().followed_owner = None;
+                let mut session = session.lock();
+                (session.owner_url, session.followed_owner) = (None, None);
             }
             self.leave_url(base_url, failure.error.get_code().is_some());
             let delay = failure.retry_after.unwrap_or_default() + backoff.mul_f64(rand::random());
@@ -411,6 +444,9 @@ impl Client {
             let message = format!("the server is not a node of database {id}");
             return Err(create_failure(Outcome::Unknown, message.into()));
         }
+        if let Some(session) = call.session {
+            session.lock().owner_url = get_header("lantern-owner").map(str::to_owned);
+        }
         if let (true, Some(session)) = (self.0.options.follow_owner, call.session) {
             // The token is never sent over a weaker scheme than the configured one.
             session.lock().followed_owner = (get_header("lantern-owner"))
@@ -427,29 +463,42 @@ impl Client {
         let retry_after = get_header("retry-after").and_then(|seconds| seconds.parse::<u16>().ok());
         let status = response.status();
         let body = response.bytes().await.map_err(convert_error)?;
-        let reject_body = |error| {
-            let message = format!("status {status} with a body that is not Lantern's: {error}");
-            // A redirect, a malformed request or missing credentials.
-            let is_final = (300..=403).contains(&status.as_u16());
-            AttemptFailure { is_final, ..create_failure(Outcome::Unknown, message.into()) }
-        };
-        if status.is_success() {
-            return lantern_api::parse_response(&body).map_err(reject_body);
-        }
-        let error = match serde_json::from_slice::<ErrorResponse>(&body) {
-            Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => ApiError::limit_exceeded(format!(
-                "the proxy at {base_url} refused a request body of {} bytes with status 413; raise \
-                 its limit, which is client_max_body_size in nginx",
-                call.body.len()
-            )),
-            reply => reply.map_err(reject_body)?.error,
-        };
-        Err(AttemptFailure {
-            error: error.into(),
-            is_final: false,
-            retry_after: retry_after.map(|seconds| Duration::from_secs(seconds.into())),
-        })
+        decode_reply(call, base_url, status, retry_after, &body)
     }
+}
+
+/// `retry_after` is the value of the header `Retry-After`, in seconds.
+fn decode_reply<T: DeserializeOwned>(
+    call: &Call,
+    base_url: &Url,
+    status: StatusCode,
+    retry_after: Option<u16>,
+    body: &[u8],
+) -> Result<T, AttemptFailure> {
+    let reject_body = |error| {
+        let message = format!("status {status} with a body that is not Lantern's: {error}");
+        // A redirect, a malformed request or missing credentials.
+        let is_final = (300..=403).contains(&status.as_u16());
+        let failure = AttemptFailure::from_transport(base_url, Outcome::Unknown, message.into());
+        AttemptFailure { is_final, status: Some(status), ..failure }
+    };
+    if status.is_success() {
+        return lantern_api::parse_response(body).map_err(reject_body);
+    }
+    let error = match serde_json::from_slice::<ErrorResponse>(body) {
+        Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => ApiError::limit_exceeded(format!(
+            "the proxy at {base_url} refused a request body of {} bytes with status 413; raise \
+                 its limit, which is client_max_body_size in nginx",
+            call.body.len()
+        )),
+        reply => reply.map_err(reject_body)?.error,
+    };
+    Err(AttemptFailure {
+        error: error.into(),
+        status: Some(status),
+        is_final: false,
+        retry_after: retry_after.map(|seconds| Duration::from_secs(seconds.into())),
+    })
 }
 
 fn join_url(base_url: &Url, path_segments: &[&str]) -> Url {

@@ -25,6 +25,8 @@ pub(crate) struct FollowedOwner {
 pub(crate) struct TenantSession {
     pub(crate) position: Position,
     pub(crate) followed_owner: Option<FollowedOwner>,
+    /// The `Lantern-Owner` of the last reply, unless an attempt has failed since.
+    pub(crate) owner_url: Option<String>,
     pub(crate) owner_id: Option<u64>,
     pub(crate) incarnation: Option<Epoch>,
     /// The request ids that are in flight or have an unknown outcome, each with the incarnation

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use lantern_api::{
     COPY_TARGET_KEY, CommitRequest, CommitResponse, CompactRequest, CompactResponse, DeletedPin,
-    PinRequest, PinnedSnapshot, Position, PositionResponse, QueryRequest, QueryResponse,
+    Operation, PinRequest, PinnedSnapshot, Position, PositionResponse, QueryRequest, QueryResponse,
     RequestStatus, ResolveRequest, SNAPSHOT_PIN_PREFIX, Schema, SettingsUpdate, SnapshotList,
     TenantDescription, TenantGeneration, TenantIncarnation, TenantName, TenantSettings,
     TenantUsage,
@@ -150,10 +150,15 @@ impl TenantClient {
 
     /// Commits `request`. After an `unknown` error, send it again or call [`Self::resolve`].
     pub async fn commit(&self, request: &CommitRequest) -> Result<CommitResponse, Error> {
-        self.send_commit(&request.request_id, encode_body(request)).await
+        // A filter or a load ticket can make a commit take seconds, for which its whole batch would wait.
+        let has_filter = request.operations.iter().any(|operation| {
+            matches!(operation, Operation::PatchWhere(_) | Operation::DeleteWhere(_))
+        });
+        let may_share_batch = !has_filter && request.load_ticket.is_none();
+        self.send_commit(&request.request_id, encode_body(request), may_share_batch).await
     }
 
-    /// Commits a request that is already encoded as JSON.
+    /// Commits a request that is already encoded as JSON. It never shares a batch with other commits.
     pub async fn commit_json(&self, body: Bytes) -> Result<CommitResponse, Error> {
         #[derive(Default, Deserialize)]
         struct CommitHeader {
@@ -161,13 +166,19 @@ impl TenantClient {
         }
         // The server reports what is wrong with an invalid body.
         let header: CommitHeader = serde_json::from_slice(&body).unwrap_or_default();
-        self.send_commit(&header.request_id, body).await
+        self.send_commit(&header.request_id, body, false).await
     }
 
-    async fn send_commit(&self, request_id: &str, body: Bytes) -> Result<CommitResponse, Error> {
+    async fn send_commit(
+        &self,
+        request_id: &str,
+        body: Bytes,
+        may_share_batch: bool,
+    ) -> Result<CommitResponse, Error> {
+        let mut call = self.create_request_call("commit", request_id, body.clone());
+        call.batch_tenant = may_share_batch.then_some(&self.name);
         let response: CommitResponse =
-            (self.send_request("commit", request_id, body.clone()).await)
-                .map_err(|error| error.name_failed_operation(&body))?;
+            (self.client.send(call).await).map_err(|error| error.name_failed_operation(&body))?;
         self.observe_position(response.position);
         Ok(response)
     }
@@ -383,10 +394,19 @@ impl TenantClient {
         request_id: &str,
         body: Bytes,
     ) -> Result<T, Error> {
+        self.client.send(self.create_request_call(route, request_id, body)).await
+    }
+
+    fn create_request_call<'a>(
+        &'a self,
+        route: &'a str,
+        request_id: &'a str,
+        body: Bytes,
+    ) -> Call<'a> {
         let kind = CallKind::Request(request_id);
         let mut call = Call { body, kind, ..self.create_call(Method::POST, &[route]) };
         call.conditions = self.commit_generation.map(Into::into).unwrap_or_default();
-        self.client.send(call).await
+        call
     }
 
     async fn send_for_position(&self, call: Call<'_>) -> Result<Position, Error> {

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 from typing import Self, TypeVar, Unpack
 
+from ._batches import AsyncBatcher
 from ._calls import AsyncInterface, BaseClient, BaseTenant
 from ._loading import LoadOptions, LoadProgress, run_async_load
 from ._routing import AttemptError, Call, RetryState, TransportError
@@ -57,6 +58,7 @@ class AsyncClient(BaseClient, AsyncInterface):
         from ._async_connections import AsyncConnectionPool
 
         self._pool = AsyncConnectionPool(self._tls_context)
+        self._batcher = AsyncBatcher(self._pool.send_request)
 
     async def _send(self, call: Call[T]) -> T:
         try:
@@ -74,7 +76,10 @@ class AsyncClient(BaseClient, AsyncInterface):
                         state.handle_lookup_error(error)
                 url, headers = state.prepare_attempt(self._headers)
                 try:
-                    reply = await self._pool.send_request(url, call, headers, state.deadline)
-                    return state.decode_reply(reply)
+                    arguments = url, call, headers, state.deadline
+                    reply = (
+                        await self._batcher.send_commit(*arguments) if self._batcher.can_combine(url, call) else None
+                    )
+                    return state.decode_reply(reply or await self._pool.send_request(*arguments))
                 except (AttemptError, TransportError) as failure:
                     await asyncio.sleep(state.get_retry_delay(failure))

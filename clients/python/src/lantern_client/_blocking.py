@@ -4,6 +4,7 @@ import time
 from collections.abc import Iterator
 from typing import Self, TypeVar, Unpack
 
+from ._batches import BlockingBatcher
 from ._calls import BaseClient, BaseTenant, BlockingInterface
 from ._connections import ConnectionPool
 from ._loading import LoadOptions, LoadProgress, run_blocking_load
@@ -55,6 +56,7 @@ class Client(BaseClient, BlockingInterface):
 
     def _create_transport(self) -> None:
         self._pool = ConnectionPool(self._tls_context)
+        self._batcher = BlockingBatcher(self._pool.send_request)
 
     def _send(self, call: Call[T]) -> T:
         try:
@@ -72,7 +74,8 @@ class Client(BaseClient, BlockingInterface):
                         state.handle_lookup_error(error)
                 url, headers = state.prepare_attempt(self._headers)
                 try:
-                    reply = self._pool.send_request(url, call, headers, state.deadline)
-                    return state.decode_reply(reply)
+                    arguments = url, call, headers, state.deadline
+                    reply = self._batcher.send_commit(*arguments) if self._batcher.can_combine(url, call) else None
+                    return state.decode_reply(reply or self._pool.send_request(*arguments))
                 except (AttemptError, TransportError) as failure:
                     time.sleep(state.get_retry_delay(failure))

@@ -270,6 +270,8 @@ class BaseTenant:
         call.array_fields, call.encode_for_schema = frozenset(transaction._arrays), transaction._encode_for_schema
         call.pending_requests = transaction._pending_requests.setdefault(self.name, self._session.pending_requests)
         call.generation = transaction._generation
+        # A filter or a load ticket can make a commit take seconds, for which its whole batch would wait.
+        call.batch_tenant = None if transaction._has_filter or transaction._load_ticket else self.name
         return call
 
     @define_method

@@ -13,6 +13,11 @@ import pybase64
 from numpy.typing import ArrayLike, NDArray
 
 MAX_JSON_DEPTH = 64
+# orjson drops a leading zero of the microseconds of a `time`, and rounds zone offsets.
+ENCODING_OPTIONS = orjson.OPT_PASSTHROUGH_DATACLASS | orjson.OPT_PASSTHROUGH_DATETIME
+MAX_SEARCHED_BYTES = 1024
+# A value of one of these types has no number that JSON cannot represent.
+FINITE_TYPES = frozenset({str, int, bool, type(None), orjson.Fragment})
 # Without one of these keys, a request matches every row or edge.
 RESTRICTING_KEYS = ("filter", "edge_filter", "source", "label", "target")
 
@@ -86,10 +91,10 @@ def describe_failed_operation(message: str, body: bytes) -> str:
 
 
 def _encode_value(value: object) -> bytes:
-    # orjson drops a leading zero of the microseconds of a `time`, and rounds zone offsets.
-    options = orjson.OPT_PASSTHROUGH_DATACLASS | orjson.OPT_PASSTHROUGH_DATETIME
-    encoded = orjson.dumps(value, default=_convert_value, option=options)
-    _reject_non_finite(value)
+    encoded = orjson.dumps(value, default=_convert_value, option=ENCODING_OPTIONS)
+    # Searching a short text is faster than visiting the value. A long one mostly has long strings.
+    if len(encoded) > MAX_SEARCHED_BYTES or b"null" in encoded:
+        _reject_non_finite(value)
     return encoded
 
 
@@ -161,7 +166,7 @@ def _reject_non_finite(value: object) -> None:
     elif isinstance(value, (dict, list, tuple, Mapping)):
         for element in value if isinstance(value, (list, tuple)) else value.values():
             element_type = type(element)
-            if not (element_type is str or element_type is int or (element_type is float and math.isfinite(element))):
+            if not (element_type in FINITE_TYPES or (element_type is float and math.isfinite(element))):
                 _reject_non_finite(element)
     elif isinstance(value, (float, np.floating)) and not math.isfinite(value):
         raise ValueError(f"JSON cannot represent the number {value}")

@@ -77,6 +77,10 @@ class Call(Generic[T]):
     generation: VectorFields | None = None
     # Whether a probe has reached a node during the latest attempt.
     has_reached_node: bool = False
+    # The tenant of a commit that may share a batch.
+    batch_tenant: str | None = None
+    # Whether a batch with this commit was rejected, perhaps after a proxy had sent it to another node.
+    has_rejected_batch: bool = False
 
     def follow_error(self, error: LanternError) -> "Call[T]":
         """Returns the call to send after this one has failed with `error`, or else raises that."""
@@ -306,7 +310,7 @@ class RetryState(Generic[T]):
         error, attempt_seconds = self._convert_failure(failure), time.monotonic() - self._send_time
         if error.details.get("retryable"):
             if self._call.session:
-                self._call.session.followed_owner = None
+                self._call.session.followed_owner = self._call.session.owner_url = None
             self._router.leave_url(self._url, has_replied=isinstance(failure, AttemptError))
             retry_after = failure.retry_after if isinstance(failure, AttemptError) else 0
             delay = retry_after + self._backoff * random.random()
@@ -376,6 +380,7 @@ class RetryState(Generic[T]):
         if clock := headers.get("lantern-clock"):
             session.owner_id = self._router.clock_samples.record_header(clock, self._send_time)
         owner = FollowedOwner(headers.get("lantern-owner", "").rstrip("/"), headers.get("lantern-database", ""))
+        session.owner_url = owner.url
         if self._router.follow_owner and owner != session.followed_owner:
             # The token is never sent over a weaker scheme than the configured one.
             is_usable = is_valid_url(owner.url) and urlsplit(owner.url)[0] == urlsplit(self._url)[0]
@@ -388,7 +393,7 @@ class RetryState(Generic[T]):
         else:
             message = f"no valid reply from {self._url}: {failure}"
             details = {"code": "transport", "message": message, "retryable": failure.is_retryable}
-            trace_id, outcome = None, "unknown" if failure.was_sent else "refused"
+            trace_id, outcome = None, "unknown" if failure.was_sent or self._call.has_rejected_batch else "refused"
             # A retry that the deadline interrupted says less about the cause than the attempt before it.
             if (previous := self._previous_error) and time.monotonic() >= self.deadline:
                 details, trace_id, cause = previous.details, previous.trace_id, previous.__cause__

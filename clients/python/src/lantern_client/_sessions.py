@@ -44,6 +44,8 @@ class TenantSession:
         self.path = path
         self.position = 0
         self.followed_owner: FollowedOwner | None = None
+        # The `Lantern-Owner` of the last successful reply, unless an attempt has failed since.
+        self.owner_url: str | None = None
         self.owner_id: str | None = None
         self.incarnation: int | None = None
         self.vector_fields = VectorFields()

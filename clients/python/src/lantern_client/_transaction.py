@@ -2,7 +2,6 @@
 
 import os
 import time
-import uuid
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any, Self, TypeAlias, Unpack
 
@@ -32,7 +31,8 @@ def generate_uuid(time_ms: int) -> str:
     uuid_bytes = bytearray(time_ms.to_bytes(6) + os.urandom(10))
     uuid_bytes[6] = 0x70 | uuid_bytes[6] & 0x0F
     uuid_bytes[8] = 0x80 | uuid_bytes[8] & 0x3F
-    return str(uuid.UUID(bytes=bytes(uuid_bytes)))
+    digits = uuid_bytes.hex()
+    return f"{digits[:8]}-{digits[8:12]}-{digits[12:16]}-{digits[16:20]}-{digits[20:]}"
 
 
 def _encode_operation(operation: Mapping[str, object]) -> bytes:
@@ -54,6 +54,7 @@ class Transaction:
         self._preconditions: list[bytes] = []
         self._operations = bytearray()
         self._operation_count = 0
+        self._has_filter = False
         # By field name, each array that is encoded as base64, after its operation's index and key.
         self._arrays: dict[str, list[tuple[int, str, NDArray[Any]]]] = {}
         # By tenant name, where its first commit is recorded, so that other clients find that too.
@@ -157,13 +158,14 @@ class Transaction:
     def _add_operation(self, **operation: object) -> Self:
         key = "fields" if operation["op"] == "upsert" else "set"
         arrays = {}
-        if isinstance(fields := operation.get(key), Mapping):
+        if (fields := operation.get(key)) is not None and isinstance(fields, (dict, Mapping)):
             arrays = {name: value.copy() for name, value in fields.items() if is_float_vector(value)}
             operation[key] = {**fields, **{name: create_vector_fragment(array) for name, array in arrays.items()}}
         encoded = _encode_operation(operation)
         for name, array in arrays.items():
             self._arrays.setdefault(name, []).append((self._operation_count, key, array))
         self._operation_count += 1
+        self._has_filter |= "filter" in operation
         if self._operations:
             self._operations += b","
         self._operations += encoded

@@ -28,7 +28,7 @@ impl TenantClient {
             let body = (confirmation.as_ref())
                 .map_or_else(|| encode_commit(load_ticket.as_deref()), encode_body);
             call_count += 1;
-            let error = match self.send_commit(request_id, body).await {
+            let error = match self.send_commit(request_id, body, false).await {
                 Err(Error::Api(error)) if call_count < MAX_CALL_COUNT => error,
                 result => return result,
             };

@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods)]
 
+mod batches;
 mod connections;
 mod followed_owners;
 
