@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use lantern_api::{Position, TenantName, format_time_ms};
-use lantern_bucket::Etag;
+use lantern_bucket::{Etag, SCAN_CONCURRENCY};
 use lantern_cluster::read_database_id;
 use lantern_log::{
     Manifest, ManifestState, REVERTED_MANIFEST_PROBLEM, StoredManifest, get_manifest_key,
@@ -34,6 +34,10 @@ use crate::{
 };
 
 const MAX_ATTEMPT_COUNT: usize = 10;
+
+/// Tenants without a shared stream are written in groups of this many, so an interrupted run keeps
+/// all but one group of its work.
+const MAX_GROUP_SIZE: usize = 5000;
 const RUN_PREFIX: &str = "runs/";
 const STRAY_NAME_MESSAGE: &str = "no run has copied this name, and the source no longer has it, so it is dropped from the backup; unless it came from a stray object, the source has lost that tenant";
 
@@ -64,6 +68,13 @@ struct TenantBackup {
     may_be_absent: bool,
     /// Whether an earlier run has listed the name without copying it, and the source lists it no more.
     is_stray: bool,
+}
+
+impl TenantBackup {
+    /// Returns whether the attempt has a manifest without a binding, whose checkpoint has every record.
+    fn is_released(&self) -> bool {
+        self.attempt.as_ref().is_ok_and(|(manifest, _)| manifest.binding.is_none())
+    }
 }
 
 /// The parameters of [`back_up_database`].
@@ -107,8 +118,14 @@ pub async fn back_up_database(
 ) -> Result<TransferSummary> {
     let listing_deadline = tokio::time::sleep(options.listing_lag);
     let (mut record, record_etag) = BackupRecord::start_run(source, target, options).await?;
-    let (listed_keys, mut unused_keys) =
-        futures::try_join!(target.list_keys(RUN_PREFIX), target.list_keys(GENERATION_PREFIX))?;
+    let list_source = async {
+        if options.tenants.is_empty() { source.list_tenants().await } else { Ok(BTreeSet::new()) }
+    };
+    let (listed_keys, mut unused_keys, names) = futures::try_join!(
+        target.list_keys(RUN_PREFIX),
+        target.list_keys(GENERATION_PREFIX),
+        list_source
+    )?;
     record.deletions.remove_deleted_keys(&(&listed_keys | &unused_keys), record.start_time_ms);
     for generation in &record.generations {
         unused_keys.remove(&generation.format_key());
@@ -129,13 +146,14 @@ pub async fn back_up_database(
     let (mut results, mut source_names) =
         (Vec::new(), BTreeSet::from_iter(options.tenants.clone()));
     if options.tenants.is_empty() {
-        let names = source.list_tenants().await?;
         results.extend(back_up_tenants(&backup, names.clone(), true, progress).await?);
         listing_deadline.await;
-        let incomplete_names =
-            backup.find_lost_objects(&names - &list_failed_tenants(&results)).await?;
+        let (incomplete_names, later_names) = futures::try_join!(
+            backup.find_lost_objects(&names - &list_failed_tenants(&results)),
+            source.list_tenants()
+        )?;
         results.retain(|(name, _)| !incomplete_names.contains(name));
-        let new_names = &(&source.list_tenants().await? - &names) | &incomplete_names;
+        let new_names = &(&later_names - &names) | &incomplete_names;
         results.extend(back_up_tenants(&backup, new_names, true, progress).await?);
         ensure!(!results.is_empty(), EMPTY_SOURCE_MESSAGE);
         source_names = results.iter().map(|(name, _)| name.clone()).collect();
@@ -177,11 +195,14 @@ async fn back_up_tenants(
     progress.set_length(progress.position() + names.len() as u64);
     let (mut results, mut catalog_names) = (Vec::new(), names.clone());
     let mut groups = BTreeMap::<_, Vec<TenantBackup>>::new();
+    // A start reads from both buckets, and each bounds its own requests.
     let mut starts = stream::iter(&names)
-        .map(|name| backup.start_tenant(name, requires_source))
-        .buffered(TENANT_CONCURRENCY)
-        .zip(stream::iter(&names));
+        .map(async |name| (backup.start_tenant(name, requires_source).await, name))
+        .buffer_unordered(2 * SCAN_CONCURRENCY);
+    let mut start_count = 0;
     while let Some((result, name)) = starts.next().await {
+        start_count += 1;
+        progress.set_message(format!("{start_count} manifests read"));
         match result {
             Ok(tenant) => {
                 let binding =
@@ -205,9 +226,12 @@ async fn back_up_tenants(
     backup.verify_target_id().await?;
     let (mut versions, mut finished_names) = (ManifestVersions::default(), Vec::new());
     // The tenants of one shared stream go together, so that it is read once and alone in memory.
-    for mut group in groups.into_values() {
+    progress.set_message("");
+    for mut group in
+        groups.into_iter().flat_map(|(stream, group)| split_group(group, stream.is_some()))
+    {
         for attempt_count in 1..=MAX_ATTEMPT_COUNT {
-            backup.attempt_group(&mut group, progress).await;
+            backup.attempt_group(&mut group, attempt_count == 1, progress).await;
             let is_last = attempt_count == MAX_ATTEMPT_COUNT;
             for tenant in group.extract_if(.., |tenant| tenant.attempt.is_ok() || is_last) {
                 if let (Ok(_), Some(manifest)) = (&tenant.attempt, &tenant.old_manifest) {
@@ -230,12 +254,30 @@ async fn back_up_tenants(
     Ok(results)
 }
 
+/// Sorts `group` by name, and divides it unless its tenants share a stream.
+fn split_group(
+    mut group: Vec<TenantBackup>,
+    has_shared_stream: bool,
+) -> impl Iterator<Item = Vec<TenantBackup>> {
+    group.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+    let (max_size, mut tenants) =
+        (if has_shared_stream { usize::MAX } else { MAX_GROUP_SIZE }, group.into_iter());
+    std::iter::repeat_with(move || Vec::from_iter(tenants.by_ref().take(max_size)))
+        .take_while(|group| !group.is_empty())
+}
+
 /// Runs `step` for each tenant whose attempt has not failed.
 async fn run_step(group: &mut [TenantBackup], step: impl AsyncFn(&mut TenantBackup) -> Result<()>) {
+    // The step of a tenant with a binding may build a run from its records, which takes memory.
+    let concurrency = if group.iter().all(TenantBackup::is_released) {
+        SCAN_CONCURRENCY
+    } else {
+        TENANT_CONCURRENCY
+    };
     let tenants = stream::iter(group.iter_mut().filter(|tenant| tenant.attempt.is_ok()));
     let step = &step;
     tenants
-        .for_each_concurrent(TENANT_CONCURRENCY, |tenant| async move {
+        .for_each_concurrent(concurrency, |tenant| async move {
             if let Err(error) = step(tenant).await {
                 tenant.attempt = Err(error);
             }
@@ -343,7 +385,7 @@ impl Backup<'_> {
         may_be_absent: bool,
     ) -> Result<Manifest> {
         let key = get_manifest_key(name);
-        if let Some(manifest) = self.source.log.read_manifest(name).await? {
+        if let Some(manifest) = self.source.log.scan_manifest(name).await? {
             ensure!(
                 !is_reverted_manifest(&self.source.bucket, &manifest, PRIORITY).await?,
                 "object {key} of the source is damaged: {REVERTED_MANIFEST_PROBLEM}"
@@ -359,7 +401,7 @@ impl Backup<'_> {
     }
 
     async fn start_tenant(&self, name: &TenantName, requires_source: bool) -> Result<TenantBackup> {
-        let old_manifest = self.target.log.read_manifest(name).await?;
+        let old_manifest = self.target.log.scan_manifest(name).await?;
         let old_keys =
             old_manifest.as_deref().map(list_object_keys).transpose()?.unwrap_or_default();
         let mut copied_keys =
@@ -385,16 +427,27 @@ impl Backup<'_> {
         })
     }
 
-    async fn attempt_group(&self, group: &mut [TenantBackup], progress: &ProgressBar) {
+    async fn attempt_group(
+        &self,
+        group: &mut [TenantBackup],
+        is_first_attempt: bool,
+        progress: &ProgressBar,
+    ) {
         // The first pass may take long. The second leaves checkpoints whose tails still exist.
-        for _ in 0..2 {
+        for is_first_pass in [true, false] {
             let copy_checkpoint = async |tenant: &mut TenantBackup| {
-                tenant.attempt =
-                    self.copy_checkpoint(tenant).await.map(|manifest| (manifest, Vec::new()));
+                // A released manifest that this run has read has every commit from before the run.
+                let manifest = match &tenant.attempt {
+                    Ok(_) if tenant.is_released() && !is_first_pass => return,
+                    Ok((manifest, _)) if tenant.is_released() && is_first_attempt => {
+                        Ok(manifest.clone())
+                    }
+                    _ => self.read_source_manifest(&tenant.name, tenant.may_be_absent).await,
+                };
+                let copy = async { self.copy_checkpoint(tenant, manifest?).await };
+                tenant.attempt = copy.await.map(|manifest| (manifest, Vec::new()));
             };
-            stream::iter(&mut *group)
-                .for_each_concurrent(TENANT_CONCURRENCY, copy_checkpoint)
-                .await;
+            stream::iter(&mut *group).for_each_concurrent(SCAN_CONCURRENCY, copy_checkpoint).await;
         }
         let manifests =
             group.iter().flat_map(|tenant| &tenant.attempt).map(|(manifest, _)| manifest);
@@ -407,8 +460,11 @@ impl Backup<'_> {
             .await;
     }
 
-    async fn copy_checkpoint(&self, tenant: &mut TenantBackup) -> Result<Manifest> {
-        let manifest = self.read_source_manifest(&tenant.name, tenant.may_be_absent).await?;
+    async fn copy_checkpoint(
+        &self,
+        tenant: &mut TenantBackup,
+        manifest: Manifest,
+    ) -> Result<Manifest> {
         tenant.seen_positions.insert(manifest.checkpoint_position);
         if manifest.state == ManifestState::Deleted {
             return Ok(manifest);

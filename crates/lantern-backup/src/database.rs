@@ -16,8 +16,11 @@ use tokio::sync::Semaphore;
 /// The lowest priority backs off first on a 503, which leaves the request limit to the cluster.
 pub(crate) const PRIORITY: Priority = Priority::Background;
 
-/// An object has up to 16 MiB, so this bounds their memory to 512 MiB.
-const OBJECT_CONCURRENCY: usize = 32;
+/// The bytes of the objects that are being copied. That is 32 of the largest, which have 16 MiB.
+const MAX_COPY_BYTES: u64 = 512 << 20;
+
+/// A smaller object counts with this size, so that at most 256 are copied at once.
+const MIN_CHARGED_BYTES: u64 = 2 << 20;
 
 /// The prefix of a database or of a backup.
 pub struct Database {
@@ -25,6 +28,7 @@ pub struct Database {
     pub(crate) log: Log,
     pub(crate) context: TenantContext,
     pub(crate) runtime: Runtime,
+    /// It has one permit for each byte.
     copy_permits: Semaphore,
 }
 
@@ -47,7 +51,7 @@ impl Database {
             context: TenantContext::new(runtime.clone(), cache, TenantOptions::default()),
             bucket,
             runtime: runtime.clone(),
-            copy_permits: Semaphore::new(OBJECT_CONCURRENCY),
+            copy_permits: Semaphore::new(MAX_COPY_BYTES as usize),
         }
     }
 
@@ -154,8 +158,10 @@ impl Database {
             objects.iter().map(|object| (object.handle.get_key(), object.handle.get_size())),
         );
         let copy_object = async |key: String| {
-            let _permit = self.copy_permits.acquire().await?;
-            let object = source.bucket.get_with_size(&key, sizes[key.as_str()], PRIORITY).await?;
+            let size = sizes[key.as_str()];
+            let charged_bytes = size.clamp(MIN_CHARGED_BYTES, MAX_COPY_BYTES);
+            let _permit = self.copy_permits.acquire_many(charged_bytes as u32).await?;
+            let object = source.bucket.get_with_size(&key, size, PRIORITY).await?;
             let bytes = object.with_context(|| format!("object {key} is missing"))?.bytes;
             match run_objects.get(&key) {
                 Some((run, object_index)) => run.verify_object(*object_index, &bytes)?,

@@ -9,12 +9,12 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::TenantName;
-use lantern_bucket::BucketError;
+use lantern_bucket::{BucketError, SCAN_CONCURRENCY};
 use lantern_log::{Manifest, format::decode_manifest, get_manifest_key};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Database, TENANT_CONCURRENCY,
+    Database,
     database::{PRIORITY, list_object_keys},
     is_unfinished_tombstone,
 };
@@ -111,7 +111,7 @@ impl Database {
             anyhow::Ok((name, bytes))
         });
         let mut objects =
-            ManifestObjects(reads.buffer_unordered(TENANT_CONCURRENCY).try_collect().await?);
+            ManifestObjects(reads.buffer_unordered(SCAN_CONCURRENCY).try_collect().await?);
         objects.0.retain(|name, object| object.is_some() || catalog.contains(name));
         for name in objects.list_names() {
             if objects.decode_manifest(&name).as_ref().is_ok_and(is_unfinished_tombstone) {

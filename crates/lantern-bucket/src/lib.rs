@@ -37,7 +37,7 @@ pub use conditional::{CasOutcome, CreateOutcome};
 pub use error::{BackendError, BucketError, ErrorKind};
 pub use monitor::{BucketHealth, BucketMetrics, RequestCounts};
 pub use permit::Permit;
-pub use priority::Priority;
+pub use priority::{Priority, SCAN_CONCURRENCY};
 pub use s3::{S3Backend, S3ConfigurationError, S3Credentials, S3Options};
 pub use scheduler::BucketUsage;
 pub use simulated::{Connectivity, FaultProfile, MemoryBucket};

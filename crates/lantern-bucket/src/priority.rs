@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use lantern_scheduler::Class;
 
+/// The requests of [`Priority::Scan`] that one process has in flight at most.
+pub const SCAN_CONCURRENCY: usize = 192;
+
 /// The urgency of a request, highest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
@@ -21,6 +24,8 @@ pub enum Priority {
     Checkpoint,
     /// Downloads that fill a cache for later reads.
     Warming,
+    /// The small reads of a job that visits every tenant.
+    Scan,
     /// Compaction and garbage collection.
     Background,
 }
@@ -50,7 +55,7 @@ impl Priority {
             Self::Blob => Class::Commit,
             Self::Query => Class::Query,
             Self::Checkpoint => Class::Checkpoint,
-            Self::Warming => Class::Warming,
+            Self::Warming | Self::Scan => Class::Warming,
             Self::Background => Class::Merge,
         }
     }
@@ -65,10 +70,13 @@ impl Priority {
             Self::Checkpoint => ([4, 48], [1000, 50, 1000]),
             // Warming and merges end an overload, so a node raises their floors with its cores.
             Self::Warming => ([4, 48], [1000, 50, 1000]),
+            // At 50 ms each, this is 70% of S3's read limit. The 503 responses of a faster store, of
+            // a second scan or of a takeover lower it.
+            Self::Scan => ([4, SCAN_CONCURRENCY], [1000, 50, 1000]),
             Self::Background => ([4, 24], [2000, 200, 4000]),
         };
         let max_bytes_per_core = match self {
-            Self::Log | Self::Segment | Self::Blob | Self::Checkpoint => None,
+            Self::Log | Self::Segment | Self::Blob | Self::Checkpoint | Self::Scan => None,
             Self::Query => Some([4 << 20; 2]),
             Self::Warming => Some([7 << 20; 2]),
             // One upload of a run's object for each core.

@@ -20,7 +20,7 @@ use lantern_scheduler::{Backlog, Class, Eligibility, FairQueue, TenantKey, WorkC
 use tokio::sync::oneshot;
 
 use crate::{
-    Permit, Priority, RequestKind,
+    Permit, Priority, RequestKind, SCAN_CONCURRENCY,
     congestion::{
         CongestionWindow, RoundTrip, TransferSample, compute_overdue_delay, get_charged_bytes,
     },
@@ -201,7 +201,12 @@ impl Budget {
             }
             _ => 0,
         };
-        own_count < policy.max_concurrency
+        let max_concurrency = match (priority, self.core_count) {
+            // A process that is no node runs no merges. All its background requests are one scan.
+            (Priority::Background, None) => SCAN_CONCURRENCY,
+            _ => policy.max_concurrency,
+        };
+        own_count < max_concurrency
             && self.charged_bytes[priority as usize] < max_own_bytes
             && (own_count == 0 || bytes <= self.window.get_byte_limit().min(max_bytes))
             && (own_count < policy.min_concurrency.max(reserved_count)

@@ -30,6 +30,9 @@ pub(crate) const PAGE_SIZE: u64 = 16 << 10;
 /// File sizes are rounded up to the usual file system block for the disk limit.
 const ALLOCATION_UNIT: u64 = 4096;
 
+/// What the name of one file takes of its directory, with the slack of the directory's blocks.
+const DIRECTORY_ENTRY_BYTES: u64 = 128;
+
 /// The index of an object that this process has built is retained for this long. The retained
 /// prefixes can name it only after its checkpoint has been installed.
 const BUILT_INDEX_RETENTION: Duration = Duration::from_secs(5);
@@ -75,6 +78,18 @@ struct Usage {
     /// Keys with their file numbers. Entries of removed files are skipped when they come up.
     eviction_queue: VecDeque<(Arc<str>, u64)>,
     next_file_number: u64,
+}
+
+impl Usage {
+    fn get_directory_bytes(&self) -> u64 {
+        self.files_by_key.len() as u64 * DIRECTORY_ENTRY_BYTES / ALLOCATION_UNIT * ALLOCATION_UNIT
+    }
+}
+
+/// Returns the charge of a file with `byte_count` bytes of `object`. Until the file is complete, the
+/// object's id at its end may take a block of its own.
+fn compute_file_charge(object: &ObjectHandle, byte_count: u64) -> u64 {
+    (byte_count + ALLOCATION_UNIT).min(object.size).next_multiple_of(ALLOCATION_UNIT)
 }
 
 struct CachedFile {
@@ -154,7 +169,7 @@ impl DiskTier {
             usage.next_file_number = usage.next_file_number.max(number + 1);
             let is_complete = extension == COMPLETE_EXTENSION;
             let end = recover_prefix(&path, &object, is_complete).unwrap_or(0);
-            let charge = end.next_multiple_of(ALLOCATION_UNIT);
+            let charge = compute_file_charge(&object, end);
             if end > 0
                 && tier.get_size() + charge <= limit
                 && !usage.files_by_key.contains_key(&object.key)
@@ -294,8 +309,11 @@ impl DiskTier {
         now: Duration,
     ) -> io::Result<Option<(Arc<CachedFile>, Arc<File>)>> {
         let cached_bytes =
-            self.files.read().get(&object.id).map_or(0, |file| file.count_cached_bytes(range));
-        let charge = (range.end - range.start - cached_bytes).next_multiple_of(ALLOCATION_UNIT);
+            self.files.read().get(&object.id).map(|file| file.count_cached_bytes(range));
+        let charge = match cached_bytes {
+            Some(bytes) => (range.end - range.start - bytes).next_multiple_of(ALLOCATION_UNIT),
+            None => compute_file_charge(object, range.end - range.start),
+        };
         if charge > self.max_limit || charge == 0 {
             return Ok(None);
         }
@@ -311,7 +329,7 @@ impl DiskTier {
         let mut remaining_skip_count = 3 * pass_length;
         let is_retained = retained_ends.get(&object.id).is_some_and(|end| range.start < *end);
         let mut has_space = true;
-        while self.get_size() + charge > limit
+        while self.get_size() + charge + usage.get_directory_bytes() > limit
             && let Some((key, number)) = usage.eviction_queue.pop_front()
         {
             let Some(file) = usage.files_by_key.get(&key).filter(|file| file.number == number)
@@ -346,7 +364,8 @@ impl DiskTier {
     /// write of them ends in a failed verification, which discards the file.
     fn truncate_file(&self, file: &CachedFile, end: u64) -> io::Result<()> {
         let charge = file.charge.load(Ordering::Relaxed);
-        if charge <= end {
+        let new_charge = compute_file_charge(&file.object, end);
+        if charge <= new_charge {
             return Ok(());
         }
         let descriptor = self.open_descriptor(file)?;
@@ -360,8 +379,8 @@ impl DiskTier {
             fs::rename(self.get_path(file), self.format_path(file, PARTIAL_EXTENSION))?;
             file.is_complete.store(false, Ordering::Release);
         }
-        file.charge.store(end, Ordering::Relaxed);
-        self.size.fetch_sub(charge - end, Ordering::Relaxed);
+        file.charge.store(new_charge, Ordering::Relaxed);
+        self.size.fetch_sub(charge - new_charge, Ordering::Relaxed);
         erase_suffix(&descriptor, &file.object, end)
     }
 

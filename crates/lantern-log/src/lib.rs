@@ -72,6 +72,7 @@ mod tail;
 mod takeover;
 mod tenant_listing;
 mod tenant_log;
+mod tenant_scan;
 mod unowned;
 mod unreferenced;
 mod upload;
@@ -97,6 +98,10 @@ pub use reader::LogReader;
 pub use shared_listing::SharedListing;
 pub use stream::Stream;
 pub use takeover::{Claim, Recovered, RecoveryTimes};
-pub use tenant_listing::{has_tenant_objects, list_all_tenants, list_tenant_page};
+pub use tenant_listing::{
+    has_tenant_objects, is_unlisted_directory, list_all_tenants, list_changed_tenants,
+    list_tenant_page,
+};
 pub use tenant_log::TenantLog;
-pub use version_record::{REVERTED_MANIFEST_PROBLEM, is_reverted_manifest};
+pub use tenant_scan::{TenantPage, scan_tenant_pages, visit_tenants};
+pub use version_record::{REVERTED_MANIFEST_PROBLEM, has_version_record, is_reverted_manifest};

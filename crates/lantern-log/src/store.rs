@@ -18,7 +18,7 @@ use crate::{
     format::{self, BlobReference, HEADER_BYTES, SlotHeader, SlotObject},
     get_manifest_key,
     mutation::Mutation,
-    version_record::{CREATION_COUNTER, confirm_manifest},
+    version_record::{CREATION_COUNTER, confirm_manifest, raise_record},
 };
 
 const FIRST_SEAL_POLL_DELAY: Duration = Duration::from_millis(150);
@@ -198,8 +198,7 @@ impl Store {
                         let (bucket, manifest) = (self.bucket.clone(), next.clone());
                         self.runtime.spawn(async move {
                             let _ =
-                                confirm_manifest(&bucket, &manifest, true, Priority::Checkpoint)
-                                    .await;
+                                raise_record(&bucket, &manifest, true, Priority::Checkpoint).await;
                         });
                     }
                     while let Err(error) =

@@ -12,7 +12,7 @@ use lantern_bucket::{Bucket, BucketError, ListRequest, MAX_KEYS_PER_REQUEST, Pri
 
 use crate::{
     MANIFEST_PREFIX, get_manifest_key, parse_manifest_key,
-    version_record::{VERSION_RECORD_PREFIX, get_version_record_key},
+    version_record::{VERSION_RECORD_PREFIX, has_version_record},
 };
 
 /// Each has a directory for every tenant with such objects.
@@ -23,7 +23,7 @@ const NAME_PREFIX: &str = "names/";
 const NAME_SUFFIX: &str = ".name";
 
 /// Returns whether MinIO omits `directory`, with all its objects, from the listings of its parent.
-pub(crate) fn is_unlisted_directory(directory: &str) -> bool {
+pub fn is_unlisted_directory(directory: &str) -> bool {
     directory.trim_end_matches('/').ends_with("__XLDIR__")
 }
 
@@ -46,9 +46,8 @@ pub async fn has_tenant_objects(
 ) -> Result<bool, BucketError> {
     let prefixes = OBJECT_ROOTS.map(|root| format!("{root}{tenant}/"));
     let searches = prefixes.each_ref().map(|prefix| bucket.find_first_object(prefix, priority));
-    let record_key = get_version_record_key(tenant);
     let (first_keys, has_record) =
-        futures::try_join!(try_join_all(searches), bucket.contains_key(&record_key, priority))?;
+        futures::try_join!(try_join_all(searches), has_version_record(bucket, tenant, priority))?;
     Ok(has_record || first_keys.iter().any(Option::is_some))
 }
 
@@ -78,10 +77,8 @@ pub async fn list_tenant_page(
         try_join_all(roots.map(|root| range.list_names(root))),
         bucket.list(NAME_PREFIX, priority),
     )?;
-    let unlisted_names = Vec::from_iter(name_objects.iter().filter_map(|object| {
-        let name = object.key.strip_prefix(NAME_PREFIX)?.strip_suffix(NAME_SUFFIX)?;
-        name.parse().ok().filter(|name| range.contains_name(name))
-    }));
+    let unlisted_names = name_objects.iter().filter_map(|object| parse_name_key(&object.key));
+    let unlisted_names = Vec::from_iter(unlisted_names.filter(|name| range.contains_name(name)));
     let listings = Vec::from_iter(directories.iter().chain([&manifests]));
     let candidates = listings.iter().flat_map(|listing| &listing.names).chain(&unlisted_names);
     let candidates = BTreeMap::from_iter(candidates.map(|name| (format_sort_key(name), name)));
@@ -100,8 +97,36 @@ pub async fn list_tenant_page(
     Ok(page)
 }
 
+/// Returns the names whose manifests were last written at `min_time_seconds` or later by the store's
+/// clock, and those whose manifests the store may not list. It reads no manifest.
+pub async fn list_changed_tenants(
+    bucket: &Bucket,
+    min_time_seconds: u64,
+) -> Result<BTreeSet<TenantName>, BucketError> {
+    let name_objects = bucket.list(NAME_PREFIX, Priority::Scan).await?;
+    let mut names =
+        BTreeSet::from_iter(name_objects.iter().filter_map(|object| parse_name_key(&object.key)));
+    let mut request = ListRequest::new(MANIFEST_PREFIX);
+    loop {
+        let page = bucket.list_page(&request, Priority::Scan).await?;
+        let changed_objects = page
+            .objects
+            .iter()
+            .filter(|object| object.modification_time_seconds >= min_time_seconds);
+        names.extend(changed_objects.filter_map(|object| parse_manifest_key(&object.key)));
+        request.page_token = page.next_page_token;
+        if request.page_token.is_none() {
+            return Ok(names);
+        }
+    }
+}
+
+fn parse_name_key(key: &str) -> Option<TenantName> {
+    key.strip_prefix(NAME_PREFIX)?.strip_suffix(NAME_SUFFIX)?.parse().ok()
+}
+
 /// Keys have a `/` after the name, so those of `lab-1` sort before those of `lab`.
-fn format_sort_key(name: &TenantName) -> String {
+pub(crate) fn format_sort_key(name: &TenantName) -> String {
     format!("{name}/")
 }
 

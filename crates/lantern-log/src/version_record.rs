@@ -54,6 +54,15 @@ pub(crate) fn get_version_record_key(tenant: &TenantName) -> String {
     format!("{VERSION_RECORD_PREFIX}{tenant}/manifest")
 }
 
+/// Returns whether `tenant` has a version record, which proves that it has had a manifest.
+pub async fn has_version_record(
+    bucket: &Bucket,
+    tenant: &TenantName,
+    priority: Priority,
+) -> Result<bool, BucketError> {
+    bucket.contains_key(&get_version_record_key(tenant), priority).await
+}
+
 /// Returns whether `manifest` is the stored one although a later version has been used. Only reads.
 pub async fn is_reverted_manifest(
     bucket: &Bucket,
@@ -82,7 +91,7 @@ pub(crate) async fn confirm_manifest(
     priority: Priority,
 ) -> Result<(), LogError> {
     if (is_new || bucket.recreates_missing_keys())
-        && !Box::pin(raise_record(bucket, manifest, priority)).await?
+        && !Box::pin(raise_record(bucket, manifest, false, priority)).await?
         && Box::pin(is_reverted_manifest(bucket, manifest, priority)).await?
     {
         let key = get_manifest_key(&manifest.tenant);
@@ -92,14 +101,15 @@ pub(crate) async fn confirm_manifest(
 }
 
 /// Returns whether the record names `manifest` afterwards. A damaged record is replaced.
-async fn raise_record(
+pub(crate) async fn raise_record(
     bucket: &Bucket,
     manifest: &Manifest,
+    is_likely_missing: bool,
     priority: Priority,
 ) -> Result<bool, LogError> {
     let key = get_version_record_key(&manifest.tenant);
     let version = ManifestVersion::from_manifest(manifest);
-    let mut record = bucket.get(&key, priority).await?;
+    let mut record = if is_likely_missing { None } else { bucket.get(&key, priority).await? };
     loop {
         match record.as_ref().map(|object| decode_version_record(&manifest.tenant, &object.bytes)) {
             Some(Ok(recorded)) if recorded == version => return Ok(true),

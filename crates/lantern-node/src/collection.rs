@@ -1,27 +1,23 @@
 //! Collects the streams and the tenants that former members have left behind.
 
+mod evictions;
 mod late_objects;
 mod migration;
 mod reminders;
+mod rosters;
+mod sweep;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::join_all, stream};
-use lantern_api::{ApiError, ErrorCode, TenantName, TenantOperation};
-use lantern_bucket::Priority;
-use lantern_cluster::NodeId;
-use lantern_log::{Collection, LogError, ManifestState, StreamId};
+use lantern_api::{TenantName, TenantOperation};
+use lantern_log::Collection;
 use lantern_runtime::Pool;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    NodeRequest, backoff::Backoff, context::NodeContext, errors::create_retryable_error,
-    ownership::Ownership, router::Router,
+    NodeRequest, backoff::Backoff, context::NodeContext, ownership::Ownership, router::Router,
 };
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,7 +30,6 @@ pub(crate) const REMINDER_BODY: &[u8] = b"reminder";
 /// The time in which a failed node's last PUTs land (60 s) and appear in listings (30 s). A sweep
 /// starts this long after an eviction, and a trimmed stream gets its final pass this much later.
 const SWEEP_DELAY: Duration = Duration::from_secs(100);
-const SWEEP_PAGE_SIZE: usize = 1000;
 
 pub(crate) struct Collector {
     context: Arc<NodeContext>,
@@ -51,7 +46,13 @@ impl Collector {
         runtime.spawn_critical(Pool::Io, collector.clone().run_migration());
         runtime.spawn_critical(Pool::Io, collector.clone().run_daily_sweeps());
         runtime.spawn_critical(Pool::Io, collector.clone().run_blob_sweeps());
-        runtime.spawn_critical(Pool::Io, collector.run_manifest_sweeps());
+        runtime.spawn_critical(Pool::Io, collector.clone().run_roster_uploads());
+        runtime.spawn_critical(Pool::Io, collector.run_eviction_sweeps());
+    }
+
+    /// Returns whether this is the one node that runs the jobs over all tenants.
+    fn is_sweeper(&self) -> bool {
+        self.context.cluster.get_view().choose_home("sweep") == Some(self.context.get_local())
     }
 
     /// Collects the orphaned streams whose home it is.
@@ -124,99 +125,5 @@ impl Collector {
         let results =
             stream::iter(tenants).map(checkpoint_tenant).buffer_unordered(CHECKPOINT_CONCURRENCY);
         !results.collect::<Vec<bool>>().await.contains(&false)
-    }
-
-    /// After an eviction, one node reads every manifest. That finds what no shared stream names:
-    /// dedicated streams, unfinished claims, pins without an owner, and deletions
-    /// whose objects may remain.
-    async fn run_manifest_sweeps(self: Arc<Self>) {
-        loop {
-            sleep(5 * COLLECTION_INTERVAL).await;
-            let view = self.context.cluster.get_view();
-            if view.evicted_nodes.is_empty()
-                || view.choose_home("sweep") != Some(self.context.get_local())
-            {
-                continue;
-            }
-            sleep(SWEEP_DELAY).await;
-            if view.evicted_nodes.contains(&NodeId::LOST_MEMBERS)
-                && let Err(error) = self.adopt_lost_streams().await
-            {
-                tracing::warn!(%error, "cannot list the streams of a corrupt member list");
-                continue;
-            }
-            let result = match self.sweep_manifests(&view.evicted_nodes).await {
-                Ok(false) => continue,
-                Ok(true) => {
-                    let update = self.context.cluster.forget_nodes(&view.evicted_nodes).await;
-                    update.map_err(create_retryable_error)
-                }
-                Err(error) => Err(create_retryable_error(error)),
-            };
-            result.unwrap_or_else(|error| tracing::warn!(%error, "cannot sweep the manifests"));
-        }
-    }
-
-    /// Finds the shared streams that only a corrupt member list named, so that they are collected.
-    async fn adopt_lost_streams(&self) -> Result<(), ApiError> {
-        let streams = self.context.log.list_streams().await.map_err(create_retryable_error)?;
-        let streams: Vec<_> =
-            streams.iter().filter(|id| !id.is_dedicated()).map(StreamId::to_string).collect();
-        self.context.cluster.adopt_streams(&streams).await.map_err(create_retryable_error)
-    }
-
-    /// Returns whether no tenant and no dedicated stream of `evicted_nodes` is left.
-    async fn sweep_manifests(&self, evicted_nodes: &[NodeId]) -> Result<bool, LogError> {
-        let (mut cursor, mut is_complete) = (None, true);
-        let mut unreferenced_streams = self.context.log.list_dedicated_streams().await?;
-        loop {
-            let page = self
-                .context
-                .list_names("", cursor.as_deref(), SWEEP_PAGE_SIZE, Priority::Background)
-                .await?;
-            let mut tenants = Vec::new();
-            for result in self.context.read_manifests(&page.tenants, 8).await {
-                match result {
-                    Ok(Some(manifest)) if manifest.state == ManifestState::Deleted => {
-                        self.ownership.collect_tombstone(&manifest);
-                    }
-                    Ok(Some(manifest)) => {
-                        for stream in manifest.list_streams() {
-                            unreferenced_streams.remove(&stream);
-                        }
-                        let owner = manifest.owner.as_ref().map(|owner| NodeId(owner.instance_id));
-                        let needs_owner = match manifest.binding {
-                            Some(_) => owner.is_some_and(|owner| {
-                                evicted_nodes.contains(&owner)
-                                    || self.context.cluster.get_view().find_member(owner).is_none()
-                            }),
-                            None => lantern_tenant::has_pins(&manifest.checkpoint_state),
-                        };
-                        if needs_owner {
-                            tenants.push(manifest.tenant.clone());
-                        }
-                    }
-                    Ok(None) => {}
-                    // The tenant of a newer manifest is left to a newer node, with its stream.
-                    Err(error) => is_complete &= error.code == ErrorCode::Corruption,
-                }
-            }
-            is_complete &= self.checkpoint_tenants(tenants, b"").await;
-            cursor = page.next_cursor;
-            if cursor.is_none() {
-                // An unread manifest may refer to a live stream, which a collection would seal.
-                return Ok(
-                    is_complete && self.collect_dedicated_streams(unreferenced_streams).await
-                );
-            }
-        }
-    }
-
-    /// Returns whether no collection failed for a reason that a retry could remove.
-    async fn collect_dedicated_streams(&self, streams: BTreeSet<StreamId>) -> bool {
-        let collections: Vec<_> =
-            streams.into_iter().map(|id| self.context.log.collect_stream(id)).collect();
-        let results: Vec<_> = stream::iter(collections).buffer_unordered(8).collect().await;
-        !results.iter().any(|result| matches!(result, Err(LogError::Bucket(_))))
     }
 }

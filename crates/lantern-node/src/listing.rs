@@ -2,16 +2,18 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::{ApiError, DeletedTenant, Gate, TenantList, TenantName};
-use lantern_bucket::{BucketError, MAX_KEYS_PER_REQUEST, Priority};
+use lantern_bucket::{BucketError, MAX_KEYS_PER_REQUEST, Priority, SCAN_CONCURRENCY};
 use lantern_log::{
-    ManifestState, StoredManifest, format::decode_manifest, get_manifest_key, has_tenant_objects,
-    list_tenant_page,
+    ManifestState, format::decode_manifest, get_manifest_key, has_tenant_objects, list_tenant_page,
+    visit_tenants,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -19,14 +21,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{
-    context::NodeContext,
-    errors::{convert_log_error, create_retryable_error},
-};
-
-/// Shared by all listings of a node. A full page takes 16 round trips, at about a quarter of the
-/// bucket's read limit.
-const LIST_READ_CONCURRENCY: usize = 64;
+use crate::{context::NodeContext, errors::create_retryable_error};
 
 /// This many listings of one selection of tenants run at once.
 const SELECTION_CONCURRENCY: usize = 8;
@@ -49,7 +44,7 @@ enum Selection {
 
 impl Default for ListingLimiter {
     fn default() -> Self {
-        let read_permits = Semaphore::new(LIST_READ_CONCURRENCY);
+        let read_permits = Semaphore::new(SCAN_CONCURRENCY);
         Self { selection_permits: Mutex::default(), read_permits }
     }
 }
@@ -87,14 +82,15 @@ impl NodeContext {
         cursor: Option<&str>,
         limit: usize,
     ) -> Result<TenantList, ApiError> {
-        if let Some(cursor) = cursor {
-            TenantName::new(cursor).map_err(|error| error.with_location("cursor"))?;
-        }
+        let cursor = cursor.map(TenantName::new).transpose();
+        let cursor = cursor.map_err(|error| error.with_location("cursor"))?;
         if !prefix.is_empty() && TenantName::new(prefix).is_err() {
             return Ok(TenantList::default());
         }
         let _permit = self.listing_limiter.admit_listing(Selection::Prefix(prefix.into())).await?;
-        let page = Box::pin(self.list_names(prefix, cursor, limit, Priority::Query)).await;
+        let (bucket, limit) = (self.cache.get_bucket(), limit.clamp(1, MAX_KEYS_PER_REQUEST));
+        let page = list_tenant_page(bucket, prefix, cursor.as_ref(), limit, Priority::Query);
+        let page = Box::pin(page).await;
         let TenantList { tenants, next_cursor, .. } = page.map_err(create_retryable_error)?;
         Ok(TenantList { next_cursor, ..self.read_list_entries(tenants).await? })
     }
@@ -107,12 +103,16 @@ impl NodeContext {
     }
 
     async fn read_list_entries(&self, names: Vec<TenantName>) -> Result<TenantList, ApiError> {
-        let mut entries = stream::iter(names)
-            .map(|name| self.read_list_entry(name))
-            .buffered(LIST_READ_CONCURRENCY);
+        let has_failed = AtomicBool::new(false);
+        let read_entry = |name| async {
+            // Each read may be retried for 30 s, so a failed listing starts no further one.
+            let entry =
+                if has_failed.load(Relaxed) { Ok(None) } else { self.read_list_entry(name).await };
+            entry.inspect_err(|_| has_failed.store(true, Relaxed))
+        };
         let mut list = TenantList::default();
-        while let Some(entry) = entries.try_next().await.map_err(create_retryable_error)? {
-            match entry {
+        for entry in visit_tenants(names, read_entry).await {
+            match entry.map_err(create_retryable_error)? {
                 Some(ListEntry::Tenant(name)) => list.tenants.push(name),
                 Some(ListEntry::Deleted(tenant)) => list.deleted_tenants.push(tenant),
                 None => {}
@@ -125,7 +125,7 @@ impl NodeContext {
     async fn read_list_entry(&self, name: TenantName) -> Result<Option<ListEntry>, BucketError> {
         let _permit = self.listing_limiter.read_permits.acquire().await;
         let bucket = self.cache.get_bucket();
-        let Some(object) = bucket.get(&get_manifest_key(&name), Priority::Query).await? else {
+        let Some(object) = bucket.get(&get_manifest_key(&name), Priority::Scan).await? else {
             let is_damaged = Box::pin(has_tenant_objects(bucket, &name, Priority::Query)).await?;
             return Ok(is_damaged.then_some(ListEntry::Tenant(name)));
         };
@@ -135,29 +135,5 @@ impl NodeContext {
             }
             _ => Some(ListEntry::Tenant(name)),
         })
-    }
-
-    /// Lists one page of names, tombstones included.
-    pub async fn list_names(
-        &self,
-        prefix: &str,
-        cursor: Option<&str>,
-        limit: usize,
-        priority: Priority,
-    ) -> Result<TenantList, BucketError> {
-        let cursor = cursor.and_then(|cursor| TenantName::new(cursor).ok());
-        let limit = limit.clamp(1, MAX_KEYS_PER_REQUEST);
-        list_tenant_page(self.cache.get_bucket(), prefix, cursor.as_ref(), limit, priority).await
-    }
-
-    pub async fn read_manifests(
-        &self,
-        tenants: &[TenantName],
-        concurrency: usize,
-    ) -> Vec<Result<Option<StoredManifest>, ApiError>> {
-        let read_manifest =
-            async |tenant| self.log.read_manifest(tenant).await.map_err(convert_log_error);
-        let reads: Vec<_> = tenants.iter().map(&read_manifest).collect();
-        stream::iter(reads).buffered(concurrency).collect().await
     }
 }

@@ -69,6 +69,18 @@ pub(crate) struct StateTrailer {
     pub needs_compaction: bool,
     /// See [`CheckpointState::get_inherited_deadline_ms`].
     pub inherited_deadline_ms: Option<u64>,
+    /// Only an idle release stores this, so that the usage takes no read besides the manifest's.
+    #[serde(default)]
+    pub measured_usage: Option<MeasuredUsage>,
+}
+
+/// The part of a tenant's usage that only its runs can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MeasuredUsage {
+    /// A backup or a restore may carry the trailer to another position, where it is not valid.
+    pub position: Position,
+    pub logical_bytes: u64,
+    pub edge_count: u64,
 }
 
 /// The requests since the tenant's creation.

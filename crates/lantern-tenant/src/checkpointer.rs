@@ -447,6 +447,7 @@ impl Checkpointer {
                 sealed_time_ms,
                 compaction_position,
                 needs_compaction,
+                measured_usage: None,
             }),
             last_write_position: checkpoint.get_view().last_write_position,
             vector_history: vector_history.truncate(checkpoint.get_position()),

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use lantern_api::{Epoch, TenantName};
 use lantern_bucket::{BucketError, Priority};
-use lantern_log::TenantLog;
+use lantern_log::{Manifest, TenantLog};
 use lantern_run::{ROW_FILE_SUFFIX, RunError};
 use lantern_snapshot::list_state_objects;
 
@@ -73,6 +73,31 @@ impl RetainedNames {
     pub fn contains_key(&self, key: &str) -> bool {
         self.names.contains(get_object_name(key))
     }
+
+    /// Adds the objects of the present snapshot of `state`, and those of its pins.
+    fn insert_snapshots(&mut self, state: &CheckpointState) -> Result<(), RunError> {
+        for snapshot in state.pins.iter().map(|pin| &pin.2).chain([&state.snapshot]) {
+            for object in list_state_objects(snapshot)? {
+                self.names.insert(get_object_name(object.handle.get_key()).to_owned());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether the released `manifest` certainly does not need one of its tenant's `listed_keys`.
+/// It reads nothing, so it is `false` for a tenant with a history, whose every expiry has a collection.
+pub fn has_orphans(manifest: &Manifest, listed_keys: &[String]) -> bool {
+    let Ok(state) = CheckpointState::decode(&manifest.checkpoint_state) else { return false };
+    let mut retained = RetainedNames::default();
+    let is_orphan = |retained: &RetainedNames, key: &str| {
+        parse_object_epoch(get_object_name(key)).is_some_and(|epoch| epoch <= manifest.epoch)
+            && !retained.contains_key(key)
+    };
+    state.history.is_none()
+        && state.get_predecessors().is_empty()
+        && retained.insert_snapshots(&state).is_ok()
+        && listed_keys.iter().any(|key| is_orphan(&retained, key))
 }
 
 /// Returns the objects that `history` or one of `predecessors` may need. For an unreadable
@@ -136,11 +161,7 @@ impl TenantContext {
         let (history, predecessors) = (state.history.as_ref(), state.get_predecessors());
         let mut retained =
             list_retained_names(&reader, history, predecessors, incarnation, &sizes).await?;
-        for snapshot in state.pins.iter().map(|pin| &pin.2).chain([&state.snapshot]) {
-            for object in list_state_objects(snapshot)? {
-                retained.names.insert(get_object_name(object.handle.get_key()).to_owned());
-            }
-        }
+        retained.insert_snapshots(&state)?;
         Ok(sizes.into_keys().filter(|key| !retained.contains_key(key)).collect())
     }
 

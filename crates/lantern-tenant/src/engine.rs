@@ -14,7 +14,7 @@ use tokio_util::sync::DropGuard;
 use crate::{
     TenantContext,
     checkpoint::{Checkpoint, Pin},
-    checkpoint_state::StateTrailer,
+    checkpoint_state::{RequestCounts, StateTrailer},
     checkpointer::Checkpointer,
     cursors::Cursors,
     error::{Result, verify_corruption},
@@ -29,6 +29,7 @@ use crate::{
     scope::TenantScope,
     search_pages::SearchPages,
     sequencer::Sequencer,
+    usage::describe_usage,
     view::View,
 };
 
@@ -143,20 +144,14 @@ impl Engine {
         let view = self.reads.read_linearizable_view().await?;
         let usage = view.snapshot.measure_usage().await.map_err(Into::into);
         let usage = verify_corruption(&self.log, usage).await?;
-        let parts = view.snapshot.get_part_statistics();
-        let runs = parts.iter().filter(|part| part.kind == PartKind::Stored);
-        Ok(TenantUsage {
-            logical_bytes: usage.logical_bytes,
-            stored_bytes: runs.map(|run| run.summary.byte_count).sum(),
-            history_bytes: self
-                .checkpointer
-                .get_history()
-                .map_or(0, |history| history.count_bytes()),
-            row_count: view.snapshot.get_row_count(),
-            edge_count: usage.edge_count,
-            commit_count: view.commit_count,
-            query_count: self.head.lock_state().get_answered_query_count(),
-        })
+        let query_count = self.head.lock_state().get_answered_query_count();
+        let counts = RequestCounts { commit_count: view.commit_count, query_count };
+        Ok(describe_usage(
+            &view.snapshot,
+            usage,
+            self.checkpointer.get_history().as_deref(),
+            counts,
+        ))
     }
 
     /// Returns the holders of runs or memtables that the compaction at `position` has replaced.

@@ -63,11 +63,12 @@ mod scope;
 mod search_pages;
 mod sequencer;
 mod tenant;
+mod usage;
 mod view;
 mod word_paths;
 
 pub use checkpoint_state::{encode_initial_state, has_pins, verify_checkpoint};
-pub use collection::format_object_prefix;
+pub use collection::{format_object_prefix, has_orphans};
 pub use context::{TenantContext, TenantMetrics};
 pub use engine::OPEN_TENANT_BYTES;
 pub use error::TenantError;

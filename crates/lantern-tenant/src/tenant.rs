@@ -234,6 +234,12 @@ impl Tenant {
         Ok(self.describe_view(&view, owner))
     }
 
+    /// Like [`Self::describe`], for the request that has created the tenant. Every state of this epoch
+    /// has been the present one during that request, so it needs no barrier.
+    pub fn describe_created(&self, owner: &str) -> TenantDescription {
+        self.describe_view(&self.engine.replica.get_view(), owner)
+    }
+
     fn describe_view(&self, view: &crate::view::View, owner: &str) -> TenantDescription {
         TenantDescription {
             name: self.engine.log.get_tenant().clone(),

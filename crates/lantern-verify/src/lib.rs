@@ -4,10 +4,14 @@
 //! snapshots reference, and every segment, pack and blob that a takeover would replay. In a backup, it
 //! also reads the runs of every generation.
 //!
+//! A first pass over all names checks the released tenants that are intact. The others are then checked
+//! in rounds, which read each stream once for all of its tenants.
+//!
 //! The cluster may be running. A failed checksum is damage in any case. A missing object may only
 //! have been collected, so it counts if the tenant's manifest is unchanged afterwards, or if the
 //! next version needs the same object or the same record.
 
+mod first_pass;
 mod generations;
 mod pack;
 mod report;
@@ -17,6 +21,7 @@ mod tenant;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::Write,
+    path::{Path, PathBuf},
 };
 
 use futures::{StreamExt, TryStreamExt};
@@ -25,13 +30,12 @@ use lantern_api::TenantName;
 use lantern_backup::{
     ManifestVersions, PENDING_RESTORES_KEY, VERSIONS_KEY, check_pending_restores,
 };
-use lantern_bucket::{Bucket, BucketError, Priority};
+use lantern_bucket::{Bucket, BucketError, Priority, SCAN_CONCURRENCY};
 use lantern_cluster::{
     Cluster, DATABASE_ID_KEY, MEMBER_LIST_KEY, MemberListError, check_member_list,
 };
 use lantern_log::{
     Manifest, ManifestState, REVERTED_MANIFEST_PROBLEM, get_manifest_key, has_tenant_objects,
-    list_all_tenants,
 };
 pub use report::{Damage, Report};
 
@@ -59,6 +63,9 @@ pub struct Arguments {
     /// Print the report as JSON
     #[arg(long)]
     pub json: bool,
+    /// Keep the progress in this file, so that the same command resumes an interrupted check
+    #[arg(long, value_name = "PATH", conflicts_with = "tenants")]
+    pub progress_file: Option<PathBuf>,
 }
 
 /// Why a check did not finish, or did not pass.
@@ -78,15 +85,23 @@ pub enum VerifyError {
     Failed { damaged_count: usize, unchecked_count: usize },
     #[error("checking {object_count} of the objects needs a newer Lantern")]
     NewerFormat { object_count: usize },
+    #[error("cannot use the progress file {}: {cause}", path.display())]
+    ProgressFile { path: PathBuf, cause: String },
     #[error("cannot print the report")]
     Output(#[from] std::io::Error),
 }
 
 /// Checks `bucket` and prints the report. Fails unless everything was checked and is intact.
 pub async fn run_command(bucket: &Bucket, arguments: Arguments) -> Result<(), VerifyError> {
-    let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} tenants, {eta} left");
+    let style = ProgressStyle::with_template("{spinner} {human_pos} tenants checked in {elapsed}");
     let progress = ProgressBar::no_length().with_style(style.expect("the template is valid"));
-    let result = verify_bucket(bucket, arguments.tenants, &progress).await;
+    let result = resume_verification(
+        bucket,
+        arguments.tenants,
+        &progress,
+        arguments.progress_file.as_deref(),
+    )
+    .await;
     progress.finish_and_clear();
     let report = result?;
     let text = match arguments.json {
@@ -111,6 +126,17 @@ pub async fn verify_bucket(
     tenants: Vec<TenantName>,
     progress: &ProgressBar,
 ) -> Result<Report, VerifyError> {
+    resume_verification(bucket, tenants, progress, None).await
+}
+
+/// Like [`verify_bucket`], but a check of all tenants continues from `progress_file` if that exists.
+/// It updates the file while it runs, and removes it at the end.
+pub async fn resume_verification(
+    bucket: &Bucket,
+    tenants: Vec<TenantName>,
+    progress: &ProgressBar,
+    progress_file: Option<&Path>,
+) -> Result<Report, VerifyError> {
     let mut verifier = Verifier {
         bucket,
         progress,
@@ -125,7 +151,7 @@ pub async fn verify_bucket(
     };
     let start_bytes = bucket.get_metrics().downloaded_bytes;
     if verifier.suspects.is_empty() {
-        verifier.list_tenants().await?;
+        verifier.read_catalog().await?;
     } else if let Some(catalog) = bucket.get(lantern_backup::CATALOG_KEY, PRIORITY).await? {
         verifier.unfinished_tenants = lantern_backup::decode_unfinished_tenants(&catalog.bytes);
     }
@@ -137,12 +163,16 @@ pub async fn verify_bucket(
             }
         }
     }
-    progress.set_length(verifier.suspects.len() as u64);
+    if verifier.checks_whole_bucket {
+        let has_names = verifier.run_first_pass(progress_file).await?;
+        verifier.check_cluster_objects(has_names).await?;
+    }
     verifier.verified_keys.extend(verifier.suspects.keys().map(|name| (name.clone(), [].into())));
     for _ in 0..MAX_ROUND_COUNT {
         verifier.run_round().await?;
     }
     verifier.check_generations().await?;
+    first_pass::remove_progress_file(progress_file)?;
     let mut report = verifier.report;
     report.unchecked_tenants = verifier.suspects.into_keys().collect();
     report.read_bytes = bucket.get_metrics().downloaded_bytes - start_bytes;
@@ -155,7 +185,7 @@ struct Verifier<'a> {
     report: Report,
     /// The tenants that are left to check, each with what it missed in the last round.
     suspects: BTreeMap<TenantName, Vec<Finding>>,
-    /// Every selected tenant, with the runs that have been read.
+    /// The selected tenants, with the runs that have been read. Only a backup needs them all.
     verified_keys: BTreeMap<TenantName, BTreeSet<String>>,
     /// The tenants that a backup's catalog names.
     cataloged_tenants: BTreeSet<TenantName>,
@@ -169,10 +199,8 @@ struct Verifier<'a> {
 }
 
 impl Verifier<'_> {
-    async fn list_tenants(&mut self) -> Result<(), VerifyError> {
-        let tenants = list_all_tenants(self.bucket, PRIORITY).await?;
-        self.suspects = tenants.into_iter().map(|tenant| (tenant, Vec::new())).collect();
-        // A backup names its tenants, which a listing may not show yet.
+    /// A backup names its tenants, which a listing may not show yet.
+    async fn read_catalog(&mut self) -> Result<(), VerifyError> {
         if let Some(catalog) = self.bucket.get(lantern_backup::CATALOG_KEY, PRIORITY).await? {
             self.unfinished_tenants = lantern_backup::decode_unfinished_tenants(&catalog.bytes);
             let names = String::from_utf8_lossy(&catalog.bytes);
@@ -190,6 +218,10 @@ impl Verifier<'_> {
             }
         }
         self.checks_whole_bucket = true;
+        Ok(())
+    }
+
+    async fn check_cluster_objects(&mut self, has_names: bool) -> Result<(), VerifyError> {
         if let Some(object) = self.bucket.get(PENDING_RESTORES_KEY, PRIORITY).await?
             && let Err(error) = check_pending_restores(&object.bytes)
         {
@@ -202,7 +234,7 @@ impl Verifier<'_> {
         }
         let member_list = self.bucket.get(MEMBER_LIST_KEY, PRIORITY).await?;
         match member_list.filter(|object| !lantern_backup::is_format_marker(&object.bytes)) {
-            None if self.suspects.is_empty() => return Err(VerifyError::NoDatabase),
+            None if !has_names => return Err(VerifyError::NoDatabase),
             Some(object) => {
                 let finding = match check_member_list(&object.bytes) {
                     Ok(()) => return Ok(()),
@@ -265,7 +297,7 @@ impl Verifier<'_> {
         let reads = futures::stream::iter(tenants).map(async |tenant| {
             read_manifest(bucket, &tenant).await.map(|result| (tenant, result))
         });
-        let (mut reads, mut manifests) = (reads.buffered(CONCURRENCY), Vec::new());
+        let (mut reads, mut manifests) = (reads.buffered(SCAN_CONCURRENCY), Vec::new());
         while let Some((tenant, mut result)) = reads.try_next().await? {
             let is_unfinished = match &result {
                 // In a database, such a tombstone reserves the target of a copy.

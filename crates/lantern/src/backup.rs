@@ -157,7 +157,8 @@ async fn run_transfer(
     let write_size = move |_: &ProgressState, output: &mut dyn std::fmt::Write| {
         let _ = write!(output, "{}", ByteSize(bucket.get_metrics().uploaded_bytes));
     };
-    let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} tenants, {uploaded} copied")?;
+    let style =
+        ProgressStyle::with_template("{wide_bar} {pos}/{len} tenants, {uploaded} copied {msg}")?;
     let progress = ProgressBar::no_length().with_style(style.with_key("uploaded", write_size));
     progress.enable_steady_tick(Duration::from_millis(500));
     let result = transfer(&source, &target, &progress).await;

@@ -91,6 +91,9 @@ impl SimulatedCluster {
                 crate::trap::is_data_key(key)
                     || key.starts_with("probes/")
                     || key.starts_with("expiry/")
+                    // Without these two, a sweep reads every manifest.
+                    || key.starts_with("cluster/rosters/")
+                    || key == "cluster/sweep"
             }
         };
         if !is_allowed {

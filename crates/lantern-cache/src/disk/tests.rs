@@ -135,3 +135,26 @@ fn disk_that_accepts_no_writes_causes_no_repeated_downloads() {
     }
     assert_eq!(fixture.cache.count_missing_bytes(&ObjectHandle::new("small", 9), 0..9), 9);
 }
+
+#[test]
+fn small_and_partial_files_take_no_more_blocks_than_the_limit() {
+    use std::os::unix::fs::MetadataExt;
+    const LIMIT: u64 = 4 << 20;
+    for object_size in [3000, 64 * PAGE_SIZE] {
+        let directory = TempDir::new().unwrap();
+        let disk = DiskTier::open(directory.path().into(), LIMIT, |_| None).unwrap();
+        let chunks = [Bytes::from(vec![1; object_size.min(PAGE_SIZE) as usize])];
+        for index in 0..1500 {
+            let object =
+                ObjectHandle::new(format!("runs/tenant{index}/1-{index:016x}"), object_size);
+            disk.write(&object, 0, &chunks, WriteSource::Download, Duration::ZERO).unwrap();
+        }
+        let files = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+        let paths = files.chain([directory.path().to_owned()]);
+        let used_bytes: u64 = paths.map(|path| fs::metadata(path).unwrap().blocks() * 512).sum();
+        assert!(
+            (LIMIT / 10 * 9..=LIMIT + 2 * ALLOCATION_UNIT).contains(&used_bytes),
+            "{used_bytes}"
+        );
+    }
+}

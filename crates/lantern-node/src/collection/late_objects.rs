@@ -1,12 +1,13 @@
 //! Deletes the objects whose PUTs landed after the last sweep of their tenant or stream.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use lantern_api::{ApiError, TenantName};
-use lantern_bucket::Priority;
-use lantern_log::ManifestState;
+use lantern_api::ApiError;
 
-use super::{CHECKPOINT_CONCURRENCY, Collector, SWEEP_DELAY};
+use super::{
+    Collector, SWEEP_DELAY,
+    sweep::{SweepKind, SweepProgress},
+};
 use crate::errors::create_retryable_error;
 
 const SWEEP_PERIOD: Duration = Duration::from_secs(24 * 3600);
@@ -32,7 +33,7 @@ impl Collector {
             }
             if check_index <= last_sweep_index
                 && check_index.is_multiple_of(CHECKS_PER_BLOB_SWEEP)
-                && view.choose_home("sweep") == Some(self.context.get_local())
+                && self.is_sweeper()
                 && let Err(error) = self.context.log.sweep_all_blobs().await
             {
                 tracing::warn!(%error, "cannot sweep the blobs of former members");
@@ -40,49 +41,45 @@ impl Collector {
         }
     }
 
-    /// One node sweeps at the start of each UTC day, so restarts do not postpone it.
+    /// One node sweeps at the start of each UTC day, so restarts do not postpone it. After an error it
+    /// resumes the sweep, and so does the node that takes its role.
     pub(super) async fn run_daily_sweeps(self: Arc<Self>) {
         let get_period = || self.context.runtime.get_unix_time().as_secs() / SWEEP_PERIOD.as_secs();
-        let mut swept_period = get_period();
+        let (mut swept_period, mut was_sweeper, mut progress) = (get_period(), false, None);
         loop {
             tokio::time::sleep(SWEEP_DELAY).await;
-            let (period, view) = (get_period(), self.context.cluster.get_view());
-            if period != swept_period
-                && view.choose_home("sweep") == Some(self.context.get_local())
-                && let Err(error) = self.collect_late_objects().await
-            {
-                tracing::warn!(%error, "cannot sweep the objects that landed late");
+            let period = get_period();
+            if !self.is_sweeper() {
+                (swept_period, was_sweeper, progress) = (period, false, None);
                 continue;
             }
-            swept_period = period;
-        }
-    }
-
-    async fn list_tenants_with_objects(
-        &self,
-        prefix: &str,
-    ) -> Result<BTreeSet<TenantName>, ApiError> {
-        let objects = self.context.cache.get_bucket().list(prefix, Priority::Background).await;
-        let objects = objects.map_err(create_retryable_error)?;
-        Ok(objects.iter().filter_map(|object| object.key.split('/').nth(1)?.parse().ok()).collect())
-    }
-
-    async fn collect_late_objects(&self) -> Result<(), ApiError> {
-        let tenants_with_runs = self.list_tenants_with_objects("runs/").await?;
-        let tenants_with_blobs = self.list_tenants_with_objects("blobs/").await?;
-        let tenants = Vec::from_iter(&tenants_with_runs | &tenants_with_blobs);
-        let manifests = self.context.read_manifests(&tenants, CHECKPOINT_CONCURRENCY).await;
-        for manifest in manifests.iter().flatten().flatten() {
-            if manifest.state == ManifestState::Deleted {
-                self.ownership.start_tombstone_collection(manifest);
-            } else if tenants_with_blobs.contains(&manifest.tenant) {
-                self.context.log.schedule_blob_sweep(&manifest.tenant);
+            let sweep = async {
+                if !was_sweeper {
+                    progress = self.read_sweep_progress().await.map_err(create_retryable_error)?;
+                    was_sweeper = true;
+                }
+                if progress.is_none() && period != swept_period {
+                    (progress, swept_period) = (Some(self.start_daily_sweep().await?), period);
+                }
+                if let Some(progress) = &mut progress {
+                    self.sweep_all_tenants(SweepKind::Daily, progress).await?;
+                }
+                Ok::<_, ApiError>(())
+            };
+            match Box::pin(sweep).await {
+                Ok(()) => progress = None,
+                Err(error) => tracing::warn!(%error, "cannot sweep the objects that landed late"),
             }
         }
-        // The collections below seal, so they omit the streams of members and of open tenants.
-        let streams = self.context.log.list_streams().await.map_err(create_retryable_error)?;
-        streams.into_iter().for_each(|id| self.context.log.schedule_stream_sweep(id));
+    }
+
+    async fn start_daily_sweep(&self) -> Result<SweepProgress, ApiError> {
+        let mut streams = self.context.log.list_streams().await.map_err(create_retryable_error)?;
+        // Unlike a collection, a stream's sweep seals nothing, so it includes those of members.
+        streams.iter().for_each(|id| self.context.log.schedule_stream_sweep(*id));
         self.adopt_lost_streams().await?;
-        self.sweep_manifests(&[]).await.map(drop).map_err(create_retryable_error)
+        self.delete_unused_rosters().await.map_err(create_retryable_error)?;
+        streams.retain(|id| id.is_dedicated());
+        Ok(streams.into())
     }
 }

@@ -10,18 +10,16 @@
 use std::sync::Arc;
 
 use lantern_api::{ApiError, TenantName};
-use lantern_bucket::Priority;
+use lantern_bucket::{MAX_KEYS_PER_REQUEST, Priority};
+use lantern_log::{list_tenant_page, visit_tenants};
 use lantern_tenant::may_have_inherited_history;
 use serde::{Deserialize, Serialize};
 
-use super::{Collector, SWEEP_DELAY, SWEEP_PAGE_SIZE};
+use super::{Collector, SWEEP_DELAY};
 use crate::errors::create_retryable_error;
 
 /// Holds a [`Progress`] as JSON.
 const PROGRESS_KEY: &str = "cluster/migration";
-
-/// The pass is not urgent, so it reads only this many manifests at once.
-const READ_CONCURRENCY: usize = 8;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
@@ -33,9 +31,7 @@ impl Collector {
     pub(super) async fn run_migration(self: Arc<Self>) {
         loop {
             tokio::time::sleep(SWEEP_DELAY).await;
-            if self.context.cluster.get_view().choose_home("sweep")
-                != Some(self.context.get_local())
-            {
+            if !self.is_sweeper() {
                 continue;
             }
             match self.schedule_separations().await {
@@ -58,10 +54,11 @@ impl Collector {
             if progress.is_complete {
                 return Ok(());
             }
-            let cursor = progress.last_name.as_ref().map(TenantName::as_str);
-            let page = context.list_names("", cursor, SWEEP_PAGE_SIZE, priority).await;
+            let cursor = progress.last_name.as_ref();
+            let page = list_tenant_page(bucket, "", cursor, MAX_KEYS_PER_REQUEST, priority).await;
             let page = page.map_err(create_retryable_error)?;
-            let manifests = context.read_manifests(&page.tenants, READ_CONCURRENCY).await;
+            let read_manifest = |name| async move { context.log.scan_manifest(&name).await };
+            let manifests = visit_tenants(page.tenants.clone(), read_manifest).await;
             for (tenant, manifest) in page.tenants.iter().zip(manifests) {
                 let needs_reminder = match manifest {
                     Ok(manifest) => manifest.is_some_and(|manifest| {

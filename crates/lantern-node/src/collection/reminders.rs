@@ -30,8 +30,7 @@ impl Collector {
             std::iter::once(FIRST_LISTING_DELAY).chain(std::iter::repeat(REMINDER_INTERVAL))
         {
             tokio::time::sleep(delay).await;
-            if self.context.cluster.get_view().choose_home("sweep")
-                == Some(self.context.get_local())
+            if self.is_sweeper()
                 && let Err(error) = self.handle_due_reminders().await
             {
                 tracing::warn!(%error, "cannot handle the reminders of expiring history");
@@ -95,7 +94,7 @@ impl Collector {
         tenant: &TenantName,
         has_later_reminder: bool,
     ) -> Result<bool, ApiError> {
-        match self.context.log.read_manifest(tenant).await.map_err(convert_log_error)? {
+        match self.context.log.scan_manifest(tenant).await.map_err(convert_log_error)? {
             Some(manifest) if manifest.state != ManifestState::Deleted => {
                 Ok(self.checkpoint_tenants(vec![tenant.clone()], REMINDER_BODY).await)
             }

@@ -1,12 +1,19 @@
 //! Deletes the tenants that cannot be opened, and notices lost manifests.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use lantern_api::{ApiError, Epoch, Position, TenantName};
 use lantern_bucket::Priority;
 use lantern_cluster::MEMBERSHIP_LEASE_WAIT;
-use lantern_log::{Log, LogError, ManifestState, StreamId, get_manifest_key, has_tenant_objects};
+use lantern_log::{
+    Log, LogError, ManifestState, StreamId, get_manifest_key, has_tenant_objects,
+    has_version_record,
+};
 use lantern_tenant::{ErasureScope, TenantError, is_retaining_tombstone, report_required_purge};
 use tokio::time::{sleep, timeout};
 
@@ -24,6 +31,10 @@ use crate::{
 };
 
 const STOP_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The listings that have found no object of a name are not repeated within this time, as for the
+/// second lookup of a creation. A tenant that was created meanwhile has a version record.
+const EMPTY_LISTING_VALIDITY: Duration = Duration::from_secs(5);
 
 impl Ownership {
     /// Writes the tombstone of `incarnation` without opening the tenant. A damaged manifest has
@@ -151,7 +162,16 @@ impl Ownership {
         &self,
         tenant: &TenantName,
     ) -> Result<Acquisition, ApiError> {
-        if !self.has_objects(tenant).await? {
+        let now = self.context.runtime.now();
+        let listing_time = self.unused_names.find_value(tenant);
+        if listing_time.is_some_and(|time| now < time + EMPTY_LISTING_VALIDITY) {
+            let lookup =
+                has_version_record(self.context.cache.get_bucket(), tenant, Priority::Query);
+            if !lookup.await.map_err(|error| convert_log_error(error.into()))? {
+                return Ok(Acquisition::Absent(None));
+            }
+        } else if !self.has_objects(tenant).await? {
+            self.unused_names.insert_value(tenant, now);
             return Ok(Acquisition::Absent(None));
         }
         match self.context.log.read_manifest(tenant).await.map_err(convert_log_error)? {
@@ -167,7 +187,12 @@ impl Ownership {
     /// before the database was restored.
     pub async fn reserve_restored_name(&self, tenant: &TenantName) -> Result<bool, LogError> {
         let bucket = self.context.cache.get_bucket();
+        // A restore stores the marker before any node can start.
+        if self.is_unrestored_database.load(Relaxed) {
+            return Ok(false);
+        }
         let Some(marker) = bucket.get(Log::RESTORED_KEY, Priority::Query).await? else {
+            self.is_unrestored_database.store(true, Relaxed);
             return Ok(false);
         };
         let (position, epoch) = self.context.log.get_recovery_origin();

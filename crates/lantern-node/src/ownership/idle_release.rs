@@ -27,6 +27,10 @@ const MAX_TIMED_RELEASES_PER_SAMPLE: usize = 100;
 /// A node that is over its limit by thousands, as after a takeover, needs some seconds to return to it.
 const MAX_EARLY_RELEASES_PER_SAMPLE: usize = 1000;
 
+/// A tenant with this many queries in about the last five minutes is released after all others. Its
+/// release would also expose its cached runs to eviction, so single visits must not displace it.
+const MIN_STEADY_QUERY_COUNT: f64 = 4.0;
+
 impl Ownership {
     /// Starts the releases that are due. `active_tenants` has every tenant whose timeout has passed.
     pub(super) fn release_idle_tenants(self: &Arc<Self>, active_tenants: Vec<Arc<OpenTenant>>) {
@@ -71,10 +75,13 @@ impl Ownership {
         let (now, mut tenants) = (self.context.runtime.now(), self.table.list_open());
         let excess_count = tenants.len().saturating_sub(max_count);
         let forced_count = tenants.len().saturating_sub(2 * memory_count);
-        tenants.sort_by_cached_key(|open| open.use_tracker.get_state());
+        tenants.retain(|open| open.get_idle_time(now) >= MIN_IDLE_TIME);
+        tenants.sort_by_cached_key(|open| {
+            let is_steady = open.activity.lock().recent_query_count >= MIN_STEADY_QUERY_COUNT;
+            (is_steady, open.use_tracker.get_state())
+        });
         let (mut selected_tenants, mut cursor_tenants) = (Vec::new(), Vec::new());
-        for open in tenants.into_iter().take_while(|open| open.get_idle_time(now) >= MIN_IDLE_TIME)
-        {
+        for open in tenants {
             if selected_tenants.len() >= excess_count.min(MAX_EARLY_RELEASES_PER_SAMPLE) {
                 return selected_tenants;
             }

@@ -20,9 +20,10 @@ mod unavailable;
 mod use_state;
 
 use std::{
+    collections::{BTreeSet, VecDeque},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -59,11 +60,16 @@ pub(crate) struct Ownership {
     /// The last known owners of other nodes' tenants. A wrong entry costs one redirect.
     routes: BoundedMap<Route>,
     unavailable: UnavailableTenants,
+    /// The start of the last search for the objects of each name, if it has found none.
+    unused_names: BoundedMap<Duration>,
+    /// Whether this process has found that the database is not a restored one.
+    is_unrestored_database: AtomicBool,
     shared_stream: SharedStream,
     /// The epochs of the tombstones for which this process has started a collection, and when.
     collected_tombstones: BoundedMap<(Epoch, Duration)>,
-    /// When the latest of those collections started.
-    last_tombstone_time: Mutex<Option<Duration>>,
+    /// The names and the start times of those collections that may still run, the oldest first.
+    recent_tombstones: Mutex<VecDeque<(TenantName, Duration)>>,
+    tombstone_count: AtomicU64,
     /// Set by a query with `min_position`, and cleared by the task that renews the read lease.
     has_leased_read: AtomicBool,
 }
@@ -78,8 +84,11 @@ impl Ownership {
             table: TenantTable::default(),
             routes: BoundedMap::default(),
             unavailable: UnavailableTenants::default(),
+            unused_names: BoundedMap::default(),
+            is_unrestored_database: AtomicBool::new(false),
             collected_tombstones: BoundedMap::default(),
-            last_tombstone_time: Mutex::default(),
+            recent_tombstones: Mutex::default(),
+            tombstone_count: AtomicU64::new(0),
             has_leased_read: AtomicBool::new(false),
         });
         runtime.spawn_critical(Pool::Io, ownership.clone().run_maintenance());
@@ -107,6 +116,20 @@ impl Ownership {
     /// Returns whether no tenant is open or being changed.
     pub fn is_empty(&self) -> bool {
         self.table.is_empty()
+    }
+
+    /// Returns a number that changes when [`Self::list_roster_names`] has gained a name.
+    pub fn get_roster_version(&self) -> u64 {
+        self.table.get_opening_count() + self.tombstone_count.load(Relaxed)
+    }
+
+    /// Returns the tenants for which another node must do something if this one fails now. A tenant
+    /// becomes unavailable or deleted before it leaves the table, so this order misses none.
+    pub fn list_roster_names(&self) -> BTreeSet<TenantName> {
+        let mut names = self.table.list_names();
+        names.extend(self.unavailable.list_names());
+        names.extend(self.list_recent_tombstones());
+        names
     }
 
     /// Takes `open` out of service, unless another task has already done so.

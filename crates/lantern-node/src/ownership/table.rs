@@ -1,8 +1,11 @@
 //! The tenants that this node serves or is changing, and what it remembers about the others.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -90,6 +93,7 @@ pub(crate) struct TenantTable {
     entries: Arc<RwLock<BTreeMap<TenantName, Entry>>>,
     /// The tenants that were opened since the last [`Self::take_opened_tenants`].
     opened_tenants: Arc<Mutex<Vec<Arc<OpenTenant>>>>,
+    opening_count: Arc<AtomicU64>,
 }
 
 impl TenantTable {
@@ -126,6 +130,16 @@ impl TenantTable {
     /// Returns the number of tenants that are open or changing.
     pub fn count_entries(&self) -> usize {
         self.entries.read().len()
+    }
+
+    /// Returns the names of the tenants that are open or changing.
+    pub fn list_names(&self) -> BTreeSet<TenantName> {
+        self.entries.read().keys().cloned().collect()
+    }
+
+    /// Returns how many tenants this process has opened.
+    pub fn get_opening_count(&self) -> u64 {
+        self.opening_count.load(Relaxed)
     }
 
     pub fn take_opened_tenants(&self) -> Vec<Arc<OpenTenant>> {
@@ -218,6 +232,7 @@ impl Drop for Transition {
     fn drop(&mut self) {
         let mut entries = self.table.entries.write();
         if let Some(open) = self.open.take() {
+            self.table.opening_count.fetch_add(1, Relaxed);
             self.table.opened_tenants.lock().push(open.clone());
             entries.insert(self.name.clone(), Entry::Open(open));
         } else if let Some(Entry::Changing(_, queue)) = entries.get_mut(&self.name)

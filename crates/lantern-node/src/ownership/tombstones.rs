@@ -1,6 +1,9 @@
 //! Removes what deleted tenants have left in the bucket.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use lantern_api::{Epoch, TenantName};
@@ -52,7 +55,20 @@ impl Ownership {
     pub fn record_tombstone(&self, tenant: &TenantName, epoch: Epoch) {
         let now = self.context.runtime.now();
         self.collected_tombstones.insert_value(tenant, (epoch, now));
-        *self.last_tombstone_time.lock() = Some(now);
+        let mut tombstones = self.recent_tombstones.lock();
+        while tombstones
+            .pop_front_if(|(_, time)| *time + TOMBSTONE_COLLECTION_TIME <= now)
+            .is_some()
+        {}
+        tombstones.push_back((tenant.clone(), now));
+        self.tombstone_count.fetch_add(1, Relaxed);
+    }
+
+    /// Returns the deleted tenants whose objects this process may still be collecting.
+    pub(super) fn list_recent_tombstones(&self) -> Vec<TenantName> {
+        let (now, tombstones) = (self.context.runtime.now(), self.recent_tombstones.lock());
+        let recent = tombstones.iter().filter(|(_, time)| now < *time + TOMBSTONE_COLLECTION_TIME);
+        recent.map(|(name, _)| name.clone()).collect()
     }
 
     /// Returns for how long this process has known of `tombstone`.
@@ -63,7 +79,6 @@ impl Ownership {
 
     /// Returns whether an exit now could leave objects of a deleted tenant in the bucket.
     pub fn is_collecting_tombstones(&self) -> bool {
-        let start_time = *self.last_tombstone_time.lock();
-        start_time.is_some_and(|time| self.context.runtime.now() - time < TOMBSTONE_COLLECTION_TIME)
+        !self.list_recent_tombstones().is_empty()
     }
 }

@@ -74,6 +74,10 @@ impl UnavailableTenants {
             .collect()
     }
 
+    pub fn list_names(&self) -> Vec<TenantName> {
+        self.0.lock().keys().cloned().collect()
+    }
+
     pub fn start_due_attempts(&self, now: Duration) -> Vec<TenantName> {
         (self.0.lock().iter_mut())
             .filter_map(|(name, entry)| entry.backoff.start_attempt(now).then(|| name.clone()))

@@ -13,6 +13,7 @@ mod detached;
 mod fencing;
 mod forwarding;
 mod pauses;
+mod released_tenants;
 mod routing;
 mod serving;
 

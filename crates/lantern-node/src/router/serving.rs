@@ -135,6 +135,9 @@ impl Router {
         {
             return Some(attempt);
         }
+        if let Some(reply) = self.answer_released_tenant(request).await {
+            return Some(AttemptResult::Reply(reply));
+        }
         let failed_owner = routing.unusable_owner.filter(|_| routing.is_successor);
         // The acquisition parses the body on an I/O thread.
         let is_small_query = request.operation == TenantOperation::Query
@@ -274,22 +277,13 @@ impl Router {
                         reason: "it lost its owner after its creation".to_owned(),
                     }));
                 }
-                let request =
-                    NodeRequest { operation: TenantOperation::Describe, ..request.clone() };
-                Some(
-                    match self
-                        .executor
-                        .execute_request(&open, &request, self.context.runtime.now(), None)
-                        .await
-                    {
-                        Some(AttemptResult::Reply(reply)) if reply.status == 200 => {
-                            AttemptResult::Reply(NodeReply { status: 201, ..reply })
-                        }
-                        _ => AttemptResult::Interrupted {
-                            reason: "it lost its owner after its creation".to_owned(),
-                        },
-                    },
-                )
+                let address = &self.context.get_local().address;
+                let reply = create_json_reply(&open.tenant.describe_created(address));
+                Some(AttemptResult::Reply(NodeReply {
+                    status: 201,
+                    owner: Some(address.clone()),
+                    ..reply
+                }))
             }
             Ok(Acquisition::Declined) => Some(AttemptResult::Declined),
             Ok(Acquisition::Failed(error)) if !error.retryable => {

@@ -3,6 +3,7 @@
 mod late_manifest_writes;
 mod listings;
 mod lost_manifests;
+mod scans;
 mod waking;
 
 use lantern_api::{

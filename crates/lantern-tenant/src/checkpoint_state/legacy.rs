@@ -102,6 +102,7 @@ pub(super) fn decode_state_v2(encoded: &[u8]) -> Result<CheckpointState, Malform
         history.object_bytes = trailer.history_bytes;
     }
     state.trailer = Some(StateTrailer {
+        measured_usage: None,
         predecessors: trailer.predecessors,
         age_ms: trailer.age_ms,
         ended_pin_hashes: trailer.ended_pin_hashes,

@@ -5,10 +5,17 @@
 //! released at any time. Only a crash right after a release and a PUT that lands late leave orphans
 //! without a reminder. Those wait for the daily sweep, or for an epoch that lasts some minutes.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use super::Checkpointer;
-use crate::{collection::collect_released_tenant, error::Result, history::store_reminder};
+use crate::{
+    checkpoint_state::MeasuredUsage, collection::collect_released_tenant, error::Result,
+    history::store_reminder,
+};
+
+/// A request that arrives during a release waits for it, so the usage is stored only if it is quick to
+/// measure. It is then measured from the runs whenever it is read.
+const USAGE_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReleaseKind {
@@ -28,6 +35,14 @@ impl Checkpointer {
         self.schedule_reminder(&mut state, has_orphans && kind == ReleaseKind::Handover).await?;
         let mut collection_reminder = None;
         if kind == ReleaseKind::Idle {
+            let measurement = checkpoint.get_view().snapshot.measure_usage();
+            if let Ok(Ok(usage)) = tokio::time::timeout(USAGE_TIMEOUT, measurement).await {
+                state.trailer.get_or_insert_default().measured_usage = Some(MeasuredUsage {
+                    position: checkpoint.get_position(),
+                    logical_bytes: usage.logical_bytes,
+                    edge_count: usage.edge_count,
+                });
+            }
             if let Some(seconds) = state.pins.iter().flat_map(|pin| pin.1.values()).min() {
                 store_reminder(&self.scope, seconds * 1000).await?;
             }

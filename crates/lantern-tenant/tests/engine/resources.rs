@@ -64,7 +64,7 @@ async fn memtable_of_small_rows_is_reserved_after_replay_and_until_its_checkpoin
     assert_eq!(ledger.get_bytes(MemoryUse::Memtable), reserved_bytes);
     successor.tenant.checkpoint().await.unwrap();
     let expected_bytes = ledger.get_bytes(MemoryUse::Index) + ledger.get_bytes(MemoryUse::Schema);
-    assert_eq!(ledger.get_total_bytes(), expected_bytes);
+    assert_eq!(ledger.get_total_bytes(), expected_bytes + lantern_tenant::OPEN_TENANT_BYTES);
 }
 
 #[tokio::test(start_paused = true)]

@@ -118,3 +118,21 @@ async fn cursors_keep_only_as_many_tenants_open_as_the_memory_limit_allows() {
     // A tenth of the limit holds 102 tenants, and those with cursors may take twice that.
     assert_eq!(cluster.get_metrics(0).open_tenant_count, 204);
 }
+
+#[tokio::test(start_paused = true)]
+async fn single_visits_do_not_displace_a_steadily_queried_tenant() {
+    let cluster = start_with_idle_tenants(300).await;
+    let query_tenant = async |index| {
+        let query = json!({"queries": [{"type": "count"}]});
+        let reply = cluster.send_request(0, &format_name(index), Query, &query).await.unwrap();
+        assert_eq!(reply.status, 200);
+    };
+    for index in 0..300 {
+        if index < 6 || index % 20 == 0 {
+            query_tenant(0).await;
+        }
+        query_tenant(index).await;
+        sleep_seconds(1).await;
+    }
+    assert_eq!(cluster.call_operation(0, "tenant0", Describe).await.body["epoch"], 2);
+}
