@@ -31,6 +31,16 @@ impl InstructionSet {
         best
     }
 
+    /// Whether it has mask registers.
+    #[inline]
+    pub fn has_masks(self) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        if self == Self::Avx512 {
+            return true;
+        }
+        false
+    }
+
     #[inline]
     fn detect() -> Self {
         #[cfg(target_arch = "x86_64")]

@@ -40,3 +40,14 @@ pub fn prefetch_address(_address: *const i8) {
         std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address);
     }
 }
+
+/// Like [`prefetch_address`], but only into the L2 cache, which allows more loads at once.
+#[inline(always)]
+#[allow(clippy::not_unsafe_ptr_arg_deref, reason = "a prefetch dereferences nothing")]
+pub fn prefetch_stream(_address: *const i8) {
+    // SAFETY: SSE is part of x86-64, and a prefetch neither faults nor changes any state.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_address);
+    }
+}

@@ -103,6 +103,7 @@ pub struct BuildContext<'a> {
     /// How to read the inputs: at the build's priority and without filling the memory cache.
     pub read_options: ReadOptions,
     pub max_code_buffer_bytes: usize,
+    pub write_version: u8,
 }
 
 impl BuildContext<'_> {
@@ -230,6 +231,7 @@ async fn build_sections(
         is_in_memory: matches!(options.destination, Destination::Memory),
         read_options,
         max_code_buffer_bytes: options.max_code_buffer_bytes,
+        write_version: options.write_version,
     };
     let vector_fields = vector::train_quantizers(&context).await?;
     let create_builder = |field| vector::IndexBuilder::new(&context, field, vector_fields.len());
@@ -249,10 +251,7 @@ async fn build_sections(
     .await?;
     let header = word_builder.finish_section(writer).await?;
     writer.set_section_header(SectionId::Words, header).await?;
-    let header = vector::encode_max_norms(&vector_builders);
-    writer.set_section_header(SectionId::VectorNorms, header).await?;
-    let header = vector::encode_alignments(&vector_fields);
-    writer.set_section_header(SectionId::VectorAlignments, header).await?;
+    vector::write_statistics(&vector_builders, writer).await?;
     let header = vector::finish_section(vector_builders, writer).await?;
     writer.set_section_header(SectionId::Vector, header).await?;
     let header = text::build_section(&context, writer).await?;

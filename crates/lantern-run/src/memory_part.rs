@@ -32,9 +32,9 @@ pub struct MemoryPart {
 pub(crate) struct FieldCaches {
     pub text: FieldCache<TextColumns>,
     pub words: crate::words::DerivedSegments,
-    pub coarse_blocks: FieldCache<Vec<Vec<u8>>>,
     /// Whether [`MemoryPart::prepare_for_search`] has started.
     pub is_prepared: std::sync::atomic::AtomicBool,
+    pub coarse_codes: FieldCache<lantern_index::vector::CoarseList>,
 }
 
 impl MemoryPart {

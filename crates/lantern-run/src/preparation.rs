@@ -17,7 +17,7 @@ impl MemoryPart {
             self.load_text_columns(schema, field.id).await?;
         }
         for field in schema.vectors.values() {
-            self.load_coarse_blocks(schema, field.id).await;
+            self.load_coarse_codes(schema, field).await;
         }
         for row in self.get_rows() {
             row.get_attribute_keys()?;

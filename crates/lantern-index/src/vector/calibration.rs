@@ -4,6 +4,9 @@
 //! are found by comparing all. Each neighbour gives the least alignment at which a search would have
 //! scanned its list. The run stores a high quantile of those values.
 
+use std::sync::Arc;
+
+use super::ListExtent;
 use super::centroids::{ByteVectors, Centroids, TILE_SIZE};
 use super::probe::{NEIGHBOR_COUNT, Neighborhood, find_median};
 use super::simd::dispatch;
@@ -15,16 +18,19 @@ const COVERED_SHARE: f64 = 0.999;
 const MIN_ALIGNMENT: f32 = 0.18;
 
 /// What the build of a run has measured, beside its [`super::Quantizer`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct RunStatistics {
     pub alignment: f32,
     /// The largest norm of a vector. Only the dot product needs it.
     pub max_norm: f64,
+    /// The extent of each list. Only the dot product needs them.
+    pub list_extents: Option<Arc<[ListExtent]>>,
 }
 
 impl RunStatistics {
     /// The values for a run that does not store them. They cost time instead of recall.
-    pub const UNMEASURED: Self = Self { alignment: 0.45, max_norm: f64::INFINITY };
+    pub const UNMEASURED: Self =
+        Self { alignment: 0.45, max_norm: f64::INFINITY, list_extents: None };
 }
 
 /// Call [`Calibration::run_step`] until it returns false, then [`Calibration::select_alignment`].

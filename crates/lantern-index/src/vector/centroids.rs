@@ -92,8 +92,12 @@ impl Centroids {
     pub fn prefetch_centroid(&self, index: usize) {
         prefetch(self.get_values(index));
         prefetch_line(&self.steps[index]);
-        prefetch_line(&self.bias_terms[index]);
-        prefetch_line(&self.squared_norms[index]);
+    }
+
+    /// Returns the integer values of the centroid `index` and their step, if there is one.
+    #[inline(always)]
+    pub fn find_centroid(&self, index: usize) -> Option<(&[i8], f32)> {
+        self.steps.get(index).map(|&step| (self.get_values(index), step))
     }
 
     /// Adds `weight` times the centroid `index`, if there is one, to `output`.
@@ -121,14 +125,18 @@ impl Centroids {
         for tile in 0..self.get_count() / TILE_SIZE {
             let start = tile * TILE_SIZE;
             let centroids = std::array::from_fn(|i| self.get_values(start + i));
-            let dots = multiply_tile(instruction_set, rows, centroids);
+            let dots = multiply_tile(
+                instruction_set,
+                rows,
+                centroids,
+                self.bias_terms.as_chunks().0[tile],
+            );
             let steps: [f32; TILE_SIZE] = self.steps.as_chunks().0[tile];
-            let bias_terms: [i32; TILE_SIZE] = self.bias_terms.as_chunks().0[tile];
             let squared_norms: [f32; TILE_SIZE] = self.squared_norms.as_chunks().0[tile];
             let mut costs = [[0.0; TILE_SIZE]; N];
             for row in 0..N {
                 for i in 0..TILE_SIZE {
-                    let dot = dots[row][i].wrapping_sub(bias_terms[i]) as f32 * steps[i];
+                    let dot = dots[row][i] as f32 * steps[i];
                     costs[row][i] = squared_norms[i] - row_steps[row] * dot;
                 }
             }
@@ -181,11 +189,12 @@ impl Centroids {
         vector_index: usize,
     ) -> [f32; TILE_SIZE] {
         let centroids = indexes.map(|index| self.get_values(index));
-        let [dots] =
-            multiply_tile(InstructionSet::select(), [vectors.get_vector(vector_index)], centroids);
+        let (vector, bias_terms) =
+            (vectors.get_vector(vector_index), indexes.map(|index| self.bias_terms[index]));
+        let [dots] = multiply_tile(InstructionSet::select(), [vector], centroids, bias_terms);
         std::array::from_fn(|lane| {
             let index = indexes[lane];
-            let dot = dots[lane].wrapping_sub(self.bias_terms[index]) as f32 * self.steps[index];
+            let dot = dots[lane] as f32 * self.steps[index];
             self.squared_norms[index] - 2.0 * vectors.steps[vector_index] * dot
         })
     }
@@ -193,17 +202,13 @@ impl Centroids {
     /// Returns the distance between the centroids `left` and `right`.
     #[inline(always)]
     pub fn compute_distance(&self, left: usize, right: usize) -> f32 {
-        let mut sums = [0i32; 3];
+        let mut product = 0i32;
         for (&left, &right) in self.get_values(left).iter().zip(self.get_values(right)) {
-            let (left, right) = (i32::from(left), i32::from(right));
-            for (sum, term) in sums.iter_mut().zip([left * left, left * right, right * right]) {
-                *sum = sum.wrapping_add(term);
-            }
+            product = product.wrapping_add(i32::from(left).wrapping_mul(right.into()));
         }
-        let [left, right] = [left, right].map(|index| f64::from(self.steps[index]));
-        let [left_square, product, right_square] = sums.map(f64::from);
-        let square =
-            left * left * left_square + right * right * right_square - 2.0 * left * right * product;
+        let [left_step, right_step] = [left, right].map(|index| f64::from(self.steps[index]));
+        let square = f64::from(self.squared_norms[left]) + f64::from(self.squared_norms[right])
+            - 2.0 * left_step * right_step * f64::from(product);
         square.max(0.0).sqrt() as f32
     }
 

@@ -5,25 +5,25 @@
 //!
 //! The *coarse* block of a chunk has the ordinals and then groups of 16 vectors: their offsets
 //! (the part of a distance that does not depend on the query), their scales, and their sign bits
-//! with the 32-bit words interleaved, so that one instruction handles a word of all 16.
-//! The *fine* block has a scale and 4 bits a dimension for each vector.
+//! with the 32-bit words interleaved. Queries scan it as a [`super::CoarseList`].
+//! The *fine* codes have a scale and 4 bits a dimension for each vector.
 
 use lantern_api::Metric;
 
-use super::Quantizer;
 use super::centroids::{ByteVectors, Centroids};
 use super::distance::{compute_squared_norm, decode_values};
 use super::simd::{
     DIMENSION_ALIGNMENT, compute_dot, dispatch, extract_bit_plane, fold_lanes, quantize,
 };
 use super::transform::{RotationBuffer, get_normalization};
+use super::{ListExtent, Quantizer};
 use crate::prefetch::prefetch;
 
 pub(super) const GROUP_SIZE: usize = 16;
 /// One 32-bit value for each vector of a group.
 pub(super) type Lanes = [[u8; 4]; GROUP_SIZE];
 
-/// A fine block of 768 dimensions is then 97 KiB, which bounds what one candidate costs to read.
+/// The most vectors in a chunk.
 pub const CHUNK_VECTOR_COUNT: usize = 256;
 
 /// A 4-bit level `u` stands for `u - LEVEL_CENTER` steps.
@@ -31,7 +31,7 @@ pub(super) const LEVEL_CENTER: f32 = 7.5;
 /// The step, in standard deviations, of the best uniform 4-bit quantizer of a normal variable.
 const FINE_STEP: f32 = 0.3352;
 
-/// The two blocks of up to 256 vectors of one list.
+/// The coarse block and the fine codes of up to 256 vectors of one list.
 #[derive(Default)]
 pub struct EncodedChunk {
     pub coarse: Vec<u8>,
@@ -65,6 +65,10 @@ impl RowCode {
         );
         let offset = if metric == Metric::Dot { 0.0 } else { squared_norm };
         Self { offset, sign_scale, code: code.into() }
+    }
+
+    pub fn get_fine_code(&self) -> &[u8] {
+        &self.code
     }
 
     /// Returns the coarse block of at most [`CHUNK_VECTOR_COUNT`] `rows`, given their ordinals and
@@ -204,10 +208,9 @@ impl ListBuffer {
     }
 }
 
-/// Returns the sign codes of `centroids`, which have `length` values each, as coarse groups.
-pub(super) fn encode_centroid_groups(centroids: &Centroids, length: usize) -> Vec<Lanes> {
+/// Returns the sign codes of `centroids`, which have `length` values each, as one coarse block.
+pub(super) fn encode_centroid_blocks(centroids: &Centroids, length: usize) -> Vec<Vec<u8>> {
     let mut list = ListBuffer::default();
-    list.groups.reserve_exact(centroids.get_count().div_ceil(GROUP_SIZE) * (2 + length / 32));
     let (mut centroid, mut levels) = (vec![0.0; length], vec![0; length]);
     dispatch(
         #[inline(always)]
@@ -219,7 +222,8 @@ pub(super) fn encode_centroid_groups(centroids: &Centroids, length: usize) -> Ve
             }
         },
     );
-    list.groups
+    list.finish_chunk();
+    list.full_chunks.into_iter().map(|chunk| chunk.coarse).collect()
 }
 
 /// Assigns vectors to lists and buffers their codes.
@@ -228,12 +232,16 @@ pub struct ListEncoder<'a> {
     lists: Vec<ListBuffer>,
     buffered_bytes: usize,
     max_squared_norm: f64,
+    /// Empty unless [`Quantizer::needs_max_norm`].
+    extents: Vec<ListExtent>,
 }
 
 impl<'a> ListEncoder<'a> {
     pub fn new(quantizer: &'a Quantizer) -> Self {
         let lists = (0..quantizer.get_list_count()).map(|_| ListBuffer::default()).collect();
-        Self { quantizer, lists, buffered_bytes: 0, max_squared_norm: 0.0 }
+        let extent_count = if quantizer.needs_max_norm() { quantizer.get_list_count() } else { 0 };
+        let extents = vec![ListExtent::default(); extent_count];
+        Self { quantizer, lists, buffered_bytes: 0, max_squared_norm: 0.0, extents }
     }
 
     /// Encodes stored `vectors` of the quantizer's dimension count, which belong to `ordinals`.
@@ -269,7 +277,10 @@ impl<'a> ListEncoder<'a> {
                         let mut offset = None;
                         if transform.metric == Metric::Dot {
                             self.quantizer.get_uncentred_centroid(list_index, &mut centroid);
-                            offset = Some(compute_dot(&centroid, residual));
+                            let product = *offset.insert(compute_dot(&centroid, residual));
+                            if let Some(extent) = self.extents.get_mut(list_index) {
+                                extent.add_residual(&centroid, residual, product);
+                            }
                             self.max_squared_norm =
                                 self.max_squared_norm.max(compute_squared_norm(vectors[index]));
                         }
@@ -289,6 +300,11 @@ impl<'a> ListEncoder<'a> {
     /// For the dot product: returns the largest norm of all vectors that were added.
     pub fn get_max_norm(&self) -> f64 {
         self.max_squared_norm.sqrt()
+    }
+
+    /// Returns the [`super::RunStatistics::list_extents`] of all vectors that were added.
+    pub fn get_list_extents(&self) -> &[ListExtent] {
+        &self.extents
     }
 
     /// Returns the size of the codes that were added since the last [`Self::take_chunks`].

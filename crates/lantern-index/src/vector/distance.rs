@@ -1,15 +1,18 @@
 //! Exact distances. They use `f64`, in which no product of `f32` values overflows or underflows.
 
+use std::sync::OnceLock;
+
 use lantern_api::Metric;
 
 use super::simd::{dispatch, reduce_lanes};
+use super::transform::rotate_precisely;
 use crate::prefetch::prefetch;
 
 const LANE_COUNT: usize = 16;
 
 /// Yields the values of a stored vector: little-endian `f32` at any alignment.
 #[inline(always)]
-pub(super) fn decode_values(vector: &[u8]) -> impl Iterator<Item = f32> {
+pub(super) fn decode_values(vector: &[u8]) -> impl ExactSizeIterator<Item = f32> {
     vector.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes))
 }
 
@@ -39,9 +42,10 @@ pub(super) fn compute_squared_norm(vector: &[u8]) -> f64 {
 
 /// A query vector.
 pub struct QueryVector {
-    pub(super) metric: Metric,
-    pub(super) bytes: Vec<u8>,
-    pub(super) squared_norm: f64,
+    metric: Metric,
+    bytes: Vec<u8>,
+    squared_norm: f64,
+    rotated_values: OnceLock<Vec<f64>>,
     /// Multiplies the deviation of every estimate, so that codes reject fewer rows.
     pub deviation_factor: f32,
 }
@@ -49,7 +53,27 @@ pub struct QueryVector {
 impl QueryVector {
     /// `bytes` are finite little-endian `f32` values, not all zero under the cosine metric.
     pub fn new(metric: Metric, bytes: Vec<u8>) -> Self {
-        Self { metric, squared_norm: compute_squared_norm(&bytes), bytes, deviation_factor: 1.0 }
+        let (squared_norm, rotated_values) = (compute_squared_norm(&bytes), OnceLock::new());
+        Self { metric, bytes, squared_norm, rotated_values, deviation_factor: 1.0 }
+    }
+
+    /// Returns the norm, or 1 for the zero vector.
+    pub(super) fn get_positive_norm(&self) -> f64 {
+        if self.squared_norm > 0.0 { self.squared_norm.sqrt() } else { 1.0 }
+    }
+
+    /// Returns the rotated vector, which is normalized unless the metric is Euclidean.
+    pub(super) fn get_rotated_values(&self) -> &[f64] {
+        self.rotated_values.get_or_init(|| {
+            let factor =
+                if self.metric == Metric::Euclidean { 1.0 } else { 1.0 / self.get_positive_norm() };
+            rotate_precisely(decode_values(&self.bytes).map(|value| f64::from(value) * factor))
+        })
+    }
+
+    /// Returns the dot product with `values`.
+    pub(super) fn multiply_values(&self, values: &[f32]) -> f64 {
+        decode_values(&self.bytes).zip(values).map(|(q, &x)| f64::from(q) * f64::from(x)).sum()
     }
 
     /// Returns the sort key of a stored `vector`: its distance, except that a Euclidean distance

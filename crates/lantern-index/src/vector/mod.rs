@@ -2,20 +2,25 @@
 //!
 //! A [`Trainer`] fits a [`Quantizer`] to a run: an origin and, for a large run, the centroids of an
 //! inverted file. A [`ListEncoder`] writes two codes for each vector. A search takes as many
-//! lists of a [`ListRanking`] as [`compute_max_margin`] allows, rejects most vectors by their 1-bit codes,
-//! puts the others on a [`Shortlist`] with estimates from their 4-bit codes, and reranks that with a
-//! [`QueryVector`].
+//! lists of a [`ListRanking`] as [`compute_max_margin`] allows. A [`Cascade`] rejects most of their vectors
+//! by the 1-bit codes, and puts the others on a [`Shortlist`] with estimates from the 4-bit codes. The
+//! search reranks that with a [`QueryVector`].
 
-mod batch;
 mod calibration;
+mod cascade;
 mod centroids;
+mod coarse_list;
 mod codes;
 mod distance;
+mod extent;
+mod kernels;
+mod list_scan;
 mod packing;
+mod positions;
 mod probe;
 mod quantizer;
+mod query;
 mod ranking;
-mod scan;
 mod shortlist;
 mod simd;
 #[cfg(test)]
@@ -23,15 +28,19 @@ mod tests;
 mod training;
 mod transform;
 
-pub use batch::{CoarseBatch, CoarseMatch, MatchQueue, refine_matches};
 pub use calibration::RunStatistics;
+pub use cascade::{Cascade, FineMatch};
+pub use coarse_list::CoarseList;
 pub use codes::{CHUNK_VECTOR_COUNT, EncodedChunk, ListEncoder, RowCode};
 pub use distance::QueryVector;
+pub use extent::ListExtent;
+pub use list_scan::{ListScan, Selection};
 pub use packing::{pack_floats, unpack_floats};
+pub use positions::{AllowedPositions, RowPositions};
 pub use probe::{compute_max_margin, plan_first_round};
 pub use quantizer::Quantizer;
+pub use query::{ListGeometry, ListQuery, RunQuery};
 pub use ranking::ListRanking;
-pub use scan::{ListQuery, RunQuery};
 pub use shortlist::{Candidate, Shortlist, sort_candidates};
 pub use simd::count_common_rows;
 pub use training::Trainer;

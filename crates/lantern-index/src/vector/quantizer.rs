@@ -3,8 +3,9 @@
 use lantern_api::Metric;
 
 use super::centroids::Centroids;
-use super::codes::{Lanes, encode_centroid_groups};
-use super::transform::Transform;
+use super::coarse_list::CoarseList;
+use super::codes::encode_centroid_blocks;
+use super::transform::{Transform, rotate_precisely};
 use crate::codec::{DecodeError, Reader};
 
 /// The transform and the centroids of one vector field in one run.
@@ -12,18 +13,34 @@ use crate::codec::{DecodeError, Reader};
 pub struct Quantizer {
     pub(super) transform: Transform,
     pub(super) centroids: Centroids,
-    /// The sign codes of the centroids, as the groups of a coarse block. They are not stored.
-    pub(super) centroid_groups: Vec<Lanes>,
-    /// Empty unless the metric is the dot product, which is not invariant under translation.
-    pub(super) rotated_origin: Vec<f32>,
+    /// The sign codes of the centroids. They are not stored.
+    pub(super) centroid_codes: CoarseList,
+    /// The origin, rotated but not scaled.
+    pub(super) rotated_origin: Vec<f64>,
+    /// The same, scaled. Empty unless the metric is the dot product, which translation changes.
+    scaled_origin: Vec<f32>,
 }
 
 impl Quantizer {
     pub(super) fn new(transform: Transform, centroids: Centroids) -> Self {
-        let is_dot = transform.metric == Metric::Dot;
-        let rotated_origin = if is_dot { transform.rotate_origin() } else { Vec::new() };
-        let centroid_groups = encode_centroid_groups(&centroids, transform.get_padded_length());
-        Self { transform, centroids, centroid_groups, rotated_origin }
+        let (length, origin) = (transform.get_padded_length(), &transform.origin);
+        let (mut rotated_origin, mut scaled_origin) = (vec![0.0; length], Vec::new());
+        // Each query creates the quantizer for row codes, whose origin is zero.
+        if origin.iter().any(|&value| value != 0.0) {
+            rotated_origin = rotate_precisely(origin.iter().map(|&value| value.into()));
+        }
+        if transform.metric == Metric::Dot {
+            scaled_origin
+                .extend(rotated_origin.iter().map(|value| (value * transform.scale) as f32));
+        }
+        let centroid_codes = match centroids.get_count() {
+            0 => CoarseList::default(),
+            _ => CoarseList::from_centroid_blocks(
+                length,
+                &encode_centroid_blocks(&centroids, length),
+            ),
+        };
+        Self { transform, centroids, centroid_codes, rotated_origin, scaled_origin }
     }
 
     /// Returns the quantizer that only rotates. Its single list interprets [`super::RowCode`]s.
@@ -47,21 +64,27 @@ impl Quantizer {
         self.centroids.get_count().max(1)
     }
 
+    /// Returns the size of a fine code.
+    pub fn get_fine_code_bytes(&self) -> usize {
+        4 + self.transform.get_padded_length() / 2
+    }
+
     /// Whether a search needs [`super::RunStatistics::max_norm`] to skip lists.
     pub fn needs_max_norm(&self) -> bool {
         self.get_metric() == Metric::Dot && self.get_list_count() > 1
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        (self.get_dimension_count() + self.rotated_origin.len()) * 4
+        (self.get_dimension_count() + self.scaled_origin.len()) * 4
+            + size_of_val(&*self.rotated_origin)
             + self.centroids.get_memory_bytes()
-            + size_of_val(&*self.centroid_groups)
+            + self.centroid_codes.get_memory_bytes()
     }
 
     /// For the dot product: writes the centroid of a list, rotated and scaled but not centred.
     #[inline(always)]
     pub(super) fn get_uncentred_centroid(&self, list_index: usize, output: &mut Vec<f32>) {
-        output.clone_from(&self.rotated_origin);
+        output.clone_from(&self.scaled_origin);
         self.centroids.add_centroid(list_index, 1.0, output);
     }
 

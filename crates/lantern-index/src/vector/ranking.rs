@@ -6,31 +6,29 @@ use std::ops::Range;
 
 use lantern_api::Metric;
 
-use super::centroids::{ByteVectors, TILE_SIZE};
-use super::codes::GROUP_SIZE;
 use super::probe::{Neighborhood, SPACING_LIST_COUNT};
+use super::query::ROUNDING_ERROR;
 use super::simd::{compute_dot, dispatch};
-use super::{Quantizer, RunQuery, RunStatistics, Shortlist};
+use super::{ListGeometry, RunQuery, RunStatistics};
+use crate::prefetch::prefetch;
 
 /// The centroids that are loaded from memory at once.
 const CENTROID_BATCH_SIZE: usize = 8;
-/// Set in a queue key whose cost comes from the centroid and not from its sign code.
+/// Set in a queue key whose cost comes from the centroid and not from its sign code. The other bits of
+/// its entry are then an index of [`ListRanking::measured_lists`] instead of a list index.
 const EXACT_FLAG: u32 = 1 << 31;
+/// Rows are rounded to 8 bits before they are assigned to lists. That moves a row in any one direction
+/// by much less than this share of its norm.
+const ASSIGNMENT_ERROR: f32 = 1.0 / 127.0;
 
 /// Returns an integer that is ordered like `cost`, with `entry` in its low half.
+#[inline(always)]
 fn create_key(cost: f32, entry: u32) -> Reverse<u64> {
     let bits = cost.to_bits();
     Reverse(u64::from(bits ^ ((bits as i32 >> 31) as u32 | 1 << 31)) << 32 | u64::from(entry))
 }
 
-/// Undoes [`create_key`].
-fn split_key(Reverse(key): Reverse<u64>) -> (f32, u32) {
-    let bits = (key >> 32) as u32;
-    (f32::from_bits(bits ^ ((!bits as i32 >> 31) as u32 | 1 << 31)), key as u32)
-}
-
-/// The lists of a run by ascending *cost*: the squared distance of the centroid from the query, less
-/// the squared norm of the query.
+/// The lists of a run by ascending *cost*, which is the squared distance of the centroid from the query.
 ///
 /// The sign codes of the centroids, a seventh of their size, give a lower bound on each cost. A
 /// centroid is read only once its bound is the least in the queue.
@@ -39,105 +37,78 @@ fn split_key(Reverse(key): Reverse<u64>) -> (f32, u32) {
 /// therefore scaled to the run's typical norm, and [`Self::convert_to_radius`] bounds the distance of
 /// the rows with a given product.
 pub struct ListRanking<'a> {
-    quantizer: &'a Quantizer,
+    query: &'a RunQuery<'a>,
     pub(super) statistics: RunStatistics,
-    query: ByteVectors,
-    /// See [`RunQuery::key_unit`].
-    key_unit: f64,
-    /// The indexes of the lists that have been ranked.
-    lists: Vec<u32>,
-    /// The cost of each of `lists`. Empty for a run without centroids.
-    costs: Vec<f32>,
-    query_squared_norm: f32,
+    query_norm: f32,
+    /// The lists that have been ranked.
+    lists: Vec<ListGeometry>,
+    /// The lists whose centroids have been read, in no particular order.
+    measured_lists: Vec<ListGeometry>,
     queue: BinaryHeap<Reverse<u64>>,
+    /// See [`Neighborhood::spacing`].
+    spacing: Option<f32>,
 }
 
 impl<'a> ListRanking<'a> {
-    pub fn new(run_query: &RunQuery<'a>, statistics: RunStatistics) -> Self {
-        let quantizer = run_query.quantizer;
-        let vector = &mut run_query.rotated.clone();
-        for (value, origin) in vector.iter_mut().zip(&quantizer.rotated_origin) {
-            *value -= origin;
-        }
-        let mut query = ByteVectors::new(vector.len());
-        let (mut keys, mut lists) = (Vec::new(), Vec::new());
-        if quantizer.centroids.get_count() == 0 {
-            lists.push(0);
+    pub fn new(query: &'a RunQuery<'a>, statistics: RunStatistics) -> Self {
+        let codes = &query.quantizer.centroid_codes;
+        let (mut keys, mut lists) = (vec![Reverse(0); codes.get_vector_count()], Vec::new());
+        let mut query_norm = 0.0;
+        if keys.is_empty() {
+            lists.push(query.measure_list(0));
         } else {
-            keys.reserve(quantizer.get_list_count() + GROUP_SIZE);
+            let formula = query.create_centroid_formula();
             dispatch(
                 #[inline(always)]
                 || {
-                    query.push_vector(vector);
-                    let signs = run_query.quantize_query(vector, 0.0, 1.0, 2.0);
-                    let mut groups = quantizer.centroid_groups.chunks_exact(2 + query.length / 32);
-                    while let Some(group) = groups.next() {
-                        let upcoming = groups.clone().nth(1).unwrap_or(group);
-                        let bounds = signs.compute_lower_bounds(group, upcoming);
-                        let create_lane_key =
-                            |lane| create_key(bounds[lane], (keys.len() + lane) as u32);
-                        keys.extend(std::array::from_fn::<_, GROUP_SIZE, _>(create_lane_key));
+                    query_norm = compute_dot(&query.centred, &query.centred).sqrt();
+                    for (index, key) in keys.iter_mut().enumerate() {
+                        prefetch(codes.get_record((index + 16).min(codes.get_vector_count() - 1)));
+                        let (dot, fields) = codes.multiply_record(index, &query.signs);
+                        let bound = formula.compute_bound(fields.folded_offset, fields.scale, dot);
+                        *key = create_key(bound, index as u32);
                     }
                 },
             );
-            keys.truncate(quantizer.get_list_count());
         }
-        Self {
-            quantizer,
-            statistics,
-            query,
-            key_unit: run_query.key_unit,
-            lists,
-            costs: Vec::new(),
-            query_squared_norm: compute_dot(vector, vector),
-            queue: keys.into(),
-        }
+        let (measured_lists, queue) = (Vec::new(), keys.into());
+        Self { query, statistics, query_norm, lists, measured_lists, queue, spacing: None }
     }
 
-    /// Returns the indexes of the lists that have been ranked, the most promising first.
-    pub fn get_lists(&self) -> &[u32] {
+    /// Returns the lists that have been ranked, the most promising first.
+    pub fn get_lists(&self) -> &[ListGeometry] {
         &self.lists
     }
 
     /// Ranks lists until there are `list_count`, or all.
     pub fn rank_lists(&mut self, list_count: usize) {
-        let centroids = &self.quantizer.centroids;
-        dispatch(
-            #[inline(always)]
-            || {
-                let mut indexes = Vec::with_capacity(CENTROID_BATCH_SIZE);
-                while self.lists.len() < list_count && !self.queue.is_empty() {
-                    while indexes.len() < CENTROID_BATCH_SIZE
-                        && let Some(key) = self.queue.peek_mut()
-                        && key.0 as u32 & EXACT_FLAG == 0
-                    {
-                        let index = PeekMut::pop(key).0 as u32;
-                        centroids.prefetch_centroid(index as usize);
-                        indexes.push(index);
-                    }
-                    if indexes.is_empty()
-                        && let Some((cost, entry)) = self.queue.pop().map(split_key)
-                    {
-                        self.lists.push(entry & !EXACT_FLAG);
-                        self.costs.push(cost);
-                    }
-                    for tile in indexes.chunks(TILE_SIZE) {
-                        let padded =
-                            std::array::from_fn(|lane| tile[lane.min(tile.len() - 1)] as usize);
-                        let costs = centroids.compute_costs(padded, &self.query, 0);
-                        for (index, cost) in tile.iter().zip(costs) {
-                            self.queue.push(create_key(cost, index | EXACT_FLAG));
-                        }
-                    }
-                    indexes.clear();
-                }
-            },
-        );
+        while self.lists.len() < list_count && !self.queue.is_empty() {
+            let (mut indexes, mut count) = ([0; CENTROID_BATCH_SIZE], 0);
+            while count < CENTROID_BATCH_SIZE
+                && let Some(key) = self.queue.peek_mut()
+                && key.0 as u32 & EXACT_FLAG == 0
+            {
+                indexes[count] = PeekMut::pop(key).0 as u32;
+                self.query.quantizer.centroids.prefetch_centroid(indexes[count] as usize);
+                count += 1;
+            }
+            if count == 0
+                && let Some(Reverse(key)) = self.queue.pop()
+            {
+                self.lists.push(self.measured_lists[(key as u32 & !EXACT_FLAG) as usize]);
+            }
+            for &index in &indexes[..count] {
+                let geometry = self.query.measure_list(index);
+                let entry = self.measured_lists.len() as u32 | EXACT_FLAG;
+                self.queue.push(create_key(geometry.squared_distance, entry));
+                self.measured_lists.push(geometry);
+            }
+        }
     }
 
     /// Returns the first of `ranks` whose margin exceeds `max_margin`, or else their end or the list count.
     pub fn find_end_rank(&mut self, ranks: Range<usize>, max_margin: f32) -> usize {
-        let end = ranks.end.min(self.quantizer.get_list_count());
+        let end = ranks.end.min(self.query.quantizer.get_list_count());
         let exceeds_margin = |&rank: &usize| {
             self.rank_lists(rank + 1);
             self.get_margin(rank) > max_margin
@@ -145,54 +116,78 @@ impl<'a> ListRanking<'a> {
         (ranks.start..end).find(exceeds_margin).unwrap_or(end)
     }
 
-    /// Returns the margin of the list at `rank`, as [`super::probe`] defines it.
+    /// Returns the margin of the list at `rank`, as [`super::probe`] defines it, less its rounding error.
     pub(super) fn get_margin(&self, rank: usize) -> f32 {
-        self.costs[rank] - self.costs[0]
+        let [cost, first_cost] = [rank, 0].map(|rank| self.lists[rank].squared_distance);
+        cost - first_cost - ROUNDING_ERROR * (cost + first_cost)
     }
 
     /// The run must have several lists.
     pub(super) fn measure_neighborhood(&mut self, row_squared_residual: f32) -> Neighborhood {
         self.rank_lists(1 + SPACING_LIST_COUNT);
-        Neighborhood {
-            query_squared_residual: (self.costs[0] + self.query_squared_norm).max(0.0),
-            row_squared_residual,
-            spacing: dispatch(
+        let compute_spacing = || {
+            let lists = self.lists.iter().take(1 + SPACING_LIST_COUNT);
+            let indexes = Vec::from_iter(lists.map(|list| list.list_index));
+            dispatch(
                 #[inline(always)]
-                || self.quantizer.centroids.compute_spacing(&self.lists),
-            ),
+                || self.query.quantizer.centroids.compute_spacing(&indexes),
+            )
+        };
+        Neighborhood {
+            query_squared_residual: self.lists[0].squared_distance,
+            row_squared_residual,
+            spacing: *self.spacing.get_or_insert_with(compute_spacing),
         }
     }
 
-    /// Returns a distance from the query that no row with a sort key up to `key` exceeds.
+    /// Returns the squared distance from the query that no row with a sort key of 0 exceeds, and how
+    /// much it grows with the key.
+    fn get_radius_terms(&self) -> (f64, f64) {
+        let quantizer = self.query.quantizer;
+        // |x - q|^2 = |x|^2 + |q|^2 - 2 <x, q>, where |q| is 1.
+        let max_norm = self.statistics.max_norm * quantizer.transform.scale;
+        match quantizer.get_metric() {
+            Metric::Dot => (max_norm * max_norm + 1.0, 2.0 / self.query.key_unit),
+            _ => (0.0, 1.0 / self.query.key_unit),
+        }
+    }
+
+    /// Returns a distance from the query that no row with a sort key up to `key` exceeds, even after
+    /// the typical rounding of its assignment.
     pub(super) fn convert_to_radius(&self, key: f64) -> f32 {
-        let mut squared_radius = key / self.key_unit;
-        if self.quantizer.get_metric() == Metric::Dot {
-            // |x - q|^2 = |x|^2 + |q|^2 - 2 <x, q>, where |q| is 1.
-            let max_norm = self.statistics.max_norm * self.quantizer.transform.scale;
-            squared_radius = max_norm * max_norm + 1.0 + 2.0 * squared_radius;
-        }
-        // Costs and the assignment of rows both come from vectors that are rounded to about one step.
-        squared_radius.max(0.0).sqrt() as f32 + self.query.steps[0]
+        let (base, slope) = self.get_radius_terms();
+        let typical_value = self.query_norm / (self.query.centred.len() as f32).sqrt();
+        (base + slope * key).max(0.0).sqrt() as f32 + 3.0 * ASSIGNMENT_ERROR * typical_value
     }
 
-    /// Starts loading the centroid of the list at `rank`, which [`RunQuery::prepare_list`] reads.
-    pub fn prefetch_centroid(&self, rank: usize) {
-        if self.quantizer.centroids.get_count() > 0 {
-            self.quantizer.centroids.prefetch_centroid(self.lists[rank] as usize);
-        }
-    }
-
-    /// Whether the margin of the list at `rank` proves that none of its rows belongs in `shortlist`.
-    pub fn is_list_too_far(&self, rank: usize, shortlist: &Shortlist) -> bool {
+    /// Returns a sort key below which the list at `rank` provably has no row. It may be NaN.
+    pub fn compute_min_key(&self, rank: usize) -> f64 {
         if rank == 0 {
-            return false;
+            return f64::NEG_INFINITY;
         }
-        let [index, first_index] = [rank, 0].map(|rank| self.lists[rank] as usize);
-        let centroid_distance = dispatch(
+        let [index, first_index] = [rank, 0].map(|rank| self.lists[rank].list_index as usize);
+        dispatch(
             #[inline(always)]
-            || self.quantizer.centroids.compute_distance(index, first_index),
-        );
-        let radius = self.convert_to_radius(shortlist.get_threshold());
-        self.get_margin(rank) > 2.0 * radius * (centroid_distance + self.query.steps[0])
+            || {
+                // Every row of the list is beyond the plane between its centroid and the nearest one.
+                let centroid_distance =
+                    self.query.quantizer.centroids.compute_distance(index, first_index);
+                let plane_distance = self.get_margin(rank)
+                    / (2.0 * centroid_distance + ASSIGNMENT_ERROR * self.query_norm);
+                let radius = (plane_distance - ASSIGNMENT_ERROR * self.query_norm)
+                    / (1.0 + ASSIGNMENT_ERROR);
+                let (base, slope) = self.get_radius_terms();
+                let min_key = match radius > 0.0 && radius.is_finite() {
+                    true => (f64::from(radius).powi(2) - base) / slope,
+                    false => f64::NEG_INFINITY,
+                };
+                match self.statistics.list_extents.as_ref().and_then(|extents| extents.get(index)) {
+                    Some(extent) => {
+                        min_key.max(extent.compute_min_key(self.query, &self.lists[rank]))
+                    }
+                    None => min_key,
+                }
+            },
+        )
     }
 }

@@ -109,7 +109,8 @@ impl Shortlist {
 
 /// Sorts by ascending key, part and ordinal.
 pub fn sort_candidates(candidates: &mut [Candidate]) {
-    candidates.sort_unstable_by(|left, right| {
+    // Most candidates are in order already, which the stable sort exploits.
+    candidates.sort_by(|left, right| {
         let get_location = |candidate: &Candidate| (candidate.part_index, candidate.ordinal);
         left.key.total_cmp(&right.key).then_with(|| get_location(left).cmp(&get_location(right)))
     });

@@ -7,6 +7,9 @@ pub(super) use crate::dispatch::{InstructionSet, dispatch};
 /// Rotated vectors are padded to a multiple of this many dimensions.
 pub(super) const DIMENSION_ALIGNMENT: usize = 64;
 
+/// Adding 2^23 leaves the rounded integer in the low mantissa bits. Unlike a cast, this vectorizes.
+const ROUNDING_OFFSET: f32 = 8_388_608.0;
+
 /// Counts the rows in both sets, with the population count instruction that the baseline lacks.
 pub fn count_common_rows(left: &FixedBitSet, right: &FixedBitSet) -> usize {
     let words = left.as_slice().iter().zip(right.as_slice());
@@ -67,8 +70,6 @@ pub(super) fn find_max_magnitude(values: &[f32]) -> f32 {
 /// Writes `value * scale + center`, rounded and clamped to `0..=max`, for each of `values`.
 #[inline(always)]
 pub(super) fn quantize(values: &[f32], scale: f32, center: f32, max: f32, output: &mut [u8]) {
-    // Adding 2^23 leaves the rounded integer in the low mantissa bits. Unlike a cast, this vectorizes.
-    const ROUNDING_OFFSET: f32 = 8_388_608.0;
     for (output, value) in output.iter_mut().zip(values) {
         let level = value * scale + center;
         let level = if level > 0.0 { level } else { 0.0 };
@@ -88,6 +89,21 @@ pub(super) fn quantize_to_bytes(values: &[f32], output: &mut [u8]) -> f32 {
     step
 }
 
+/// Rounds a padded vector to integers within `max_level` of zero, and returns the step.
+#[inline(always)]
+pub(super) fn quantize_symmetrically(values: &[f32], max_level: i8, output: &mut [i8]) -> f32 {
+    let max_level = f32::from(max_level);
+    let step = find_max_magnitude(values) / max_level;
+    let scale = 1.0 / step;
+    for (output, value) in output.iter_mut().zip(values) {
+        let level = value * scale;
+        let level = if level > -max_level { level } else { -max_level };
+        let level = if level < max_level { level } else { max_level };
+        *output = (level + 1.5 * ROUNDING_OFFSET).to_bits() as i8;
+    }
+    step
+}
+
 /// Gathers bit `plane` of each of 32 bytes into a word.
 #[inline(always)]
 pub(super) fn extract_bit_plane(bytes: &[u8; 32], plane: usize) -> u32 {
@@ -100,25 +116,49 @@ pub(super) fn extract_bit_plane(bytes: &[u8; 32], plane: usize) -> u32 {
 }
 
 /// Returns the dot product of each of `vectors` with each of `centroids`, all of one padded
-/// length. A tile of both keeps the multipliers busy instead of the load ports.
+/// length, less `bias_terms`, which are what [`BYTE_BIAS`] adds for each centroid. A tile of both
+/// keeps the multipliers busy instead of the load ports.
 #[inline(always)]
 pub(super) fn multiply_tile<const N: usize>(
     instruction_set: InstructionSet,
     vectors: [&[u8]; N],
     centroids: [&[i8]; 4],
+    bias_terms: [i32; 4],
 ) -> [[i32; 4]; N] {
-    #[cfg(target_arch = "x86_64")]
-    if instruction_set == InstructionSet::Avx512 {
-        // SAFETY: callers get `instruction_set` from `select`, which has detected these features.
-        return unsafe { multiply_tile_avx512(vectors, centroids) };
-    }
-    let _ = instruction_set;
     let mut dots = [[0i32; 4]; N];
-    for (dots, vector) in dots.iter_mut().zip(vectors) {
-        for (dot, centroid) in dots.iter_mut().zip(centroids) {
-            for (&left, &right) in vector.iter().zip(centroid) {
-                *dot = dot.wrapping_add(i32::from(left).wrapping_mul(right.into()));
+    match instruction_set {
+        #[cfg(target_arch = "x86_64")]
+        InstructionSet::Avx2 => {
+            // SAFETY: callers get `instruction_set` from `select`, which has detected AVX2.
+            unsafe {
+                use super::kernels::avx2::multiply_tile;
+                for (dots, &vectors) in
+                    dots.as_chunks_mut::<2>().0.iter_mut().zip(vectors.as_chunks().0)
+                {
+                    *dots = multiply_tile(vectors, centroids);
+                }
+                if N % 2 == 1 {
+                    [dots[N - 1]] = multiply_tile([vectors[N - 1]], centroids);
+                }
             }
+            return dots;
+        }
+        // SAFETY: callers get `instruction_set` from `select`, which has detected these features.
+        #[cfg(target_arch = "x86_64")]
+        InstructionSet::Avx512 => dots = unsafe { multiply_tile_avx512(vectors, centroids) },
+        _ => {
+            for (dots, vector) in dots.iter_mut().zip(vectors) {
+                for (dot, centroid) in dots.iter_mut().zip(centroids) {
+                    for (&left, &right) in vector.iter().zip(centroid) {
+                        *dot = dot.wrapping_add(i32::from(left).wrapping_mul(right.into()));
+                    }
+                }
+            }
+        }
+    }
+    for dots in &mut dots {
+        for (dot, bias_term) in dots.iter_mut().zip(bias_terms) {
+            *dot = dot.wrapping_sub(bias_term);
         }
     }
     dots

@@ -1,5 +1,7 @@
 //! Checks the estimates against exact distances, on every instruction set and on corrupt blocks.
 
+use std::sync::Arc;
+
 use fixedbitset::FixedBitSet;
 use lantern_api::Metric;
 use proptest::prelude::*;
@@ -24,42 +26,107 @@ fn generate_vectors(count: usize, dimension_count: usize, mean: f32, scale: f32)
     (0..count).map(|_| encode_values((0..dimension_count).map(&mut generate_value))).collect()
 }
 
-fn build_index(metric: Metric, vectors: &[Vec<u8>]) -> (Quantizer, Vec<Vec<EncodedChunk>>) {
+struct Index {
+    quantizer: Quantizer,
+    lists: Vec<Vec<EncodedChunk>>,
+    statistics: RunStatistics,
+}
+
+impl Index {
+    /// The address of a fine code is its chunk's index times 256, plus its index in the chunk.
+    fn decode_list(&self, list_index: u32) -> Result<CoarseList, DecodeError> {
+        let blocks =
+            Vec::from_iter(self.lists[list_index as usize].iter().map(|chunk| &chunk.coarse));
+        let get_address = |chunk_index, index| (chunk_index * CHUNK_VECTOR_COUNT + index) as u32;
+        CoarseList::decode(&self.quantizer, list_index as usize, &blocks, get_address)
+    }
+
+    fn list_ordinals(&self, list_index: u32) -> Vec<usize> {
+        let list = self.decode_list(list_index).unwrap();
+        (0..list.get_vector_count()).map(|position| list.get_ordinal(position) as usize).collect()
+    }
+
+    fn get_fine_code(&self, list_index: u32, address: u32) -> Result<&[u8], DecodeError> {
+        let (chunk_index, index) =
+            (address as usize / CHUNK_VECTOR_COUNT, address as usize % CHUNK_VECTOR_COUNT);
+        let chunk = self.lists[list_index as usize].get(chunk_index);
+        let code = chunk.and_then(|chunk| {
+            chunk.fine.chunks_exact(self.quantizer.get_fine_code_bytes()).nth(index)
+        });
+        code.ok_or(DecodeError("fine vector codes are truncated"))
+    }
+}
+
+fn build_index(metric: Metric, vectors: &[Vec<u8>]) -> Index {
     let mut trainer = Trainer::new(metric, vectors[0].len() / 4, vectors.len());
     let [origin_sample, sample]: [Vec<&[u8]>; 2] =
         trainer.get_sample_indexes().map(|indexes| indexes.iter().map(|&i| &*vectors[i]).collect());
     trainer.fit_origin(&origin_sample);
     trainer.add_sample(&sample);
     while trainer.run_step() {}
-    let (quantizer, _) = trainer.finish();
+    let (quantizer, alignment) = trainer.finish();
     let mut encoder = ListEncoder::new(&quantizer);
     let ordinals: Vec<u32> = (0..vectors.len() as u32).collect();
     encoder.add_vectors(&ordinals, &vectors.iter().map(Vec::as_slice).collect::<Vec<_>>());
     let lists = (0..quantizer.get_list_count()).map(|index| encoder.take_chunks(index)).collect();
-    (quantizer, lists)
+    let (max_norm, list_extents) =
+        (encoder.get_max_norm(), Some(encoder.get_list_extents().into()));
+    Index { quantizer, lists, statistics: RunStatistics { alignment, max_norm, list_extents } }
 }
 
-/// Scans every list.
+fn allow_all_rows() -> FixedBitSet {
+    let mut allowed = FixedBitSet::with_capacity(20_000);
+    allowed.insert_range(..);
+    allowed
+}
+
 fn find_candidates(
-    (quantizer, lists): &(Quantizer, Vec<Vec<EncodedChunk>>),
+    index: &Index,
     query: &QueryVector,
     capacity: usize,
 ) -> Result<Vec<Candidate>, DecodeError> {
-    let mut allowed = FixedBitSet::with_capacity(20_000);
-    allowed.insert_range(..);
-    let mut shortlist = Shortlist::new(capacity);
-    let run_query = RunQuery::new(quantizer, query);
-    let mut ranking = ListRanking::new(&run_query, RunStatistics::UNMEASURED);
-    ranking.rank_lists(lists.len());
-    for &list_index in ranking.get_lists() {
-        let list_query = run_query.prepare_list(list_index);
-        let chunks = lists[list_index as usize].iter();
-        let (coarse, fine): (Vec<_>, Vec<_>) =
-            chunks.map(|chunk| (&chunk.coarse, (&*chunk.fine, Candidate::default()))).unzip();
-        let batch = CoarseBatch::decode(&coarse, quantizer, &allowed)?;
-        let mut queue = batch.find_matches(&|_| &list_query, &shortlist);
-        while let Some(matches) = queue.take_best_matches(&mut shortlist) {
-            refine_matches(&matches, &fine, &mut shortlist)?;
+    scan_lists(index, query, capacity, &allow_all_rows(), false)
+}
+
+/// Scans every list. The part index of a candidate is the index of its list.
+fn scan_lists(
+    index: &Index,
+    query: &QueryVector,
+    capacity: usize,
+    allowed: &FixedBitSet,
+    is_sparse: bool,
+) -> Result<Vec<Candidate>, DecodeError> {
+    let (queries, mut shortlist) =
+        ([RunQuery::new(&index.quantizer, query)], Shortlist::new(capacity));
+    let mut cascade = Cascade::new(&queries, &shortlist);
+    let mut ranking = ListRanking::new(&queries[0], RunStatistics::UNMEASURED);
+    ranking.rank_lists(index.lists.len());
+    for (rank, &geometry) in ranking.get_lists().iter().enumerate() {
+        let (part_index, codes) =
+            (geometry.list_index, index.decode_list(geometry.list_index)?.into());
+        let selection = if is_sparse { Selection::Ordinals } else { Selection::Heads };
+        let scan = ListScan {
+            query: &queries[0],
+            geometry,
+            codes,
+            allowed,
+            selection,
+            part_index,
+            list_rank: 0,
+        };
+        cascade.add_list(scan, None, &shortlist);
+        let is_last = rank + 1 == index.lists.len();
+        if is_last || cascade.is_full() {
+            while let Some(matches) = cascade.take_best_matches(&mut shortlist, is_last) {
+                let codes = matches
+                    .iter()
+                    .map(|vector| index.get_fine_code(vector.part_index, vector.code_address));
+                cascade.refine_matches(
+                    &matches,
+                    &codes.collect::<Result<Vec<_>, _>>()?,
+                    &mut shortlist,
+                );
+            }
         }
     }
     Ok(std::mem::take(shortlist.sort_candidates()))
@@ -124,26 +191,161 @@ fn shortlist_holds_the_nearest_vectors_and_few_others() {
     }
 }
 
+/// Vectors with `value_count` values that are not zero, which a weak rotation would leave out of a head.
+fn generate_sparse_vectors(
+    count: usize,
+    dimension_count: usize,
+    value_count: usize,
+) -> Vec<Vec<u8>> {
+    let mut random = StdRng::seed_from_u64(count as u64);
+    let mut generate_vector = |_| {
+        let mut values = vec![0.0; dimension_count];
+        (0..value_count).for_each(|_| values[random.random_range(0..dimension_count)] = 1.0);
+        encode_values(values)
+    };
+    (0..count).map(&mut generate_vector).collect()
+}
+
+/// A bound is 2.5 deviations below the estimate for a head and 2 for a sign code, so it should exceed
+/// the true distance of at most 0.6% and 2.3% of the vectors. Bounds that are never wrong waste time.
+#[test]
+fn bounds_of_heads_and_sign_codes_are_wrong_as_rarely_as_their_confidence_implies() {
+    let datasets = [
+        generate_vectors(8300, 768, 0.5, 1.0),
+        generate_vectors(2000, 384, 3.0, 1e10),
+        generate_vectors(2000, 1500, 0.0, 1.0),
+        generate_sparse_vectors(2000, 768, 3),
+        generate_sparse_vectors(2000, 1024, 20),
+    ];
+    for (metric, vectors) in
+        METRICS.into_iter().flat_map(|metric| datasets.iter().map(move |data| (metric, data)))
+    {
+        let index = build_index(metric, &vectors[10..]);
+        let (mut error_counts, mut total_count) = ([0; 2], 0);
+        for query in vectors[..10].iter().map(|bytes| QueryVector::new(metric, bytes.clone())) {
+            let run_query = RunQuery::new(&index.quantizer, &query);
+            for list_index in 0..index.lists.len() as u32 {
+                let list = index.decode_list(list_index).unwrap();
+                let formulas = run_query.create_list_formulas(
+                    &run_query.measure_list(list_index),
+                    run_query.key_base,
+                    run_query.key_unit,
+                );
+                for position in 0..list.get_vector_count() {
+                    let (group, lane, fields) =
+                        (list.get_group(position / 32), position % 32, list.get_fields(position));
+                    let head_dot =
+                        run_query.signs.multiply_heads(group.heads, std::ptr::null())[lane];
+                    let dot = run_query.signs.multiply_code(list.get_record(position));
+                    let bounds = [
+                        formulas[0].compute_bound(
+                            f32::from_le_bytes(group.offsets[lane]),
+                            fields.scale,
+                            head_dot,
+                        ),
+                        formulas[1].compute_bound(fields.folded_offset, fields.scale, dot),
+                    ];
+                    let key = query.compute_key(&vectors[10 + list.get_ordinal(position) as usize]);
+                    for (count, bound) in error_counts.iter_mut().zip(bounds) {
+                        *count += usize::from(
+                            run_query.key_base + run_query.key_unit * f64::from(bound) > key,
+                        );
+                    }
+                    total_count += 1;
+                }
+            }
+        }
+        let [head_share, sign_share] =
+            error_counts.map(|count| count as f64 / f64::from(total_count));
+        let case =
+            format!("{metric:?}, {} dimensions: {head_share}, {sign_share}", vectors[0].len() / 4);
+        assert!(
+            (0.002..0.009).contains(&head_share) && (0.012..0.028).contains(&sign_share),
+            "{case}"
+        );
+    }
+}
+
+#[test]
+fn dense_and_sparse_scans_find_the_nearest_allowed_vectors() {
+    let vectors = generate_vectors(9020, 600, 0.5, 1.0);
+    let (queries, vectors) = vectors.split_at(20);
+    let allowed = FixedBitSet::from_iter((0..8000).step_by(7));
+    for metric in METRICS {
+        let index = build_index(metric, vectors);
+        for is_sparse in [false, true] {
+            let mut found_count = 0;
+            for query in queries.iter().map(|bytes| QueryVector::new(metric, bytes.clone())) {
+                let candidates = scan_lists(&index, &query, 10, &allowed, is_sparse).unwrap();
+                let found = FixedBitSet::from_iter(
+                    candidates.iter().map(|candidate| candidate.ordinal as usize),
+                );
+                assert!(found.is_subset(&allowed) && found.count_ones(..) == candidates.len());
+                let mut expected = Vec::from_iter(
+                    allowed.ones().map(|row| (query.compute_key(&vectors[row]), row)),
+                );
+                expected.sort_by(|left, right| left.0.total_cmp(&right.0));
+                found_count +=
+                    expected[..10].iter().filter(|(_, row)| found.contains(*row)).count();
+            }
+            assert!(found_count >= 197, "{metric:?}, is_sparse {is_sparse}: {found_count} of 200");
+        }
+    }
+}
+
+#[test]
+fn converted_filter_has_the_allowed_vectors_of_exactly_the_added_lists() {
+    const LIST_STRIDE: usize = 9024;
+    let index = build_index(Metric::Cosine, &generate_vectors(9000, 8, 0.0, 1.0));
+    let list_count = index.lists.len();
+    let positions = RowPositions::new(9000, list_count, list_count * LIST_STRIDE);
+    let lists = Vec::from_iter(
+        (0..list_count as u32)
+            .map(|list| (list, list as usize * LIST_STRIDE, index.decode_list(list).unwrap())),
+    );
+    let allowed = FixedBitSet::from_iter((0..10_000).step_by(9));
+    lists
+        .iter()
+        .step_by(2)
+        .for_each(|(list, start, codes)| positions.add_list(*list, *start, codes));
+    let converted = positions.convert_filter(&allowed);
+    for (list, start, codes) in &lists {
+        positions.add_list(*list, *start, codes);
+        let expected = Vec::from_iter(index.list_ordinals(*list).chunks(32).map(|rows| {
+            rows.iter()
+                .enumerate()
+                .map(|(lane, &row)| u32::from(allowed.contains(row)) << lane)
+                .sum::<u32>()
+        }));
+        assert_eq!(
+            converted.get_list_words(*list, *start, codes),
+            (list % 2 == 0).then_some(&*expected)
+        );
+    }
+}
+
 #[test]
 fn lists_are_ranked_by_the_distance_of_their_centroids() {
     for dimension_count in [3, 200] {
         let vectors = generate_vectors(17_000, dimension_count, 0.5, 1.0);
-        let (quantizer, lists) = build_index(Metric::Euclidean, &vectors);
+        let Index { quantizer, lists, .. } = build_index(Metric::Euclidean, &vectors);
         let mut found_count = 0;
         for bytes in generate_vectors(50, dimension_count, 0.5, 1.0) {
             let query = RunQuery::new(&quantizer, &QueryVector::new(Metric::Euclidean, bytes));
             let mut expected: Vec<u32> = (0..lists.len() as u32).collect();
             let mut ranking = ListRanking::new(&query, RunStatistics::UNMEASURED);
             ranking.rank_lists(usize::MAX);
-            let mut all_lists = ranking.get_lists().to_vec();
+            let ranked_lists =
+                Vec::from_iter(ranking.get_lists().iter().map(|list| list.list_index));
+            let mut all_lists = ranked_lists.clone();
             all_lists.sort_unstable();
             assert_eq!(all_lists, expected);
             expected.sort_by_cached_key(|&index| {
-                let mut residual = query.rotated.clone();
+                let mut residual = query.centred.clone();
                 quantizer.centroids.add_centroid(index as usize, -1.0, &mut residual);
                 simd::compute_dot(&residual, &residual).to_bits()
             });
-            let first_lists = ranking.get_lists()[..8].iter();
+            let first_lists = ranked_lists[..8].iter();
             found_count += first_lists.filter(|index| expected[..8].contains(index)).count();
         }
         assert!(found_count >= 390, "dimension_count {dimension_count}: {found_count} of 400");
@@ -156,10 +358,10 @@ fn only_lists_of_other_clusters_are_too_far() {
     let vectors: Vec<_> = (0..5)
         .flat_map(|cluster| generate_vectors(cluster_size, 48, 3.0 * cluster as f32, 1.0))
         .collect();
-    let (quantizer, lists) = build_index(Metric::Euclidean, &vectors);
+    let index = build_index(Metric::Euclidean, &vectors);
     let query = QueryVector::new(Metric::Euclidean, vectors[0].clone());
-    let mut ranking =
-        ListRanking::new(&RunQuery::new(&quantizer, &query), RunStatistics::UNMEASURED);
+    let run_query = RunQuery::new(&index.quantizer, &query);
+    let mut ranking = ListRanking::new(&run_query, RunStatistics::UNMEASURED);
     ranking.rank_lists(usize::MAX);
     // A filter allows only the query's own cluster, or only the farthest one.
     for cluster in [0, 4] {
@@ -169,15 +371,59 @@ fn only_lists_of_other_clusters_are_too_far() {
         for key in allowed.ones().map(|ordinal| query.compute_key(&vectors[ordinal])) {
             shortlist.offer_candidate(Candidate { key, ..Candidate::default() });
         }
-        for (rank, &index) in ranking.get_lists().iter().enumerate() {
-            let blocks: Vec<_> = lists[index as usize].iter().map(|chunk| &chunk.coarse).collect();
-            let batch = CoarseBatch::decode(&blocks, &quantizer, &allowed).unwrap();
-            let has_allowed_rows = batch.get_allowed_counts().iter().any(|&count| count > 0);
+        for (rank, list) in ranking.get_lists().iter().enumerate() {
+            let has_allowed_rows =
+                index.list_ordinals(list.list_index).iter().any(|&row| allowed.contains(row));
             assert_eq!(
-                ranking.is_list_too_far(rank, &shortlist),
+                ranking.compute_min_key(rank) > shortlist.get_threshold(),
                 cluster == 0 && !has_allowed_rows,
                 "cluster {cluster}, rank {rank}"
             );
+        }
+    }
+}
+
+/// An exhaustive search skips a list by this bound, so it must hold for every row.
+#[test]
+fn no_row_of_a_list_is_below_its_min_key() {
+    let mut random = StdRng::seed_from_u64(1);
+    // The dimension count, the mean of the centers, the noise and the spread of the logarithm of the norm.
+    let shapes = [
+        (2, 0.0, 0.3, 0.0),
+        (3, 0.0, 1e-3, 0.0),
+        (8, 1e3, 0.3, 0.0),
+        (64, 0.0, 0.3, 0.4),
+        (100, 5.0, 0.1, 3.0),
+    ];
+    for (dimension_count, mean, noise, norm_spread) in shapes {
+        let mut sample = || random.sample::<f32, _>(StandardNormal);
+        let centers = Vec::from_iter((0..30 * dimension_count).map(|_| mean + sample()));
+        let vectors =
+            Vec::from_iter(centers.chunks(dimension_count).cycle().take(9030).map(|center| {
+                let factor = (norm_spread * sample()).exp();
+                encode_values(center.iter().map(|value| factor * (value + noise * sample())))
+            }));
+        let (queries, vectors) = vectors.split_at(30);
+        for metric in METRICS {
+            let index = build_index(metric, vectors);
+            let ordinals =
+                Vec::from_iter((0..index.lists.len() as u32).map(|list| index.list_ordinals(list)));
+            for query in queries.iter().map(|bytes| QueryVector::new(metric, bytes.clone())) {
+                let run_query = RunQuery::new(&index.quantizer, &query);
+                let mut ranking = ListRanking::new(&run_query, index.statistics.clone());
+                ranking.rank_lists(usize::MAX);
+                for (rank, list) in ranking.get_lists().iter().enumerate() {
+                    let keys = ordinals[list.list_index as usize]
+                        .iter()
+                        .map(|&row| query.compute_key(&vectors[row]));
+                    let (key, min_key) =
+                        (keys.fold(f64::INFINITY, f64::min), ranking.compute_min_key(rank));
+                    assert!(
+                        min_key <= key,
+                        "{metric:?}, {dimension_count} dimensions: {min_key} > {key}"
+                    );
+                }
+            }
         }
     }
 }
@@ -213,20 +459,28 @@ fn row_codes_keep_the_nearest_vectors_at_any_magnitude() {
                 vectors[..300].iter().map(|vector| RowCode::new(metric, vector)).collect();
             let mut shortlist = Shortlist::new(5);
             let quantizer = Quantizer::for_row_codes(metric, 100);
-            let list_query = RunQuery::new(&quantizer, &query).prepare_list(0);
-            let mut allowed = FixedBitSet::with_capacity(300);
-            allowed.insert_range(..);
+            let (queries, allowed) = ([RunQuery::new(&quantizer, &query)], allow_all_rows());
+            let mut cascade = Cascade::new(&queries, &shortlist);
             let mut refined_count = 0;
             for rows in (0..).zip(&codes).collect::<Vec<_>>().chunks(50) {
                 let blocks = [RowCode::encode_coarse_block(rows).unwrap()];
-                let batch = CoarseBatch::decode(&blocks, &quantizer, &allowed).unwrap();
-                let mut queue = batch.find_matches(&|_| &list_query, &shortlist);
-                while let Some(matches) = queue.take_best_matches(&mut shortlist) {
-                    let ordinals = matches.iter().map(|vector| vector.ordinal);
-                    let rows: Vec<_> =
-                        ordinals.map(|ordinal| (ordinal, &codes[ordinal as usize])).collect();
-                    list_query.scan_row_codes(&rows, Candidate::default(), &mut shortlist);
-                    refined_count += rows.len();
+                let list = Arc::new(CoarseList::decode(&quantizer, 0, &blocks, |_, _| 0).unwrap());
+                let (query, geometry) = (&queries[0], queries[0].measure_list(0));
+                let scan = ListScan {
+                    query,
+                    geometry,
+                    codes: list,
+                    allowed: &allowed,
+                    selection: Selection::Heads,
+                    part_index: 0,
+                    list_rank: 0,
+                };
+                cascade.add_list(scan, None, &shortlist);
+                while let Some(matches) = cascade.take_best_matches(&mut shortlist, true) {
+                    let fine_codes =
+                        matches.iter().map(|vector| codes[vector.ordinal as usize].get_fine_code());
+                    cascade.refine_matches(&matches, &Vec::from_iter(fine_codes), &mut shortlist);
+                    refined_count += matches.len();
                 }
             }
             assert!(scale != 1.0 || refined_count < 250, "{metric:?}: {refined_count} refined");
@@ -242,17 +496,19 @@ fn row_codes_keep_the_nearest_vectors_at_any_magnitude() {
 
 #[test]
 fn all_instruction_sets_give_identical_results() {
-    let vectors = generate_vectors(16_500, 70, 0.2, 1.0);
-    let search = |instruction_set| {
-        MAX_INSTRUCTION_SET.set(instruction_set);
-        let query = QueryVector::new(Metric::Cosine, vectors[0].clone());
-        let index = build_index(Metric::Cosine, &vectors);
-        (find_candidates(&index, &query, 10).unwrap(), query.compute_key(&vectors[1]))
-    };
-    let expected = search(Some(InstructionSet::Baseline));
-    assert_eq!(search(None), expected);
-    #[cfg(target_arch = "x86_64")]
-    assert_eq!(search(Some(InstructionSet::Avx2)), expected);
+    for vectors in [generate_vectors(16_500, 70, 0.2, 1.0), generate_vectors(8200, 600, 0.2, 1.0)] {
+        let search = |instruction_set| {
+            MAX_INSTRUCTION_SET.set(instruction_set);
+            let query = QueryVector::new(Metric::Cosine, vectors[0].clone());
+            let index = build_index(Metric::Cosine, &vectors);
+            let candidates = find_candidates(&index, &query, 10).unwrap();
+            (candidates, index.decode_list(0), query.compute_key(&vectors[1]))
+        };
+        let expected = search(Some(InstructionSet::Baseline));
+        assert!(search(None) == expected);
+        #[cfg(target_arch = "x86_64")]
+        assert!(search(Some(InstructionSet::Avx2)) == expected);
+    }
 }
 
 proptest! {
@@ -262,7 +518,7 @@ proptest! {
         length: prop::sample::Index,
     ) {
         let vectors = generate_vectors(40, 5, 0.0, 1.0);
-        let (quantizer, mut lists) = build_index(Metric::Dot, &vectors);
+        let Index { quantizer, mut lists, statistics } = build_index(Metric::Dot, &vectors);
         let mut header = Vec::new();
         quantizer.encode(&mut header);
         prop_assert_eq!(&Quantizer::decode(&mut Reader::new(&header))?, &quantizer);
@@ -272,7 +528,8 @@ proptest! {
             let blocks = [&mut header, &mut *coarse, &mut *fine];
             *index.get_mut(blocks[usize::from(byte % 3)]) = byte;
         }
-        let index = (Quantizer::decode(&mut Reader::new(&header)).unwrap_or(quantizer), lists);
+        let quantizer = Quantizer::decode(&mut Reader::new(&header)).unwrap_or(quantizer);
+        let index = Index { quantizer, lists, statistics };
         let found = find_candidates(&index, &QueryVector::new(Metric::Dot, vectors[0].clone()), 5);
         prop_assert!(found.iter().flatten().all(|candidate| !candidate.key.is_nan()));
     }

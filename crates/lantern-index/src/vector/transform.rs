@@ -1,9 +1,11 @@
 //! Maps vectors into the space in which a run quantizes them: centred, scaled and rotated.
 
+use std::ops::{Add, MulAssign, Sub};
+
 use lantern_api::Metric;
 
 use super::distance::{compute_squared_norm, decode_values};
-use super::simd::DIMENSION_ALIGNMENT;
+use super::simd::{DIMENSION_ALIGNMENT, dispatch};
 use crate::codec::{DecodeError, Reader};
 
 const ROUND_COUNT: usize = 3;
@@ -23,14 +25,15 @@ static SIGNS: [f32; MAX_DIMENSION_COUNT + ROUND_COUNT * DIMENSION_ALIGNMENT] = {
 };
 
 /// A padded vector with the scratch space that rotating it needs.
-pub(super) struct RotationBuffer {
-    pub values: Vec<f32>,
-    scratch: Vec<f32>,
+pub(super) struct RotationBuffer<T = f32> {
+    pub values: Vec<T>,
+    scratch: Vec<T>,
 }
 
-impl RotationBuffer {
+impl<T: Copy + From<f32> + Add<Output = T> + Sub<Output = T> + MulAssign> RotationBuffer<T> {
     pub fn new(padded_length: usize) -> Self {
-        Self { values: vec![0.0; padded_length], scratch: vec![0.0; padded_length] }
+        let values = vec![T::from(0.0); padded_length];
+        Self { scratch: values.clone(), values }
     }
 
     /// Replaces the values with `input`, padded and pseudo-randomly rotated. After that every
@@ -39,8 +42,8 @@ impl RotationBuffer {
     /// Each round flips signs and applies the butterflies of a Hadamard transform in their
     /// constant-geometry form, which is orthogonal for any even length.
     #[inline(always)]
-    pub fn rotate(&mut self, input: impl Iterator<Item = f32>) {
-        self.values.fill(0.0);
+    pub fn rotate(&mut self, input: impl Iterator<Item = T>) {
+        self.values.fill(T::from(0.0));
         for (value, input) in self.values.iter_mut().zip(input) {
             *value = input;
         }
@@ -49,7 +52,7 @@ impl RotationBuffer {
         let normalization = 1.0 / ((1u32 << stage_count) as f32).sqrt();
         for round in 0..ROUND_COUNT {
             for (value, sign) in self.values.iter_mut().zip(&SIGNS[round * DIMENSION_ALIGNMENT..]) {
-                *value *= sign * normalization;
+                *value *= T::from(sign * normalization);
             }
             for _ in 0..stage_count {
                 let (sums, differences) = self.scratch.split_at_mut(length / 2);
@@ -61,6 +64,17 @@ impl RotationBuffer {
             }
         }
     }
+}
+
+/// Pads and rotates `values` in `f64`. The rotation is linear, so a query is rotated once, and each run
+/// subtracts its rotated origin. In `f32`, that difference would lose the small values of distant data.
+pub(super) fn rotate_precisely(values: impl ExactSizeIterator<Item = f64>) -> Vec<f64> {
+    let mut buffer = RotationBuffer::new(values.len().next_multiple_of(DIMENSION_ALIGNMENT));
+    dispatch(
+        #[inline(always)]
+        || buffer.rotate(values),
+    );
+    buffer.values
 }
 
 /// Returns the factor that makes `vector` a unit vector under the cosine metric, and 1 otherwise.
@@ -109,14 +123,6 @@ impl Transform {
         output.rotate(decode_values(vector).zip(&self.origin).map(|(value, &origin)| {
             ((f64::from(value) * factor - f64::from(origin)) * scale) as f32
         }));
-    }
-
-    /// Returns the scaled and rotated origin.
-    #[inline(always)]
-    pub fn rotate_origin(&self) -> Vec<f32> {
-        let mut buffer = RotationBuffer::new(self.get_padded_length());
-        buffer.rotate(self.origin.iter().map(|&value| (f64::from(value) * self.scale) as f32));
-        buffer.values
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {

@@ -1,4 +1,4 @@
-//! Compares the query with stored vectors, and with the codes of rows in memory.
+//! Compares the query with stored vectors.
 
 use std::sync::Arc;
 
@@ -11,8 +11,6 @@ use lantern_run::{PartData, QUERY_READ_OPTIONS, ReadOptions, Run, RunError, Vect
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Part, RowLocation, Snapshot};
 use lantern_threshold::Threshold;
-
-use super::memory::MemoryScan;
 
 /// The vectors that are read at once, and compared before the task yields.
 const BATCH_BYTES: Threshold = Threshold::new(4 << 20, 256..=4096);
@@ -70,6 +68,10 @@ impl<'a> VectorSearch<'a> {
         BATCH_BYTES.get_limit_for(vector_count * vector_bytes).div_ceil(vector_bytes)
     }
 
+    pub fn get_part_data(&self, part_index: usize) -> &PartData {
+        self.parts[part_index].get_data()
+    }
+
     pub fn get_index(&self, part_index: usize) -> Option<(&Run, &VectorIndex)> {
         self.parts[part_index].get_data().get_run().zip(self.indexes[part_index].as_deref())
     }
@@ -82,25 +84,6 @@ impl<'a> VectorSearch<'a> {
                 index.as_ref().map_or(0, |index| index.count_rows(allowed))
             }
         }
-    }
-
-    /// Offers the `allowed` rows of the memory parts `part_indexes` to `shortlist`.
-    pub async fn scan_row_codes(
-        &self,
-        part_indexes: &[usize],
-        allowed: &[FixedBitSet],
-        shortlist: &mut Shortlist,
-    ) -> Result<(), RunError> {
-        let mut scan = None;
-        for &part_index in part_indexes {
-            let PartData::Memory(part) = self.parts[part_index].get_data() else { continue };
-            let create_scan =
-                || MemoryScan::new(self.snapshot.get_schema(), self.field, &self.query);
-            let template = Candidate { part_index: part_index as u32, ..Candidate::default() };
-            let scan = scan.get_or_insert_with(create_scan);
-            scan.scan_part(part, &allowed[part_index], template, shortlist).await?;
-        }
-        Ok(())
     }
 
     /// Returns the `allowed` rows of the parts `part_indexes` that may be among the nearest `limit`.

@@ -1,75 +1,68 @@
 //! Scans the codes of the rows of one memory part.
 
-use fixedbitset::FixedBitSet;
 use lantern_index::prefetch::prefetch;
 use lantern_index::vector::{
-    Candidate, CoarseBatch, ListQuery, Quantizer, QueryVector, RunQuery, Shortlist,
+    Candidate, FineMatch, ListQuery, ListScan, RowCode, RunQuery, Selection, Shortlist,
 };
-use lantern_run::{FieldId, MemoryPart, RunError, TenantSchema, VectorField};
-use lantern_scheduler::yield_if_due;
+use lantern_run::{MemoryPart, TenantSchema, VectorField};
 use lantern_threshold::Threshold;
 
-use super::codes::BATCH_CHUNK_COUNT;
+use super::codes::{AllowedRows, PendingList};
 
-/// A smaller part is merged too soon to repay the building of its coarse blocks.
+/// A smaller part is merged too soon to repay the building of its coarse codes.
 const MIN_COARSE_SCAN_ROW_COUNT: Threshold = Threshold::new(32, 1..=4);
 
-/// One query vector, prepared for all memory parts.
 pub(super) struct MemoryScan<'a> {
-    schema: &'a TenantSchema,
-    field_id: FieldId,
-    quantizer: Quantizer,
-    query: ListQuery,
+    pub part: &'a MemoryPart,
+    pub schema: &'a TenantSchema,
+    pub field: &'a VectorField,
+    pub allowed: AllowedRows<'a>,
+    /// The query for the quantizer of row codes, which all memory parts share.
+    pub query: &'a RunQuery<'a>,
 }
 
 impl<'a> MemoryScan<'a> {
-    pub fn new(schema: &'a TenantSchema, field: &VectorField, query: &QueryVector) -> Self {
-        let quantizer = Quantizer::for_row_codes(field.metric, field.dimensions);
-        let query = RunQuery::new(&quantizer, query).prepare_list(0);
-        Self { schema, field_id: field.id, quantizer, query }
+    /// Returns the part as one list. The rows of a small part are instead offered to `shortlist` at once,
+    /// with the estimates from their fine codes and from `fine_query`, which is prepared on first use.
+    pub async fn prepare_scan(
+        &self,
+        fine_query: &mut Option<ListQuery>,
+        shortlist: &mut Shortlist,
+    ) -> Option<PendingList<'a>> {
+        let AllowedRows { part_index, rows: allowed, .. } = self.allowed;
+        let (query, row_count) = (self.query, self.part.get_rows().len());
+        if !MIN_COARSE_SCAN_ROW_COUNT.is_reached_by(row_count) {
+            let codes = self.find_codes(allowed.ones().map(|ordinal| ordinal as u32).collect());
+            let template = Candidate { part_index, ..Candidate::default() };
+            let fine_query =
+                fine_query.get_or_insert_with(|| query.prepare_list(&query.measure_list(0)));
+            fine_query.scan_row_codes(&codes, template, shortlist);
+            return None;
+        }
+        let codes = self.part.load_coarse_codes(self.schema, self.field).await;
+        let selection =
+            if self.allowed.is_sparse(row_count) { Selection::Ordinals } else { Selection::Heads };
+        let geometry = query.measure_list(0);
+        let scan =
+            ListScan { query, geometry, codes, allowed, selection, part_index, list_rank: 0 };
+        Some(PendingList { scan, min_key: f64::NEG_INFINITY })
     }
 
-    /// Offers the `allowed` rows of `part` to `shortlist`, with the other fields of `template`.
-    pub async fn scan_part(
-        &self,
-        part: &MemoryPart,
-        allowed: &FixedBitSet,
-        template: Candidate,
-        shortlist: &mut Shortlist,
-    ) -> Result<(), RunError> {
-        if !MIN_COARSE_SCAN_ROW_COUNT.is_reached_by(part.get_rows().len()) {
-            let ordinals = allowed.ones().map(|ordinal| ordinal as u32).collect::<Vec<_>>();
-            self.refine_rows(part, &ordinals, template, shortlist);
-            return Ok(());
-        }
-        let blocks = part.load_coarse_blocks(self.schema, self.field_id).await;
-        for blocks in blocks.chunks(BATCH_CHUNK_COUNT.get_limit_for(blocks.len())) {
-            let batch = CoarseBatch::decode(blocks, &self.quantizer, allowed)
-                .map_err(RunError::from_memory_corruption)?;
-            let mut queue = batch.find_matches(&|_| &self.query, shortlist);
-            while let Some(matches) = queue.take_best_matches(shortlist) {
-                let ordinals: Vec<u32> = matches.iter().map(|vector| vector.ordinal).collect();
-                self.refine_rows(part, &ordinals, template, shortlist);
-            }
-            yield_if_due().await;
-        }
-        Ok(())
+    /// Returns the fine code of each of `matches`.
+    pub fn get_fine_codes(&self, matches: &[FineMatch]) -> Vec<&'a [u8]> {
+        let codes = self.find_codes(matches.iter().map(|vector| vector.ordinal).collect());
+        assert_eq!(codes.len(), matches.len(), "a row with a coarse code has a fine code");
+        codes.into_iter().map(|(_, code)| code.get_fine_code()).collect()
     }
 
-    /// Offers the rows `ordinals` with the estimates from their fine codes.
-    fn refine_rows(
-        &self,
-        part: &MemoryPart,
-        ordinals: &[u32],
-        template: Candidate,
-        shortlist: &mut Shortlist,
-    ) {
-        let get_row = |ordinal: u32| &part.get_rows()[ordinal as usize];
+    /// Returns each of `ordinals` that has a vector, with its code.
+    fn find_codes(&self, ordinals: Vec<u32>) -> Vec<(u32, &'a RowCode)> {
+        let get_row = |ordinal: u32| &self.part.get_rows()[ordinal as usize];
         ordinals.iter().for_each(|&ordinal| prefetch(&get_row(ordinal).vector_cache));
         let mut codes = Vec::with_capacity(ordinals.len());
         codes.extend(ordinals.iter().filter_map(|&ordinal| {
-            Some((ordinal, get_row(ordinal).get_vector_code(self.schema, self.field_id)?))
+            Some((ordinal, get_row(ordinal).get_vector_code(self.schema, self.field.id)?))
         }));
-        self.query.scan_row_codes(&codes, template, shortlist);
+        codes
     }
 }

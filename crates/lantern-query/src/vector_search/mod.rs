@@ -6,27 +6,25 @@
 mod codes;
 mod exact;
 mod memory;
+mod run_scan;
 
 use fixedbitset::FixedBitSet;
-use futures::future::try_join;
 use lantern_api::{ApiError, VectorQuery};
 use lantern_index::vector::Candidate;
+use lantern_run::RunError;
 use lantern_run::vector::VectorIndex;
-use lantern_run::{QUERY_READ_OPTIONS, RunError};
 use lantern_snapshot::Snapshot;
 use lantern_threshold::Threshold;
 
-use self::codes::{scan_first_round, scan_later_rounds};
+use self::codes::{AllowedRows, scan_codes};
 pub(crate) use self::exact::{VectorSearch, get_vector_field, parse_query_vector};
 
 /// A search whose allowed vectors are within both of these limits is exact, at next to no cost.
 const MAX_EXACT_SEARCH_BYTES: usize = 512 << 10;
 const MAX_EXACT_SEARCH_ROW_COUNT: Threshold = Threshold::new(4096, 1..=8);
 
-/// A scan under a selective filter typically reads the lists of this many allowed rows for each
-/// row of the result, and of at least [`MIN_EXPECTED_SCAN_ROW_COUNT`].
-const EXPECTED_OVERSAMPLING: usize = 16;
-const MIN_EXPECTED_SCAN_ROW_COUNT: usize = 640;
+/// Scanning this many lists under a selective filter costs as much as reading one stored vector.
+const LIST_COUNT_PER_EXACT_ROW: usize = 4;
 
 /// In an exhaustive search, a coarse code rejects a row at 8 standard errors, and a fine code at 10.
 const EXHAUSTIVE_DEVIATION_FACTOR: f32 = 4.0;
@@ -93,19 +91,16 @@ pub(crate) async fn prefetch_lists(
     let search = VectorSearch::open(snapshot, query).await?;
     let parts = snapshot.load_parts().await?.iter().enumerate().filter(|_| !query.exact);
     for (run, index) in parts.filter_map(|(part_index, _)| search.get_index(part_index)) {
-        codes::prefetch_nearest_lists(run, index, &search.query, limit);
+        run_scan::prefetch_nearest_lists(run, index, &search.query, limit);
     }
     Ok(())
 }
 
-/// Whether reading the `row_count` allowed vectors of a run costs less than finding them in its
-/// lists. A stored vector costs about half as much as a chunk of codes, warm or cold. A single
-/// list is short, and may be cached without the vectors.
-fn is_exact_scan_cheaper(index: &VectorIndex, row_count: usize, limit: usize) -> bool {
-    let scanned_row_count = (EXPECTED_OVERSAMPLING * limit).max(MIN_EXPECTED_SCAN_ROW_COUNT);
-    let scanned_chunk_count =
-        index.get_chunk_count() * scanned_row_count.min(row_count) / row_count;
-    index.get_quantizer().get_list_count() > 1 && row_count <= 4 + 2 * scanned_chunk_count
+/// Whether reading the `row_count` allowed vectors of a run costs less than finding so few in its lists,
+/// nearly all of which that takes. A single list is short, and may be cached without the vectors.
+fn is_exact_scan_cheaper(index: &VectorIndex, row_count: usize) -> bool {
+    let list_count = index.get_quantizer().get_list_count();
+    list_count > 1 && row_count <= 4 + list_count / LIST_COUNT_PER_EXACT_ROW
 }
 
 /// Returns the rows that may be among the nearest `limit`, by ascending key.
@@ -116,33 +111,21 @@ async fn find_candidates(
     limit: usize,
     mode: ScanMode,
 ) -> Result<Vec<Candidate>, RunError> {
-    let is_exact = mode == ScanMode::Exact;
-    let (mut exact_parts, mut coded_runs, mut memory_parts) = (Vec::new(), Vec::new(), Vec::new());
-    for (part_index, &row_count) in row_counts.iter().enumerate().filter(|(_, count)| **count > 0) {
-        match search.get_index(part_index) {
-            Some((run, index)) if !is_exact && !is_exact_scan_cheaper(index, row_count, limit) => {
-                let allowed = &allowed[part_index];
-                coded_runs.push(codes::RunScan::new(
-                    part_index,
-                    run,
-                    index,
-                    &search.query,
-                    allowed,
-                    row_count,
-                    index.load_statistics(run, search.field, QUERY_READ_OPTIONS).await?,
-                ));
-            }
-            None if !is_exact => memory_parts.push(part_index),
-            _ => exact_parts.push(part_index),
+    let (mut exact_parts, mut coded_parts) = (Vec::new(), Vec::new());
+    for (part_index, &count) in row_counts.iter().enumerate().filter(|(_, count)| **count > 0) {
+        let index = search.get_index(part_index);
+        if mode == ScanMode::Exact
+            || index.is_some_and(|(_, index)| is_exact_scan_cheaper(index, count))
+        {
+            exact_parts.push(part_index);
+        } else {
+            coded_parts.push(AllowedRows {
+                part_index: part_index as u32,
+                rows: &allowed[part_index],
+                count,
+            });
         }
     }
-    let exact_scan = search.scan_exactly(&exact_parts, allowed, limit);
-    let (exact_candidates, mut nearest) =
-        try_join(exact_scan, scan_first_round(&mut coded_runs, limit, mode)).await?;
-    for candidate in exact_candidates {
-        nearest.offer_candidate(candidate);
-    }
-    search.scan_row_codes(&memory_parts, allowed, &mut nearest).await?;
-    scan_later_rounds(&mut coded_runs, limit, &mut nearest).await?;
-    Ok(std::mem::take(nearest.sort_candidates()))
+    scan_codes(search, coded_parts, limit, mode, search.scan_exactly(&exact_parts, allowed, limit))
+        .await
 }

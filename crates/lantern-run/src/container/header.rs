@@ -24,9 +24,10 @@ pub enum SectionId {
     Words,
     VectorNorms,
     VectorAlignments,
+    VectorExtents,
 }
 
-pub(super) const SECTION_COUNT: usize = SectionId::VectorAlignments as usize + 1;
+pub(super) const SECTION_COUNT: usize = SectionId::VectorExtents as usize + 1;
 
 /// The decoded header of a section, which a run keeps until it is closed.
 pub trait Section: Any + Send + Sync {

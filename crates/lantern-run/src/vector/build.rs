@@ -13,11 +13,14 @@ use lantern_index::vector::{ListEncoder, Quantizer, Trainer};
 use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 
-use super::statistics::{Alignment, MaxNorm};
-use super::{ChunkAddress, ValueDirectory, VectorIndex};
+use super::chunks::{ChunkAddress, ChunkDirectory, select_page_code_count};
+use super::statistics::{Alignment, ListExtents, MaxNorm};
+use super::{ValueDirectory, VectorIndex};
 use crate::field_section::append_field_index;
 use crate::rows::StoredRow;
-use crate::{BuildContext, PartData, RunError, RunWriter, TenantSchema, VectorField};
+use crate::{
+    BlockAddress, BuildContext, PartData, RunError, RunWriter, SectionId, TenantSchema, VectorField,
+};
 
 /// The vectors that one step reads.
 const BATCH_BYTES: usize = 4 << 20;
@@ -75,6 +78,7 @@ pub(crate) struct IndexBuilder<'a> {
     trained: &'a TrainedField,
     encoder: ListEncoder<'a>,
     lists: Vec<Vec<ChunkAddress>>,
+    page_code_count: usize,
     field_count: usize,
 }
 
@@ -90,6 +94,11 @@ impl<'a> IndexBuilder<'a> {
             trained,
             encoder: ListEncoder::new(&trained.quantizer),
             lists: vec![Vec::new(); trained.quantizer.get_list_count()],
+            page_code_count: select_page_code_count(
+                &trained.quantizer,
+                trained.rows.count_ones(..),
+                context.write_version,
+            ),
             field_count,
         }
     }
@@ -130,34 +139,44 @@ impl<'a> IndexBuilder<'a> {
 
     /// Writes the buffered chunks list by list, so that one GET reads a list.
     async fn write_chunks(&mut self, writer: &mut RunWriter) -> Result<(), RunError> {
+        let page_bytes = self.page_code_count * self.trained.quantizer.get_fine_code_bytes();
         for (list_index, addresses) in self.lists.iter_mut().enumerate() {
             for chunk in self.encoder.take_chunks(list_index) {
                 let coarse = writer.write_block(&chunk.coarse).await?;
-                addresses
-                    .push(ChunkAddress { coarse, fine: writer.write_block(&chunk.fine).await? });
+                let mut pages = BlockAddress { offset: coarse.get_end(), length: 0 };
+                for page in chunk.fine.chunks(page_bytes) {
+                    pages.length += writer.write_block(page).await?.length;
+                }
+                addresses.push(ChunkAddress { coarse, pages });
             }
         }
         Ok(())
     }
 }
 
-/// Returns the header of the section [`crate::SectionId::VectorNorms`].
-pub(crate) fn encode_max_norms(builders: &[IndexBuilder<'_>]) -> Vec<u8> {
-    let mut header = Vec::new();
-    for builder in builders.iter().filter(|builder| builder.trained.quantizer.needs_max_norm()) {
-        let max_norm = MaxNorm(builder.encoder.get_max_norm());
-        append_field_index(&mut header, builder.trained.field.id, &max_norm);
+/// Sets the headers of the sections with the statistics of the fields.
+pub(crate) async fn write_statistics(
+    builders: &[IndexBuilder<'_>],
+    writer: &mut RunWriter,
+) -> Result<(), RunError> {
+    let [mut norms, mut alignments, mut extents] = <[Vec<u8>; 3]>::default();
+    for IndexBuilder { trained, encoder, .. } in builders {
+        let field_id = trained.field.id;
+        if trained.quantizer.get_list_count() > 1 {
+            append_field_index(&mut alignments, field_id, &Alignment(trained.alignment));
+        }
+        if trained.quantizer.needs_max_norm() {
+            append_field_index(&mut norms, field_id, &MaxNorm(encoder.get_max_norm()));
+            append_field_index(
+                &mut extents,
+                field_id,
+                &ListExtents(encoder.get_list_extents().into()),
+            );
+        }
     }
-    header
-}
-
-/// Returns the header of the section [`crate::SectionId::VectorAlignments`].
-pub(crate) fn encode_alignments(fields: &[TrainedField]) -> Vec<u8> {
-    let mut header = Vec::new();
-    for trained in fields.iter().filter(|trained| trained.quantizer.get_list_count() > 1) {
-        append_field_index(&mut header, trained.field.id, &Alignment(trained.alignment));
-    }
-    header
+    writer.set_section_header(SectionId::VectorNorms, norms).await?;
+    writer.set_section_header(SectionId::VectorAlignments, alignments).await?;
+    writer.set_section_header(SectionId::VectorExtents, extents).await
 }
 
 /// Writes the remaining blocks of the section and returns its header.
@@ -170,7 +189,9 @@ pub(crate) async fn finish_section(
         builder.write_chunks(writer).await?;
         let TrainedField { field, rows, quantizer, .. } = builder.trained;
         let values = ValueDirectory::new(rows.clone(), field.dimensions);
-        let index = VectorIndex::new(quantizer.clone(), values, builder.lists);
+        let chunks = ChunkDirectory::new(quantizer, builder.page_code_count, builder.lists);
+        let index =
+            VectorIndex::new(quantizer.clone(), values, chunks.map_err(RunError::TooLarge)?);
         append_field_index(&mut header, field.id, &index);
     }
     Ok(header)

@@ -2,12 +2,14 @@
 //! list order. The `f32` vectors are in the row section.
 //!
 //! ```text
-//! index = quantizer values chunk_count:varint* chunks:block_list
+//! index = (0x80 page_code_count:varint)? quantizer values chunk_directory
 //! ```
 //!
-//! There is a chunk count for each list. Each chunk is a coarse block followed by a fine block.
+//! The prefix exists since write version 5. Without it, a page has the fine codes of a whole chunk.
 
 mod build;
+mod chunks;
+mod resident;
 mod row_codes;
 mod statistics;
 mod values;
@@ -18,43 +20,35 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use lantern_cache::ReadOptions;
 use lantern_index::codec::{DecodeError, Reader, write_varint};
-use lantern_index::vector::Quantizer;
+use lantern_index::vector::{CHUNK_VECTOR_COUNT, Quantizer};
 
 pub use build::estimate_code_buffer_bytes;
-pub(crate) use build::{
-    IndexBuilder, encode_alignments, encode_max_norms, finish_section, train_quantizers,
-};
+pub(crate) use build::{IndexBuilder, finish_section, train_quantizers, write_statistics};
+use chunks::ChunkDirectory;
+pub use resident::LoadedPages;
+use resident::ResidentCodes;
 pub use row_codes::RowCache;
 pub use statistics::needs_calibration;
 use values::ValueDirectory;
 
 use crate::field_section::{FieldIndex, load_field_index};
-use crate::{BlockAddress, BlockList, FieldId, Run, RunError, SectionId, VectorField};
+use crate::{FieldId, Run, RunError, SectionId, VectorField};
 
-/// Where the codes of up to 256 vectors are.
-#[derive(Clone, Copy)]
-pub struct ChunkAddress {
-    pub coarse: BlockAddress,
-    pub fine: BlockAddress,
-}
+/// Precedes the number of codes in a page. It differs from the first byte of every quantizer.
+const PAGE_SIZE_TAG: u8 = 0x80;
 
 /// The header of one vector field of one run.
 pub struct VectorIndex {
     quantizer: Quantizer,
     values: ValueDirectory,
-    /// The chunks of all lists.
-    chunks: Vec<ChunkAddress>,
-    /// The index of the first chunk of each list, and finally the number of chunks.
-    list_starts: Vec<usize>,
+    chunks: ChunkDirectory,
+    resident: ResidentCodes,
 }
 
 impl VectorIndex {
-    fn new(quantizer: Quantizer, values: ValueDirectory, lists: Vec<Vec<ChunkAddress>>) -> Self {
-        let mut list_starts = vec![0];
-        for (index, chunks) in lists.iter().enumerate() {
-            list_starts.push(list_starts[index] + chunks.len());
-        }
-        Self { quantizer, values, chunks: lists.concat(), list_starts }
+    fn new(quantizer: Quantizer, values: ValueDirectory, chunks: ChunkDirectory) -> Self {
+        let resident = ResidentCodes::new(quantizer.get_list_count(), chunks.get_page_count());
+        Self { quantizer, values, chunks, resident }
     }
 
     /// Returns `None` if no row of `run` has the field.
@@ -89,15 +83,9 @@ impl VectorIndex {
         lantern_index::vector::count_common_rows(self.values.get_rows(), rows)
     }
 
-    /// Returns the number of chunks in all lists.
-    pub fn get_chunk_count(&self) -> usize {
-        self.chunks.len()
-    }
-
-    /// `list_index` must be below the quantizer's list count.
-    pub fn get_chunks(&self, list_index: u32) -> &[ChunkAddress] {
-        let index = list_index as usize;
-        &self.chunks[self.list_starts[index]..self.list_starts[index + 1]]
+    /// Returns the stored size of the codes of a list.
+    pub fn get_list_bytes(&self, list_index: u32) -> usize {
+        self.chunks.get_list_bytes(list_index)
     }
 
     /// Returns the vector of each row in `ordinals`, in any order, after at most one round trip.
@@ -130,34 +118,34 @@ impl FieldIndex for VectorIndex {
     const SECTION_ID: SectionId = SectionId::Vector;
 
     fn encode(&self, output: &mut Vec<u8>) {
+        if self.chunks.get_page_code_count() < CHUNK_VECTOR_COUNT {
+            output.push(PAGE_SIZE_TAG);
+            write_varint(output, self.chunks.get_page_code_count() as u64);
+        }
         self.quantizer.encode(output);
         self.values.encode(output);
-        for [start, end] in self.list_starts.array_windows() {
-            write_varint(output, (end - start) as u64);
-        }
-        let chunks = self.chunks.iter();
-        BlockList(chunks.flat_map(|chunk| [chunk.coarse, chunk.fine]).collect()).encode(output);
+        self.chunks.encode(output);
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let mut page_code_count = CHUNK_VECTOR_COUNT;
+        if reader.get_remaining().first() == Some(&PAGE_SIZE_TAG) {
+            reader.read_u8()?;
+            page_code_count = reader.read_varint_u32()? as usize;
+        }
+        if !(1..=CHUNK_VECTOR_COUNT).contains(&page_code_count) {
+            return Err(DecodeError("vector page size is out of range"));
+        }
         let quantizer = Quantizer::decode(reader)?;
         let values = ValueDirectory::decode(reader, quantizer.get_dimension_count())?;
-        let chunk_counts = (0..quantizer.get_list_count()).map(|_| reader.read_count());
-        let chunk_counts: Vec<usize> = chunk_counts.collect::<Result<_, _>>()?;
-        let blocks = BlockList::decode(reader)?;
-        if blocks.len() != 2 * chunk_counts.iter().sum::<usize>() {
-            return Err(DecodeError("vector directory is inconsistent"));
-        }
-        let mut chunks =
-            blocks.as_chunks().0.iter().map(|&[coarse, fine]| ChunkAddress { coarse, fine });
-        let lists =
-            chunk_counts.iter().map(|&count| chunks.by_ref().take(count).collect()).collect();
-        Ok(Self::new(quantizer, values, lists))
+        let chunks = ChunkDirectory::decode(reader, &quantizer, page_code_count)?;
+        Ok(Self::new(quantizer, values, chunks))
     }
 
     fn get_memory_bytes(&self) -> usize {
-        let list_bytes = size_of_val(&*self.chunks) + size_of_val(&*self.list_starts);
-        self.quantizer.get_memory_bytes() + self.values.get_memory_bytes() + list_bytes
+        self.quantizer.get_memory_bytes()
+            + self.values.get_memory_bytes()
+            + self.chunks.get_memory_bytes()
     }
 }
 

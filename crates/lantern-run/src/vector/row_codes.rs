@@ -3,11 +3,11 @@
 use std::sync::{Arc, OnceLock};
 
 use lantern_index::prefetch::prefetch;
-use lantern_index::vector::{CHUNK_VECTOR_COUNT, RowCode};
+use lantern_index::vector::{CHUNK_VECTOR_COUNT, CoarseList, Quantizer, RowCode};
 use lantern_scheduler::yield_if_due;
 use smallvec::SmallVec;
 
-use crate::{FieldId, MemoryPart, Row, TenantSchema};
+use crate::{FieldId, MemoryPart, Row, TenantSchema, VectorField};
 
 /// The codes of a row's vectors, computed when a search first needs them. They are an eighth of
 /// the size, and a scan of rows in memory is bound by memory bandwidth.
@@ -18,7 +18,7 @@ impl Row {
     /// Returns the code of the row's vector, or `None` if it lacks the field.
     #[inline]
     pub fn get_vector_code(&self, schema: &TenantSchema, field_id: FieldId) -> Option<&RowCode> {
-        let encode_field = |field: &crate::VectorField| {
+        let encode_field = |field: &VectorField| {
             Some((field.id, RowCode::new(field.metric, self.get_vector(field.id)?)))
         };
         let codes = self
@@ -30,15 +30,15 @@ impl Row {
 }
 
 impl MemoryPart {
-    /// Returns the sign codes of a vector field of all rows, as the coarse blocks of one list. The
-    /// first call builds them.
-    pub async fn load_coarse_blocks(
+    /// Returns the sign codes of a vector field of all rows, as one list. The first call builds them.
+    pub async fn load_coarse_codes(
         &self,
         schema: &TenantSchema,
-        field_id: FieldId,
-    ) -> Arc<Vec<Vec<u8>>> {
-        if let Some(blocks) = self.field_caches.coarse_blocks.find_value(field_id) {
-            return blocks;
+        field: &VectorField,
+    ) -> Arc<CoarseList> {
+        let field_id = field.id;
+        if let Some(codes) = self.field_caches.coarse_codes.find_value(field_id) {
+            return codes;
         }
         let mut blocks = Vec::new();
         for (start, rows) in
@@ -53,6 +53,9 @@ impl MemoryPart {
             blocks.extend(RowCode::encode_coarse_block(&codes));
             yield_if_due().await;
         }
-        self.field_caches.coarse_blocks.insert_value(field_id, blocks)
+        let quantizer = Quantizer::for_row_codes(field.metric, field.dimensions);
+        // A row owns its fine code, so that needs no address.
+        let codes = CoarseList::decode(&quantizer, 0, &blocks, |_, _| 0);
+        self.field_caches.coarse_codes.insert_value(field_id, codes.expect("the blocks are new"))
     }
 }

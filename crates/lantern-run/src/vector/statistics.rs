@@ -1,10 +1,12 @@
 //! The sections with the [`RunStatistics`] of each vector field that has several lists.
 //!
-//! Norms are stored since release 0.3.0, and alignments since 0.4.0. Earlier releases ignore them.
+//! Norms are stored since release 0.3.0, and alignments and extents since 0.4.0. Earlier releases ignore them.
+
+use std::sync::Arc;
 
 use lantern_cache::ReadOptions;
-use lantern_index::codec::{DecodeError, Reader};
-use lantern_index::vector::RunStatistics;
+use lantern_index::codec::{DecodeError, Reader, write_varint};
+use lantern_index::vector::{ListExtent, RunStatistics};
 
 use super::VectorIndex;
 use crate::field_section::{FieldIndex, load_field_index};
@@ -28,6 +30,8 @@ impl VectorIndex {
             && let Some(max_norm) = load_field_index::<MaxNorm>(run, field.id, options).await?
         {
             statistics.max_norm = max_norm.0;
+            let extents = load_field_index::<ListExtents>(run, field.id, options).await?;
+            statistics.list_extents = extents.map(|extents| extents.0.clone());
         }
         Ok(statistics)
     }
@@ -79,5 +83,26 @@ impl FieldIndex for MaxNorm {
 
     fn get_memory_bytes(&self) -> usize {
         0
+    }
+}
+
+/// See [`RunStatistics::list_extents`].
+pub(super) struct ListExtents(pub Arc<[ListExtent]>);
+
+impl FieldIndex for ListExtents {
+    const SECTION_ID: SectionId = SectionId::VectorExtents;
+
+    fn encode(&self, output: &mut Vec<u8>) {
+        write_varint(output, self.0.len() as u64);
+        self.0.iter().for_each(|extent| extent.encode(output));
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let extents = (0..reader.read_count()?).map(|_| ListExtent::decode(reader));
+        Ok(Self(extents.collect::<Result<_, _>>()?))
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        size_of_val(&*self.0)
     }
 }

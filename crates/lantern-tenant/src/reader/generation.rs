@@ -104,7 +104,7 @@ impl Generation {
                 rows.load_text_columns(schema, field.id).await?;
             }
             for field in schema.vectors.values() {
-                rows.load_coarse_blocks(schema, field.id).await;
+                rows.load_coarse_codes(schema, field).await;
             }
         }
         self.replica.prepare_query_view().await.map(drop)

@@ -36,4 +36,5 @@ mod text_analysis;
 mod tied_scores;
 mod transactions;
 mod values;
+mod vector_cache;
 mod vector_data;

@@ -79,7 +79,7 @@ impl Collection {
             ));
             self.rows[row] = Some((topic, vector));
         }
-        for batch in operations.chunks(6000) {
+        for batch in operations.chunks(6000.min(1_000_000 / self.distribution.dimension_count)) {
             self.owner.commit(batch.into()).await;
         }
     }
@@ -359,32 +359,85 @@ async fn recall_holds_for_rows_that_mix_several_topics() {
     assert!(recall >= 0.98, "recall is {recall}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn search_within_a_cluster_reads_few_lists() {
+/// The number of lists in a run of 30,000 vectors. A scan of all codes reads a block for each.
+const LIST_COUNT: u64 = 176;
+
+/// Returns the mean number of blocks that a search for one of `queries` reads, once they are in memory.
+async fn count_warm_blocks(owner: &Owner, queries: &[Vec<f32>], offset: Option<usize>) -> u64 {
+    let mut block_count = 0;
+    for query in queries {
+        let mut search = create_vector_search(query, 10);
+        search["offset"] = offset.into();
+        let request = json!({"queries": [search], "explain": true});
+        owner.query(request.clone()).await.unwrap();
+        let counts = owner.query(request).await.unwrap().explain.unwrap().counts.unwrap();
+        block_count += counts.cache_hits + counts.cache_misses;
+    }
+    block_count / queries.len() as u64
+}
+
+/// Returns 20 queries and 30,000 rows in 50 clusters. The logarithm of a norm has the deviation `norm_spread`.
+fn sample_clusters(deviation: f32, norm_spread: f32) -> (Vec<Vec<f32>>, Vec<Vec<f32>>) {
     let random = &mut StdRng::seed_from_u64(1);
     let centers = sample_centers(random, 50, 64);
-    let vectors = Vec::from_iter((0..30_020).map(|index| {
-        let vector = sample_vector(random, &centers[index % 50], 0.5);
+    let mut queries = Vec::from_iter(
+        (0..30_020).map(|index| sample_vector(random, &centers[index % 50], deviation)),
+    );
+    for vector in &mut queries {
         let norm = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
-        Vec::from_iter(vector.iter().map(|value| value / norm))
-    }));
-    let (queries, rows) = vectors.split_at(20);
+        let factor = sample_vector(random, &[0.0], norm_spread)[0].exp();
+        vector.iter_mut().for_each(|value| *value = *value / norm * factor);
+    }
+    let rows = queries.split_off(20);
+    (queries, rows)
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_within_a_cluster_reads_few_lists() {
+    let (queries, rows) = sample_clusters(0.5, 0.0);
     for metric in ["cosine", "dot", "euclidean"] {
-        let owner = create_compacted_owner(metric, rows).await;
-        let count_blocks = async |offset: Option<usize>| {
-            let mut block_count = 0;
-            for query in queries {
-                let mut search = create_vector_search(query, 10);
-                search["offset"] = offset.into();
-                let reply = owner.query(json!({"queries": [search], "explain": true})).await;
-                let counts = reply.unwrap().explain.unwrap().counts.unwrap();
-                block_count += counts.cache_hits + counts.cache_misses;
-            }
-            block_count
-        };
-        // A search with an `offset` scans all lists.
-        let (count, full_count) = (count_blocks(None).await, count_blocks(Some(0)).await);
-        assert!(4 * count < full_count, "{metric} read {count} of {full_count} blocks");
+        let count =
+            count_warm_blocks(&create_compacted_owner(metric, &rows).await, &queries, None).await;
+        // About 70 of these blocks hold the fine codes and the rows of the query's own cluster.
+        assert!(2 * count < LIST_COUNT, "{metric} read {count} blocks");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn page_within_a_cluster_is_exact_and_skips_the_lists_of_other_clusters() {
+    let (queries, rows) = sample_clusters(0.3, 0.0);
+    for metric in ["cosine", "dot", "euclidean"] {
+        let owner = create_compacted_owner(metric, &rows).await;
+        let count = count_warm_blocks(&owner, &queries, Some(0)).await;
+        assert!(count < LIST_COUNT, "{metric} read {count} blocks");
+        for query in &queries {
+            let mut search = create_vector_search(query, 10);
+            search["offset"] = 0.into();
+            let ids = find_ids(&owner, &search).await;
+            search["vector"]["exact"] = true.into();
+            assert_eq!(ids, find_ids(&owner, &search).await, "{metric}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_among_unequal_norms_under_dot_skips_the_lists_of_other_clusters() {
+    let (queries, rows) = sample_clusters(0.5, 0.3);
+    let owner = create_compacted_owner("dot", &rows).await;
+    let count = count_warm_blocks(&owner, &queries, None).await;
+    assert!(2 * count < LIST_COUNT, "the search read {count} blocks");
+    let recall = measure_recall(&owner, &queries).await;
+    assert!(recall >= 0.99, "recall is {recall}");
+}
+
+/// Above 256 dimensions, most rows are rejected by a part of their sign code.
+#[tokio::test(start_paused = true)]
+async fn recall_holds_under_filters_in_many_dimensions() {
+    let clustered = Distribution { dimension_count: 600, separation: 0.3, ..CLUSTERED };
+    for distribution in
+        [clustered, Distribution { metric: "dot", separation: 0.0, offset: 0.5, ..clustered }]
+    {
+        Collection::create(distribution).await.check_filters().await;
     }
 }
 

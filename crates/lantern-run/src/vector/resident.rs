@@ -1,0 +1,253 @@
+//! Loads the codes of a run into its resident tables, where warm queries find them without a future.
+//!
+//! One table has the decoded coarse codes of each list. The other has the pages of fine codes, which are
+//! four times as large and of which a query reads few, so they are evicted first.
+//!
+//! A list that has to be downloaded comes with its pages, since they are in the same GET, and reading
+//! only those that turn out to be needed would take more round trips.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use lantern_cache::{ReadOptions, ResidentTable, Retention};
+use lantern_index::codec::DecodeError;
+use lantern_index::prefetch::prefetch;
+use lantern_index::vector::{CoarseList, FineMatch, RowPositions};
+use lantern_scheduler::yield_if_due;
+
+use super::VectorIndex;
+use crate::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
+
+/// The tables keep what is read, so the block cache need not.
+const READ_OPTIONS: ReadOptions = ReadOptions { retain_in_memory: false, ..QUERY_READ_OPTIONS };
+
+pub(super) struct ResidentCodes {
+    lists: ResidentTable<Arc<CoarseList>>,
+    pages: ResidentTable<Bytes>,
+    /// It has one slot, which the first selective filter fills.
+    positions: ResidentTable<Arc<RowPositions>>,
+}
+
+impl ResidentCodes {
+    pub fn new(list_count: usize, page_count: usize) -> Self {
+        Self {
+            lists: ResidentTable::new(list_count, Retention::Long),
+            pages: ResidentTable::new(page_count, Retention::Short),
+            positions: ResidentTable::new(1, Retention::Long),
+        }
+    }
+}
+
+/// The pages that one query has loaded from one run. It holds them, since the table may evict them
+/// before they are used.
+#[derive(Default)]
+pub struct LoadedPages(BTreeMap<usize, Bytes>);
+
+impl VectorIndex {
+    /// Returns the coarse codes of each of `list_indexes` that is resident.
+    pub fn find_lists(&self, list_indexes: &[u32]) -> Vec<Option<Arc<CoarseList>>> {
+        let lists = self.resident.lists.read();
+        let lists = Vec::from_iter(list_indexes.iter().map(|&index| lists.get(index as usize)));
+        // Each atomic increment would otherwise wait for its own cache miss.
+        lists.iter().flatten().for_each(|list| prefetch::<CoarseList>(list));
+        lists.into_iter().map(Option::<&Arc<_>>::cloned).collect()
+    }
+
+    /// Fills the gaps in `lists`, which [`Self::find_lists`] has returned for `list_indexes`, in at most
+    /// one round trip.
+    pub async fn load_lists(
+        &self,
+        run: &Run,
+        list_indexes: &[u32],
+        lists: &mut [Option<Arc<CoarseList>>],
+        loaded_pages: &mut LoadedPages,
+    ) -> Result<(), RunError> {
+        let mut gaps = Vec::from_iter(list_indexes.iter().copied().zip(lists));
+        gaps.retain(|(_, list)| list.is_none());
+        let chunk_indexes =
+            gaps.iter().flat_map(|(index, _)| self.chunks.get_chunk_indexes(*index));
+        let chunk_indexes = Vec::from_iter(chunk_indexes);
+        let addresses = chunk_indexes.iter().map(|&index| self.chunks.get_chunk(index).coarse);
+        let pages = self.find_uncached_pages(run, &chunk_indexes, loaded_pages);
+        let blocks = self.read_with_pages(run, addresses.collect(), &pages, loaded_pages).await?;
+        let mut blocks = blocks.as_slice();
+        for (list_index, list) in gaps {
+            let chunk_indexes = self.chunks.get_chunk_indexes(list_index);
+            let list_blocks;
+            (list_blocks, blocks) = blocks.split_at(chunk_indexes.len());
+            let get_code_address = |block_index, index| {
+                self.chunks.get_code_address(chunk_indexes.start + block_index, index)
+            };
+            let codes = CoarseList::decode(
+                &self.quantizer,
+                list_index as usize,
+                list_blocks,
+                get_code_address,
+            );
+            let codes = Arc::new(codes.map_err(|cause| run.report_corruption(cause))?);
+            let byte_count = codes.get_memory_bytes();
+            self.resident.lists.insert(
+                run.get_cache(),
+                list_index as usize,
+                codes.clone(),
+                byte_count,
+            );
+            *list = Some(codes);
+            yield_if_due().await;
+        }
+        Ok(())
+    }
+
+    /// Returns the run positions of the rows, as far as queries have added their lists.
+    pub fn get_row_positions(&self, run: &Run) -> Arc<RowPositions> {
+        self.resident.positions.get_cloned(0).unwrap_or_else(|| {
+            let list_count = self.quantizer.get_list_count();
+            let position_count = self.chunks.get_first_position(list_count as u32);
+            let positions = Arc::new(RowPositions::new(
+                self.values.get_row_count(),
+                list_count,
+                position_count,
+            ));
+            self.resident.positions.insert(
+                run.get_cache(),
+                0,
+                positions.clone(),
+                positions.get_memory_bytes(),
+            );
+            positions
+        })
+    }
+
+    /// Returns the run position of the first vector of a list.
+    pub fn get_first_position(&self, list_index: u32) -> usize {
+        self.chunks.get_first_position(list_index)
+    }
+
+    /// Starts to download those of `list_indexes` that are not cached, without waiting for them.
+    pub fn prefetch_lists(&self, run: &Run, list_indexes: &[u32]) {
+        let mut list_indexes = list_indexes.to_vec();
+        {
+            let lists = self.resident.lists.read();
+            list_indexes.retain(|&index| !lists.contains(index as usize));
+        }
+        let mut addresses = Vec::new();
+        for chunk_index in
+            list_indexes.iter().flat_map(|&index| self.chunks.get_chunk_indexes(index))
+        {
+            let pages = self.find_uncached_pages(run, &[chunk_index], &LoadedPages::default());
+            if !pages.is_empty() {
+                addresses.push(self.chunks.get_chunk(chunk_index).coarse);
+                addresses.extend(pages.iter().map(|&(_, address)| address));
+            }
+        }
+        let _ = run.read_blocks(&addresses, READ_OPTIONS).now_or_never();
+    }
+
+    /// Calls `visit` with the fine codes of `matches` and returns true, unless one is not in memory.
+    pub fn visit_fine_codes(
+        &self,
+        run: &Run,
+        matches: &[FineMatch],
+        loaded_pages: &LoadedPages,
+        visit: impl FnOnce(&[&[u8]]),
+    ) -> Result<bool, RunError> {
+        let (pages, mut codes) = (self.resident.pages.read(), Vec::with_capacity(matches.len()));
+        let (mut previous_index, mut page) = (usize::MAX, &[][..]);
+        for vector in matches {
+            let (page_index, range) = self.chunks.locate_code(vector.code_address);
+            if page_index != previous_index {
+                match pages.get(page_index).or_else(|| loaded_pages.0.get(&page_index)) {
+                    Some(bytes) => (previous_index, page) = (page_index, bytes),
+                    None => return Ok(false),
+                }
+            }
+            codes.push(page.get(range).ok_or_else(|| report_truncation(run))?);
+        }
+        visit(&codes);
+        Ok(true)
+    }
+
+    /// Adds the pages of `matches` to `loaded_pages`, in at most one round trip. If it needs the bucket,
+    /// it also downloads the other pages of `list_indexes`, from which more matches are likely to come.
+    pub async fn load_fine_codes(
+        &self,
+        run: &Run,
+        matches: &[FineMatch],
+        list_indexes: &[u32],
+        loaded_pages: &mut LoadedPages,
+    ) -> Result<(), RunError> {
+        let mut pages = Vec::new();
+        {
+            let resident_pages = self.resident.pages.read();
+            for (page_index, _) in
+                matches.iter().map(|vector| self.chunks.locate_code(vector.code_address))
+            {
+                if let Some(page) = resident_pages.get(page_index) {
+                    loaded_pages.0.insert(page_index, page.clone());
+                } else if !loaded_pages.0.contains_key(&page_index) {
+                    let address = self.chunks.locate_page(page_index);
+                    pages.push((page_index, address.ok_or_else(|| report_truncation(run))?));
+                }
+            }
+        }
+        pages.dedup();
+        if !pages.iter().all(|&(_, address)| run.is_block_cached(address)) {
+            let chunk_indexes =
+                list_indexes.iter().flat_map(|&index| self.chunks.get_chunk_indexes(index));
+            pages.extend(self.find_uncached_pages(
+                run,
+                &Vec::from_iter(chunk_indexes),
+                loaded_pages,
+            ));
+            pages.sort_unstable();
+            pages.dedup();
+        }
+        self.read_with_pages(run, Vec::new(), &pages, loaded_pages).await.map(drop)
+    }
+
+    /// Returns the index and the address of each page of `chunk_indexes` that only the bucket has.
+    fn find_uncached_pages(
+        &self,
+        run: &Run,
+        chunk_indexes: &[usize],
+        loaded_pages: &LoadedPages,
+    ) -> Vec<(usize, BlockAddress)> {
+        let mut pages = Vec::new();
+        for &chunk_index in chunk_indexes {
+            if !run.is_block_cached(self.chunks.get_chunk(chunk_index).pages) {
+                pages.extend(self.chunks.iterate_pages(chunk_index));
+            }
+        }
+        pages.retain(|(index, address)| {
+            !loaded_pages.0.contains_key(index) && !run.is_block_cached(*address)
+        });
+        let resident_pages = self.resident.pages.read();
+        pages.retain(|&(index, _)| !resident_pages.contains(index));
+        pages
+    }
+
+    /// Returns the blocks at `addresses`. The same read adds `pages` to the table and to `loaded_pages`.
+    async fn read_with_pages(
+        &self,
+        run: &Run,
+        mut addresses: Vec<BlockAddress>,
+        pages: &[(usize, BlockAddress)],
+        loaded_pages: &mut LoadedPages,
+    ) -> Result<Vec<Bytes>, RunError> {
+        let block_count = addresses.len();
+        addresses.extend(pages.iter().map(|&(_, address)| address));
+        let mut blocks = run.read_blocks(&addresses, READ_OPTIONS).await?;
+        for (&(index, _), page) in pages.iter().zip(blocks.drain(block_count..)) {
+            loaded_pages
+                .0
+                .insert(index, run.insert_resident_block(&self.resident.pages, index, page));
+        }
+        Ok(blocks)
+    }
+}
+
+fn report_truncation(run: &Run) -> RunError {
+    run.report_corruption(DecodeError("fine vector codes are truncated"))
+}
