@@ -14,8 +14,8 @@ use tokio::sync::{Notify, watch};
 
 use crate::{
     ClusterView, Health, NodeId, Peer, PeerReport, PeerTransport, Plan, VersionRange,
-    bucket_health::BucketState, identity::load_or_create_database_id, member_list::MemberList,
-    partition::Outage, stream_progress::StreamProgress, view::Observation,
+    bucket_health::BucketState, identity::load_or_create_database_id, list_change::ListChange,
+    member_list::MemberList, partition::Outage, stream_progress::StreamProgress, view::Observation,
 };
 
 /// A majority that has deposed this node evicts it within this time.
@@ -24,7 +24,7 @@ const DEPOSITION_RETENTION: Duration = Duration::from_secs(8);
 /// The longer probe timeout applies for this long after the last sign of congestion.
 const CONGESTION_RETENTION: Duration = Duration::from_secs(120);
 
-/// When all nodes restart, they join one at a time. While that goes on at this interval, no new
+/// When all nodes restart, they join in several batches. While that goes on at this interval, no new
 /// process takes the tenants of a node that has yet to join, whose disk cache would go unused.
 const RESTART_WINDOW: Duration = Duration::from_millis(2500);
 
@@ -35,6 +35,10 @@ const MAX_RESTART_WAIT: Duration = Duration::from_secs(6);
 /// How long a new process waits to be reached by every member. It outlasts the usual DNS cache of
 /// 30 s. Afterwards the link counts as broken, and its requests are relayed.
 const SILENT_MEMBER_TIMEOUT: Duration = Duration::from_secs(40);
+
+/// The least time between two views that reports cause. After the loss of a zone, every member sends
+/// a new report for each failure that it detects.
+const MIN_VIEW_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A member that answers again this soon after it became unreachable was only slow.
 const MAX_CONGESTED_ABSENCE: Duration = Duration::from_secs(4);
@@ -121,6 +125,10 @@ pub(crate) struct Shared {
     pub transport: Arc<dyn PeerTransport>,
     pub state: Mutex<State>,
     pub poll_request: Notify,
+    /// Asks for a new view, after a peer's report has changed.
+    view_request: Notify,
+    /// Held while a batch of [`State::pending_changes`] is written.
+    pub batch_lock: tokio::sync::Mutex<()>,
     /// The start time of the latest finished refresh of the member list.
     pub refresh_start: tokio::sync::Mutex<Duration>,
     /// When the membership lease ends, on the monotonic clock and in Unix time.
@@ -132,6 +140,8 @@ pub(crate) struct Shared {
 #[derive(Default)]
 pub(crate) struct State {
     pub list: MemberList,
+    /// The changes that other nodes have asked this one to write.
+    pub pending_changes: Vec<ListChange>,
     pub peers: BTreeMap<NodeId, PeerState>,
     pub report_count: u64,
     pub bucket: BucketState,
@@ -177,8 +187,7 @@ pub(crate) struct PeerState {
 
 impl Cluster {
     /// Adds `local` to the member list and starts probing. If it replaces a process that had a
-    /// shared stream, the same write registers `first_stream`. The list takes only about five writes
-    /// a second, and a restart of all nodes would otherwise need two for each.
+    /// shared stream, the same write registers `first_stream`, which saves a write before its first takeover.
     #[lantern_runtime::boxed_future]
     pub async fn join(
         local: Peer,
@@ -201,6 +210,8 @@ impl Cluster {
             transport,
             state: Mutex::new(state),
             poll_request: Notify::new(),
+            view_request: Notify::new(),
+            batch_lock: tokio::sync::Mutex::default(),
             refresh_start: tokio::sync::Mutex::default(),
             lease_end_times_ms: Default::default(),
             view: watch::Sender::default(),
@@ -216,6 +227,7 @@ impl Cluster {
             runtime.spawn_critical(Pool::Io, cluster.clone().run_poller()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_membership()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_view_updates()).abort_on_drop(),
+            runtime.spawn_critical(Pool::Io, cluster.clone().run_view_requests()).abort_on_drop(),
             runtime
                 .spawn_critical(Pool::Io, cluster.clone().run_write_version_updates())
                 .abort_on_drop(),
@@ -448,7 +460,7 @@ impl Cluster {
             for id in suspects.iter().filter(|id| !previous.suspects.contains(id)) {
                 state.peers.get(id).inspect(|peer| peer.probe_request.notify_one());
             }
-            self.publish_view(&state);
+            self.0.view_request.notify_one();
         }
     }
 
@@ -504,6 +516,14 @@ impl Cluster {
         self.0
             .view
             .send_if_modified(|current| !std::mem::replace(current, view).has_same_routes(current));
+    }
+
+    async fn run_view_requests(self) {
+        loop {
+            self.0.view_request.notified().await;
+            self.publish_view(&self.0.state.lock());
+            tokio::time::sleep(MIN_VIEW_INTERVAL).await;
+        }
     }
 
     /// Ages the outages and brings bucket health into the view; other changes are published as they happen.

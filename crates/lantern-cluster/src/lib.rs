@@ -4,7 +4,7 @@
 //! should be tried; the conditional writes of the log decide who owns a tenant.
 //!
 //! - The **member list** is one compare-and-swap object in the bucket. A process adds itself at
-//!   start-up and removes itself after a drain.
+//!   start-up and removes itself after a drain. One member writes such changes in batches.
 //! - Every member **probes** every other one. A probe and its reply each carry a [`PeerReport`]
 //!   that names the members which its sender cannot reach.
 //! - A member has **failed** when its links to a majority are broken in either direction, when it
@@ -20,9 +20,10 @@
 mod bucket_health;
 mod cluster;
 mod identity;
-mod join_requests;
 mod lease;
 mod legacy;
+mod list_change;
+mod list_writer;
 mod member_list;
 mod membership;
 mod memory_network;

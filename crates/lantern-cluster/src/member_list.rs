@@ -117,6 +117,21 @@ impl MemberList {
         }
     }
 
+    /// Removes the member `id`. With `needs_sweep`, it stays among the evicted nodes.
+    pub fn remove_member(&mut self, id: NodeId, needs_sweep: bool) {
+        self.evict_members(|member| member.peer.id == id);
+        if !needs_sweep {
+            self.forget_nodes(&[id]);
+        }
+    }
+
+    /// Records `stream` as the shared stream of the member `id`, and its previous one as orphaned.
+    pub fn set_stream(&mut self, id: NodeId, stream: &str) {
+        let Some(member) = self.find_member_mut(id) else { return };
+        let previous = member.stream.replace(stream.to_owned());
+        self.orphaned_streams.extend(previous.filter(|previous| previous != stream));
+    }
+
     /// Removes `ids` from the evicted nodes.
     pub fn forget_nodes(&mut self, ids: &[NodeId]) {
         self.evicted_nodes.retain(|id| !ids.contains(id));

@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use lantern_bucket::{CasOutcome, Etag, Priority};
+use lantern_bucket::{Etag, Priority};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -32,8 +32,8 @@ const CHALLENGE_DELAY_TICK_COUNT: u32 = 1;
 /// A live member clears its challenge after one poll and one write; it gets 2.5 s.
 const CHALLENGE_TIMEOUT_TICK_COUNT: u32 = 10;
 
-/// Enough for 60 nodes that start together, since each round has one winner.
-const MAX_UPDATE_ATTEMPT_COUNT: u32 = 300;
+/// Every member observes the same failures, so the others wait 1 s longer than the list writer.
+const NON_WRITER_TICK_COUNT: u32 = 4;
 
 /// For each member and reason, the number of consecutive ticks for which the reason has held.
 type TickCounts = BTreeMap<(NodeId, Reason), u32>;
@@ -65,11 +65,7 @@ impl Cluster {
     /// Records `stream` as this node's shared stream, and its previous one as orphaned.
     pub async fn register_stream(&self, stream: &str) -> Result<(), ClusterError> {
         let id = self.0.local.id;
-        let list = self.update_list(|list| {
-            let Some(member) = list.find_member_mut(id) else { return };
-            let previous = member.stream.replace(stream.to_owned());
-            list.orphaned_streams.extend(previous.filter(|previous| previous != stream));
-        });
+        let list = self.update_list(|list| list.set_stream(id, stream));
         list.await?.find_member(id).map(drop).ok_or(ClusterError::Evicted)
     }
 
@@ -104,13 +100,7 @@ impl Cluster {
     pub async fn leave(&self, needs_sweep: bool) -> Result<(), ClusterError> {
         self.0.state.lock().has_left = true;
         let id = self.0.local.id;
-        let update = self.update_list(|list| {
-            list.evict_members(|member| member.peer.id == id);
-            if !needs_sweep {
-                list.forget_nodes(&[id]);
-            }
-        });
-        update.await?;
+        self.update_list(|list| list.remove_member(id, needs_sweep)).await?;
         // The others should learn of this before connections are refused, or they see a failure.
         self.broadcast_report(&mut self.0.state.lock());
         sleep(TICK_INTERVAL).await;
@@ -171,48 +161,6 @@ impl Cluster {
         };
         self.discard_list();
         Err(error)
-    }
-
-    /// Applies the idempotent `edit` to the stored list until a write wins or nothing changes.
-    pub(crate) async fn update_list(
-        &self,
-        edit: impl Fn(&mut MemberList),
-    ) -> Result<MemberList, ClusterError> {
-        let runtime = &self.0.runtime;
-        for attempt in 0..MAX_UPDATE_ATTEMPT_COUNT {
-            let (previous_version, previous_nonce) = {
-                let state = self.0.state.lock();
-                (state.list.version, state.list.nonce)
-            };
-            let (stored, etag) = self.read_list().await?;
-            let mut list = stored.clone();
-            edit(&mut list);
-            // Members install only higher versions, so the replacement of a lost list must get one.
-            if stored.version <= previous_version && stored.nonce != previous_nonce {
-                list.add_lost_members();
-            } else if list == stored {
-                return Ok(list);
-            }
-            // The wall clock keeps versions rising after the object was lost or corrupt.
-            let known_version = self.0.state.lock().list.version.max(stored.version);
-            list.version = (known_version + 1).max(runtime.get_unix_time().as_secs());
-            list.nonce = runtime.random_u64();
-            let write = self.0.bucket.compare_and_swap(
-                MEMBER_LIST_KEY,
-                etag.as_ref(),
-                list.encode(),
-                Priority::Log,
-            );
-            if let CasOutcome::Won(_) = write.await? {
-                self.install_list(list.clone());
-                return Ok(list);
-            }
-            // A node that is joining must not starve behind the writes of those that have joined.
-            let max_factor = if stored.find_member(self.0.local.id).is_some() { 10 } else { 1 };
-            let max_backoff = Duration::from_millis(50) * (attempt + 1).min(max_factor);
-            sleep(max_backoff.mul_f64(runtime.random_fraction())).await;
-        }
-        Err(ClusterError::Contention { attempt_count: MAX_UPDATE_ATTEMPT_COUNT })
     }
 
     pub(crate) async fn run_membership(self) {
@@ -295,7 +243,9 @@ impl Cluster {
         rejoin_peers: Option<&[NodeId]>,
     ) {
         let (local, view) = (&self.0.local, self.get_view());
+        let has_other_writer = self.find_list_writer().is_some_and(|writer| writer != *local);
         let has_held = |id: NodeId, reason: Reason, tick_count: u32| {
+            let tick_count = tick_count + if has_other_writer { NON_WRITER_TICK_COUNT } else { 0 };
             id != local.id
                 && view.get_health(id) != Health::Healthy
                 && tick_counts.get(&(id, reason)).is_some_and(|count| *count >= tick_count)

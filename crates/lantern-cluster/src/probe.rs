@@ -11,7 +11,7 @@ use tokio::{
 
 use crate::{
     Channel, Cluster, Envelope, NodeId, Peer, PeerMessage, TransferTest, TransportError,
-    member_list::MemberList, partition::Outage,
+    list_change::ListChange, member_list::MemberList, partition::Outage,
 };
 
 /// A connection that is reset this many times in a row counts as unreachable.
@@ -66,6 +66,9 @@ pub(crate) enum ClusterMessage {
     Probe(ProbeMessage),
     /// Probe the sender, which is not a member. The reply says whether it answered.
     ProbeSender(Peer),
+    /// Write `change` to the member list. The reply is empty, and follows the write. Only a `writer`
+    /// that supports version 5 gets this message, whatever the write version is.
+    ChangeList { writer: NodeId, change: ListChange },
 }
 
 impl PeerMessage for ClusterMessage {}
@@ -128,6 +131,10 @@ impl Cluster {
                 let reply = self.send_probe(&peer, u64::MAX).await;
                 let is_reachable = matches!(reply, Some(Ok(reply)) if reply.sender == peer.id);
                 envelope.encode_message(&is_reachable, &[])
+            }
+            ClusterMessage::ChangeList { writer, change } => {
+                self.write_peer_change(writer, change).await;
+                envelope.encode_message(&(), &[])
             }
         }
     }

@@ -38,7 +38,7 @@ impl Cluster {
             versions,
             zone: self.0.options.zone.clone(),
         };
-        let addition = self.join_list(local, |list| {
+        let addition = self.update_list(|list| {
             if self.is_obsolete(list) {
                 // A new database has no earlier release to roll back to. One whose list is lost
                 // may have objects of the highest version.
@@ -46,8 +46,11 @@ impl Cluster {
                 list.evict_members(|_| true);
                 list.write_version = if is_unknown { versions.max } else { versions.min };
             }
+            if list.find_member(local.peer.id).is_none() {
+                list.add_joining_member(&local);
+            }
         });
-        addition.await
+        addition.await.map(drop)
     }
 
     fn is_obsolete(&self, list: &MemberList) -> bool {

@@ -93,7 +93,7 @@ impl Configuration {
         ]));
         let retry_timeout = Duration::from_millis(random.choose(&[400, 3000, 30_000, 30_000]));
         let max_jitter = random.draw_duration(2..1000);
-        Self {
+        let mut configuration = Self {
             node_count: random.choose(&[1, 2, 3, 3, 3, 3, 4, 5]),
             zone_count: 0,
             tenant_count: random.draw(1..=4),
@@ -113,7 +113,14 @@ impl Configuration {
             fault_kinds,
             fault_duration: random.draw_duration(8000..45_000),
             max_fault_interval: random.draw_duration(2000..12_000),
+        };
+        // Deriving the zones leaves the other settings of every seed as they are.
+        configuration.zone_count =
+            [0, 0, 2, 3][configuration.fault_duration.as_millis() as usize % 4];
+        if configuration.zone_count > 0 {
+            configuration.fault_kinds.push(FaultKind::ZoneFailure);
         }
+        configuration
     }
 }
 

@@ -49,6 +49,8 @@ pub(crate) enum FaultKind {
     UnawareOwner,
     /// A standby fails or lags, and its owner fails at the same time or soon after.
     StandbyThenOwner,
+    /// All nodes of a zone crash, pause or lose the other zones. Only a cluster with zones has it.
+    ZoneFailure,
 }
 
 impl FaultKind {
@@ -145,6 +147,23 @@ impl SimulatedCluster {
                     self.inject_fault(fault, random.draw_duration(100..10_000));
                 }
                 return;
+            }
+            FaultKind::ZoneFailure => {
+                let zone_count = self.configuration.zone_count;
+                let (zone, others): (Vec<_>, Vec<_>) = (0..self.count_hosts())
+                    .partition(|other| other % zone_count == node % zone_count);
+                let mode = random.draw(0..4);
+                if mode > 0 {
+                    for node in zone {
+                        let fault = match mode {
+                            1 => Fault::Pause { node, poll_count: 0, stops_clock: false },
+                            _ => Fault::Crash { node, disk, loses_power: mode == 2 },
+                        };
+                        self.inject_fault(fault, duration);
+                    }
+                    return;
+                }
+                Fault::partition(&zone, &others, true)
             }
             FaultKind::ReplaceHost => {
                 if self.list_nodes().len() >= MAX_NODE_COUNT || random.draw_flag(0.7) {

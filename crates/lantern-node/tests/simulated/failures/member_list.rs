@@ -1,11 +1,16 @@
-//! Nodes agree on the member list again after a joining node has replaced a lost one.
+//! Many nodes change the member list at once, or a joining node replaces a lost one.
 
 use std::time::Duration;
 
+use lantern_bucket::FaultProfile;
 use lantern_cluster::MEMBER_LIST_KEY;
 use lantern_node::Layout;
+use tokio::time::Instant;
 
-use crate::harness::{TestCluster, create_options, sleep_seconds};
+use crate::{
+    harness::{TestCluster, create_options, get_address, sleep_seconds},
+    traffic::Traffic,
+};
 
 #[tokio::test(start_paused = true)]
 async fn members_rejoin_a_replaced_list_that_has_a_lower_version() {
@@ -24,5 +29,56 @@ async fn members_rejoin_a_replaced_list_that_has_a_lower_version() {
             assert_eq!(reply.status, 200, "node{index}: {reply:?}");
         }
         cluster.assert_settled().await;
+    }
+}
+
+const ONE_WRITE_A_SECOND: FaultProfile =
+    FaultProfile { key_write_interval_ms: 1000.0, ..FaultProfile::STANDARD };
+
+#[tokio::test(start_paused = true)]
+async fn forty_nodes_join_and_register_streams_at_one_write_a_second_to_each_key() {
+    let cluster = TestCluster::start(2, create_options(Layout::Shared)).await;
+    cluster.store.set_profile(ONE_WRITE_A_SECOND);
+    let start_time = Instant::now();
+    cluster.start_nodes(2..42).await;
+    assert!(start_time.elapsed() < Duration::from_secs(6), "{:?}", start_time.elapsed());
+    Traffic::start(&cluster, 200).await.finish().await.assert_no_errors(3.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_restart_of_60_nodes_meets_the_bound() {
+    let mutual_conflicts =
+        FaultProfile { mutual_conflict_probability: 1.0, ..FaultProfile::STANDARD };
+    for profile in [FaultProfile::STANDARD, ONE_WRITE_A_SECOND, mutual_conflicts] {
+        let cluster = TestCluster::start(60, create_options(Layout::Shared)).await;
+        let traffic = Traffic::start(&cluster, 180).await;
+        cluster.store.set_profile(profile);
+        (0..60).for_each(|index| cluster.kill_node(index));
+        cluster.start_nodes(0..60).await;
+        let records = traffic.finish().await.0;
+        let slowest = records.iter().max_by_key(|record| record.max_latency).unwrap();
+        println!("{slowest:?}");
+        assert!(slowest.max_latency < Duration::from_secs(10), "{profile:?}: {slowest:?}");
+        (0..60).for_each(|index| cluster.kill_node(index));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_joins_although_the_list_writer_is_paused_or_cannot_write() {
+    for is_paused in [true, false] {
+        let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+        cluster.start_nodes([1, 2]).await;
+        let writer = cluster.get_node(0);
+        if is_paused {
+            writer.process.pause();
+        } else {
+            let profile = FaultProfile { cut_upload_probability: 1.0, ..FaultProfile::STANDARD };
+            writer.store.set_client_profile(Some(profile));
+        }
+        let start_time = Instant::now();
+        cluster.start_nodes([3]).await;
+        assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
+        let status = cluster.get_node(1).node.get_cluster_status().await;
+        assert!(status.nodes.iter().any(|node| node.url == get_address(3)), "{status:?}");
     }
 }
