@@ -10,10 +10,11 @@ use std::{
 use futures::{StreamExt, stream};
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use crate::{
     Backend, BackendError, BucketError, BucketHealth, BucketMetrics, ErrorKind, ListPage,
-    ListRequest, MAX_KEYS_PER_REQUEST, Object, ObjectMetadata, Priority, RequestKind, StoreClock,
+    ListRequest, Object, ObjectMetadata, Priority, RequestKind, StoreClock,
     monitor::Monitor,
     scheduler::{Demand, Scheduler},
 };
@@ -21,6 +22,11 @@ use crate::{
 /// The time that S3 may need for each key of a listing, and of a bulk delete.
 const LIST_TIME_PER_KEY: Duration = Duration::from_micros(400);
 const DELETE_TIME_PER_KEY: Duration = Duration::from_millis(3);
+
+/// S3 counts each key of a bulk delete as one write, and allows 3,500 a second for each partition.
+/// So one call deletes at most 1,000 keys a second, in requests of this many.
+const DELETE_BATCH_KEY_COUNT: usize = 250;
+const DELETE_BATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// [`Bucket::get_with_size`] reads ranges of this size, this many at once. A whole object of 16 MiB
 /// exceeds the timeout on a link of 16 Mbit/s; journal/whole-objects-in-ranges.md has the figures.
@@ -210,7 +216,12 @@ impl Bucket {
         priority: Priority,
     ) -> Result<(), BucketError> {
         let (mut result, mut failed_keys, mut attempted_count) = (Ok(()), Vec::new(), 0);
-        for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
+        let mut next_batch_time = Duration::ZERO;
+        for batch in keys.chunks(DELETE_BATCH_KEY_COUNT) {
+            if attempted_count > 0 {
+                sleep(next_batch_time.saturating_sub(self.0.runtime.now())).await;
+            }
+            next_batch_time = self.0.runtime.now() + DELETE_BATCH_INTERVAL;
             let mut remaining_keys = batch.to_vec();
             result = result.and(self.delete_batch(&mut remaining_keys, priority).await);
             let has_progress = remaining_keys.len() < batch.len();
@@ -231,7 +242,7 @@ impl Bucket {
         priority: Priority,
     ) -> Result<(), BucketError> {
         while let Some(key) = keys.first() {
-            // An attempt that deletes some of the keys is progress and needs no backoff.
+            // An attempt that deletes some of the keys is progress, and starts a new retry timeout.
             let start_attempt = || async {
                 match self.send(RequestKind::Delete, self.0.backend.delete_many(keys)).await? {
                     failed_keys if failed_keys.len() < keys.len() => Ok(failed_keys),
@@ -242,6 +253,9 @@ impl Bucket {
             let demand =
                 Demand { service_time, ..Demand::new(RequestKind::Delete, priority, Some(0)) };
             *keys = self.run_with_retries(key, demand, start_attempt).await?;
+            if !keys.is_empty() {
+                self.back_off(priority, 0).await;
+            }
         }
         Ok(())
     }

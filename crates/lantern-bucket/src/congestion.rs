@@ -13,6 +13,10 @@ const INITIAL_WINDOW_BYTES: f64 = (4 << 20) as f64;
 const MIN_WINDOW_BYTES: f64 = (16 << 10) as f64;
 const MAX_WINDOW_BYTES: f64 = (512 << 20) as f64;
 
+/// The most that a completed transfer proves about the next one. An upload of 8 MiB is then overdue
+/// after 6 s at the latest.
+const MAX_PROVEN_BYTES: f64 = (512 << 10) as f64;
+
 /// The window grows to this multiple of the bytes in flight, so that a steady load never waits.
 const HEADROOM_FACTOR: f64 = 4.0;
 
@@ -102,6 +106,8 @@ pub(crate) struct CongestionWindow {
     /// Tells a stalled link that is slow from one that is down.
     newest_round_trip: RoundTrip,
     window_bytes: f64,
+    /// The bytes that the latest large transfer carried within its target latency.
+    proven_bytes: f64,
     /// The latency of a small request that waits behind none of this process's transfers.
     base_latency: Duration,
     /// A moving average over all transfers, which includes the queueing delay.
@@ -123,6 +129,7 @@ impl Default for CongestionWindow {
         Self {
             newest_round_trip: RoundTrip::default(),
             window_bytes: INITIAL_WINDOW_BYTES,
+            proven_bytes: MAX_PROVEN_BYTES,
             base_latency: latency,
             mean_latency: latency,
             idle_latency: latency,
@@ -172,7 +179,17 @@ impl CongestionWindow {
 
     /// Returns the time after which an attempt to transfer `size` bytes is presumed lost.
     pub(crate) fn get_overdue_delay(&self, size: u64) -> Duration {
-        let window_count = (get_charged_bytes(size) as f64 / self.window_bytes).max(1.0);
+        self.compute_delay_for_window(size, self.window_bytes)
+    }
+
+    /// Like [`Self::get_overdue_delay`], for an upload that blocks a tenant. A stall leaves the smallest
+    /// window, which assumes a very slow link, but only a large transfer is evidence of one.
+    pub(crate) fn get_urgent_overdue_delay(&self, size: u64) -> Duration {
+        self.compute_delay_for_window(size, self.window_bytes.max(self.proven_bytes))
+    }
+
+    fn compute_delay_for_window(&self, size: u64, window_bytes: f64) -> Duration {
+        let window_count = (get_charged_bytes(size) as f64 / window_bytes).max(1.0);
         let latency = self.get_target_latency().mul_f64(window_count).max(self.mean_latency);
         let stalled_latency =
             (2 * self.newest_round_trip.latency).max(STALLED_ATTEMPT_INTERVAL / 2);
@@ -223,6 +240,9 @@ impl CongestionWindow {
             + sample.size as f64 / EXPECTED_BYTES_PER_SECOND;
         // A whole window of such samples multiplies the window by this ratio.
         let ratio = (target_seconds / sample.latency.as_secs_f64()).min(HEADROOM_FACTOR);
+        if sample.size > SMALL_TRANSFER_BYTES {
+            self.proven_bytes = MAX_PROVEN_BYTES.min(charged_bytes * ratio);
+        }
         let is_in_use = sample.concurrent_bytes as f64 * HEADROOM_FACTOR >= self.window_bytes;
         let gain = if ratio < 1.0 || is_in_use {
             ratio - 1.0

@@ -174,8 +174,8 @@ impl Bucket {
                 let mut scheduler = self.0.scheduler.lock();
                 let has_queued =
                     is_answered && scheduler.is_queued_read(now.saturating_sub(probe_start_time));
-                let window = &scheduler.get_budget(demand.kind).window;
-                (window.get_overdue_delay(size), window.is_stalled() && has_queued)
+                let budget = scheduler.get_budget(demand.kind);
+                (budget.get_overdue_delay(demand, size), budget.window.is_stalled() && has_queued)
             };
             let delay = if demand.priority >= Priority::Checkpoint {
                 delay * BULK_HEDGE_FACTOR

@@ -6,6 +6,7 @@
 mod connector;
 mod credentials;
 mod errors;
+mod resolver;
 mod validation;
 
 use std::{ops::Range, sync::Arc, time::Duration};

@@ -213,6 +213,13 @@ impl Budget {
                 || self.request_counts.iter().sum::<usize>() < self.request_limit.get_count())
     }
 
+    pub(crate) fn get_overdue_delay(&self, demand: Demand, size: u64) -> Duration {
+        match (demand.priority, demand.kind) {
+            (Priority::Blob, RequestKind::Put) => self.window.get_urgent_overdue_delay(size),
+            _ => self.window.get_overdue_delay(size),
+        }
+    }
+
     fn admit(&mut self, demand: Demand, now: Duration) -> Grant {
         let size = self.estimate_size(demand);
         self.request_counts[demand.priority as usize] += 1;
@@ -222,7 +229,7 @@ impl Budget {
                 compute_overdue_delay(size, FENCING_LATENCY, FENCING_LATENCY)
             } else {
                 self.window.record_start(now);
-                self.window.get_overdue_delay(size)
+                self.get_overdue_delay(demand, size)
             };
         let concurrent_bytes = self.sum_charged_bytes(Priority::Background);
         Grant { demand, size, start_time: now, overdue_delay, concurrent_bytes }

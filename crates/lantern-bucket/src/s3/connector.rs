@@ -2,7 +2,7 @@
 //! report the 200 of a GET as the result of a PUT.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, Once},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -12,19 +12,15 @@ use object_store::{
     ClientConfigKey, ClientOptions,
     client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService},
 };
-use reqwest::{
-    Certificate, Client, NoProxy, Proxy,
-    dns::{Addrs, Name, Resolve, Resolving},
-    redirect::Policy,
-};
+use reqwest::{Certificate, Client, NoProxy, Proxy, redirect::Policy};
 
-use super::validation::ValidatingClient;
+use super::{resolver::CachingResolver, validation::ValidatingClient};
 use crate::StoreClock;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// S3 closes a connection that has been idle for about 20 s.
-const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
+/// S3 closes a connection that has been idle for 5 to 10 s.
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Creates clients that follow no redirect and validate each response. They have no request
 /// timeout, since those of `Bucket` depend on the size of each request.
@@ -47,7 +43,7 @@ impl StoreConnector {
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
             .danger_accept_invalid_certs(is_enabled(AllowInvalidCertificates))
-            .dns_resolver(Arc::new(ShufflingResolver(self.0.clone())));
+            .dns_resolver(Arc::new(CachingResolver::new(self.0.clone())));
         if let Some(url) = get_setting(ProxyUrl) {
             let exclusions = get_setting(ProxyExcludes).as_deref().and_then(NoProxy::from_string);
             builder = builder.proxy(Proxy::all(url)?.no_proxy(exclusions));
@@ -85,25 +81,26 @@ impl HttpService for DateRecorder {
         if let Some(date) = parse_date(&response).filter(|_| response.status().is_success()) {
             self.clock.record_date(date, self.runtime.now().saturating_sub(start_time));
         }
+        warn_about_versioning(&response);
         Ok(response)
+    }
+}
+
+/// A busy stream leaves 2 million delete markers a day, and a listing has to skip all of them.
+fn warn_about_versioning(response: &HttpResponse) {
+    static WARNING: Once = Once::new();
+    if response.headers().get("x-amz-version-id").is_some_and(|version| version != "null") {
+        WARNING.call_once(|| {
+            tracing::warn!(
+                "the bucket has versioning; without a lifecycle rule that has both \
+                 NoncurrentVersionExpiration and ExpiredObjectDeleteMarker, deleted data stays and \
+                 listings eventually time out"
+            );
+        });
     }
 }
 
 fn parse_date(response: &HttpResponse) -> Option<Duration> {
     let date = response.headers().get(http::header::DATE)?.to_str().ok()?;
     httpdate::parse_http_date(date).ok()?.duration_since(UNIX_EPOCH).ok()
-}
-
-/// Spreads the connections over all addresses of the store.
-struct ShufflingResolver(Runtime);
-
-impl Resolve for ShufflingResolver {
-    fn resolve(&self, name: Name) -> Resolving {
-        let runtime = self.0.clone();
-        Box::pin(async move {
-            let mut addresses = Vec::from_iter(tokio::net::lookup_host((name.as_str(), 0)).await?);
-            addresses.sort_by_cached_key(|_| runtime.random_u64());
-            Ok(Box::new(addresses.into_iter()) as Addrs)
-        })
-    }
 }

@@ -6,7 +6,7 @@ use std::{error::Error, fmt};
 
 use object_store::{RetryError, client::HttpError};
 
-use super::validation::{describe_response, is_error_code, parse_error_code};
+use super::validation::{describe_response, is_error_code, parse_error_code, parse_request_id};
 use crate::{BackendError, ErrorKind, RequestKind};
 
 enum ErrorResponse {
@@ -96,7 +96,15 @@ impl Error for RedactedError {
 
 fn describe_error(error: &object_store::Error) -> String {
     match find_response(error) {
-        Some(ErrorResponse::Status(status, code)) => describe_response(status, code.as_deref()),
+        Some(ErrorResponse::Status(status, code)) => {
+            let description = describe_response(status, code.as_deref());
+            let response =
+                iterate_causes(error).find_map(|cause| cause.downcast_ref::<RetryError>());
+            match response.and_then(|response| parse_request_id(response.body()?.as_bytes())) {
+                Some(request_id) => format!("{description}, request id {request_id}"),
+                None => description,
+            }
+        }
         Some(ErrorResponse::WrongRegion) => {
             "a redirect without Location; the bucket may be in another region".to_owned()
         }

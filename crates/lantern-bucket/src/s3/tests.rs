@@ -200,3 +200,11 @@ async fn date_of_a_successful_response_sets_the_clock() {
         assert_eq!(seconds.abs_diff(1_000_000_000) < 3600, status == 200, "{status}: {seconds}");
     }
 }
+
+#[tokio::test]
+async fn error_has_the_request_id_of_the_store() {
+    let body = "<Error><Code>SlowDown</Code><RequestId>4442587FB7D0A2F9</RequestId></Error>";
+    let backend = create_static_backend(&serve_response(503, body).await);
+    let message = backend.get("key", None).await.unwrap_err().to_string();
+    assert!(message.contains("code SlowDown, request id 4442587FB7D0A2F9"), "{message}");
+}

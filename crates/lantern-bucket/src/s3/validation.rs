@@ -120,6 +120,7 @@ struct PageEnd {
 #[serde(rename_all = "PascalCase")]
 struct ErrorDocument {
     code: String,
+    request_id: Option<String>,
 }
 
 /// Returns whether a read of the binary object `key` has returned text that is also declared as text.
@@ -134,6 +135,11 @@ pub(super) fn is_text_page(key: &str, content_type: &str, body: &[u8]) -> bool {
 /// Returns the `Code` of `body`, if that is an S3 error document.
 pub(super) fn parse_error_code(body: &[u8]) -> Option<String> {
     Some(parse_document::<ErrorDocument>(body, "Error")?.code).filter(|code| is_error_code(code))
+}
+
+/// Returns the `RequestId` of the S3 error document `body`, which the store's support asks for.
+pub(super) fn parse_request_id(body: &[u8]) -> Option<String> {
+    parse_document::<ErrorDocument>(body, "Error")?.request_id.filter(|id| is_error_code(id))
 }
 
 /// Returns whether `text` is a single identifier, which can be shown to a client.

@@ -11,7 +11,6 @@ mod handovers;
 mod harness;
 mod held_requests;
 mod history;
-mod known_issues_blobs;
 mod known_issues_saturation;
 mod known_issues_takeover;
 mod late_requests;

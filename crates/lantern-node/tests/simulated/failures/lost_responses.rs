@@ -1,4 +1,4 @@
-//! The open bugs of large commits.
+//! The store's responses are lost while a large commit is uploaded.
 
 use std::time::Duration;
 
@@ -12,7 +12,6 @@ use tokio::time::sleep;
 use crate::harness::{TestCluster, create_options};
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the commit took")]
 async fn large_commit_finishes_soon_after_its_responses_were_lost() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.create_tenant(0, "lab").await;
@@ -34,10 +33,7 @@ async fn large_commit_finishes_soon_after_its_responses_were_lost() {
                     .commit_row(0, "lab", &format!("{index}-{client_index}-{commit_index}"))
                     .await;
                 let duration = runtime.now() - start_time;
-                assert!(
-                    duration < Duration::from_secs(10),
-                    "known issue: the commit took {duration:?}"
-                );
+                assert!(duration < Duration::from_secs(10), "the commit took {duration:?}");
             }
         };
         let send_large_commit = async {
