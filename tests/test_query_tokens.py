@@ -102,7 +102,13 @@ def test_reply_equals_that_of_a_tenant_without_the_hidden_rows(deployment, token
 
 @pytest.mark.parametrize(
     "keys",
-    [{"at_position": 3}, {"at_time": "2027-01-01T00:00:00Z"}, {"explain": True}, {"filter": {"$not": REACHABLE}}],
+    [
+        {"at_position": 3},
+        {"at_time": "2027-01-01T00:00:00Z"},
+        {"explain": True},
+        {"allow_stale": True},
+        {"filter": {"$not": REACHABLE}},
+    ],
     ids=json.dumps,
 )
 def test_keys_that_could_reveal_hidden_rows_are_refused(deployment, token, keys):

@@ -121,6 +121,7 @@ export interface QueryOptions {
   vector_encoding?: "array" | "base64";
   timeout_ms?: number;
   explain?: boolean;
+  allow_stale?: boolean;
 }
 
 export interface Row {
@@ -165,6 +166,7 @@ export interface Explanation {
 
 export interface QueryResponse<Queries extends readonly Query[]> extends PositionResponse {
   results: { [Index in keyof Queries]: QueryResult<Queries[Index]> };
+  stale?: boolean;
   explain?: Explanation;
 }
 

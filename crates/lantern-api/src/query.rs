@@ -30,6 +30,10 @@ pub struct QueryRequest {
     /// Reads at this position or later, without a bucket round trip.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_position: Option<Position>,
+    /// While the owner cannot prove that its state is current, as in an outage of the bucket, it
+    /// answers from its newest confirmed state and sets `stale`. `min_position` still holds.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub allow_stale: bool,
     /// Reads this position, which must be pinned or within the retention.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub at_position: Option<Position>,

@@ -14,6 +14,9 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct QueryResponse {
     pub position: Position,
+    /// Whether the results may lack acknowledged commits. Only a request with `allow_stale` gets it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub stale: bool,
     pub results: Vec<QueryResult>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub explain: Option<Explanation>,

@@ -203,6 +203,13 @@ impl ClusterView {
         reachable_members.all(|member| member.report.suspects.contains(&id))
     }
 
+    /// Returns whether most members are reachable and report that they cannot use the bucket.
+    pub fn has_bucket_outage(&self) -> bool {
+        let is_stalled =
+            |member: &&MemberView| member.is_reachable && member.report.has_bucket_stall();
+        self.members.iter().filter(is_stalled).count() > self.members.len() / 2
+    }
+
     /// Returns two healthy members, of which the first cannot reach the second.
     pub fn find_broken_link(&self) -> Option<[&Peer; 2]> {
         let healthy_members = self.members.iter().filter(|member| member.is_available());

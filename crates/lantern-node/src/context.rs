@@ -82,6 +82,15 @@ impl NodeContext {
             && self.cluster.get_bucket_stall() < MAX_READY_BUCKET_STALL
     }
 
+    /// Returns whether clients should use this node. If most members have lost the bucket too, none is
+    /// better, and a load balancer without a backend would also stop the queries with `allow_stale`.
+    pub fn accepts_clients(&self) -> bool {
+        self.is_ready()
+            || (!self.is_draining()
+                && !self.has_failed()
+                && self.cluster.get_view().has_bucket_outage())
+    }
+
     pub fn get_local(&self) -> &Peer {
         self.cluster.get_local()
     }

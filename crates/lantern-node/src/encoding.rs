@@ -13,10 +13,14 @@ pub(crate) fn encode_response(response: &impl Serialize) -> Result<Bytes, Tenant
 /// Unlike other responses, this one grows with the data, so its memory can be refused.
 pub(crate) fn encode_query_response(response: impl Serialize) -> Result<Bytes, TenantError> {
     let mut buffer = ReservedBuffer::new(&MemoryAccount::get_current(), None);
-    serde_json::to_writer(&mut buffer, &response).map_err(|error| {
-        std::io::Error::from(error).downcast::<ApiError>().unwrap_or_else(report_encoding_error)
-    })?;
+    serde_json::to_writer(&mut buffer, &response)
+        .map_err(|error| convert_buffer_error(error.into()))?;
     Ok(buffer.transfer_to_account())
+}
+
+/// Returns the refusal of memory that a write to a [`ReservedBuffer`] has reported.
+pub(crate) fn convert_buffer_error(error: std::io::Error) -> ApiError {
+    error.downcast::<ApiError>().unwrap_or_else(report_encoding_error)
 }
 
 fn report_encoding_error(error: impl std::fmt::Display) -> ApiError {

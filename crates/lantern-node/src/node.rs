@@ -129,10 +129,11 @@ impl Node {
         Ok(node)
     }
 
-    /// Returns whether the node is a healthy member that the others have reached, reaches the bucket
-    /// and is not draining. It is not ready while it refuses the writes that waited through a long pause.
+    /// Returns whether the node is a healthy member that the others have reached, is not draining, and
+    /// reaches the bucket unless most members do not. It is not ready while it refuses the writes that
+    /// waited through a long pause.
     pub fn is_ready(&self) -> bool {
-        self.0.context.is_ready()
+        self.0.context.accepts_clients()
             && self.0.context.cluster.is_reached_by_members()
             && !self.0.router.is_discarding_backlog()
     }

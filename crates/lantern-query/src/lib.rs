@@ -86,7 +86,7 @@ pub async fn execute_request(
     let execution = Execution::for_request(snapshot, &shards, request, &budget).await?;
     let results = execution.run_queries(request, context.tenant).await?;
     budget.transfer_to_account();
-    Ok(QueryResponse { position: snapshot.get_position(), results, explain: None })
+    Ok(QueryResponse { position: snapshot.get_position(), results, stale: false, explain: None })
 }
 
 /// Returns the ids of the rows that match `filter` in ascending order, or `limit_exceeded` if there

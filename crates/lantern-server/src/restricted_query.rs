@@ -49,6 +49,7 @@ impl<'a> RestrictedQuery<'a> {
         let mut request: QueryRequest = parse_request(body)?;
         // A key that is added to the request must be considered here before this compiles.
         let QueryRequest {
+            allow_stale,
             at_position,
             at_time,
             explain,
@@ -59,6 +60,7 @@ impl<'a> RestrictedQuery<'a> {
             timeout_ms: _,
         } = &mut request;
         let uses = [
+            ("allow_stale", *allow_stale),
             ("at_position", at_position.is_some()),
             ("at_time", at_time.is_some()),
             ("explain", *explain),

@@ -1,7 +1,8 @@
 //! Answers reads on the owner: selects their view, and proves that it is fresh.
 //!
 //! A deposed owner could answer from stale memory, so every reply, errors included, waits for a
-//! barrier or is covered by the read lease.
+//! barrier or is covered by the read lease. The exception is the result of a request with
+//! `allow_stale`, whose caller decides how long it waits for such a proof.
 
 use std::sync::{
     Arc,
@@ -92,7 +93,8 @@ impl Reads {
             return None;
         }
         self.query_count.fetch_add(1, Relaxed);
-        let is_proven = request.min_position.is_some() && self.log.holds_read_lease()
+        let is_proven = request.allow_stale
+            || request.min_position.is_some() && self.log.holds_read_lease()
             || Mutation::DelegateWithoutProof.is_active();
         let barrier =
             futures::future::OptionFuture::from((!is_proven).then(|| self.log.take_barrier()));
@@ -126,7 +128,9 @@ impl Reads {
     ) -> Result<QueryResponse> {
         let view = self.select_view(request).await;
         // A missing position or snapshot may exist at a successor, so no lease covers that error.
-        let is_leased = barrier.is_none() && view.is_ok() && self.log.holds_read_lease();
+        let is_leased = barrier.is_none()
+            && view.is_ok()
+            && (request.allow_stale || self.log.holds_read_lease());
         let late_barrier = (barrier.is_none() && !is_leased).then(|| self.log.take_barrier());
         let check_ownership = async {
             if let Some(barrier) = barrier {

@@ -156,7 +156,8 @@ impl Tenant {
         self.engine.sequencer.get_request(request_id).await
     }
 
-    /// Runs validated queries, within their `timeout_ms`.
+    /// Runs validated queries, within their `timeout_ms`. With `allow_stale`, the caller has to prove
+    /// that this node still owns the tenant, or mark the result as stale.
     pub async fn query(&self, request: QueryRequest) -> Result<QueryResponse> {
         let response = self.query_and_encode(request, |response| Ok(response.parse_fields()?));
         response.await.inspect(|_| self.record_answered_query())
@@ -176,7 +177,8 @@ impl Tenant {
         let remaining_time = WorkContext::get_current()
             .deadline
             .map_or(timeout, |deadline| deadline.saturating_sub(now));
-        let needs_barrier = request.min_position.or(request.at_position).is_none();
+        let needs_barrier =
+            request.min_position.or(request.at_position).is_none() && !request.allow_stale;
         let barrier = needs_barrier.then(|| self.engine.log.take_barrier());
         let profiler = QueryProfiler::new(&self.engine.scope, &request);
         let query = profiler.profile_query(self.engine.reads.start_query(request, barrier));

@@ -215,6 +215,7 @@ impl HistoryClient {
                     .record_failure(format!("history: a read is before {min_position:?}"));
             }
             self.transcript.lock().reads.push(QueryResponse {
+                stale: false,
                 explain: None,
                 position: position.unwrap_or(response.position),
                 ..response
@@ -241,7 +242,12 @@ impl HistoryClient {
     async fn read_copy(&self, target: &TenantName, position: Position) {
         let reply = self.send_request(target, &Query, &create_query(None)).await;
         let results = from_value(reply["results"].clone()).unwrap_or_default();
-        self.transcript.lock().reads.push(QueryResponse { position, results, explain: None });
+        self.transcript.lock().reads.push(QueryResponse {
+            position,
+            results,
+            stale: false,
+            explain: None,
+        });
     }
 
     /// Checks the transcript and the bucket, and erases the tenants.

@@ -189,6 +189,7 @@ class QueryOptions(TypedDict, total=False):
     vector_encoding: Literal["array", "base64"]
     timeout_ms: int
     explain: bool
+    allow_stale: bool
 
 
 class Snippet(TypedDict):
@@ -255,6 +256,7 @@ class Explanation(TypedDict):
 
 class QueryResponse(PositionResponse):
     results: list[QueryResult]
+    stale: NotRequired[bool]
     explain: NotRequired[Explanation]
 
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, future::try_join};
-use lantern_api::{ClockSample, Epoch, ErrorCode, RequestConditions, TenantOperation};
+use lantern_api::{ClockSample, Epoch, RequestConditions, TenantOperation};
 use lantern_tenant::TenantError;
 
-use super::{Executor, clock_echo::check_clock};
+use super::{Executor, Staleness, clock_echo::check_clock, has_answer};
 use crate::{NodeRequest, errors::create_incarnation_error, ownership::OpenTenant};
 
 impl Executor {
@@ -17,6 +17,7 @@ impl Executor {
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
         clock: &mut Option<ClockSample>,
+        staleness: &Staleness<'_>,
         execute: impl FnOnce() -> F,
     ) -> Result<Bytes, TenantError> {
         let RequestConditions { incarnation, clock_echoes, .. } = &request.conditions;
@@ -47,10 +48,8 @@ impl Executor {
             (!log.require_proof_after(check.min_proof_time)).then(|| Box::pin(log.take_barrier()))
         });
         let result = execute().await;
-        let has_no_answer = matches!(&result, Err(TenantError::Api(error))
-            if matches!(error.code, ErrorCode::Timeout | ErrorCode::Overloaded));
-        if let Some(barrier) = barrier.filter(|_| !has_no_answer) {
-            barrier.await?;
+        if let Some(barrier) = barrier.filter(|_| has_answer(&result)) {
+            Box::pin(staleness.wait_for_proof(&result, barrier)).await.transpose()?;
         }
         result
     }

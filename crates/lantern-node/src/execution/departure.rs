@@ -5,11 +5,12 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, Outcome, TenantOperation};
 use lantern_tenant::TenantError;
 use tokio::time::{sleep, timeout};
 
-use super::Executor;
+use super::{Executor, Staleness};
 use crate::{
     errors::create_unavailable_error, operation::classify_operation, ownership::OpenTenant,
 };
@@ -21,18 +22,19 @@ const GRACE_PERIOD: Duration = Duration::from_millis(500);
 impl Executor {
     /// Awaits `execution`, until `deadline` if `commit_timeout` has set one. Returns
     /// `None`, which leaves its outcome unknown, if it outlasts its tenant's stay on this node.
-    pub(super) async fn run_until_departure<T>(
+    pub(super) async fn run_until_departure(
         &self,
         open: &OpenTenant,
         operation: &TenantOperation,
         deadline: Option<Duration>,
-        execution: Pin<&mut (dyn Future<Output = Result<T, TenantError>> + Send + '_)>,
-    ) -> Option<Result<T, TenantError>> {
+        staleness: &Staleness<'_>,
+        execution: Pin<&mut (dyn Future<Output = Result<Bytes, TenantError>> + Send + '_)>,
+    ) -> Option<Result<Bytes, TenantError>> {
         let had_lease = self.context.cluster.holds_lease();
         let mut execution = pin!(async {
             match execution.await {
                 result if had_lease => result,
-                result => Box::pin(self.confirm_membership(open, result)).await,
+                result => Box::pin(self.confirm_membership(open, result, staleness)).await,
             }
         });
         let max_wait = deadline
@@ -56,17 +58,18 @@ impl Executor {
 
     /// Returns a final `result` only once this node knows that it has not been evicted. The tenant
     /// may otherwise have been erased without a seal.
-    async fn confirm_membership<T>(
+    async fn confirm_membership(
         &self,
         open: &OpenTenant,
-        result: Result<T, TenantError>,
-    ) -> Result<T, TenantError> {
+        result: Result<Bytes, TenantError>,
+        staleness: &Staleness<'_>,
+    ) -> Result<Bytes, TenantError> {
         match &result {
             Err(TenantError::NotOwner) => return result,
             Err(TenantError::Api(error)) if error.retryable || error.code == ErrorCode::Timeout => {
                 return result;
             }
-            _ => self.context.cluster.wait_for_lease().await,
+            _ => _ = staleness.wait_for_proof(&result, self.context.cluster.wait_for_lease()).await,
         }
         if open.tenant.get_log().is_deposed() {
             let error = create_unavailable_error(&open.name, "its owner changed");

@@ -4,6 +4,7 @@ mod clock_echo;
 mod conditions;
 mod departure;
 mod history;
+mod staleness;
 
 use std::{num::NonZeroU64, pin::pin, sync::Arc, time::Duration};
 
@@ -19,6 +20,7 @@ use lantern_tenant::{SequencedCommit, Tenant, TenantError};
 use serde::Deserialize;
 
 pub(crate) use self::history::{get_erasure_scope, is_purge};
+use self::staleness::Staleness;
 use crate::{
     NodeReply, NodeRequest,
     admission::{Admission, classify_body},
@@ -83,9 +85,9 @@ impl Executor {
             tenant: TenantKey::from_name(open.name.as_str()),
             deadline: reply_deadline.map(|time| time.min(write_deadline.unwrap_or(time))),
         };
-        let mut clock = None;
-        let execution = self.run_conditionally(open, request, &mut clock, || {
-            context.attach_to(self.dispatch_request(open, request, arrival_time))
+        let (mut clock, staleness) = (None, Staleness::new(&self.context));
+        let execution = self.run_conditionally(open, request, &mut clock, &staleness, || {
+            context.attach_to(self.dispatch_request(open, request, arrival_time, &staleness))
         });
         let execution = match request.operation {
             TenantOperation::Query => (open.query_cancellation.run_until_cancelled(execution))
@@ -94,13 +96,19 @@ impl Executor {
             _ => execution.right_future(),
         };
         let Some(result) = self
-            .run_until_departure(open, &request.operation, reply_deadline, pin!(execution))
+            .run_until_departure(
+                open,
+                &request.operation,
+                reply_deadline,
+                &staleness,
+                pin!(execution),
+            )
             .await
         else {
             self.ownership.remove_deposed_tenant(open);
             return Some(AttemptResult::Interrupted { reason: "its owner changed".to_owned() });
         };
-        let reply = match result {
+        let reply = match result.and_then(|body| Ok(staleness.mark_response(body)?)) {
             Ok(body) => NodeReply { status: 200, body, owner: None, clock },
             Err(TenantError::NotOwner) => {
                 self.ownership.remove_deposed_tenant(open);
@@ -129,11 +137,12 @@ impl Executor {
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
         arrival_time: Duration,
+        staleness: &Staleness<'_>,
     ) -> Result<Bytes, TenantError> {
         match request.operation {
             TenantOperation::Commit => self.execute_commit(open, request).await,
             TenantOperation::Query => {
-                Box::pin(self.execute_query(open, request, arrival_time)).await
+                Box::pin(self.execute_query(open, request, arrival_time, staleness)).await
             }
             // A client's first commit waits for this, so it must not queue behind other requests.
             TenantOperation::GetIncarnation => {
@@ -197,6 +206,7 @@ impl Executor {
         open: &OpenTenant,
         request: &NodeRequest,
         arrival_time: Duration,
+        staleness: &Staleness<'_>,
     ) -> Result<Bytes, TenantError> {
         let (admission, tenant) = (&self.admission, &open.tenant);
         let (query, _reservation) =
@@ -211,10 +221,18 @@ impl Executor {
         if query.min_position.is_some() {
             self.ownership.record_leased_read();
         }
-        let deadline = Some(arrival_time.saturating_add(query.get_timeout()));
+        let query_timeout = query.get_timeout();
+        let deadline = Some(arrival_time.saturating_add(query_timeout));
+        let proof = query.allow_stale.then(|| staleness.start_proof(tenant, &query).boxed());
         let execution = self.dispatcher.dispatch_query(tenant, query, &request.body);
         let result =
             WorkContext { deadline, ..WorkContext::get_current() }.attach_to(execution).await;
+        if let Some(proof) = proof.filter(|_| has_answer(&result)) {
+            let age = self.context.runtime.now().saturating_sub(arrival_time);
+            let proof = staleness.wait_for_proof(&result, proof);
+            let proof = tokio::time::timeout(query_timeout.saturating_sub(age), proof).boxed();
+            proof.await.map_err(|_elapsed| ApiError::query_timeout(query_timeout))?.transpose()?;
+        }
         open.activity.lock().last_query_time = Some(self.context.runtime.now());
         result.inspect(|_| {
             tenant.record_answered_query();
@@ -362,6 +380,12 @@ pub(crate) async fn read_query_timeout(
         cpu.spawn(WorkContext::new(Class::Query, tenant), size, parse).abort_on_drop().await?
     };
     Some(Duration::from_millis(timeout_ms.map_or(DEFAULT_TIMEOUT_MS, NonZeroU64::get)))
+}
+
+/// Returns whether `result` depends on the tenant's state, and so needs a proof that it is current.
+fn has_answer(result: &Result<Bytes, TenantError>) -> bool {
+    !matches!(result, Err(TenantError::Api(error))
+        if matches!(error.code, ErrorCode::Timeout | ErrorCode::Overloaded))
 }
 
 fn encode_position(position: Position) -> Result<Bytes, TenantError> {

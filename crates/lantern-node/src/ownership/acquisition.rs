@@ -22,6 +22,9 @@ use crate::{
     errors::{convert_log_error, create_retryable_error},
 };
 
+/// After this long without the bucket, a manifest is unlikely to be read soon.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_millis(500);
+
 /// The checkpoint state of a new tenant, and the tombstone that it replaces.
 pub(crate) struct Creation {
     pub state: Bytes,
@@ -83,6 +86,20 @@ impl Ownership {
             }
         };
         (result, is_initiator)
+    }
+
+    /// Returns the healthy node that last owned `tenant`, if this node cannot read its manifest now.
+    /// That node may still answer a query with `allow_stale`.
+    pub fn guess_owner_without_bucket(&self, tenant: &TenantName) -> Option<Peer> {
+        if self.context.cluster.get_bucket_stall() < MIN_OUTAGE_DURATION {
+            return None;
+        }
+        let view = self.context.cluster.get_view();
+        let find_planned_owner = || view.find_available(view.plan.find_assignment(tenant)?.owner);
+        let route = self.find_route(tenant).map(|route| route.owner);
+        let owner = route.or_else(|| find_planned_owner().cloned())?;
+        let is_usable = view.get_health(owner.id) == Health::Healthy;
+        (is_usable && owner != *self.context.get_local()).then_some(owner)
     }
 
     /// Runs `change` after the running transition, and before any later lookup. The result is `None`

@@ -135,6 +135,12 @@ impl Router {
         {
             return Some(attempt);
         }
+        if request.operation == TenantOperation::Query
+            && routing.unusable_owner.is_none()
+            && let Some(owner) = self.ownership.guess_owner_without_bucket(tenant)
+        {
+            return Some(AttemptResult::Redirect(owner));
+        }
         if let Some(reply) = self.answer_released_tenant(request).await {
             return Some(AttemptResult::Reply(reply));
         }

@@ -1,5 +1,6 @@
 //! Crashes, pauses, partitions and bucket outages under load. Times are virtual.
 
+mod bucket_outage;
 mod detection;
 mod lost_responses;
 mod member_list;

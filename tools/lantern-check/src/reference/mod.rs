@@ -175,6 +175,6 @@ impl ReferenceTenant {
             return Err(ApiError::new(ErrorCode::PositionNotReached, "the position is ahead"));
         }
         let results = View::execute_request(self.get_state(position).1, request, position)?;
-        Ok(QueryResponse { position, results, explain: None })
+        Ok(QueryResponse { position, results, stale: false, explain: None })
     }
 }
