@@ -2,10 +2,12 @@
 
 mod bulk_patch;
 mod field_updates;
+pub(crate) mod later_records;
 mod matching_updates;
 mod provisional_matches;
+mod read_cache;
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use foldhash::HashMap;
 use futures::FutureExt;
@@ -30,6 +32,8 @@ use self::bulk_patch::{PlannedPatch, check_row_size};
 use self::field_updates::UpdateList;
 pub(crate) use self::field_updates::{FIELD_INDEX_KEY, FIELD_SEPARATOR, append_field_name};
 use self::provisional_matches::find_provisional_matches;
+use self::read_cache::CachedReader;
+pub(crate) use self::read_cache::{MIN_SLOW_EVALUATION_TIME, ReadCache};
 use crate::{
     patches::{CombinedPatch, find_deferrable_patches},
     record::RecordWriter,
@@ -91,11 +95,14 @@ pub(crate) async fn evaluate_request(
     planner: PatchPlanner,
     reads: &mut ReadSet<'_>,
     writer: &mut RecordWriter,
+    cache: Option<&mut ReadCache>,
 ) -> Result<Vec<u64>, ApiError> {
     let mut evaluation = Evaluation {
         planner,
         reads,
         writer,
+        cache,
+        operation_index: 0,
         expanded_bytes: 0,
         memory: MemoryAccount::get_current().record_bytes(0),
         deferred_patches: HashMap::default(),
@@ -108,6 +115,7 @@ pub(crate) async fn evaluate_request(
             .map_err(|error| classify_error(error, "preconditions", index))?;
     }
     for (index, operation) in request.operations.iter().enumerate() {
+        evaluation.operation_index = index;
         (evaluation.apply_operation(operation, deferrable_indexes.contains(&index)).await)
             .map_err(|error| classify_error(error, "operations", index))?;
         yield_if_due().await;
@@ -216,6 +224,9 @@ struct Evaluation<'a, 'b> {
     /// Kept up to date with the transaction's own writes; the view only when a filter runs.
     reads: &'a mut ReadSet<'b>,
     writer: &'a mut RecordWriter,
+    cache: Option<&'a mut ReadCache>,
+    /// The index of the operation that is being evaluated.
+    operation_index: usize,
     /// What the bulk patches in `writer` add to their encoded size when they are applied, and the
     /// rows that deferred increments have read.
     expanded_bytes: usize,
@@ -288,7 +299,13 @@ impl Evaluation<'_, '_> {
         check_limit("the size in bytes of the resolved effects", size, MAX_EFFECT_BYTES)
             .map_err(classify)?;
         let size = size + self.writer.get_resolution_bytes() + self.planner.get_copied_bytes();
-        self.memory.grow_to(2 * size.saturating_sub(MAX_UNRESERVED_EFFECT_BYTES)).map_err(classify)
+        let reserved_bytes = 2 * size.saturating_sub(MAX_UNRESERVED_EFFECT_BYTES);
+        if let Some(cache) = &mut self.cache
+            && self.memory.grow_to(reserved_bytes).is_err()
+        {
+            cache.clear();
+        }
+        self.memory.grow_to(reserved_bytes).map_err(classify)
     }
 
     fn patch_row(&mut self, patch: &Patch, is_deferrable: bool) -> Result<(), ApiError> {
@@ -401,15 +418,24 @@ impl Evaluation<'_, '_> {
         {
             return self.write_bulk_patch(&ids, &plan).await;
         }
+        self.rewrite_rows(&snapshot, &ids, &patch.unset, |_| Ok(Cow::Borrowed(&patch.set))).await
+    }
+
+    /// Writes each of the rows `ids` of `snapshot` with the fields that `compute_set` returns for it.
+    async fn rewrite_rows<'c>(
+        &mut self,
+        snapshot: &Snapshot,
+        ids: &[&str],
+        unset: &[String],
+        compute_set: impl Fn(&Row) -> Result<Cow<'c, Fields>, ApiError>,
+    ) -> Result<(), ApiError> {
         let vector_fields = collect_vector_fields(&self.reads.schema);
-        let locations = locate_matching_rows(&snapshot, &ids).await?;
-        let mut reader = snapshot.create_row_reader(locations, &vector_fields);
-        while let Some(rows) = reader.read_batch().await? {
-            for (_, row) in &rows {
-                self.put_row(&row.id, Some(row), &patch.set, &patch.unset)?;
-                self.check_effect_size()?;
-                yield_if_due().await;
-            }
+        let (cache, index) = (self.cache.as_deref_mut(), self.operation_index);
+        let mut reader = CachedReader::new(cache, index, snapshot, ids, &vector_fields).await?;
+        while let Some(row) = reader.read_next(self.cache.as_deref_mut(), Ok).await? {
+            self.put_row(&row.id, Some(&row), &*compute_set(&row)?, unset)?;
+            self.check_effect_size()?;
+            yield_if_due().await;
         }
         Ok(())
     }
@@ -450,9 +476,19 @@ impl Evaluation<'_, '_> {
             let effects = self.writer.read_effects(range, Position(u64::MAX));
             *snapshot = snapshot.apply(&[Change { position, effects, request: None }]).await?;
         }
-        let ids = match snapshot.count_superseded_ids() {
-            0 => find_matching_rows(snapshot, filter, max_rows).await?,
-            _ => find_provisional_matches(snapshot, filter, max_rows).boxed().await?,
+        let cache = self.cache.as_deref_mut().filter(|_| self.operation_index == 0);
+        let ids = match cache.as_ref().and_then(|cache| cache.get_first_matches()) {
+            Some(ids) if ids.len() <= max_rows => ids.clone(),
+            _ => {
+                let ids = match snapshot.count_superseded_ids() {
+                    0 => find_matching_rows(snapshot, filter, max_rows).await?,
+                    _ => find_provisional_matches(snapshot, filter, max_rows).boxed().await?,
+                };
+                if let Some(cache) = cache {
+                    cache.insert_first_matches(&ids);
+                }
+                ids
+            }
         };
         self.affected.push(ids.len() as u64);
         Ok((snapshot.clone(), ids))

@@ -21,7 +21,9 @@ mod storage_quota;
 
 use std::{
     borrow::Borrow,
-    sync::{Arc, atomic::AtomicBool},
+    collections::BTreeMap,
+    sync::{Arc, Weak, atomic::AtomicBool},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -50,8 +52,9 @@ use self::storage_quota::{SizeBound, StorageVerdict};
 use crate::{
     error::{Result, report_unknown_outcome, verify_corruption},
     evaluation::{
-        PatchPlanner, ReadSet, collect_read_ids, collect_vector_fields, evaluate_request,
-        has_filter, prefetch_filtered_rows, report_checkpoint_needed,
+        MIN_SLOW_EVALUATION_TIME, PatchPlanner, ReadCache, ReadSet, collect_read_ids,
+        collect_vector_fields, evaluate_request, has_filter, prefetch_filtered_rows,
+        report_checkpoint_needed,
     },
     fingerprint::{Fingerprint, compute_fingerprint},
     head::{Head, HeadState},
@@ -163,6 +166,8 @@ pub(crate) struct Sequencer {
     /// One for each byte of the commits in `holds` that the tenant may have.
     held_byte_permits: Arc<tokio::sync::Semaphore>,
     detached_tasks: parking_lot::Mutex<Vec<CommitTask>>,
+    /// By request id, the lock that each attempt of a commit with a filter holds.
+    attempt_locks: parking_lot::Mutex<BTreeMap<String, Weak<tokio::sync::Mutex<()>>>>,
 }
 
 impl Sequencer {
@@ -191,6 +196,7 @@ impl Sequencer {
             size_bound: SizeBound::UNKNOWN.into(),
             holds: Default::default(),
             detached_tasks: Default::default(),
+            attempt_locks: Default::default(),
         })
     }
 
@@ -374,6 +380,10 @@ impl Sequencer {
         }
         let (mut exclusive_guard, mut is_resumed) = (None, false);
         let (mut conflict_count, mut is_after_checkpoint) = (0, false);
+        let mut cache =
+            request.and_then(|request| ReadCache::new(request, self.scope.get_runtime()));
+        // Of the last two evaluations of a filter with the gate open.
+        let (mut duration, mut previous_duration) = (Duration::ZERO, Duration::MAX);
         loop {
             let (record, outcome, reads) = match request {
                 Some(request) => {
@@ -381,18 +391,30 @@ impl Sequencer {
                     let start_time =
                         (conflict_count == 0 && has_filter(request)).then(|| runtime.now());
                     let mut reads = self.collect_reads(request, &base, conflict_count).await?;
+                    if let Some(cache) = &mut cache {
+                        let get_records = |position| {
+                            let state = self.head.lock_state();
+                            state.get_recent_records().get_records(position, reads.position)
+                        };
+                        cache.advance_position(request, &reads, get_records).boxed().await?;
+                    }
                     check_fields_kept(&reads.schema, drop_generation)?;
-                    let Some((record, outcome)) =
-                        self.encode_commit(request, &mut reads, is_after_checkpoint).await?
+                    let Some((record, outcome)) = self
+                        .encode_commit(
+                            request,
+                            &mut reads,
+                            cache.as_deref_mut(),
+                            is_after_checkpoint,
+                        )
+                        .await?
                     else {
                         drop((reads, exclusive_guard.take()));
                         self.checkpoint_head().boxed().await?;
                         is_after_checkpoint = true;
                         continue;
                     };
-                    let is_slow = start_time.is_some_and(|time| {
-                        runtime.now() >= time + MIN_REVALIDATED_EVALUATION_TIME
-                    });
+                    duration = start_time.map_or(Duration::ZERO, |time| runtime.now() - time);
+                    let is_slow = duration >= MIN_REVALIDATED_EVALUATION_TIME;
                     if start_time.is_some() {
                         self.store_patch_sizes(request, &record).boxed().await?;
                     }
@@ -456,6 +478,16 @@ impl Sequencer {
                 self.confirm_head(self.log.get_last_position()).boxed().await?;
                 return Err(error.into());
             }
+            // While the cached reads make evaluations much shorter, the gate stays open for another.
+            if duration >= MIN_SLOW_EVALUATION_TIME
+                && duration <= std::mem::replace(&mut previous_duration, duration) / 2
+                && cache.as_ref().is_some_and(|cache| !cache.is_empty())
+            {
+                if let Some(evaluation) = evaluation {
+                    evaluation.start_evaluation(self.scope.get_runtime().now());
+                }
+                continue;
+            }
             if is_resumed {
                 return Err(report_discarded_evaluation().into());
             }
@@ -508,6 +540,7 @@ impl Sequencer {
         &self,
         request: &CommitRequest,
         reads: &mut ReadSet<'_>,
+        cache: Option<&mut ReadCache>,
         is_after_checkpoint: bool,
     ) -> Result<Option<(Bytes, RequestOutcome)>> {
         let fingerprint =
@@ -517,7 +550,7 @@ impl Sequencer {
             writer.enable_resolutions(&request.preconditions);
         }
         let planner = PatchPlanner::new(self.scope.get_options(), is_after_checkpoint);
-        let outcome = match evaluate_request(request, planner, reads, &mut writer).await {
+        let outcome = match evaluate_request(request, planner, reads, &mut writer, cache).await {
             Ok(affected) => RequestOutcome::Committed { epoch: self.log.get_epoch(), affected },
             Err(error) if error.outcome == Outcome::Aborted => RequestOutcome::Aborted(error),
             Err(error) if !is_after_checkpoint && error == report_checkpoint_needed() => {

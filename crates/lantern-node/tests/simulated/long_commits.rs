@@ -129,9 +129,51 @@ async fn commit_that_reads_one_row_passes_abandoned_evaluations() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn patch_that_outlasts_the_commit_timeout_finishes_while_its_rows_are_written() {
     let fixture = create_uncached_rows().await;
     let reply = retry_increment_beside(&fixture, create_matching_write()).await;
-    assert_eq!(reply.status, 200, "known issue: {reply:?}");
+    assert_eq!(reply.status, 200, "{reply:?}");
+    assert_eq!(count_rows(&fixture, 1).await, ROW_COUNT - 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_evaluation_sees_every_kind_of_write_to_its_rows() {
+    let upsert = |id: &str, group: u64| json!({"op": "upsert", "id": id, "fields": {"group": group, "count": 100}});
+    let bulk_patch = json!({"op": "patch_where", "filter": {"$id": {"$gte": "9"}}, "set": {"group": 2}, "max_rows": ROW_COUNT});
+    // The ids from "9" on are 9, 90 to 99, 900 to 999 and 9000 to 9999.
+    for (extra_operations, unmatched_count) in [(vec![], 0), (vec![bulk_patch], 1111)] {
+        let fixture = create_uncached_rows().await;
+        assert_eq!(send_increment(&fixture, 1).await.status, 504);
+        let deletion = json!({"op": "delete", "id": "3000"});
+        let operations = [upsert("1000", 1), upsert("2000", 2), deletion, upsert("00", 1)];
+        fixture.commit_operations(operations.into_iter().chain(extra_operations)).await;
+        let reply = retry_increment(&fixture, 1).await;
+        assert_eq!(reply.body["affected"], json!([ROW_COUNT - 1 - unmatched_count]), "{reply:?}");
+        let expected_counts =
+            [(0, unmatched_count), (1, ROW_COUNT - 3 - unmatched_count), (100, 1), (101, 2)];
+        for (count_value, expected) in expected_counts {
+            assert_eq!(count_rows(&fixture, count_value).await, expected, "count {count_value}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_of_a_long_patch_do_not_read_its_rows_again() {
+    let fixture = create_uncached_rows().await;
+    let (start_time, get_bytes) =
+        (Instant::now(), || fixture.cluster.sum_metric(|metrics| metrics.bucket.downloaded_bytes));
+    let start_bytes = get_bytes();
+    let send_hedge = async |delay_seconds: u64| {
+        sleep_seconds(delay_seconds).await;
+        timeout(Duration::from_secs(delay_seconds), send_increment(&fixture, 1)).await
+    };
+    let (reply, _) =
+        tokio::join!(retry_increment(&fixture, 1), join_all([3, 6, 12, 24].map(send_hedge)));
+    assert_eq!(reply.body["affected"], json!([ROW_COUNT]), "{reply:?}");
+    let downloaded_bytes = get_bytes() - start_bytes;
+    assert!(
+        downloaded_bytes < 3000 * ROW_COUNT as u64,
+        "{downloaded_bytes} in {:?}",
+        start_time.elapsed()
+    );
 }

@@ -1,7 +1,7 @@
 //! Lets the retry of a commit with a filter continue the evaluation of an attempt that has ended.
 //!
 //! If its rows exceed the cache and take longer to read than one attempt may, each retry would
-//! otherwise start again. Only the first evaluation, which holds no lock, goes on without an attempt.
+//! otherwise start again. Only an evaluation that holds no lock goes on without an attempt.
 //! The conflict check and the append need one, so a commit that nobody retries has no effect.
 
 use std::{
@@ -172,6 +172,8 @@ impl Sequencer {
         drop_generation: u64,
         queue_entry: Option<QueueEntry>,
     ) -> Result<SequencedCommit> {
+        // A client's hedge waits for the result of the first attempt, instead of reading every row too.
+        let _attempt_guard = self.get_attempt_lock(&request.request_id).lock_owned().await;
         // The task keeps all records since its start, so they include any outcome of its request id.
         let is_undecided = |_: &CommitTask| {
             let key = RequestKey::new(&request.request_id);
@@ -186,6 +188,14 @@ impl Sequencer {
         let result = (&mut attempt.task.insert(task).result).await;
         attempt.task = None;
         result
+    }
+
+    fn get_attempt_lock(&self, request_id: &str) -> Arc<tokio::sync::Mutex<()>> {
+        let mut locks = self.attempt_locks.lock();
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = locks.get(request_id).and_then(Weak::upgrade).unwrap_or_default();
+        locks.insert(request_id.to_owned(), Arc::downgrade(&lock));
+        lock
     }
 
     fn spawn_commit_task(

@@ -8,13 +8,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use lantern_api::{CommitRequest, Filter, Operation, Position, Precondition};
+use lantern_api::{CommitRequest, Position, Precondition};
 use lantern_query::count_matching_rows;
 use lantern_run::CompactString;
-use lantern_snapshot::{Change, Effect, Snapshot};
+use lantern_snapshot::Effect;
 use lantern_threshold::Threshold;
 
-use crate::{error::Result, evaluation::ReadSet, record::decode_record};
+use crate::{
+    error::Result,
+    evaluation::{
+        ReadSet,
+        later_records::{apply_to_empty_snapshot, get_filter, get_row_ids, reads_edges},
+    },
+    record::decode_record,
+};
 
 /// A quicker evaluation is repeated, which costs less than examining the records of a busy tenant.
 pub(super) const MIN_REVALIDATED_EVALUATION_TIME: Duration = Duration::from_millis(50);
@@ -45,8 +52,7 @@ pub(super) async fn advance_reads(
         matches!(effect, Effect::SetSchema(_) | Effect::PatchRows(_))
             || get_row_ids(effect).iter().any(|id| used_ids.contains(id.as_str()))
     };
-    let effects = vec![Effect::SetSchema(reads.schema.clone())];
-    let mut changes = vec![Change { position: reads.position, effects, request: None }];
+    let mut changes = Vec::new();
     for (position, record) in later_records {
         let change = decode_record(*position, record)?;
         if change.effects.iter().any(is_conflict) {
@@ -55,9 +61,7 @@ pub(super) async fn advance_reads(
         changes.push(change);
     }
 
-    let view = reads.view.as_ref().expect("a request with a filter has a view");
-    let empty_snapshot = Snapshot::new(view.snapshot.get_store().clone(), reads.position);
-    let written_rows = empty_snapshot.apply(&changes).await?;
+    let written_rows = apply_to_empty_snapshot(reads, reads.position, changes).await?;
     for filter in filters {
         if count_matching_rows(&written_rows, filter).await != Ok(0) {
             return Ok(false);
@@ -65,31 +69,4 @@ pub(super) async fn advance_reads(
     }
     reads.position = head_position;
     Ok(true)
-}
-
-fn get_filter(operation: &Operation) -> Option<&Filter> {
-    match operation {
-        Operation::PatchWhere(patch) => Some(&patch.filter),
-        Operation::DeleteWhere(delete) => Some(&delete.filter),
-        _ => None,
-    }
-}
-
-fn get_row_ids(effect: &Effect) -> &[CompactString] {
-    match effect {
-        Effect::PutRow(row) => std::slice::from_ref(&row.id),
-        Effect::DeleteRow(id) => std::slice::from_ref(id),
-        Effect::PatchRows(patch) => &patch.ids,
-        _ => &[],
-    }
-}
-
-/// Returns whether the result of `filter` for a row depends on more than that row.
-fn reads_edges(filter: &Filter) -> bool {
-    match filter {
-        Filter::And(members) | Filter::Or(members) => members.iter().any(reads_edges),
-        Filter::Not(negated) => reads_edges(negated),
-        Filter::Field { .. } | Filter::TextMatch { .. } | Filter::ElementMatch { .. } => false,
-        Filter::Reachable(_) => true,
-    }
 }

@@ -1,0 +1,48 @@
+//! Tells how the records that follow an evaluation can affect its filters.
+
+use lantern_api::{Filter, Operation, Position};
+use lantern_run::CompactString;
+use lantern_snapshot::{Change, Effect, Snapshot};
+
+use super::ReadSet;
+use crate::error::Result;
+
+/// Returns a snapshot of only the rows that `changes` write. They follow `position`, and have neither a
+/// bulk patch nor a change of the schema of `reads`.
+pub(crate) async fn apply_to_empty_snapshot(
+    reads: &ReadSet<'_>,
+    position: Position,
+    mut changes: Vec<Change>,
+) -> Result<Snapshot> {
+    let effects = vec![Effect::SetSchema(reads.schema.clone())];
+    changes.insert(0, Change { position, effects, request: None });
+    let view = reads.view.as_ref().expect("a request with a filter has a view");
+    Ok(Snapshot::new(view.snapshot.get_store().clone(), position).apply(&changes).await?)
+}
+
+pub(crate) fn get_filter(operation: &Operation) -> Option<&Filter> {
+    match operation {
+        Operation::PatchWhere(patch) => Some(&patch.filter),
+        Operation::DeleteWhere(delete) => Some(&delete.filter),
+        _ => None,
+    }
+}
+
+pub(crate) fn get_row_ids(effect: &Effect) -> &[CompactString] {
+    match effect {
+        Effect::PutRow(row) => std::slice::from_ref(&row.id),
+        Effect::DeleteRow(id) => std::slice::from_ref(id),
+        Effect::PatchRows(patch) => &patch.ids,
+        _ => &[],
+    }
+}
+
+/// Returns whether the result of `filter` for a row depends on more than that row.
+pub(crate) fn reads_edges(filter: &Filter) -> bool {
+    match filter {
+        Filter::And(members) | Filter::Or(members) => members.iter().any(reads_edges),
+        Filter::Not(negated) => reads_edges(negated),
+        Filter::Field { .. } | Filter::TextMatch { .. } | Filter::ElementMatch { .. } => false,
+        Filter::Reachable(_) => true,
+    }
+}

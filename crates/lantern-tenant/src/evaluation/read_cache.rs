@@ -1,0 +1,233 @@
+//! Keeps what a slow evaluation has read, so that the next one reads only the rows that have changed.
+//!
+//! A commit with a filter is evaluated again if another commit writes one of its rows meanwhile. If its
+//! rows exceed the block cache, the second evaluation would be as slow as the first, and under steady
+//! writes no evaluation would ever be current.
+//!
+//! Up to the first filter with `$reachable`, the state of a row before each operation depends only on its
+//! stored version and on the request. So whatever such an operation has read about a row stays valid until a later
+//! record writes that row or changes the schema. The cache holds three such things: the rows that an
+//! operation rewrites, the values that it computes from a row, and the matches of the first operation.
+//! It only saves reads. The evaluation itself always runs in full, and it needs no entry.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use lantern_api::{ApiError, CommitRequest, Position};
+use lantern_query::find_matching_rows;
+use lantern_run::{Row, VectorField};
+use lantern_runtime::Runtime;
+use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
+use lantern_snapshot::{Effect, RowBatchReader, RowLocation, Snapshot};
+
+use super::{
+    ReadSet, has_filter,
+    later_records::{apply_to_empty_snapshot, get_filter, get_row_ids, reads_edges},
+    locate_matching_rows,
+};
+use crate::{error::Result, record::decode_record};
+
+/// A quicker evaluation caches nothing, and may be repeated behind the closed append gate.
+pub(crate) const MIN_SLOW_EVALUATION_TIME: Duration = Duration::from_millis(500);
+
+/// The cache takes at most this fraction of the memory that one request may use.
+const MEMORY_DIVISOR: u64 = 4;
+
+/// The size of an entry, without its id and its value.
+const ENTRY_BYTES: usize = 96;
+
+/// Entries by the index of their operation, and by row id.
+type Entries<T> = HashMap<usize, HashMap<String, T>>;
+
+/// What can be cached for a row.
+pub(super) trait CachedValue: Clone {
+    fn select_entries(cache: &mut ReadCache) -> &mut Entries<Self>;
+    fn count_bytes(&self) -> usize;
+}
+
+impl CachedValue for Arc<Row> {
+    fn select_entries(cache: &mut ReadCache) -> &mut Entries<Self> {
+        &mut cache.rows
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.get_byte_count()
+    }
+}
+
+/// The JSON of a row's new values.
+impl CachedValue for Arc<str> {
+    fn select_entries(cache: &mut ReadCache) -> &mut Entries<Self> {
+        &mut cache.values
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.len()
+    }
+}
+
+pub(crate) struct ReadCache {
+    runtime: Runtime,
+    /// Nothing is cached before this time.
+    start_time: Duration,
+    /// Every entry is valid at this position.
+    position: Position,
+    /// The index of the first operation with `$reachable`. Nothing is cached for later ones.
+    max_operation_index: usize,
+    rows: Entries<Arc<Row>>,
+    values: Entries<Arc<str>>,
+    /// The sorted ids that the first operation of the request matches.
+    first_matches: Option<Vec<String>>,
+    memory: Reservation,
+}
+
+impl ReadCache {
+    /// Returns an empty cache, or `None` if `request` has no filter.
+    pub fn new(request: &CommitRequest, runtime: &Runtime) -> Option<Box<Self>> {
+        has_filter(request).then(|| {
+            let mut filters = request.operations.iter().map(get_filter);
+            let edge_filter_index = filters.position(|filter| filter.is_some_and(reads_edges));
+            Box::new(Self {
+                runtime: runtime.clone(),
+                start_time: runtime.now() + MIN_SLOW_EVALUATION_TIME,
+                position: Position(0),
+                max_operation_index: edge_filter_index.unwrap_or(usize::MAX),
+                rows: Entries::default(),
+                values: Entries::default(),
+                first_matches: None,
+                memory: MemoryAccount::get_current().record_bytes(0),
+            })
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.memory.get_bytes() == 0
+    }
+
+    pub(super) fn clear(&mut self) {
+        (self.rows, self.values, self.first_matches) = Default::default();
+        self.memory.set_bytes(0);
+    }
+
+    /// Makes the cache valid at the position of `reads`. `get_records` returns the records after its
+    /// argument, up to that position.
+    pub async fn advance_position(
+        &mut self,
+        request: &CommitRequest,
+        reads: &ReadSet<'_>,
+        get_records: impl FnOnce(Position) -> Vec<(Position, Bytes)>,
+    ) -> Result<()> {
+        let old_position = std::mem::replace(&mut self.position, reads.position);
+        if self.is_empty() {
+            return Ok(());
+        }
+        let mut changes = Vec::new();
+        for (position, record) in get_records(old_position) {
+            changes.push(decode_record(position, &record)?);
+            yield_if_due().await;
+        }
+        let iterate_effects = || changes.iter().flat_map(|change| &change.effects);
+        if iterate_effects().any(|effect| matches!(effect, Effect::SetSchema(_))) {
+            self.clear();
+            return Ok(());
+        }
+        let changed_ids: HashSet<&str> =
+            iterate_effects().flat_map(get_row_ids).map(|id| id.as_str()).collect();
+        for id in &changed_ids {
+            self.rows.values_mut().for_each(|entries| _ = entries.remove(*id));
+            self.values.values_mut().for_each(|entries| _ = entries.remove(*id));
+        }
+        // A bulk patch does not contain the rows that it changes.
+        if let Some(mut ids) = self.first_matches.take()
+            && let Some(filter) = request.operations.first().and_then(get_filter)
+            && !reads_edges(filter)
+            && !iterate_effects().any(|effect| matches!(effect, Effect::PatchRows(_)))
+        {
+            ids.retain(|id| !changed_ids.contains(id.as_str()));
+            let written_rows = apply_to_empty_snapshot(reads, old_position, changes).await?;
+            if let Ok(new_ids) = find_matching_rows(&written_rows, filter, usize::MAX).await {
+                ids.extend(new_ids);
+                ids.sort_unstable();
+                self.first_matches = Some(ids);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_first_matches(&self) -> Option<&Vec<String>> {
+        self.first_matches.as_ref()
+    }
+
+    pub(super) fn insert_first_matches(&mut self, ids: &[String]) {
+        if self.reserve_bytes(
+            ids.iter().fold(ENTRY_BYTES, |sum, id| sum + size_of::<String>() + id.len()),
+        ) {
+            self.first_matches = Some(ids.to_vec());
+        }
+    }
+
+    /// Returns whether an entry of `byte_count` may be inserted.
+    fn reserve_bytes(&mut self, byte_count: usize) -> bool {
+        let max_bytes = MemoryAccount::get_current().get_max_request_bytes() / MEMORY_DIVISOR;
+        self.runtime.now() >= self.start_time
+            && self.memory.get_bytes() + byte_count as u64 <= max_bytes
+            && self.memory.grow(byte_count).is_ok()
+    }
+}
+
+/// Returns a value for each of a list of rows, and reads only the rows that have no cached one.
+pub(super) struct CachedReader<'a, T> {
+    operation_index: usize,
+    /// The cached value of each remaining row.
+    cached_values: std::vec::IntoIter<Option<T>>,
+    reader: RowBatchReader<'a, std::vec::IntoIter<RowLocation>>,
+    batch: std::vec::IntoIter<(RowLocation, Arc<Row>)>,
+}
+
+impl<'a, T: CachedValue> CachedReader<'a, T> {
+    pub async fn new(
+        cache: Option<&mut ReadCache>,
+        operation_index: usize,
+        snapshot: &'a Snapshot,
+        ids: &[&str],
+        vector_fields: &'a [VectorField],
+    ) -> Result<Self, ApiError> {
+        let entries = cache.and_then(|cache| T::select_entries(cache).get(&operation_index));
+        let cached_values = Vec::from_iter(ids.iter().map(|id| entries?.get(*id).cloned()));
+        let uncached_ids = ids.iter().zip(&cached_values).filter(|(_, value)| value.is_none());
+        let uncached_ids = Vec::from_iter(uncached_ids.map(|(id, _)| *id));
+        let locations = locate_matching_rows(snapshot, &uncached_ids).await?;
+        Ok(Self {
+            operation_index,
+            cached_values: cached_values.into_iter(),
+            reader: snapshot.create_row_reader(locations, vector_fields),
+            batch: Vec::new().into_iter(),
+        })
+    }
+
+    /// Returns the value of the next row. `convert_row` computes it if it is not cached.
+    pub async fn read_next(
+        &mut self,
+        cache: Option<&mut ReadCache>,
+        convert_row: impl FnOnce(Arc<Row>) -> Result<T, ApiError>,
+    ) -> Result<Option<T>, ApiError> {
+        match self.cached_values.next() {
+            Some(None) => {}
+            value => return Ok(value.flatten()),
+        }
+        if self.batch.len() == 0 {
+            self.batch = self.reader.read_batch().await?.unwrap_or_default().into_iter();
+        }
+        let (_, row) = self.batch.next().expect("the reader returns a row for each location");
+        let (id, value) = (row.id.clone(), convert_row(row)?);
+        if let Some(cache) = cache
+            && self.operation_index <= cache.max_operation_index
+            && cache.reserve_bytes(ENTRY_BYTES + id.len() + value.count_bytes())
+        {
+            let entries = T::select_entries(cache).entry(self.operation_index).or_default();
+            entries.insert(id.into(), value.clone());
+        }
+        Ok(Some(value))
+    }
+}
