@@ -156,3 +156,20 @@ async fn throttled_node_refuses_no_commit() {
     let reply = write_value(&cluster, owner, "new").await;
     assert_eq!(reply.status, 200, "{reply:?}");
 }
+
+/// The node cannot tell a new commit from one that has waited in its sockets since the first pause.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn node_that_keeps_pausing_for_seconds_accepts_a_new_commit() {
+    let (cluster, _, other) = start_cluster(1).await;
+    assert_eq!(write_value(&cluster, other, "old").await.status, 200);
+    let process = cluster.get_node(other).process;
+    for _ in 0..10 {
+        process.pause();
+        sleep(Duration::from_millis(3500)).await;
+        process.resume();
+        sleep(Duration::from_millis(150)).await;
+    }
+    let reply = write_value(&cluster, other, "new").await;
+    assert_eq!(reply.status, 200, "known issue: {reply:?}");
+}
