@@ -170,7 +170,7 @@ def test_wheel_runs_the_python_samples(cluster, tmp_path):
     install += ["--constraint", REPOSITORY / "scripts/requirements.txt"]
     run_command(*install, wheel, cwd=tmp_path)
     run_command(python, "-c", "import lantern_client; lantern_client.AsyncClient('http://127.0.0.1')", cwd=tmp_path)
-    run_command(*install, f"{wheel}[langchain]", cwd=tmp_path)
+    run_command(*install, f"{wheel}[langchain,llama-index]", cwd=tmp_path)
     source, expected_lines = extract_samples("python")
     (tmp_path / "samples.py").write_text(source)
     output = run_command(python, "samples.py", cwd=tmp_path, LANTERN_URL=",".join(cluster.urls))
