@@ -35,7 +35,8 @@ pub struct PeerReport {
     pub bucket_stall: Duration,
     /// A stall counts from a poll, up to one poll interval after the last success.
     pub time_since_bucket_success: Duration,
-    /// What a witness of that stall must be able to do.
+    /// The transfer that another node must complete to show that the bucket works, and that only this
+    /// node is stalled.
     pub transfer_test: Option<TransferTest>,
     /// How long its bucket access has been working normally.
     pub bucket_uptime: Duration,

@@ -15,7 +15,8 @@ use crate::{
 /// count against the slower ones.
 const MAJORITY_BUCKET_EVIDENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(3)];
 
-/// With these longer times one witness is enough: no node is lucky for that long in a brown-out.
+/// With this longer stall and uptime, one witness is enough. When the bucket degrades for all nodes,
+/// none of them has only successful requests for that long.
 const SINGLE_BUCKET_EVIDENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(5)];
 
 /// A member's own suspicions count against it once they have lasted for this long while it answers.

@@ -55,7 +55,8 @@ const CONNECTION_BYTES: usize = 3 * READ_BUFFER_BYTES;
 const CONNECTION_ACCOUNT_NAME: &str = "/connections";
 /// An HTTP/2 connection beyond that share accepts requests for this long.
 const UNRESERVED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
-/// Of the connections beyond that share, this many may wait that long for the rest of a request head.
+/// At most this many connections beyond the memory share may wait for the rest of a request head, each
+/// for [`UNRESERVED_CONNECTION_LIFETIME`].
 const MAX_UNRESERVED_HEAD_COUNT: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.

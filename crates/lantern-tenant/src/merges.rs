@@ -55,7 +55,7 @@ struct MergeCounts {
 #[derive(Clone, Default)]
 pub(crate) struct PendingMerges(watch::Sender<MergeCounts>);
 
-/// Counts as one of them until it is dropped.
+/// A guard that counts one merge in [`PendingMerges`] until it is dropped.
 pub(crate) struct PendingMerge {
     merges: PendingMerges,
     scope: Arc<TenantScope>,

@@ -15,8 +15,9 @@
 //! threshold. So tiering writes little more than indexes, and can afford a low growth factor. And the
 //! output of a cleaning is below the threshold, so cleaning always ends.
 //!
-//! Runs that hold only request ids are a class of their own. Ids outlive rows by far, so counting
-//! them as live data would hide dead rows, and merging them with rows would copy them for ever.
+//! Runs that hold only request ids are a class of their own. A request id is kept long after its
+//! rows were overwritten. Counting the ids as live data would lower a run's dead fraction, and merging
+//! them with rows would copy them in every cleaning.
 
 use lantern_snapshot::{PartKind, PartStatistics};
 
