@@ -182,6 +182,23 @@ def test_hedge_is_repeated_and_its_abort_ends_the_call(create_client):
             create_client(url).get_tenant("notes").commit(Transaction().delete("a"))
 
 
+@pytest.mark.parametrize("refused_index", [0, 1])
+def test_refusal_of_one_of_two_hedged_copies_is_unknown(create_client, refused_index):
+    has_hedge, call_ended = threading.Event(), threading.Event()
+
+    def answer_copy(index):
+        if index == 1:
+            has_hedge.set()
+        assert (has_hedge if index == refused_index else call_ended).wait(TIMEOUT_SECONDS)
+        return create_error(403, "refused") if index == refused_index else DISCONNECT
+
+    replies = [lambda path, body, index=index: answer_copy(index) for index in range(4)]
+    with serve_replies(*replies) as (url, _), contextlib.ExitStack() as cleanup:
+        cleanup.callback(call_ended.set)
+        with pytest.raises(UnknownOutcomeError, match="scripted"):
+            create_client(url).get_tenant("notes").commit(Transaction().delete("a"))
+
+
 def test_lost_reply_is_replayed(create_client, cluster, notes):
     def forward_request(path, body):
         with urllib.request.urlopen(cluster.urls[0] + path, body) as response:

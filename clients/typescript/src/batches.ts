@@ -50,7 +50,9 @@ function createBatchRequest({ attempts }: Batch): Request {
   const entries = Object.entries(attempts[0]?.request.headers ?? {});
   const headers = Object.fromEntries(entries.filter(([name]) => !KEYS_BY_HEADER.some(([other]) => other === name)));
   const recordProbeStatus = (status: number): void => attempts.forEach(({ request }) => request.recordProbeStatus?.(status));
-  return { method: "POST", path: BATCH_PATH, headers, body: Buffer.concat([...parts, Buffer.from("]}")]), recordProbeStatus };
+  const recordHedge = (): void => attempts.forEach(({ request }) => request.recordHedge?.());
+  const body = Buffer.concat([...parts, Buffer.from("]}")]);
+  return { method: "POST", path: BATCH_PATH, headers, body, recordProbeStatus, recordHedge };
 }
 
 /** Returns the reply of each commit, or `undefined` if `reply` does not have the results of the batch. */

@@ -27,6 +27,8 @@ export interface Request {
   waitMs?: number;
   /** Receives the status of each probe that is answered while the reply is outstanding. */
   recordProbeStatus?: (status: number) => void;
+  /** Runs when a hedge is sent. One of the two copies then has no reply, and may take effect. */
+  recordHedge?: () => void;
 }
 
 export interface Reply {
@@ -87,6 +89,7 @@ export class ConnectionPool {
     const sendHedge = (signal: AbortSignal): Promise<Reply> | undefined => {
       if (this.#hedgeCount >= MAX_HEDGE_COUNT) return undefined;
       this.#hedgeCount++;
+      request.recordHedge?.();
       const options = { ...this.#tlsOptions, agent: false, signal };
       return exchangeMessages(url, request, options, timerMs).finally(() => this.#hedgeCount--);
     };

@@ -161,7 +161,9 @@ export class Router {
         // A proxy without a reachable node answers a probe with a 5xx `status`.
         hasReachedNode ||= status < 500;
       };
-      const attempt = await this.#sendAttempt(call, attemptBody, url, timeoutMs, recordProbeStatus, owner?.databaseId);
+      const recordHedge = (): void => void (hasUnknownAttempt ||= !isRead);
+      const observers = { recordProbeStatus, recordHedge };
+      const attempt = await this.#sendAttempt(call, attemptBody, url, timeoutMs, observers, owner?.databaseId);
       if ("result" in attempt) return attempt.result as T;
 
       const durationMs = performance.now() - sendTime;
@@ -208,13 +210,13 @@ export class Router {
     body: Buffer,
     url: string,
     timeoutMs: number,
-    recordProbeStatus: Request["recordProbeStatus"],
+    observers: Pick<Request, "recordProbeStatus" | "recordHedge">,
     expectedDatabaseId: string | undefined,
   ): Promise<{ result: unknown } | AttemptFailure> {
     try {
       const [headers, sendTime] = [Object.assign({}, this.headers, getHeaders?.()), performance.now()];
       if (expectedDatabaseId) headers["lantern-database"] = expectedDatabaseId;
-      const request = { method, path, body, headers, waitMs, recordProbeStatus };
+      const request = { method, path, body, headers, waitMs, ...observers };
       const reply = await (batchTenant === undefined
         ? this.pool.sendRequest(url, request, timeoutMs)
         : this.#batcher.sendCommit(url, { tenant: batchTenant, ownerUrl: session?.ownerUrl, request, timeoutMs }));

@@ -213,6 +213,12 @@ test("a hedge is repeated, and its abort ends the call", async (context) => {
   await assert.rejects(new Client(url, { timeoutMs }).getTenant("notes").commit(new Transaction()), AbortedError);
 });
 
+test("the refusal of a hedge is unknown", async (context) => {
+  const { url } = await serveReplies(context, [new Promise(() => {}), createError(403, "refused")]);
+  const commit = new Client(url, { timeoutMs }).getTenant("notes").commit(new Transaction());
+  await assert.rejects(commit, { name: "UnknownOutcomeError", message: /scripted/ });
+});
+
 test("concurrent uploads on a slow link are sent once", async (context) => {
   const [packetBytes, bytesPerMs, commitCount] = [1400, 20, 16];
   const { url, requestBodies } = await serveReplies(context, Array(2 * commitCount).fill(COMMITTED));

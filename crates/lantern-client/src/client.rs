@@ -119,6 +119,14 @@ pub(crate) struct Call<'a> {
     pub(crate) has_unknown_attempt: bool,
 }
 
+/// What has happened while an attempt was slow.
+#[derive(Clone, Copy, Default)]
+struct AttemptEvents {
+    has_reached_node: bool,
+    /// One of the two copies then has no reply, and may take effect.
+    has_hedge: bool,
+}
+
 struct AttemptFailure {
     error: Error,
     /// The HTTP status, if there was a reply.
@@ -253,14 +261,14 @@ impl Client {
                     Some(self.0.clock_samples.lock().create_echoes(owner_id));
             }
             let send_time = Instant::now();
-            let mut has_reached_node = false;
+            let mut events = AttemptEvents::default();
             let result = match permit {
                 None => match Box::pin(self.send_batched_attempt(
                     call,
                     base_url,
                     database_id,
                     deadline,
-                    &mut has_reached_node,
+                    &mut events,
                 ))
                 .await
                 {
@@ -271,8 +279,7 @@ impl Client {
                     }
                 },
                 Some(Ok(_)) => {
-                    self.send_attempt(call, base_url, database_id, deadline, &mut has_reached_node)
-                        .await
+                    self.send_attempt(call, base_url, database_id, deadline, &mut events).await
                 }
                 Some(Err(_)) => {
                     let cause = "all connections were busy until the timeout".into();
@@ -287,8 +294,10 @@ impl Client {
             if has_rejected_batch && matches!(failure.error, Error::Transport { .. }) {
                 failure.error.merge_unknown_attempt();
             }
+            let is_read = matches!(call.kind, CallKind::Read | CallKind::Query);
+            call.has_unknown_attempt |= events.has_hedge && !is_read;
             call.revise_error(&mut failure.error, send_time);
-            if matches!(call.kind, CallKind::Read | CallKind::Query) {
+            if is_read {
                 failure.error.mark_as_read();
             }
             call.has_unknown_attempt |= failure.error.get_outcome() == Outcome::Unknown;
@@ -312,7 +321,7 @@ impl Client {
             self.leave_url(base_url, failure.error.get_code().is_some());
             let delay = failure.retry_after.unwrap_or_default() + backoff.mul_f64(rand::random());
             let retry_time = Instant::now() + delay;
-            has_reached_node |= failure.error.get_code().is_some();
+            let has_reached_node = events.has_reached_node || failure.error.get_code().is_some();
             if has_reached_node || send_time.elapsed() >= REACHABLE_ATTEMPT_TIME {
                 unreachable_deadline = retry_time + self.0.options.timeout;
             }
@@ -350,7 +359,7 @@ impl Client {
         base_url: &Url,
         database_id: Option<&str>,
         deadline: Instant,
-        has_reached_node: &mut bool,
+        events: &mut AttemptEvents,
     ) -> Result<T, AttemptFailure> {
         let (pool, _stream) = (self.0.pools.reserve_stream().await).map_err(|error| {
             AttemptFailure::from_transport(base_url, Outcome::Refused, error.into())
@@ -389,11 +398,12 @@ impl Client {
                     return Err(AttemptFailure::from_transport(base_url, Outcome::Unknown, cause));
                 };
                 // A proxy without a reachable node answers a probe with a 5xx `status`.
-                *has_reached_node |= !status.is_server_error();
+                events.has_reached_node |= !status.is_server_error();
                 if schedule.is_due(probe.duration) {
                     drop(hedge.take());
                     if let Ok(permit) = self.0.hedge_permits.try_acquire() {
                         schedule.record_hedge();
+                        events.has_hedge = true;
                         hedge = Some(Box::pin(send_hedge(permit)));
                     }
                 }

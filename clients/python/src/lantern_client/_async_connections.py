@@ -193,6 +193,7 @@ class EventLoopPool:
             attempt.hedge.cancel()
         if len(self._hedges) < MAX_HEDGE_COUNT:
             attempt.hedge_schedule.record_hedge()
+            attempt.call.has_hedge = True
             attempt.hedge = asyncio.create_task(self._send_hedge(attempt))
             self._hedges.add(attempt.hedge)
             attempt.hedge.add_done_callback(self._hedges.discard)

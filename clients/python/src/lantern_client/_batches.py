@@ -62,6 +62,7 @@ class Batch(Generic[Waiter]):
     def set_results(self, results: Sequence[AttemptResult]) -> None:
         for (call, _, waiter), result in zip(self.commits, results, strict=True):
             call.has_reached_node |= self.request.has_reached_node
+            call.has_hedge |= self.request.has_hedge
             if not waiter.done():
                 waiter.set_result(result)
 

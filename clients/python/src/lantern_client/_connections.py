@@ -137,6 +137,7 @@ class ConnectionPool:
                 hedge.reply = reply if is_usable_hedge_status(reply.status) else None
 
         schedule.record_hedge()
+        call.has_hedge = True
         threading.Thread(target=send_hedge, name="lantern-hedge", daemon=True).start()
         hedge.has_ended.wait(min(PROBE_INTERVAL_SECONDS, deadline - time.monotonic()))
         return hedge

@@ -81,6 +81,8 @@ class Call(Generic[T]):
     batch_tenant: str | None = None
     # Whether a batch with this commit was rejected, perhaps after a proxy had sent it to another node.
     has_rejected_batch: bool = False
+    # Whether an attempt has had a hedge. One of the two copies then has no reply, and may take effect.
+    has_hedge: bool = False
 
     def follow_error(self, error: LanternError) -> "Call[T]":
         """Returns the call to send after this one has failed with `error`, or else raises that."""
@@ -276,6 +278,7 @@ class RetryState(Generic[T]):
 
     def decode_reply(self, reply: Reply) -> T:
         """Returns the body of a successful reply. Raises `AttemptError` for any other."""
+        self._has_unknown_attempt |= self._call.has_hedge and self._call.kind not in ("read", "query")
         if self._owner and reply.headers.get("lantern-database") != self._owner.database_id:
             cause = ValueError(f"the server is not a node of database {self._owner.database_id}")
             raise TransportError(cause, was_sent=True)

@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{AttemptFailure, Call, Client, decode_reply};
+use super::{AttemptEvents, AttemptFailure, Call, Client, decode_reply};
 use crate::Error;
 
 /// nginx accepts bodies of 1 MiB by default.
@@ -58,7 +58,7 @@ struct BatchedAttempt {
     /// An element of `commits`.
     json: Vec<u8>,
     /// The flag says whether a probe has reached a node.
-    sender: oneshot::Sender<(BatchResult<BatchedReply>, bool)>,
+    sender: oneshot::Sender<(BatchResult<BatchedReply>, AttemptEvents)>,
 }
 
 struct BatchedReply {
@@ -104,7 +104,7 @@ impl Client {
         base_url: &Url,
         database_id: Option<&str>,
         deadline: Instant,
-        has_reached_node: &mut bool,
+        events: &mut AttemptEvents,
     ) -> BatchResult<T> {
         let (tenant, session) = call.batch_tenant.zip(call.session).expect("`can_batch` is true");
         let owner_url = session.lock().owner_url.clone();
@@ -121,12 +121,12 @@ impl Client {
         if !is_added {
             return BatchResult::Unbatched { is_rejected: false };
         }
-        let Ok(Ok((result, has_reached))) = timeout_at(deadline, receiver).await else {
+        let Ok(Ok((result, batch_events))) = timeout_at(deadline, receiver).await else {
             let cause = "the request of the commit's batch got no reply".into();
             let failure = AttemptFailure::from_transport(base_url, Outcome::Unknown, cause);
             return BatchResult::Attempted(Err(failure));
         };
-        *has_reached_node = has_reached;
+        *events = batch_events;
         match result {
             BatchResult::Unbatched { is_rejected } => BatchResult::Unbatched { is_rejected },
             BatchResult::Attempted(result) => BatchResult::Attempted(result.and_then(|reply| {
@@ -182,9 +182,9 @@ impl Client {
         while let Some(attempt) = receiver.recv().await {
             attempts.extend(Some(attempt).filter(|attempt| !attempt.sender.is_closed()));
         }
-        let mut has_reached_node = false;
+        let mut events = AttemptEvents::default();
         let results = match attempts.len() > 1 && permit.is_ok() {
-            true => self.exchange_batch(key, deadline, &attempts, &mut has_reached_node).await,
+            true => self.exchange_batch(key, deadline, &attempts, &mut events).await,
             false => Vec::new(),
         };
         let unbatched_results =
@@ -192,7 +192,7 @@ impl Client {
         for (attempt, result) in
             attempts.into_iter().zip(results.into_iter().chain(unbatched_results))
         {
-            let _ = attempt.sender.send((result, has_reached_node));
+            let _ = attempt.sender.send((result, events));
         }
     }
 
@@ -202,13 +202,12 @@ impl Client {
         BatchKey { url, database_id, .. }: BatchKey,
         deadline: Instant,
         attempts: &[BatchedAttempt],
-        has_reached_node: &mut bool,
+        events: &mut AttemptEvents,
     ) -> Vec<BatchResult<BatchedReply>> {
         let commits = Vec::from_iter(attempts.iter().map(|attempt| &attempt.json[..])).join(&b',');
         let body = [br#"{"commits":["#, &commits[..], b"]}"].concat().into();
         let call = Call { body, ..self.create_call(Method::POST, vec!["v1", "commits"]) };
-        let result =
-            self.send_attempt(&call, &url, database_id.as_deref(), deadline, has_reached_node);
+        let result = self.send_attempt(&call, &url, database_id.as_deref(), deadline, events);
         let failure = match result.await {
             Ok(BatchResponse { results, statuses, owners })
                 if [results.len(), statuses.len(), owners.len()] == [attempts.len(); 3] =>

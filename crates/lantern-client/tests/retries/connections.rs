@@ -59,6 +59,26 @@ async fn unanswered_attempt_is_hedged() {
     create_tenant(ClientOptions::new([url])).query(request).await.unwrap();
 }
 
+#[tokio::test]
+async fn refusal_of_a_hedge_is_unknown() {
+    let (url, socket) = reserve_closed_port();
+    let has_received = Arc::new(AtomicBool::new(false));
+    let answer_commit = axum::routing::post(async move |_body: String| {
+        if !has_received.swap(true, Relaxed) {
+            std::future::pending::<()>().await;
+        }
+        (StatusCode::FORBIDDEN, create_error_reply(ErrorCode::Forbidden).1)
+    });
+    let router = create_router().route("/v1/tenants/a/commit", answer_commit);
+    tokio::spawn(axum::serve(socket.listen(16).unwrap(), router).into_future());
+    let tenant = create_tenant(ClientOptions::new([url]));
+    let error = tenant.commit(&Transaction::new().into()).await.unwrap_err();
+    assert_eq!(
+        (error.get_code(), error.get_outcome()),
+        (Some(ErrorCode::Forbidden), Outcome::Unknown)
+    );
+}
+
 /// Commits `transaction` to a server that answers the first request after 6 s, later ones with
 /// `hedge_error`, and probes after `probe_delay`. Returns the number of requests.
 async fn count_requests_of_slow_commit(
