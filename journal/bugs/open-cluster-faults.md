@@ -35,3 +35,7 @@ Commits that are refused for lagging checkpoints after such a restart have no te
 were so without queries too.
 
 The tests of [the goodput of 145 commits a second](../admission.md) and of [`reader-growth`](../overload-scenarios.md) are described with those results.
+
+**A later trace**, with eight successors and one sealer, still took 20.8 s. Its successful reads of existing objects were 250 of 120 manifests, 406 of runs, 208 of slots, 144 of 36 packs, and about 150 of the member list.
+No tail was read before the sixth second, because each round of a seal's search waits for its most throttled read. One read of each manifest and run, the seals and the tails are about 540 reads, or over 8 s at this limit.
+So ordering cannot meet the bound alone: a sole successor would have to read each pack once, and a seal would need fewer probes. Nothing was built.
