@@ -228,7 +228,10 @@ impl Budget {
             + if demand.priority == Priority::Log {
                 compute_overdue_delay(size, FENCING_LATENCY, FENCING_LATENCY)
             } else {
-                self.window.record_start(now);
+                // A request with a service time yields no sample, so its response would not count.
+                if demand.service_time.is_zero() {
+                    self.window.record_start(now);
+                }
                 self.get_overdue_delay(demand, size)
             };
         let concurrent_bytes = self.sum_charged_bytes(Priority::Background);
