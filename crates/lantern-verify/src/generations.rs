@@ -52,7 +52,10 @@ impl Verifier<'_> {
             {
                 return Ok(Some(Finding::new_missing(CATALOG_KEY.into())));
             }
-            if let Err(error) = refuse_leftover_objects(self.bucket).await {
+            // The search for leftover objects is slow while a writer deletes the listed segments.
+            if read_object(DATABASE_ID_KEY).await?.is_none()
+                && let Err(error) = refuse_leftover_objects(self.bucket).await
+            {
                 return match error {
                     ClusterError::Bucket(error) => Err(error),
                     error => Ok(Some(Finding::new_invalid(MEMBER_LIST_KEY, error))),
