@@ -1,5 +1,7 @@
 # The flush policy
 
+Copies and probes were later replaced by [repeated sections](repeated-sections.md).
+
 The goal is a p99 of at most 140 ms at 25,000 commits/s for about 800 PUTs a second, with room left
 for CPU queueing. One PUT alone has a p99 of 132 ms on the `standard` profile, and a commit also
 waits for the next flush and for all earlier segments, so batching alone cannot reach it.

@@ -10,7 +10,7 @@ use lantern_log::format::SlotObject;
 fn decode_object(object: Vec<u8>) -> usize {
     let object = SlotObject::decode(create_zero_stream_id(), Slot(0), &Bytes::from(object));
     let Ok(SlotObject::Segment(segment)) = object else { return 0 };
-    segment.batches.iter().filter(|batch| batch.decode_records().is_ok()).count()
+    segment.iterate_batches().filter(|batch| batch.decode_records().is_ok()).count()
 }
 
 fn append_varint(output: &mut Vec<u8>, mut value: usize) {

@@ -2,7 +2,7 @@
 //!
 //! It reports acknowledgement latency and the log's own requests. CPU time, checkpoints and trims
 //! are not part of it. Example: `cargo run --release -p lantern-log --example flush_policy --
-//! --profile slow --probe-delays none`.
+//! --profile slow --repeat-count 1`.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use futures::future::join_all;
 use lantern_bucket::simulated::{FaultProfile, MemoryBucket};
-use lantern_log::{FlushPolicy, Log, LogOptions, NodeIdentity, SegmentCopies, TenantLog};
+use lantern_log::{FlushPolicy, Log, LogOptions, NodeIdentity, TenantLog};
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -34,8 +34,8 @@ struct Arguments {
     #[arg(long, default_value = "standard", value_parser = FaultProfile::NAMES)]
     profile: String,
     /// The share of the latency's variance that concurrent requests have in common.
-    #[arg(long, default_value_t = 0.0)]
-    correlation: f64,
+    #[arg(long)]
+    correlation: Option<f64>,
     #[arg(long, default_value = "zipf")]
     traffic: Traffic,
     #[arg(long, default_value_t = 25_000.0)]
@@ -56,14 +56,12 @@ struct Arguments {
     dedicated: bool,
     #[arg(long)]
     request_rate: Option<f64>,
-    /// Fixes the number of PUTs that start together.
-    #[arg(long, value_parser = 1..=2)]
-    segment_copies: Option<i64>,
+    /// How many earlier sections a segment may repeat.
+    #[arg(long)]
+    repeat_count: Option<u64>,
     /// Multiples of the median latency, separated by commas, or `none`.
     #[arg(long)]
     hedge_delays: Option<String>,
-    #[arg(long)]
-    probe_delays: Option<String>,
     #[arg(long)]
     retries_immediately: Option<bool>,
     #[arg(long)]
@@ -83,18 +81,10 @@ impl Arguments {
         if let Some(rate) = self.request_rate {
             (policy.busy_request_rate, policy.light_request_rate) = (rate, rate);
         }
-        if let Some(count) = self.segment_copies {
-            policy.segment_copies =
-                if count == 1 { SegmentCopies::One } else { SegmentCopies::Two };
-        }
-        for (text, delays) in [
-            (&self.hedge_delays, &mut policy.hedge_delays),
-            (&self.probe_delays, &mut policy.probe_delays),
-        ] {
-            if let Some(text) = text {
-                let items = text.split(',').filter(|item| *item != "none");
-                *delays = items.map(str::parse).collect::<Result<_, _>>()?;
-            }
+        policy.max_repeat_count = self.repeat_count.unwrap_or(policy.max_repeat_count);
+        if let Some(text) = &self.hedge_delays {
+            let items = text.split(',').filter(|item| *item != "none");
+            policy.hedge_delays = items.map(str::parse).collect::<Result<_, _>>()?;
         }
         policy.retries_immediately = self.retries_immediately.unwrap_or(policy.retries_immediately);
         policy.max_pipeline_depth = self.pipeline_depth.unwrap_or(policy.max_pipeline_depth);
@@ -145,13 +135,17 @@ async fn main() -> anyhow::Result<()> {
     let logs: Vec<Log> = (0..arguments.node_count as u64)
         .map(|instance_id| {
             let identity = NodeIdentity { address: String::new(), instance_id };
-            Log::new(store.open_bucket(&runtime), runtime.clone(), identity, options.clone())
+            let log =
+                Log::new(store.open_bucket(&runtime), runtime.clone(), identity, options.clone());
+            log.set_write_version_source(|| lantern_api::RELEASE_0_4_WRITE_VERSION);
+            log
         })
         .collect();
     let mut tenants = create_tenants(&logs, arguments.dedicated).await?;
     let neighbour = tenants.pop().expect("create_tenants adds one tenant");
     let profile = FaultProfile::from_name(&arguments.profile).expect("clap checked the name");
-    store.set_profile(FaultProfile { latency_correlation: arguments.correlation, ..profile });
+    let latency_correlation = arguments.correlation.unwrap_or(profile.latency_correlation);
+    store.set_profile(FaultProfile { latency_correlation, ..profile });
     runtime.spawn(discard_old_objects(store.clone()));
 
     let exponent = if arguments.traffic == Traffic::Uniform { 0.0 } else { -1.0 };

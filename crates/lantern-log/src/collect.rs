@@ -33,7 +33,7 @@ pub(crate) const SWEEP_DELAY: Duration = Duration::from_secs(90);
 /// The result of one collection pass over a sealed stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Collection {
-    /// The trim has reached the end. Only the trim and the final seal remain.
+    /// The trim has reached the end. Only the trim and the seals of the fence remain.
     Finished,
     /// These tenants have batches after their checkpoints, and need a takeover or a checkpoint.
     Pinned(Vec<TenantName>),
@@ -68,9 +68,9 @@ impl Tail {
             }));
         }
         let mut reader = TailReader::new(stream, packed.index.end_slot..end, Priority::Segment);
-        while let Some((slot, segment)) = reader.read_next().await? {
-            match segment {
-                Ok(segment) => tail.entries.extend(segment.batches.iter().map(|batch| TailEntry {
+        while let Some((slot, section)) = reader.read_next().await? {
+            match section {
+                Ok(section) => tail.entries.extend(section.batches.iter().map(|batch| TailEntry {
                     tenant: batch.tenant.clone(),
                     first_slot: slot,
                     last_position: batch.last_position,

@@ -5,7 +5,7 @@
 //! the successor searches too. Any number of searches find the same end, so no agreement on the
 //! delegate is needed. Each successor still reads the seal from the bucket before it opens a tenant.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -35,10 +35,11 @@ pub struct SealRequest {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct VerifiedEnd {
     slot: Slot,
-    /// The time since every earlier slot was known to be occupied.
+    /// The time since every earlier section was known to be stored.
     seal_age: Duration,
     /// The time since the end record was known to be sealed.
     record_age: Duration,
+    has_repeats: bool,
 }
 
 impl Log {
@@ -59,6 +60,7 @@ impl Log {
             slot: end.slot,
             seal_age: now - end.known_time,
             record_age: now - end.record_time,
+            has_repeats: stream.has_repeats.load(Ordering::Relaxed),
         })
     }
 }
@@ -95,6 +97,7 @@ impl SealedStream {
         let request =
             SealRequest { stream: self.id, min_end: self.get_known_min_end(), estimated_end };
         let end = self.seal_delegate.get()?(request).await?;
+        self.has_repeats.fetch_or(end.has_repeats, Ordering::Relaxed);
         // The transit time of the reply only lengthens the waits for the writer's leases.
         let now = self.runtime.now();
         (end.slot >= self.get_known_min_end()).then_some(StreamEnd {

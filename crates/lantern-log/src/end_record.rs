@@ -4,17 +4,21 @@
 //! can give: a search starts at its bound, however long the gap before it, and a writer whose seal
 //! is lost finds in it that its stream has ended. A record that lags, or is missing or damaged,
 //! detects less, but never makes an intact stream look damaged.
+//!
+//! The record also decides a race during an upgrade. Lantern 0.3.0 ends a stream with one seal, which
+//! does not fence a writer that repeats sections. That release seals the record before it uses an
+//! end, so a writer repeats sections only after it has stored a record that the release cannot read.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
+use lantern_api::RELEASE_0_4_WRITE_VERSION;
 use lantern_bucket::{CasOutcome, Etag, Object, Priority};
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::{
     LogError, Slot, StreamId,
-    format::{SlotHeader, decode_end_record, encode_end_record},
+    format::{decode_end_record, encode_end_record},
     mutation::Mutation,
     seal::StreamEnd,
     store::{Store, poll_until_found},
@@ -30,12 +34,14 @@ pub(crate) const APPEND_LEASE: Duration = Duration::from_millis(600);
 pub(crate) const APPEND_LEASE_WAIT: Duration = Duration::from_millis(660);
 
 /// The content of an end record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct EndRecord {
-    /// Every earlier slot has held a segment.
+    /// The section of every earlier slot has been stored.
     pub min_end: Slot,
     /// If true, the record is final, and the writer must confirm no slot from `min_end` on.
     pub is_sealed: bool,
+    /// If true, the record has format version 2, and the writer may repeat sections.
+    pub allows_repeats: bool,
 }
 
 /// An end record as last seen. The default stands for a missing one.
@@ -65,19 +71,26 @@ impl Store {
         decode_version(stream, self.bucket.get(&stream.get_end_record_key(), Priority::Log).await?)
     }
 
-    /// Raises both fields of the record of `stream` to at least those of `target`, unless it is sealed.
+    /// Raises the record of `stream` to at least `min_end`, and seals it if `is_sealed`. A sealed
+    /// record never changes.
     pub(crate) async fn raise_end_record(
         &self,
         stream: StreamId,
         version: &mut EndRecordVersion,
-        target: EndRecord,
+        min_end: Slot,
+        is_sealed: bool,
     ) -> Result<(), LogError> {
         let key = stream.get_end_record_key();
-        while !version.record.is_sealed
-            && (target.is_sealed || version.record.min_end < target.min_end)
-        {
-            let min_end = target.min_end.max(version.record.min_end);
-            let bytes = encode_end_record(stream, EndRecord { min_end, ..target });
+        let allows_repeats = stream.get_max_repeat_count() > 0
+            && self.get_write_version() >= RELEASE_0_4_WRITE_VERSION;
+        while !version.record.is_sealed && (is_sealed || version.record.min_end < min_end) {
+            let record = EndRecord {
+                min_end: min_end.max(version.record.min_end),
+                is_sealed,
+                allows_repeats: (allows_repeats && !Mutation::RepeatWithoutEndRecord.is_active())
+                    || version.record.allows_repeats,
+            };
+            let bytes = encode_end_record(stream, record);
             let write =
                 self.bucket.compare_and_swap(&key, version.etag.as_ref(), bytes, Priority::Log);
             let sealed_version = poll_until_found(|| async move {
@@ -86,15 +99,13 @@ impl Store {
             let outcome = tokio::select! {
                 biased;
                 outcome = write => outcome?,
-                Ok(found) = Box::pin(sealed_version), if target.is_sealed => {
+                Ok(found) = Box::pin(sealed_version), if is_sealed => {
                     *version = found;
                     break;
                 }
             };
             *version = match outcome {
-                CasOutcome::Won(etag) => {
-                    EndRecordVersion { record: EndRecord { min_end, ..target }, etag: Some(etag) }
-                }
+                CasOutcome::Won(etag) => EndRecordVersion { record, etag: Some(etag) },
                 CasOutcome::Lost { current } | CasOutcome::Unknown { current } => {
                     decode_version(stream, current)?
                 }
@@ -119,9 +130,8 @@ impl SealedStream {
         let stream = self.clone();
         let task = self.runtime.spawn(async move {
             sleep((end.record_time + APPEND_LEASE_WAIT).saturating_sub(stream.runtime.now())).await;
-            let header = stream.store.read_header(stream.id, end.slot).await?;
             // A late copy of the seal may have replaced a collected segment.
-            let has_seal = matches!(header, Some(SlotHeader::Seal { .. }))
+            let has_seal = stream.store.is_slot_sealed(stream.id, end.slot).await?
                 && stream.read_trim().await? <= end.slot;
             if !has_seal {
                 stream.end.lock().take();

@@ -1,11 +1,11 @@
 //! What stored objects prove about the length of a stream.
 //!
-//! An empty slot was never written, has been collected, or has been lost. It can be the end only in
-//! the first case, so it is not the end if the trim, a manifest, a later header, a pack or a listed
-//! key shows that it once held a segment. A listing only adds evidence: even a stale one names no
+//! An empty slot was never written, has been collected, or has been lost. It is not the end if a later
+//! segment repeats its section, or if the trim, a manifest, a later header, a pack or a listed
+//! key shows that its section was once stored. A listing only adds evidence: even a stale one names no
 //! object that never existed, so it cannot make an intact stream look damaged.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
 use lantern_bucket::{ListRequest, Priority};
@@ -14,17 +14,18 @@ use lantern_threshold::Threshold;
 use crate::{
     LogError, Slot, StreamId,
     format::{HEADER_BYTES, PACK_HEADER_BYTES, PackIndex, SlotHeader},
+    mutation::Mutation,
     parse_pack_key, parse_slot_key,
     policy::MAX_PIPELINE_DEPTH,
     store::Store,
 };
 
 /// The slots probed first, relative to the start. They are dense near it, because most dedicated
-/// streams have short tails, and reach past the bound on a shared stream's tail.
+/// streams have short tails. If the last one is occupied, the next round probes further slots.
 const FIRST_PROBE_OFFSETS: [u64; 12] = [0, 1, 3, 8, 32, 128, 384, 1024, 2048, 3072, 4096, 5120];
 
 /// The same relative to the slot before an estimated end, which is a fraction of a second old.
-const ESTIMATE_PROBE_OFFSETS: [u64; 4] = [0, 4, 8, 24];
+const ESTIMATE_PROBE_OFFSETS: [u64; 4] = [0, 8, 16, 48];
 
 /// The most probes in a later round. Two such rounds search 1,024 slots.
 const MAX_PROBE_COUNT: Threshold = Threshold::new(32, 4..=8);
@@ -80,22 +81,28 @@ impl StreamListing {
 pub(crate) struct Frontier<'a> {
     store: &'a Store,
     id: StreamId,
-    /// Every earlier slot has held a segment, so the stream does not end before this one.
+    /// The section of every earlier slot has been stored, so the stream does not end before this one.
     pub(crate) min_end: Slot,
     /// The slot after the last segment that was seen, and at least `min_end`.
     pub(crate) next_slot: Slot,
-    /// The slots with an intact segment header.
-    pub(crate) occupied_slots: BTreeSet<Slot>,
+    /// The slots with an intact segment header, each with the first section of that segment.
+    pub(crate) occupied_slots: BTreeMap<Slot, Slot>,
 }
 
 impl<'a> Frontier<'a> {
     pub(crate) fn new(store: &'a Store, id: StreamId, start: Slot) -> Self {
-        Self { store, id, min_end: start, next_slot: start, occupied_slots: BTreeSet::new() }
+        Self { store, id, min_end: start, next_slot: start, occupied_slots: BTreeMap::new() }
     }
 
     pub(crate) fn raise_min_end(&mut self, slot: Slot) {
         self.min_end = self.min_end.max(slot);
         self.next_slot = self.next_slot.max(slot);
+    }
+
+    /// Returns whether one of the segments that were seen contains the section of `slot`.
+    pub(crate) fn has_section(&self, slot: Slot) -> bool {
+        let mut segments = self.occupied_slots.range(slot..=slot + self.id.get_max_repeat_count());
+        segments.any(|(_, first_section)| *first_section <= slot)
     }
 
     /// Reads the headers of `slots`. A damaged one counts as a segment with no hint, so that the
@@ -112,9 +119,9 @@ impl<'a> Frontier<'a> {
             match header {
                 None => {}
                 Some(Ok(SlotHeader::Seal { min_end })) => self.raise_min_end(min_end),
-                Some(Ok(SlotHeader::Segment { first_unconfirmed_slot, .. })) => {
+                Some(Ok(SlotHeader::Segment { first_unconfirmed_slot, first_section, .. })) => {
                     self.raise_min_end(first_unconfirmed_slot);
-                    self.occupied_slots.insert(slot);
+                    self.occupied_slots.insert(slot, first_section);
                     self.next_slot = self.next_slot.max(slot + 1);
                 }
                 Some(Err(_)) => self.next_slot = self.next_slot.max(slot + 1),
@@ -136,7 +143,7 @@ impl<'a> Frontier<'a> {
             self.raise_min_end(Slot(last_slot.0.saturating_sub(MAX_PIPELINE_DEPTH - 1)));
         }
         let mut slots = [&listing.segments[..], &listing.seals].concat();
-        slots.retain(|slot| *slot > self.min_end && !self.occupied_slots.contains(slot));
+        slots.retain(|slot| *slot > self.min_end && !self.occupied_slots.contains_key(slot));
         self.probe_slots(&slots).await?;
         for &pack in listing.packs.iter().rev() {
             if pack > self.min_end && Self::probe_pack(self.store, self.id, pack).await? {
@@ -190,7 +197,10 @@ impl<'a> Frontier<'a> {
                     let slot_count = (limit.0 - next_slot.0) as usize;
                     let stride =
                         slot_count.div_ceil(MAX_PROBE_COUNT.get_limit_for(slot_count)).max(1);
-                    next_slot.iterate_until(limit).step_by(stride).collect()
+                    let slots = next_slot.iterate_until(limit).step_by(stride);
+                    // The slot `limit` stays empty if the next segment has repeated its section.
+                    let repeating_slot = self.id.iterate_repeating_slots(limit).next();
+                    slots.chain(repeating_slot.filter(|_| stride > 1)).collect()
                 }
                 None => (0..MAX_PROBE_COUNT.get_value() as u64)
                     .map(|index| next_slot + (index << 10))
@@ -198,5 +208,17 @@ impl<'a> Frontier<'a> {
             };
         }
         Ok(())
+    }
+}
+
+impl Store {
+    /// Returns whether `slot` holds a seal, and no later segment repeats its section.
+    pub(crate) async fn is_slot_sealed(&self, id: StreamId, slot: Slot) -> Result<bool, LogError> {
+        let mut frontier = Frontier::new(self, id, slot);
+        let later_slots = Vec::from_iter(id.iterate_repeating_slots(slot));
+        let (header, ()) =
+            futures::try_join!(self.read_header(id, slot), frontier.probe_slots(&later_slots))?;
+        let is_repeated = frontier.has_section(slot) && !Mutation::CheckOnlyFirstSeal.is_active();
+        Ok(matches!(header, Some(SlotHeader::Seal { .. })) && !is_repeated)
     }
 }

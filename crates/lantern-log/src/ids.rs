@@ -5,6 +5,8 @@ use std::{fmt, ops::Add, str::FromStr};
 use lantern_api::{Epoch, Position, TenantName};
 use serde::{Deserialize, Serialize};
 
+use crate::format::MAX_REPEAT_COUNT;
+
 /// The prefix of every manifest key. Nothing else is stored under it.
 pub const MANIFEST_PREFIX: &str = "tenants/";
 
@@ -31,6 +33,17 @@ impl StreamId {
     /// Returns whether the stream was created for a single tenant epoch.
     pub fn is_dedicated(self) -> bool {
         self.0[1] & 1 == 1
+    }
+
+    /// Returns how many earlier sections a segment of this stream may repeat. Its end needs that many
+    /// more seals, and a failed node may leave thousands of dedicated streams, so those repeat none.
+    pub fn get_max_repeat_count(self) -> u64 {
+        if self.is_dedicated() { 0 } else { MAX_REPEAT_COUNT }
+    }
+
+    /// Returns the slots after `slot` whose segments may repeat its section.
+    pub fn iterate_repeating_slots(self, slot: Slot) -> impl Iterator<Item = Slot> + Send {
+        (1..=self.get_max_repeat_count()).map(move |offset| slot + offset)
     }
 
     /// Returns the prefix of every key of this stream.

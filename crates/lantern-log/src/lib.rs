@@ -7,7 +7,8 @@
 //! # Append
 //!
 //! [`TenantLog::append`] assigns a position. Several segments are in flight at once, each under
-//! `If-None-Match: *`, and a record counts only when every slot up to its own is confirmed.
+//! `If-None-Match: *`, and a record counts only when every slot up to its own is confirmed. A
+//! segment of a shared stream also repeats the records of up to two earlier slots, so it can confirm them.
 //!
 //! # Takeover
 //!
@@ -18,8 +19,8 @@
 //! ```
 //!
 //! A claim stops the old owner's checkpoints but not its appends, because a condition covers one
-//! key. So the successor creates a *seal* in the first empty slot of the old stream. That slot can
-//! never be confirmed, so the old writer's confirmed prefix never passes it: whatever it
+//! key. So the successor creates a *seal* in the first empty slot of the old stream, and in
+//! the next two, which could repeat its records. That slot can then never be confirmed, so the old writer's confirmed prefix never passes it: whatever it
 //! acknowledges, however late, lies before the seal, and the successor reads all of that. A stale
 //! segment can still land after the seal, but nobody acknowledges or replays it.
 //!
@@ -29,7 +30,7 @@
 //! # Collection
 //!
 //! A stream's *trim* is the first slot that anyone needs. It rises only over segments whose batches
-//! are all covered by their tenants' checkpoints, never over a seal, and it is published before
+//! are all covered by their tenants' checkpoints, never over the end, and it is published before
 //! anything below it is deleted. A successor therefore rereads it to learn whether its seal took
 //! an empty slot or a collected one, and looks for later objects to learn whether it took the slot
 //! of a lost segment. [`LogReader`] finds the same end without a seal.
@@ -45,12 +46,12 @@ mod append_lease;
 mod barrier;
 mod binding_record;
 mod collect;
-mod copies;
 mod deferred;
 mod delegated_seal;
 mod end_record;
 mod erase;
 mod error;
+mod flush;
 pub mod format;
 mod frontier;
 mod ids;
@@ -80,7 +81,6 @@ mod version_record;
 
 pub use barrier::READ_LEASE;
 pub use collect::Collection;
-pub use copies::SegmentCopies;
 pub use deferred::{DeferredRecords, KeyHash, KeyHasher, RecordSummary};
 pub use delegated_seal::{SealDelegate, SealRequest, VerifiedEnd};
 pub use erase::PlaceholderClaim;

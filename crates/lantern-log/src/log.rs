@@ -60,6 +60,7 @@ impl Default for LogOptions {
 pub struct LogCounters {
     pub dedicated_stream_count: u64,
     pub segment_count: u64,
+    /// The size of the segments without the sections that they repeat.
     pub segment_bytes: u64,
     pub record_count: u64,
     pub blob_count: u64,
@@ -67,7 +68,7 @@ pub struct LogCounters {
     pub pack_bytes: u64,
     /// Segment PUTs sent while an earlier one for the same slot was still in flight.
     pub hedge_count: u64,
-    /// The bytes that those PUTs sent.
+    /// The bytes that those PUTs sent, and those of repeated sections.
     pub hedge_bytes: u64,
     /// Segment PUTs sent because an earlier one failed.
     pub retry_count: u64,
@@ -162,7 +163,7 @@ impl Log {
         self.0.tails.reported_slots.get_or_init(|| Box::new(get_reported_slot));
     }
 
-    /// Limits each stream to `request_rate` PUTs a second, with probes counted at their price. Full
+    /// Limits each stream to `request_rate` PUTs a second, with reads counted at their price. Full
     /// segments still start at once, and no record waits more than a second for its segment.
     pub fn set_max_request_rate(&self, request_rate: f64) {
         *self.0.max_request_rate.lock() = request_rate;

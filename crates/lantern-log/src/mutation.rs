@@ -38,6 +38,14 @@ pub(crate) enum Mutation {
     IgnoreReportedSlot,
     ConfirmWithoutAppendLease,
     SkipSealCheck,
+    OmitLastSeal,
+    EndAtRepeatedSlot,
+    DeleteLaterSeals,
+    ConfirmUnrepeatedSlot,
+    IgnoreRepeatedSections,
+    RepeatWithoutEndRecord,
+    RepeatWithoutAppendLease,
+    CheckOnlyFirstSeal,
     // Only the model has the mutations below.
     #[cfg(test)]
     #[allow(dead_code)]
@@ -57,6 +65,9 @@ pub(crate) enum Mutation {
     #[cfg(test)]
     #[allow(dead_code)]
     ExpireWithoutCas,
+    #[cfg(test)]
+    #[allow(dead_code)]
+    ExpireWithoutNextIncarnation,
     #[cfg(test)]
     #[allow(dead_code)]
     RestoreAtLastPosition,

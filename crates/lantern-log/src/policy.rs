@@ -1,14 +1,14 @@
-//! When to start a segment, and how to spend requests on confirming it early.
+//! When to start a segment, and how many earlier sections it repeats.
 //!
-//! A commit waits for the next flush, then for its own segment and all earlier ones. More segments
-//! shorten the first wait; hedges and probes shorten the second. All three draw on one request
-//! budget, from which the flush interval follows. `journal/flush-policy.md` has the measurements.
+//! A commit waits for the next flush, then for its own section and all earlier ones. More segments
+//! shorten the first wait; repeats and hedges shorten the second. All PUTs draw on one request budget,
+//! from which the flush interval follows. `journal/repeated-sections.md` has the measurements.
 
 use std::time::Duration;
 
 use lantern_bucket::Bucket;
 
-use crate::{SegmentCopies, copies::CopyGain};
+use crate::format::MAX_REPEAT_COUNT;
 
 /// No writer of any release has more slots in flight. Readers rely on it: the key of a segment
 /// proves that the slots this far before it were confirmed.
@@ -17,8 +17,15 @@ pub(crate) const MAX_PIPELINE_DEPTH: u64 = 64;
 /// The price of a GET relative to a PUT on S3.
 pub const READ_COST: f64 = 0.08;
 
-/// About this fraction of the median PUT latency is what a second copy takes off the p99.
-const COPY_LATENCY_GAIN: f64 = 0.6;
+/// The repeated sections of a segment take at most 11 ms to upload, which also delays its own.
+const MAX_REPEATED_BYTES: u64 = 1 << 20;
+
+/// With repeats, about one slot in 200 is unconfirmed after this many median latencies.
+const LATE_SLOT_LATENCY_FACTOR: f64 = 2.0;
+
+/// An empty segment that repeats a section follows it after this many median latencies. A store that
+/// answers within a millisecond then gets none.
+const EMPTY_SEGMENT_LATENCY_FACTOR: f64 = 0.25;
 
 /// The weight of one segment in the moving average of the cost.
 const COST_SAMPLE_WEIGHT: f64 = 1.0 / 32.0;
@@ -43,7 +50,7 @@ const MIN_SEGMENT_LIMIT_BYTES: u64 = 32 << 10;
 /// policy fits fast and slow buckets.
 #[derive(Clone, Debug)]
 pub struct FlushPolicy {
-    /// PUTs a second, with probes counted at their price, that a busy stream may spend.
+    /// PUTs a second, with reads counted at their price, that a busy stream may spend.
     pub busy_request_rate: f64,
     /// The same at a low record rate. The budget is interpolated between the two.
     pub light_request_rate: f64,
@@ -53,43 +60,35 @@ pub struct FlushPolicy {
     pub max_segment_bytes: u64,
     /// The most slots between the first unconfirmed one and the next.
     pub max_pipeline_depth: u64,
-    pub segment_copies: SegmentCopies,
+    /// How many earlier sections a segment may repeat, at most [`MAX_REPEAT_COUNT`].
+    pub max_repeat_count: u64,
     /// When to send another PUT of a segment that is not confirmed yet, in ascending order.
     pub hedge_delays: Vec<f64>,
-    /// When to read the slot's header, in ascending order. A PUT often takes effect long before
-    /// its response arrives, and a probe can observe that.
-    pub probe_delays: Vec<f64>,
     /// Whether the first few failed PUTs of a segment are resent without a backoff.
     pub retries_immediately: bool,
 }
 
 impl FlushPolicy {
-    /// The default for a stream that a node's tenants share. Fifteen such streams cost $15.30 an
-    /// hour when busy and $11.60 at light load. The second copy doubles the uploaded bytes and
-    /// takes about 30 ms off the p99.
+    /// The default for a stream that a node's tenants share. Fifteen such streams cost $14.60 an
+    /// hour when busy and $11.60 at light load. Repeats take about 45 ms off the p99, and upload each
+    /// record up to three times.
     pub fn new_shared() -> Self {
         Self {
-            busy_request_rate: 58.0,
+            busy_request_rate: 54.0,
             light_request_rate: 41.0,
             busy_record_rate: 1500.0,
             max_segment_bytes: 1 << 20,
             max_pipeline_depth: MAX_PIPELINE_DEPTH,
-            segment_copies: SegmentCopies::Auto,
+            max_repeat_count: MAX_REPEAT_COUNT,
             hedge_delays: vec![2.5, 4.5, 6.5],
-            probe_delays: vec![0.25, 0.5, 0.75, 1.0, 1.4],
             retries_immediately: true,
         }
     }
 
-    /// The default for a stream of one tenant. Thousands of these share the bucket's read limit,
-    /// so they send no probes.
+    /// The default for a stream of one tenant. Thousands of these share the bucket's write limit,
+    /// so they hedge later.
     pub fn new_dedicated() -> Self {
-        Self {
-            segment_copies: SegmentCopies::One,
-            hedge_delays: vec![4.0],
-            probe_delays: Vec::new(),
-            ..Self::new_shared()
-        }
+        Self { max_repeat_count: 0, hedge_delays: vec![4.0], ..Self::new_shared() }
     }
 }
 
@@ -104,9 +103,7 @@ pub(crate) struct UploadCost {
 /// When the extra requests for one segment are due, from the start of its first PUT.
 #[derive(Debug, Default)]
 pub(crate) struct UploadPlan {
-    pub(crate) sends_copy: bool,
     pub(crate) hedge_delays: Vec<Duration>,
-    pub(crate) probe_delays: Vec<Duration>,
     pub(crate) retries_immediately: bool,
 }
 
@@ -114,7 +111,6 @@ pub(crate) struct UploadPlan {
 #[derive(Debug)]
 pub(crate) struct FlushSchedule {
     policy: FlushPolicy,
-    pub(crate) copy_gain: CopyGain,
     last_flush_time: Duration,
     next_flush_time: Duration,
     /// Exponentially decaying count of records, with a time constant of one second.
@@ -124,7 +120,6 @@ pub(crate) struct FlushSchedule {
     median_latency_seconds: f64,
     latency_sample_count: u32,
     throttle_ratio: f64,
-    are_reads_throttled: bool,
     upload_window_bytes: u64,
     /// Lowers the policy's request rates.
     pub(crate) max_request_rate: f64,
@@ -134,7 +129,6 @@ impl FlushSchedule {
     pub(crate) fn new(policy: FlushPolicy) -> Self {
         Self {
             policy,
-            copy_gain: CopyGain::default(),
             last_flush_time: Duration::ZERO,
             next_flush_time: Duration::ZERO,
             record_rate: 0.0,
@@ -142,7 +136,6 @@ impl FlushSchedule {
             median_latency_seconds: INITIAL_MEDIAN_LATENCY,
             latency_sample_count: 0,
             throttle_ratio: 0.0,
-            are_reads_throttled: false,
             upload_window_bytes: u64::MAX,
             max_request_rate: f64::INFINITY,
         }
@@ -150,9 +143,7 @@ impl FlushSchedule {
 
     /// Adopts the bucket's current estimates of throttling and of the link.
     pub(crate) fn observe_bucket(&mut self, bucket: &Bucket) {
-        let health = bucket.get_health();
-        self.throttle_ratio = health.write_throttle_ratio;
-        self.are_reads_throttled = health.read_throttle_ratio > OVERLOAD_THROTTLE_RATIO;
+        self.throttle_ratio = bucket.get_health().write_throttle_ratio;
         self.upload_window_bytes = bucket.get_upload_window_bytes();
     }
 
@@ -172,6 +163,24 @@ impl FlushSchedule {
     pub(crate) fn get_max_segment_bytes(&self) -> u64 {
         let max_bytes = self.policy.max_segment_bytes * if self.is_overloaded() { 8 } else { 1 };
         max_bytes.min((self.upload_window_bytes / SEGMENTS_PER_WINDOW).max(MIN_SEGMENT_LIMIT_BYTES))
+    }
+
+    pub(crate) fn get_max_repeat_count(&self) -> u64 {
+        if self.is_overloaded() { 0 } else { self.policy.max_repeat_count }
+    }
+
+    pub(crate) fn get_max_repeated_bytes(&self) -> u64 {
+        self.get_max_segment_bytes().min(MAX_REPEATED_BYTES)
+    }
+
+    /// Returns how long a section waits for later records before an empty segment repeats it.
+    pub(crate) fn get_empty_segment_delay(&self) -> Duration {
+        Duration::from_secs_f64(EMPTY_SEGMENT_LATENCY_FACTOR * self.median_latency_seconds)
+    }
+
+    /// Returns whether a slot that is still unconfirmed after `age` is unusually slow.
+    pub(crate) fn is_late(&self, age: Duration) -> bool {
+        age.as_secs_f64() > LATE_SLOT_LATENCY_FACTOR * self.median_latency_seconds
     }
 
     /// Returns the earliest time for a segment that is not full. After an idle period it is in
@@ -198,8 +207,6 @@ impl FlushSchedule {
         self.record_rate = self.record_rate * (-elapsed).exp() + record_count as f64;
         self.last_flush_time = now;
         let interval = self.compute_interval();
-        // A full segment may be early. If it is far ahead of the budget, it gets no extra copy.
-        let is_over_budget = now + interval / 2 < self.next_flush_time;
         let earliest_time = now.saturating_sub(interval * MAX_BURST_SEGMENT_COUNT);
         self.next_flush_time = self.next_flush_time.clamp(earliest_time, now) + interval;
 
@@ -207,21 +214,8 @@ impl FlushSchedule {
         if self.is_overloaded() {
             return UploadPlan::default();
         }
-        // A copy's PUT lengthens the interval by the inverse of the request rate.
-        let is_copy_affordable =
-            1.0 / self.max_request_rate < COPY_LATENCY_GAIN * self.median_latency_seconds;
         UploadPlan {
-            sends_copy: !is_over_budget
-                && is_copy_affordable
-                && self.copy_gain.decide_copy(self.policy.segment_copies),
             hedge_delays: self.policy.hedge_delays.iter().map(scale).collect(),
-            probe_delays: self
-                .policy
-                .probe_delays
-                .iter()
-                .filter(|_| !self.are_reads_throttled)
-                .map(scale)
-                .collect(),
             retries_immediately: self.policy.retries_immediately,
         }
     }

@@ -4,6 +4,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -17,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     KeyHasher, Slot,
+    end_record::APPEND_LEASE,
     format::{Batch, StoredRecord},
     mutation::Mutation,
     pack::PackQueue,
@@ -25,6 +27,10 @@ use crate::{
 /// A segment that is stored this long after a later one is *overtaken*. No header counts it as
 /// confirmed, so the end record must, or its loss would silently drop all the later ones.
 const OVERTAKEN_SEGMENT_DELAY: Duration = Duration::from_millis(500);
+
+/// A segment that is stored outside the append lease waits this long for a read of the end record.
+/// The writer then also raises the record, which needs no read, in case the store throttles reads.
+const LEASE_READ_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// Identifies one tenant epoch on a stream.
 pub(crate) type QueueId = u64;
@@ -103,8 +109,11 @@ impl TenantQueue {
 struct TailSegment {
     /// No later than the start of the first PUT.
     issue_time: Duration,
+    /// When the append lease from the previous slot's segment expires.
+    lease_end_time: Duration,
     /// The record bytes in all earlier segments.
     byte_offset: u64,
+    /// When a segment with this slot's section was first known to be stored.
     stored_time: Option<Duration>,
     is_overtaken: bool,
     uncovered_batch_count: usize,
@@ -131,6 +140,10 @@ pub(crate) struct StreamQueue {
     pub(crate) first_unconfirmed_slot: Slot,
     /// The `min_end` that the stream's end record is known to have reached.
     pub(crate) first_unrecorded_slot: Slot,
+    /// When the append lease from the newest segment expires.
+    segment_lease_end_time: Duration,
+    /// When the append lease from the last read of an unsealed end record expires.
+    record_lease_end_time: Duration,
     /// The end slot of the newest stored pack.
     pub(crate) first_unpacked_slot: Slot,
     /// `None` if the stream has no packs.
@@ -261,6 +274,7 @@ impl StreamQueue {
         self.ready_bytes -= encoded_bytes;
         self.segments.push_back(TailSegment {
             issue_time: now,
+            lease_end_time: std::mem::replace(&mut self.segment_lease_end_time, now + APPEND_LEASE),
             byte_offset,
             stored_time: None,
             is_overtaken: false,
@@ -271,20 +285,52 @@ impl StreamQueue {
         batches
     }
 
-    /// Records that `slot` holds our segment, and acknowledges whatever that adds to the
-    /// confirmed prefix.
-    pub(crate) fn confirm_slot(&mut self, slot: Slot, now: Duration) {
-        let index = self.get_index(slot);
-        let mut later_times = self.segments.range(index..).filter_map(|later| later.stored_time);
-        self.segments[index].is_overtaken =
-            later_times.any(|time| time + OVERTAKEN_SEGMENT_DELAY <= now);
-        self.segments[index].stored_time = Some(now);
-        if Mutation::AcknowledgeOutOfOrder.is_active() {
-            self.acknowledge_segment(index);
+    /// Records that a segment with the sections of `slots` is stored, and acknowledges whatever that
+    /// adds to the confirmed prefix.
+    pub(crate) fn record_stored_sections(&mut self, slots: Range<Slot>, now: Duration) {
+        for slot in slots.start.iterate_until(slots.end) {
+            if self.is_section_stored(slot) {
+                continue;
+            }
+            let index = self.get_index(slot);
+            let mut later_times =
+                self.segments.range(index..).filter_map(|later| later.stored_time);
+            self.segments[index].is_overtaken =
+                later_times.any(|time| time + OVERTAKEN_SEGMENT_DELAY <= now);
+            self.segments[index].stored_time = Some(now);
+            if Mutation::AcknowledgeOutOfOrder.is_active() {
+                self.acknowledge_segment(index);
+            }
+            if Mutation::LeaseOutsidePrefix.is_active() {
+                self.proof_time = self.proof_time.max(Some(self.segments[index].issue_time));
+            }
+            if Mutation::RepeatWithoutAppendLease.is_active() {
+                self.segments[index].lease_end_time =
+                    self.segments[self.get_index(slots.end) - 1].lease_end_time;
+            }
         }
-        if Mutation::LeaseOutsidePrefix.is_active() {
-            self.proof_time = self.proof_time.max(Some(self.segments[index].issue_time));
-        }
+        self.extend_confirmed_prefix();
+    }
+
+    /// Returns whether a segment with the section of `slot`, which has been started, is stored.
+    pub(crate) fn is_section_stored(&self, slot: Slot) -> bool {
+        slot < self.first_unconfirmed_slot
+            || self.segments[self.get_index(slot)].stored_time.is_some()
+    }
+
+    /// Returns the time since the first unconfirmed slot was started, or zero if all are confirmed.
+    pub(crate) fn get_unconfirmed_age(&self, now: Duration) -> Duration {
+        self.measure_from(self.first_unconfirmed_slot, now).2
+    }
+
+    /// Returns when the append lease of the next slot expires.
+    pub(crate) fn get_lease_end_time(&self) -> Duration {
+        self.segment_lease_end_time.max(self.record_lease_end_time)
+    }
+
+    /// Records that a read from `start_time` has found the end record unsealed.
+    pub(crate) fn renew_append_lease(&mut self, start_time: Duration) {
+        self.record_lease_end_time = start_time + APPEND_LEASE;
         self.extend_confirmed_prefix();
     }
 
@@ -294,22 +340,40 @@ impl StreamQueue {
         self.extend_confirmed_prefix();
     }
 
-    /// Returns the first slot that is not known to have held its segment.
+    /// Returns the first slot whose section is not known to be stored.
     pub(crate) fn find_first_unstored_slot(&self) -> Slot {
         let segments = self.segments.range(self.get_index(self.first_unconfirmed_slot)..);
         let stored_count = segments.take_while(|segment| segment.stored_time.is_some()).count();
         self.first_unconfirmed_slot + stored_count as u64
     }
 
-    /// Returns whether the first unconfirmed segment waits only for the end record.
-    pub(crate) fn is_blocked_by_end_record(&self) -> bool {
-        let segment = self.segments.get(self.get_index(self.first_unconfirmed_slot));
-        segment.is_some_and(|segment| segment.is_overtaken)
-            && self.first_unconfirmed_slot >= self.first_unrecorded_slot
+    /// Returns the first unconfirmed slot's entry and stored time, if the end record has not passed it.
+    fn find_unrecorded_segment(&self) -> Option<(&TailSegment, Duration)> {
+        let segment = self.segments.get(self.get_index(self.first_unconfirmed_slot))?;
+        let is_unrecorded = self.first_unconfirmed_slot >= self.first_unrecorded_slot;
+        Some((segment, segment.stored_time.filter(|_| is_unrecorded)?))
+    }
+
+    /// Returns whether the first unconfirmed section is stored, but outside the append lease.
+    pub(crate) fn is_blocked_by_append_lease(&self) -> bool {
+        self.find_unrecorded_segment().is_some_and(|(segment, stored_time)| {
+            stored_time >= segment.lease_end_time.max(self.record_lease_end_time)
+                && !Mutation::ConfirmWithoutAppendLease.is_active()
+        })
+    }
+
+    /// If the first unconfirmed section is stored and waits for the end record, returns when to raise that.
+    pub(crate) fn get_end_record_deadline(&self) -> Option<Duration> {
+        match self.find_unrecorded_segment()? {
+            (segment, stored_time) if segment.is_overtaken => Some(stored_time),
+            (_, stored_time) => {
+                self.is_blocked_by_append_lease().then_some(stored_time + LEASE_READ_TIMEOUT)
+            }
+        }
     }
 
     fn extend_confirmed_prefix(&mut self) {
-        while !self.is_blocked_by_end_record() {
+        while self.get_end_record_deadline().is_none() {
             let index = self.get_index(self.first_unconfirmed_slot);
             let Some(segment) =
                 self.segments.get(index).filter(|segment| segment.stored_time.is_some())

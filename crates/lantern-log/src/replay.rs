@@ -88,7 +88,7 @@ impl<'a> Replay<'a> {
         for fragment in tail.find_fragments(&self.manifest.tenant, binding.epoch) {
             if fragment.last_position > self.manifest.checkpoint_position {
                 if fragment.location.is_none() {
-                    stream.prefetch_segments(clip_slots(&fragment.slots), Priority::Blob);
+                    stream.prefetch_sections(clip_slots(&fragment.slots), Priority::Blob);
                 }
                 reads.push((
                     clip_slots(&fragment.slots),
@@ -186,15 +186,15 @@ impl<'a> Replay<'a> {
         priority: Priority,
     ) -> Result<(), LogError> {
         let mut reader = TailReader::new(stream, slots, priority);
-        while let Some((slot, segment)) = reader.read_next().await? {
-            let segment = match segment {
-                Ok(segment) => segment,
+        while let Some((slot, section)) = reader.read_next().await? {
+            let section = match section {
+                Ok(section) => section,
                 Err(error) => {
                     scan.damage.get_or_insert(error);
                     continue;
                 }
             };
-            for batch in &segment.batches {
+            for batch in &section.batches {
                 if batch.tenant == self.manifest.tenant
                     && batch.epoch == scan.binding.epoch
                     && batch.last_position > self.manifest.checkpoint_position

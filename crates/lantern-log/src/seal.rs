@@ -1,7 +1,20 @@
-//! Finds the end of a stream: its first slot that has never held a segment. A successor creates a
-//! seal there. Takeover, collection, backup and verification all use this one search.
+//! Finds the end of a stream: the first slot whose section has never been stored. Takeover,
+//! collection, backup and verification all use this one search.
+//!
+//! Only the segment of that slot, and in a shared stream those of the next two, can contain the
+//! section. A successor therefore makes the end final with a *fence*: each of these slots holds a
+//! seal, or a segment without the section. The bytes of a slot never change, so the writer can no
+//! longer store the section, and confirms nothing from there on.
+//!
+//! ```text
+//! │ 4 5 6 │ seal │ 6 7 8 │ seal │ seal │ seal │     slot 8 repeats section 7, so the end is slot 9
+//!     6       7      8       9      10     11
+//! ```
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
 use lantern_bucket::Priority;
@@ -36,9 +49,9 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The verified end of a stream.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StreamEnd {
-    /// The first seal in a slot that has never held a segment.
+    /// The first slot whose section has never been stored. It holds a seal.
     pub(crate) slot: Slot,
-    /// When every earlier slot was known to be occupied. The writer issued no proof after it.
+    /// When every earlier section was known to be stored. The writer issued no proof after it.
     pub(crate) known_time: Duration,
     /// When the end record was known to be sealed as well.
     pub(crate) record_time: Duration,
@@ -141,15 +154,15 @@ impl SealedStream {
     async fn refresh_end(&self, previous_end: Option<StreamEnd>) -> Result<StreamEnd, LogError> {
         if let Some(end) = previous_end {
             let mut frontier = self.create_frontier(end.slot);
-            let (header, listing, trim) = futures::try_join!(
-                self.store.read_header(self.id, end.slot),
+            let (is_sealed, listing, trim) = futures::try_join!(
+                self.store.is_slot_sealed(self.id, end.slot),
                 self.try_list_objects(end.slot, SearchMode::Seal),
                 self.read_trim(),
             )?;
             let has_listing = listing.is_some();
             frontier.add_listing(&listing.unwrap_or_default()).await?;
             let min_end = frontier.min_end.max(trim).max(self.get_known_min_end());
-            if matches!(header, Some(SlotHeader::Seal { .. })) && min_end == end.slot {
+            if is_sealed && min_end == end.slot {
                 return Ok(StreamEnd { verification_time: self.runtime.now(), has_listing, ..end });
             }
         }
@@ -240,8 +253,9 @@ impl SealedStream {
             if frontier.occupied_slots.is_empty() && mode != SearchMode::SealDespiteDamage {
                 self.check_trim_exists(frontier.min_end, listing.has_trim).await?;
             }
-            let slot = self.find_first_seal(frontier, mode).await?;
-            let known_time = self.runtime.now();
+            let has_repeats = frontier.occupied_slots.iter().any(|(slot, first)| first < slot);
+            self.has_repeats.fetch_or(has_repeats, Ordering::Relaxed);
+            let (slot, known_time) = self.find_first_fence(frontier, mode).await?;
             if Mutation::DeleteAfterUnverifiedSeal.is_active() && mode != SearchMode::ReadOnly {
                 self.store.delete_slots(self.id, slot + 1..slot + MAX_SEAL_WINDOW).await?;
             }
@@ -249,8 +263,7 @@ impl SealedStream {
                 if mode != SearchMode::ReadOnly {
                     // A damaged object that was passed may have been a seal.
                     let min_end = if mode == SearchMode::Seal { slot } else { Slot(0) };
-                    let record = EndRecord { min_end, is_sealed: true };
-                    self.store.raise_end_record(self.id, &mut version, record).await?;
+                    self.store.raise_end_record(self.id, &mut version, min_end, true).await?;
                 }
                 Ok(self.runtime.now())
             };
@@ -300,7 +313,7 @@ impl SealedStream {
         listed_frontier.add_listing(listing).await?;
         frontier.raise_min_end(listed_frontier.min_end);
         frontier.occupied_slots.append(&mut listed_frontier.occupied_slots);
-        if let Some(last_slot) = frontier.occupied_slots.last() {
+        if let Some((last_slot, _)) = frontier.occupied_slots.last_key_value() {
             frontier.next_slot = frontier.next_slot.max(*last_slot + 1);
         }
         Ok(())
@@ -377,40 +390,58 @@ impl SealedStream {
         Ok(holds_segment && trim <= slot)
     }
 
-    /// Occupies every slot from the frontier on, until one of them holds a seal. A read-only search
+    /// Occupies every slot from the frontier on, until it has passed a whole fence. Returns the first
+    /// slot of that fence, and when all earlier sections were known to be stored. A read-only search
     /// takes an empty slot for a seal.
-    async fn find_first_seal(
+    async fn find_first_fence(
         &self,
         frontier: Frontier<'_>,
         mode: SearchMode,
-    ) -> Result<Slot, LogError> {
-        let Frontier { mut min_end, next_slot, occupied_slots, .. } = frontier;
-        while occupied_slots.contains(&min_end) {
-            min_end = min_end + 1;
+    ) -> Result<(Slot, Duration), LogError> {
+        let (mut end, mut known_time) = (frontier.min_end, self.runtime.now());
+        while frontier.has_section(end) {
+            end = end + 1;
         }
-        let mut slots = min_end..next_slot + 1;
-        let mut window = FIRST_SEAL_WINDOW;
+        let Frontier { next_slot, occupied_slots, .. } = frontier;
+        let fence_length = match Mutation::OmitLastSeal.is_active() {
+            true => self.id.get_max_repeat_count().max(1),
+            false => self.id.get_max_repeat_count() + 1,
+        };
+        let (mut slots, mut window) = (end..next_slot + fence_length, FIRST_SEAL_WINDOW);
         loop {
             // A damaged object that was passed may have been a seal.
-            let min_end = if mode == SearchMode::Seal { slots.start } else { Slot(0) };
-            let mut headers: FuturesOrdered<_> = (slots.start.iterate_until(slots.end))
-                .filter(|slot| !occupied_slots.contains(slot))
-                .map(|slot| async move {
-                    let header = match mode {
-                        SearchMode::ReadOnly => self.store.read_header(self.id, slot).await,
-                        _ => (self.store.occupy_slot(self.id, slot, min_end, slot < next_slot))
-                            .await
-                            .map(Some),
-                    };
-                    (slot, header)
+            let min_end = if mode == SearchMode::Seal { end } else { Slot(0) };
+            let find_first_section = async |slot: Slot| {
+                let header = match mode {
+                    _ if occupied_slots.contains_key(&slot) => {
+                        return Ok(Some(occupied_slots[&slot]));
+                    }
+                    SearchMode::ReadOnly => self.store.read_header(self.id, slot).await?,
+                    _ => Some(
+                        self.store.occupy_slot(self.id, slot, min_end, slot < next_slot).await?,
+                    ),
+                };
+                Ok(match header {
+                    Some(SlotHeader::Segment { first_section, .. }) => Some(first_section),
+                    Some(SlotHeader::Seal { .. }) | None => None,
                 })
+            };
+            let mut results: FuturesOrdered<_> = (slots.start.iterate_until(slots.end))
+                .map(|slot| find_first_section(slot).map(move |result| (slot, result)))
                 .collect();
-            while let Some((slot, header)) = headers.next().await {
-                match header {
-                    Ok(None | Some(SlotHeader::Seal { .. })) => return Ok(slot),
-                    Ok(Some(SlotHeader::Segment { .. })) => {}
-                    Err(LogError::Corruption { .. }) if mode == SearchMode::SealDespiteDamage => {}
+            while let Some((slot, result)) = results.next().await {
+                let contains_end = match result {
+                    Ok(_) if slot > end && Mutation::EndAtRepeatedSlot.is_active() => false,
+                    Ok(first_section) => first_section.is_some_and(|first| first <= end),
+                    Err(LogError::Corruption { .. }) if mode == SearchMode::SealDespiteDamage => {
+                        true
+                    }
                     Err(error) => return Err(error),
+                };
+                if contains_end {
+                    (end, known_time) = (slot + 1, self.runtime.now());
+                } else if slot + 1 == end + fence_length {
+                    return Ok((end, known_time));
                 }
             }
             slots = slots.end..slots.end + window;

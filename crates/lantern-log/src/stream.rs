@@ -9,21 +9,15 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Log, LogError, Slot, StreamId, StreamTail,
-    append_lease::{AppendLease, LastEndRecordRead},
     barrier::ProofDemand,
     collect::SWEEP_DELAY,
-    end_record::{EndRecord, EndRecordVersion},
-    format::encode_segment,
+    end_record::EndRecordVersion,
     mutation::Mutation,
     policy::FlushSchedule,
     queue::{QueueId, StreamQueue},
     store::{Backoff, TrimVersion},
-    upload::{UploadOutcome, upload_segment},
+    upload::UploadOutcome,
 };
-
-/// How long a writer is idle before it stores its confirmations in an empty segment. Under load the
-/// next segment comes sooner, and stores them at no cost.
-const IDLE_SEGMENT_DELAY: Duration = Duration::from_millis(500);
 
 /// The end record is raised once it lags by this many slots, and its last write is this old.
 const END_RECORD_SLOT_COUNT: u64 = 16;
@@ -55,8 +49,8 @@ impl Stream {
             schedule: FlushSchedule::new(policy.clone()),
             demand: ProofDemand::default(),
             is_upload_queued: false,
-            idle_segment_time: None,
-            last_issue_time: None,
+            is_renewing_lease: false,
+            allows_repeats: false,
             idle_trimmer: Some(Trimmer::default()),
             next_sweep_time: Duration::ZERO,
         };
@@ -66,7 +60,6 @@ impl Stream {
             state: Mutex::new(state),
             wakeup: Notify::new(),
             confirmation: Notify::new(),
-            last_end_record_read: LastEndRecordRead::default(),
             stopped: CancellationToken::new(),
         });
         writer.spawn_until_stopped(writer.clone().run_flush_loop());
@@ -110,12 +103,11 @@ pub(crate) struct WriterState {
     pub(crate) schedule: FlushSchedule,
     pub(crate) demand: ProofDemand,
     /// The newest segment waits for the bucket scheduler, so later records stay in `queue`.
-    is_upload_queued: bool,
-    /// When an empty segment is due, if the newest header counts an earlier slot as unconfirmed.
-    /// Until a later header exists, the loss of that slot would look like the end of the stream.
-    idle_segment_time: Option<Duration>,
-    /// When the newest segment was started.
-    last_issue_time: Option<Duration>,
+    pub(crate) is_upload_queued: bool,
+    /// A task is reading the end record for the append lease.
+    pub(crate) is_renewing_lease: bool,
+    /// This writer has stored an end record that allows repeated sections.
+    pub(crate) allows_repeats: bool,
     /// `None` while a task is trimming.
     idle_trimmer: Option<Trimmer>,
     next_sweep_time: Duration,
@@ -136,7 +128,6 @@ pub(crate) struct StreamWriter {
     pub(crate) wakeup: Notify,
     /// Tells the tasks that store packs and the end record that a slot has been stored or confirmed.
     pub(crate) confirmation: Notify,
-    pub(crate) last_end_record_read: LastEndRecordRead,
     pub(crate) stopped: CancellationToken,
 }
 
@@ -171,83 +162,22 @@ impl StreamWriter {
         }
     }
 
-    async fn run_flush_loop(self: Arc<Self>) {
-        loop {
-            match self.flush_if_due() {
-                Some(Duration::ZERO) => {}
-                Some(delay) => tokio::select! {
-                    biased;
-                    () = self.wakeup.notified() => {}
-                    () = sleep(delay) => {}
-                },
-                None => self.wakeup.notified().await,
-            }
-        }
-    }
-
-    /// Starts a segment if one is due. Returns when to check again, or `None` to await a wakeup.
-    fn flush_if_due(self: &Arc<Self>) -> Option<Duration> {
-        let mut state = self.state.lock();
-        let WriterState { queue, schedule, demand, is_upload_queued, idle_segment_time, .. } =
-            &mut *state;
-        let (slot, first_unconfirmed_slot) = (queue.get_next_slot(), queue.first_unconfirmed_slot);
-        schedule.observe_bucket(&self.log.0.store.bucket);
-        schedule.max_request_rate = *self.log.0.max_request_rate.lock();
-        let max_bytes = schedule.get_max_segment_bytes();
-        let has_work = queue.ready_bytes > 0 || demand.needs_segment;
-        let now = self.log.0.runtime.now();
-        if !has_work {
-            let has_confirmed_tail =
-                slot == first_unconfirmed_slot && queue.first_needed_slot < slot;
-            let due_time = idle_segment_time.filter(|_| has_confirmed_tail)?;
-            if now < due_time {
-                return Some(due_time - now);
-            }
-        }
-        if *is_upload_queued || slot >= first_unconfirmed_slot + schedule.get_max_pipeline_depth() {
-            return None;
-        }
-        let delay = schedule.get_next_flush_time().saturating_sub(now);
-        if !delay.is_zero() && queue.ready_bytes < max_bytes {
-            return Some(delay);
-        }
-        *is_upload_queued = true;
-        *idle_segment_time = (first_unconfirmed_slot < slot).then_some(now + IDLE_SEGMENT_DELAY);
-        let batches = queue.start_segment(now, max_bytes);
-        let record_count = batches.iter().map(|batch| batch.records.len() as u64).sum();
-        demand.record_segment(now, record_count);
-        let plan = schedule.start_segment(now, record_count);
-        let previous_issue_time = state.last_issue_time.replace(now);
-        drop(state);
-
-        let writer = self.clone();
-        self.spawn_until_stopped(async move {
-            let lease = AppendLease::start(writer.clone(), slot, previous_issue_time);
-            let body = encode_segment(writer.id, slot, first_unconfirmed_slot, batches);
-            {
-                let mut counters = writer.log.0.counters.lock();
-                counters.segment_count += 1;
-                counters.segment_bytes += (body[0].len() + body[1].len()) as u64;
-                counters.record_count += record_count;
-            }
-            upload_segment(&writer, slot, body, plan, lease).await;
-        });
-        Some(Duration::ZERO)
-    }
-
     /// Records that the first PUT of the newest segment has been admitted.
     pub(crate) fn record_upload_start(&self) {
         self.state.lock().is_upload_queued = false;
         self.wakeup.notify_one();
     }
 
-    pub(crate) fn finish_upload(self: &Arc<Self>, slot: Slot, outcome: UploadOutcome) {
+    /// Applies the outcome of the segment that contains the sections of `slots`.
+    pub(crate) fn finish_upload(self: &Arc<Self>, slots: Range<Slot>, outcome: UploadOutcome) {
         match outcome {
             UploadOutcome::Stored => {
-                self.apply_confirmation(|queue| queue.confirm_slot(slot, self.log.0.runtime.now()));
+                let now = self.log.0.runtime.now();
+                self.apply_confirmation(|state| state.queue.record_stored_sections(slots, now));
             }
+            UploadOutcome::Repeated => {}
             UploadOutcome::Sealed => {
-                tracing::info!(stream = %self.id, %slot, "found a seal; the writer stops");
+                tracing::info!(stream = %self.id, slot = slots.end.0 - 1, "found a seal; the writer stops");
                 self.stop();
             }
             UploadOutcome::Damaged(error) => {
@@ -258,9 +188,12 @@ impl StreamWriter {
     }
 
     /// Runs `confirm`, which may extend the confirmed prefix, and wakes the tasks that wait for that.
-    fn apply_confirmation(self: &Arc<Self>, confirm: impl FnOnce(&mut StreamQueue)) {
+    pub(crate) fn apply_confirmation(self: &Arc<Self>, confirm: impl FnOnce(&mut WriterState)) {
         let mut state = self.state.lock();
-        confirm(&mut state.queue);
+        confirm(&mut state);
+        if state.queue.is_blocked_by_append_lease() {
+            self.start_lease_renewal(&mut state);
+        }
         self.start_trimming(&mut state);
         drop(state);
         self.wakeup.notify_one();
@@ -274,36 +207,38 @@ impl StreamWriter {
         let mut lag_deadline = None;
         while !version.record.is_sealed {
             let confirmation = self.confirmation.notified();
-            let (min_end, is_urgent) = {
+            let (min_end, deadline) = {
                 let queue = &self.state.lock().queue;
-                (queue.find_first_unstored_slot(), queue.is_blocked_by_end_record())
+                (queue.find_first_unstored_slot(), queue.get_end_record_deadline())
             };
-            let write_time = match min_end.0.saturating_sub(version.record.min_end.0) {
+            let routine_time = match min_end.0.saturating_sub(version.record.min_end.0) {
                 0 => None,
                 END_RECORD_SLOT_COUNT.. => Some(due_time),
                 _ => Some(*lag_deadline.get_or_insert(runtime.now() + MAX_END_RECORD_LAG)),
             };
-            let is_lagging = write_time.is_some();
-            let delay = write_time.unwrap_or_default().saturating_sub(runtime.now());
-            if !(is_urgent || (is_lagging && delay.is_zero())) {
+            let write_time = routine_time.into_iter().chain(deadline).min();
+            let delay = write_time.map(|time| time.saturating_sub(runtime.now()));
+            if delay != Some(Duration::ZERO) {
                 tokio::select! {
                     biased;
                     () = confirmation => {}
-                    () = sleep(delay), if is_lagging => {}
+                    () = sleep(delay.unwrap_or_default()), if delay.is_some() => {}
                 }
                 continue;
             }
-            let (record, mut backoff) =
-                (EndRecord { min_end, is_sealed: false }, Backoff::new(runtime));
+            let mut backoff = Backoff::new(runtime);
             while let Err(error) =
-                Box::pin(store.raise_end_record(self.id, &mut version, record)).await
+                Box::pin(store.raise_end_record(self.id, &mut version, min_end, false)).await
             {
                 tracing::warn!(stream = %self.id, %error, "raising the end record failed");
                 backoff.wait_before_retry().await;
             }
             (due_time, lag_deadline) = (runtime.now() + END_RECORD_INTERVAL, None);
-            self.apply_confirmation(|queue| {
-                queue.set_first_unrecorded_slot(version.record.min_end)
+            self.apply_confirmation(|state| {
+                state.allows_repeats |= (version.record.allows_repeats
+                    && !version.record.is_sealed)
+                    || Mutation::RepeatWithoutEndRecord.is_active();
+                state.queue.set_first_unrecorded_slot(version.record.min_end);
             });
         }
         tracing::info!(stream = %self.id, "found a sealed end record; the writer stops");
@@ -356,8 +291,8 @@ impl StreamWriter {
         let store = &self.log.0.store;
         // Without an end record, a stream that loses its trim and has no segment would look unused.
         if version.slot == Slot(0) && self.state.lock().queue.first_unrecorded_slot == Slot(0) {
-            let record = EndRecord { min_end: slots.end, is_sealed: false };
-            store.raise_end_record(self.id, &mut EndRecordVersion::default(), record).await?;
+            let mut record_version = EndRecordVersion::default();
+            store.raise_end_record(self.id, &mut record_version, slots.end, false).await?;
         }
         match store.trim_stream(self.id, version, slots.clone()).await {
             Err(LogError::Corruption { .. }) => self.replace_damaged_trim(version, slots).await,

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use crate::{
     Log, LogError, Slot, StreamId,
     end_record::APPEND_LEASE_WAIT,
-    format::{SlotHeader, SlotObject},
+    format::SlotObject,
     frontier::{Frontier, StreamListing},
     get_manifest_key,
     mutation::Mutation,
@@ -40,8 +40,8 @@ impl Log {
         self.delete_listed_objects(id, &listing, trim, is_finished).await
     }
 
-    /// Deletes the objects of `listing` below `trim`. If `is_finished`, the final seal is at `trim`,
-    /// and the other objects are deleted too.
+    /// Deletes the objects of `listing` below `trim`. If `is_finished`, the fence starts at `trim`,
+    /// and all objects but its seals are deleted too.
     pub(crate) async fn delete_listed_objects(
         &self,
         id: StreamId,
@@ -50,7 +50,10 @@ impl Log {
         is_finished: bool,
     ) -> Result<(), LogError> {
         // No object records a trim of 0. It may be a lost one, and a later seal the final one.
-        let seals = listing.seals.iter().filter(|_| trim > Slot(0));
+        let seals = listing.seals.iter().filter(|slot| {
+            let is_in_fence = (trim..=trim + id.get_max_repeat_count()).contains(slot);
+            trim > Slot(0) && (!is_in_fence || Mutation::DeleteLaterSeals.is_active())
+        });
         let slots = (listing.segments.iter().chain(seals))
             .filter(|slot| **slot < trim || (is_finished && **slot > trim));
         let packs = listing.packs.iter().filter(|end_slot| is_finished || **end_slot <= trim);
@@ -70,8 +73,9 @@ impl Log {
         end: Slot,
         listing: &StreamListing,
     ) -> Result<(), LogError> {
-        let mut listed_slots = listing.segments.iter().chain(&listing.seals).chain(&listing.packs);
-        if listed_slots.all(|slot| *slot <= end) {
+        if listing.segments.iter().chain(&listing.packs).all(|slot| *slot <= end)
+            && listing.seals.iter().all(|slot| *slot <= end + id.get_max_repeat_count())
+        {
             return Ok(());
         }
         let mut frontier = Frontier::new(&self.0.store, id, end);
@@ -94,9 +98,9 @@ impl Log {
             // If the seal were lost within the append lease, the writer would confirm these segments.
             sleep(APPEND_LEASE_WAIT).await;
         }
-        match self.0.store.read_header(id, end).await? {
-            Some(SlotHeader::Seal { .. }) if frontier.min_end == end => Ok(()),
-            _ => Err(LogError::new_corruption(id.get_slot_key(end), FALSE_END_PROBLEM)),
+        match self.0.store.is_slot_sealed(id, end).await? && frontier.min_end == end {
+            true => Ok(()),
+            false => Err(LogError::new_corruption(id.get_slot_key(end), FALSE_END_PROBLEM)),
         }
     }
 
@@ -114,7 +118,7 @@ impl Log {
         while let Some(result) = reads.next().await {
             match result {
                 Ok(Some(SlotObject::Segment(segment))) => {
-                    tenants.extend(segment.batches.into_iter().map(|batch| batch.tenant));
+                    tenants.extend(segment.iterate_batches().map(|batch| batch.tenant.clone()));
                 }
                 Ok(Some(SlotObject::Seal) | None) => {}
                 Err(error @ LogError::Corruption { .. }) => damage = Some(error),

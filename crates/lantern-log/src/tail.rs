@@ -5,7 +5,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     LogError, SealDelegate, Slot, StreamId,
-    format::{Segment, SlotObject},
+    format::{Section, Segment, SlotObject},
     frontier::StreamListing,
     mutation::Mutation,
     pack::{DecodedRange, PackedTail},
@@ -85,6 +85,7 @@ impl TailCache {
             runtime: self.runtime.clone(),
             known_trim: AtomicU64::new(0),
             known_min_end: AtomicU64::new(0),
+            has_repeats: AtomicBool::new(false),
             reported_slots: self.reported_slots.clone(),
             seal_delegate: self.seal_delegate.clone(),
             delegation: CancellationToken::new(),
@@ -106,6 +107,8 @@ pub(crate) struct SealedStream {
     known_trim: AtomicU64,
     /// A manifest or a later object has shown that every earlier slot held a segment.
     known_min_end: AtomicU64,
+    /// The search for the end has seen a segment that repeats a section. It selects the order of reads.
+    pub(crate) has_repeats: AtomicBool,
     reported_slots: ReportedSlots,
     pub(crate) seal_delegate: Arc<OnceLock<SealDelegate>>,
     /// Once this is cancelled, this process searches for the end itself.
@@ -125,6 +128,8 @@ pub(crate) struct SharedReads {
     pending_count: usize,
     /// `None` inside stands for a slot that is empty or holds a seal.
     segments: BTreeMap<Slot, SharedResult<Option<Arc<Segment>>>>,
+    /// `None` inside stands for a section that no segment contains.
+    sections: BTreeMap<Slot, SharedResult<Option<Arc<Section>>>>,
     /// By the newest pack that was tried.
     pub(crate) indexes: BTreeMap<Slot, SharedResult<Arc<PackedTail>>>,
     /// By pack, start offset and end offset.
@@ -162,13 +167,57 @@ impl SealedStream {
         Ok(self.get_known_trim())
     }
 
-    /// Starts reading `slots`. Each is known to have held a segment, so no result can be stale.
-    pub(crate) fn prefetch_segments(self: &Arc<Self>, slots: Range<Slot>, priority: Priority) {
+    /// Starts reading `slots`. Each section is known to have been stored, so no result can be stale.
+    pub(crate) fn prefetch_sections(self: &Arc<Self>, slots: Range<Slot>, priority: Priority) {
         let start = slots.start.max(self.get_known_trim());
         let slot_count = MAX_READ_AHEAD.get_limit_for(slots.end.0.saturating_sub(start.0) as usize);
         for slot in start.iterate_until(slots.end.min(start + slot_count as u64)) {
-            drop(self.start_segment_read(slot, priority));
+            drop(self.start_section_read(slot, priority));
         }
+    }
+
+    /// Returns the slots whose segments may contain the section of `slot`, in the order of reading.
+    ///
+    /// A busy writer stores most sections three times. The readers of three adjacent sections try the
+    /// same segment first, and so download little more than one copy of each.
+    fn list_section_sources(&self, slot: Slot) -> Vec<Slot> {
+        let mut sources = vec![slot];
+        if !Mutation::IgnoreRepeatedSections.is_active() {
+            sources.extend(self.id.iterate_repeating_slots(slot));
+        }
+        if self.has_repeats.load(Ordering::Relaxed) {
+            let source_count = sources.len() as u64;
+            sources.sort_by_key(|source| !(source.0 + 1).is_multiple_of(source_count));
+        }
+        sources
+    }
+
+    /// Reads an intact copy of the section of `slot`. Without one, the result is the damaged copy in the
+    /// lowest slot, or else the result for the section's own slot.
+    fn start_section_read(
+        self: &Arc<Self>,
+        slot: Slot,
+        priority: Priority,
+    ) -> SharedResult<Option<Arc<Section>>> {
+        let stream = self.clone();
+        self.share_read(|reads| &mut reads.sections, slot, async move {
+            let (mut damaged_copies, mut own_result) = (BTreeMap::new(), Ok(None));
+            for source in stream.list_section_sources(slot) {
+                match stream.start_segment_read(source, priority).await {
+                    Ok(segment) => match segment.and_then(|segment| segment.find_section(slot)) {
+                        Some(section) if section.is_intact() => return Ok(Some(section)),
+                        Some(section) => drop(damaged_copies.insert(source, section)),
+                        None => {}
+                    },
+                    Err(error @ LogError::Corruption { .. }) if source == slot => {
+                        own_result = Err(error);
+                    }
+                    Err(LogError::Corruption { .. }) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            damaged_copies.into_values().next().map_or(own_result, |section| Ok(Some(section)))
+        })
     }
 
     fn start_segment_read(
@@ -245,12 +294,12 @@ impl SealedStream {
     }
 }
 
-/// Yields the segments of a range of slots before the end of a stream, skipping trimmed ones.
+/// Yields the sections of a range of slots before the end of a stream, skipping trimmed ones.
 pub(crate) struct TailReader<'a> {
     stream: &'a Arc<SealedStream>,
     slots: Range<Slot>,
     priority: Priority,
-    /// How many slots directly before `slots` have lost their segments.
+    /// How many slots directly before `slots` have lost their sections.
     missing_count: u64,
 }
 
@@ -263,15 +312,17 @@ impl<'a> TailReader<'a> {
         Self { stream, slots, priority, missing_count: 0 }
     }
 
-    /// Returns the next slot with its segment, or with the corruption found there. Of a long
-    /// run of missing segments, it returns only the first ones.
+    /// Returns the next slot with its section, or with the corruption found there. Of a long
+    /// run of missing sections, it returns only the first ones.
     pub(crate) async fn read_next(
         &mut self,
-    ) -> Result<Option<(Slot, Result<Arc<Segment>, LogError>)>, LogError> {
+    ) -> Result<Option<(Slot, Result<Arc<Section>, LogError>)>, LogError> {
         if self.missing_count >= MAX_MISSING_READ_COUNT {
             let SealedStream { store, id, .. } = &**self.stream;
             let listing = StreamListing::list_objects(store, *id, self.slots.start, self.priority);
-            self.slots.start = listing.await?.segments.first().copied().unwrap_or(self.slots.end);
+            self.slots.start = listing.await?.segments.first().map_or(self.slots.end, |listed| {
+                Slot(listed.0.saturating_sub(id.get_max_repeat_count())).max(self.slots.start)
+            });
             self.missing_count = 0;
         }
         let missing_count = std::mem::take(&mut self.missing_count);
@@ -282,12 +333,12 @@ impl<'a> TailReader<'a> {
             }
             self.slots.start = slot + 1;
             // The read is missing at the end of the last prefetch, after a failure, or on expiry.
-            let has_read = |reads: &SharedReads| reads.segments.contains_key(&slot);
+            let has_read = |reads: &SharedReads| reads.sections.contains_key(&slot);
             if !self.stream.reads.lock().as_ref().is_some_and(has_read) {
-                self.stream.prefetch_segments(slot..self.slots.end, self.priority);
+                self.stream.prefetch_sections(slot..self.slots.end, self.priority);
             }
-            let corruption = match self.stream.start_segment_read(slot, self.priority).await {
-                Ok(Some(segment)) => return Ok(Some((slot, Ok(segment)))),
+            let corruption = match self.stream.start_section_read(slot, self.priority).await {
+                Ok(Some(section)) => return Ok(Some((slot, Ok(section)))),
                 Ok(None) => None,
                 Err(error @ LogError::Corruption { .. }) => Some(error),
                 Err(error) => return Err(error),

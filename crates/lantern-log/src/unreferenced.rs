@@ -14,12 +14,8 @@ use lantern_bucket::Priority;
 use tokio::time::sleep;
 
 use crate::{
-    Log, LogError, Manifest, ManifestState, Slot, StreamId,
-    collect::SWEEP_DELAY,
-    format::{SlotHeader, SlotObject},
-    frontier::StreamListing,
-    list_all_tenants,
-    mutation::Mutation,
+    Log, LogError, Manifest, ManifestState, Slot, StreamId, collect::SWEEP_DELAY,
+    format::SlotObject, frontier::StreamListing, list_all_tenants, mutation::Mutation,
     seal::FALSE_END_PROBLEM,
 };
 
@@ -68,16 +64,16 @@ impl Log {
     ) -> Result<(), LogError> {
         let store = &self.0.store;
         for &seal in listing.seals.iter().filter(|slot| slots.contains(slot)) {
-            match store.read_header(id, seal).await {
-                Ok(Some(SlotHeader::Seal { .. })) => {}
-                Ok(_) | Err(LogError::Corruption { .. }) => continue,
+            match store.is_slot_sealed(id, seal).await {
+                Ok(true) => {}
+                Ok(false) | Err(LogError::Corruption { .. }) => continue,
                 Err(error) => return Err(error),
             }
             let mut epochs = BTreeMap::new();
             for &slot in listing.segments.iter().filter(|slot| (seal..slots.end).contains(slot)) {
                 match store.read_slot(id, slot, Priority::Background).await {
                     Ok(Some(SlotObject::Segment(segment))) => epochs.extend(
-                        segment.batches.into_iter().map(|batch| (batch.tenant, batch.epoch)),
+                        segment.iterate_batches().map(|batch| (batch.tenant.clone(), batch.epoch)),
                     ),
                     Ok(_) | Err(LogError::Corruption { .. }) => {}
                     Err(error) => return Err(error),

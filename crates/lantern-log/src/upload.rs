@@ -1,4 +1,5 @@
-//! The upload of one segment: resends the same bytes until the slot's content is known.
+//! The upload of one segment: resends the same bytes until the slot's content is known, or a later
+//! segment has stored the slot's section.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -13,14 +14,12 @@ use tokio::time::sleep;
 
 use crate::{
     LogError, Slot,
-    append_lease::AppendLease,
-    copies::PutResponse,
     format::{HEADER_BYTES, SlotHeader},
     policy::{UploadCost, UploadPlan},
     stream::StreamWriter,
 };
 
-/// What one S3 connection carries. No probe or hedge is useful before the body has been sent.
+/// What one S3 connection carries. No hedge is useful before the body has been sent.
 const UPLOAD_BYTES_PER_SECOND: f64 = 90e6;
 
 /// While a resend waits for the link, the slot is probed this often: an earlier PUT may have landed.
@@ -34,8 +33,19 @@ const MAX_IMMEDIATE_RETRY_COUNT: u32 = 4;
 /// What a slot holds.
 pub(crate) enum UploadOutcome {
     Stored,
+    /// Unknown, and no longer needed: a later segment with the slot's section is stored.
+    Repeated,
     Sealed,
     Damaged(LogError),
+}
+
+/// A segment to upload.
+pub(crate) struct SegmentUpload {
+    pub(crate) slot: Slot,
+    pub(crate) first_section: Slot,
+    pub(crate) payload: Payload,
+    /// The permit of the first PUT, if the flush loop has acquired it.
+    pub(crate) permit: Option<Permit>,
 }
 
 /// Numbers the PUTs of a segment from 0.
@@ -72,25 +82,23 @@ struct Upload<'a> {
     overdue_times: BTreeMap<PutIndex, Duration>,
     /// Waits for a backoff and for a permit. There is at most one, so resends never multiply.
     pending_resend: Option<BoxFuture<'a, Event>>,
-    /// The responses to the first two PUTs, if they started together.
-    paired_responses: Option<[Option<PutResponse>; 2]>,
     failure_count: u32,
     /// How often all PUTs in flight were overdue.
     overdue_count: u32,
     /// The PUTs that are in flight, or ended without a response that rules out a late effect.
     unresolved_put_count: u32,
+    /// Whether a PUT was in flight after a hedge or a later segment could confirm the slot.
+    may_land_after_confirmation: bool,
     cost: UploadCost,
 }
 
-/// Uploads `body` to `slot` and reports the outcome to `writer`.
+/// Uploads `segment` and reports the outcome to `writer`.
 pub(crate) async fn upload_segment(
-    writer: &Arc<StreamWriter>,
-    slot: Slot,
-    body: [Bytes; 2],
+    writer: Arc<StreamWriter>,
+    segment: SegmentUpload,
     plan: UploadPlan,
-    lease: AppendLease,
 ) {
-    let payload = Payload::from(body.to_vec());
+    let (writer, SegmentUpload { slot, first_section, payload, permit }) = (&writer, segment);
     let mut upload = Upload {
         writer,
         slot,
@@ -102,14 +110,15 @@ pub(crate) async fn upload_segment(
         put_count: 0,
         overdue_times: BTreeMap::new(),
         pending_resend: None,
-        paired_responses: None,
         failure_count: 0,
         overdue_count: 0,
         unresolved_put_count: 0,
+        may_land_after_confirmation: false,
         cost: UploadCost::default(),
     };
-    let outcome = upload.find_outcome().await;
+    let outcome = upload.find_outcome(permit).await;
     upload.pending_resend = None;
+    upload.may_land_after_confirmation = upload.cost.hedge_count > 0 || upload.is_section_stored();
     writer.state.lock().schedule.record_cost(upload.cost);
     {
         let mut counters = writer.log.0.counters.lock();
@@ -118,71 +127,67 @@ pub(crate) async fn upload_segment(
         counters.retry_count += upload.cost.retry_count;
         counters.probe_count += upload.cost.probe_count;
     }
-    let report_outcome = async {
-        let outcome = match outcome {
-            UploadOutcome::Stored => lease.check_stored_segment().await,
-            outcome => outcome,
-        };
-        writer.finish_upload(slot, outcome);
-    };
+    writer.finish_upload(first_section..slot + 1, outcome);
     // Dropping a request would close its connection, and lose the slow latency samples.
-    let drain_events = async {
-        while let Some(event) = upload.events.next().await {
-            upload.record_response(&event);
+    while let Some(event) = upload.events.next().await {
+        upload.record_response(&event);
+        // The segment may still be the first to store one of the sections that it repeats.
+        if let Event::PutReturned { result: Ok(CreateOutcome::Created(_)), .. } = event {
+            writer.finish_upload(first_section..slot + 1, UploadOutcome::Stored);
         }
-    };
-    futures::join!(report_outcome, drain_events);
+    }
 }
 
 impl Drop for Upload<'_> {
     /// A copy that lands after its slot was collected creates the object again.
     fn drop(&mut self) {
         let is_collectable = self.slot < self.writer.state.lock().queue.first_needed_slot;
-        if self.unresolved_put_count > 0 || (is_collectable && self.cost.hedge_count > 0) {
+        if self.unresolved_put_count > 0 || (is_collectable && self.may_land_after_confirmation) {
             self.writer.schedule_sweep();
         }
     }
 }
 
 impl Upload<'_> {
-    async fn find_outcome(&mut self) -> UploadOutcome {
+    fn is_section_stored(&self) -> bool {
+        self.writer.state.lock().queue.is_section_stored(self.slot)
+    }
+
+    async fn find_outcome(&mut self, permit: Option<Permit>) -> UploadOutcome {
         let (bucket, runtime) = (&self.writer.log.0.store.bucket, &self.writer.log.0.runtime);
-        self.send_put(
-            bucket.acquire_upload_permit(self.payload.get_size(), Priority::Segment).await,
-        );
-        if self.plan.sends_copy && self.try_send_hedge() {
-            self.paired_responses = Some([None; 2]);
-        }
+        self.send_put(match permit {
+            Some(permit) => permit,
+            None => bucket.acquire_upload_permit(self.payload.get_size(), Priority::Segment).await,
+        });
         self.writer.record_upload_start();
-        if bucket.is_upload_congested() {
-            self.plan.probe_delays.clear();
-        }
         let sent_time = runtime.now() + self.transfer_time;
         let mut hedge_delays = std::mem::take(&mut self.plan.hedge_delays).into_iter().peekable();
-        let mut probe_delays = std::mem::take(&mut self.plan.probe_delays).into_iter().peekable();
         let mut last_check_time = sent_time;
         loop {
-            let probe_time = probe_delays.peek().map(|delay| sent_time + *delay);
             let hedge_time = hedge_delays.peek().map(|delay| sent_time + *delay);
             let check_time = match self.pending_resend {
                 Some(_) => last_check_time + QUEUED_PROBE_INTERVAL,
                 None => self.overdue_times.values().copied().max().unwrap_or_default(),
             };
-            let due_time =
-                [probe_time, hedge_time].into_iter().flatten().fold(check_time, Ord::min);
+            let due_time = hedge_time.map_or(check_time, |time| time.min(check_time));
             let event = tokio::select! {
                 biased;
                 Some(event) = self.events.next() => Some(event),
                 Some(event) = OptionFuture::from(self.pending_resend.as_mut()) => Some(event),
                 () = sleep(due_time.saturating_sub(runtime.now())) => None,
             };
-            if let Some(event) = event {
+            if self.is_section_stored() {
+                event.iter().for_each(|event| self.record_response(event));
+                return match event {
+                    Some(Event::PutReturned { result: Ok(CreateOutcome::Created(_)), .. }) => {
+                        UploadOutcome::Stored
+                    }
+                    _ => UploadOutcome::Repeated,
+                };
+            } else if let Some(event) = event {
                 if let Some(outcome) = self.handle_event(event) {
                     return outcome;
                 }
-            } else if probe_time == Some(due_time) {
-                probe_delays.next();
-                self.send_probe(false);
             } else if hedge_time == Some(due_time) {
                 hedge_delays.next();
                 self.try_send_hedge();
@@ -198,19 +203,13 @@ impl Upload<'_> {
     }
 
     fn record_response(&mut self, event: &Event) {
-        let &Event::PutReturned { index, latency, ref result } = event else { return };
+        let &Event::PutReturned { latency, ref result, .. } = event else { return };
         let error = result.as_ref().err().map(BucketError::get_kind);
         let is_ambiguous = matches!(error, Some(ErrorKind::Timeout | ErrorKind::Unavailable));
         self.unresolved_put_count -= u32::from(!is_ambiguous);
-        let schedule = &mut self.writer.state.lock().schedule;
         if matches!(error, None | Some(ErrorKind::Conflict)) {
+            let schedule = &mut self.writer.state.lock().schedule;
             schedule.record_latency(latency.saturating_sub(self.transfer_time));
-        }
-        if let Some(responses) = self.paired_responses.as_mut().filter(|_| index < 2) {
-            responses[index] = Some(PutResponse { latency, error });
-            if let [Some(first), Some(copy)] = *responses {
-                schedule.copy_gain.record_pair(first, copy);
-            }
         }
     }
 
@@ -244,23 +243,15 @@ impl Upload<'_> {
         None
     }
 
-    /// Replaces a failed PUT, unless enough others can still succeed in time.
+    /// Replaces a failed PUT, unless a later hedge can still succeed in time. A store may reject all
+    /// of the PUTs that overlap. Only the newest is replaced, so that one is alone in the end.
     fn handle_failure(&mut self, index: PutIndex, error: ErrorKind) {
         let now = self.writer.log.0.runtime.now();
-        let count_active_from = |first_index: PutIndex| {
-            self.overdue_times.range(first_index..).filter(|(_, time)| now < **time).count()
-        };
-        let copy_count = 1 + usize::from(self.paired_responses.is_some());
-        let needs_retry = if error == ErrorKind::Conflict {
+        if error == ErrorKind::Conflict {
             // A race with our own other attempt is no sign of overload.
             self.failure_count = self.failure_count.min(MAX_IMMEDIATE_RETRY_COUNT);
-            // A store may reject all of the PUTs that overlap. Only the newest is replaced, so that
-            // one is alone in the end.
-            count_active_from(copy_count.max(index)) == 0
-        } else {
-            count_active_from(0) < copy_count || count_active_from(copy_count.max(index)) == 0
-        };
-        if needs_retry {
+        }
+        if self.overdue_times.range(index..).all(|(_, overdue_time)| now >= *overdue_time) {
             self.schedule_retry();
         }
     }
@@ -303,15 +294,13 @@ impl Upload<'_> {
         self.pending_resend = Some(resend.boxed());
     }
 
-    /// Sends another PUT if the link has capacity to spare, and returns whether it did.
-    fn try_send_hedge(&mut self) -> bool {
+    /// Sends another PUT if the link has capacity to spare.
+    fn try_send_hedge(&mut self) {
         let (bucket, size) = (&self.writer.log.0.store.bucket, self.payload.get_size());
-        let Some(permit) = bucket.try_acquire_spare_upload_permit(size, Priority::Segment) else {
-            return false;
-        };
-        self.cost.hedge_count += 1;
-        self.send_put(permit);
-        true
+        if let Some(permit) = bucket.try_acquire_spare_upload_permit(size, Priority::Segment) {
+            self.cost.hedge_count += 1;
+            self.send_put(permit);
+        }
     }
 
     fn send_put(&mut self, mut permit: Permit) {

@@ -13,7 +13,6 @@ use std::time::Duration;
 use harness::{TestCluster, create_options, sleep_seconds};
 use lantern_api::TenantOperation::{self, Commit, PutSchema, Query};
 use lantern_bucket::FaultProfile;
-use lantern_log::SegmentCopies;
 use lantern_node::{Layout, NodeMetrics};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep_until};
@@ -219,9 +218,7 @@ async fn main() {
     options.request_budget = Some(read_argument("budget", 0.0)).filter(|budget| *budget > 0.0);
     options.log.pack_slot_count =
         read_argument("pack_slots", options.log.pack_slot_count as f64) as u64;
-    options.log.shared_policy.segment_copies =
-        [SegmentCopies::Auto, SegmentCopies::One, SegmentCopies::Two]
-            [read_argument("copies", 0.0) as usize];
+    options.log.shared_policy.max_repeat_count = read_argument("repeats", 2.0) as u64;
 
     let cluster = TestCluster::start(1, options).await;
     let schema = json!({

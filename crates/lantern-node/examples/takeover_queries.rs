@@ -103,7 +103,7 @@ async fn main() {
     let directory = tempfile::tempdir().unwrap();
     let options = NodeOptions {
         cache_directory: Some(directory.path().into()),
-        max_tail_segment_count: (4800.0 * SCALE) as u64,
+        max_tail_segment_count: (9600.0 * SCALE) as u64,
         ..create_options(Layout::Shared)
     };
     let cluster = TestCluster::start(1, options).await;

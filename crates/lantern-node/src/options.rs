@@ -38,7 +38,7 @@ pub struct NodeOptions {
     /// The bandwidth to the bucket that each successor is assumed to have, unless this node has
     /// uploaded faster.
     pub min_link_bytes_per_second: f64,
-    /// The segments that a stream should keep at most. 4,800 last a busy node three minutes, and
+    /// The segments that a stream should keep at most. 9,600 last a busy node three minutes, and
     /// cost each successor about 20 reads of packs.
     pub max_tail_segment_count: u64,
     /// The dollars an hour that the log and the checkpoints of all nodes may cost. It only lowers
@@ -76,7 +76,7 @@ impl Default for NodeOptions {
             layout_overrides: BTreeMap::new(),
             max_tail_bytes: 256 << 20,
             min_link_bytes_per_second: 12.5e6,
-            max_tail_segment_count: 4800,
+            max_tail_segment_count: 9600,
             request_budget: None,
             idle_timeout: Duration::from_secs(120),
             max_open_tenant_count: 2000,

@@ -9,7 +9,8 @@ use lantern_bucket::{Bucket, BucketError};
 use lantern_log::{
     LogError, LogReader, Manifest, Slot, StreamId,
     format::{
-        BlobReference, SlotObject, StoredBatch, StoredRecord, decode_end_record, decode_trim,
+        BlobReference, Section, SlotObject, StoredBatch, StoredRecord, decode_end_record,
+        decode_trim,
     },
 };
 use lantern_tenant::verify_record;
@@ -29,12 +30,22 @@ pub(crate) struct BatchSummary {
     pub blobs: Result<Vec<(Position, BlobReference)>, Finding>,
 }
 
-type SegmentSummary = Result<Vec<BatchSummary>, Finding>;
+type SectionSummary = Result<Vec<BatchSummary>, Finding>;
+
+/// The sections of a segment with their slots, or the damage of an unreadable one with its own slot.
+type SegmentSummary = Vec<(Slot, SectionSummary)>;
+
+fn list_section_findings(section: &SectionSummary) -> Vec<Finding> {
+    match section {
+        Ok(batches) => batches.iter().filter_map(|b| b.blobs.as_ref().err().cloned()).collect(),
+        Err(finding) => vec![finding.clone()],
+    }
+}
 
 /// The slots of a stream that count, in order.
 #[derive(Default)]
 pub(crate) struct StreamScan {
-    pub slots: BTreeMap<Slot, SegmentSummary>,
+    pub slots: BTreeMap<Slot, SectionSummary>,
     /// Damage that hides where the stream ends, so that no tenant bound to it can be taken over.
     pub sealing_damage: Vec<Finding>,
     /// Damage that no takeover depends on.
@@ -44,15 +55,21 @@ pub(crate) struct StreamScan {
 impl StreamScan {
     pub fn list_findings(&self) -> Vec<Finding> {
         let mut findings = [&self.sealing_damage[..], &self.unused_damage].concat();
-        for content in self.slots.values() {
-            match content {
-                Ok(batches) => {
-                    findings.extend(batches.iter().filter_map(|b| b.blobs.as_ref().err().cloned()))
-                }
-                Err(finding) => findings.push(finding.clone()),
-            }
-        }
+        findings.extend(self.slots.values().flat_map(list_section_findings));
         findings
+    }
+
+    /// Adds one copy of the section of `slot`. A takeover uses an intact copy, or else the first
+    /// readable one, so the damage of the others affects no tenant.
+    fn add_section(&mut self, slot: Slot, mut section: SectionSummary) {
+        let Some(chosen) = self.slots.get_mut(&slot) else {
+            self.slots.insert(slot, section);
+            return;
+        };
+        if chosen.is_err() || list_section_findings(&section).is_empty() {
+            std::mem::swap(chosen, &mut section);
+        }
+        self.unused_damage.extend(list_section_findings(&section));
     }
 }
 
@@ -117,7 +134,8 @@ impl Scanner<'_> {
         let first_listed_slot = listed_slots.first().copied().unwrap_or(min_end);
         let mut trim = self.read_trim().await?.unwrap_or(first_listed_slot);
 
-        let mut start = first_slot.max(trim);
+        let (mut start, mut absent_slots) = (first_slot.max(trim), Vec::new());
+        let mut skipped_losses = Vec::new();
         while start < end {
             let slots = start..end.min(start + SLOTS_PER_READ);
             let segments = self.read_slots(slots.clone()).await?;
@@ -127,17 +145,33 @@ impl Scanner<'_> {
                 trim = self.read_trim().await?.unwrap_or(trim);
             }
             for (slot, segment) in segments {
-                let loss = (trim..min_end).contains(&slot).then(|| Err(self.describe_loss(slot)));
-                scan.slots.extend(segment.or(loss).map(|segment| (slot, segment)));
+                if segment.is_none() && (trim..min_end).contains(&slot) {
+                    absent_slots.push(slot);
+                }
+                for (slot, section) in segment.into_iter().flatten() {
+                    scan.add_section(slot, section);
+                }
             }
             start = slots.end.max(trim);
             if absent_count as u64 == SLOTS_PER_READ && trim < slots.end {
                 let mut later_slots = listed_slots.iter().copied().filter(|slot| *slot >= start);
                 start = later_slots.next().unwrap_or(end).min(end);
-                // This finding stands for the skipped slots, in which a binding may start.
-                let loss = scan.slots.get(&Slot(slots.end.0 - 1)).and_then(|s| s.as_ref().err());
-                scan.slots.extend(loss.cloned().map(|loss| (Slot(start.0 - 1), Err(loss))));
+                // One finding stands for the skipped slots, in which a binding may start.
+                if let Some(&last_slot) = absent_slots.last().filter(|slot| **slot + 1 == slots.end)
+                {
+                    skipped_losses.push((start, last_slot));
+                }
             }
+        }
+        // A slot may stay empty, or receive a seal, if a later segment has repeated its section.
+        for (next_slot, lost_slot) in skipped_losses {
+            let mut earlier_slots = (lost_slot.0..next_slot.0).rev().map(Slot);
+            if let Some(slot) = earlier_slots.find(|slot| !scan.slots.contains_key(slot)) {
+                scan.slots.insert(slot, Err(self.describe_loss(lost_slot)));
+            }
+        }
+        for slot in absent_slots {
+            scan.slots.entry(slot).or_insert_with(|| Err(self.describe_loss(slot)));
         }
         let packs = listing.iter().filter_map(|object| lantern_log::parse_pack_key(&object.key));
         let packs = packs.filter(|end_slot| *end_slot > trim).collect();
@@ -188,10 +222,14 @@ impl Scanner<'_> {
         let key = self.id.get_slot_key(slot);
         match SlotObject::decode(self.id, slot, object) {
             Ok(SlotObject::Segment(segment)) => {
-                Some(Ok(segment.batches.iter().map(|batch| summarize_batch(&key, batch)).collect()))
+                let summarize_section = |section: &Section| {
+                    let batches = section.batches.iter().map(|batch| summarize_batch(&key, batch));
+                    (section.slot, Ok(batches.collect()))
+                };
+                Some(segment.sections.iter().map(|section| summarize_section(section)).collect())
             }
             Ok(SlotObject::Seal) => None,
-            Err(error) => Some(Err(Finding::from_decode_error(key, error))),
+            Err(error) => Some(vec![(slot, Err(Finding::from_decode_error(key, error)))]),
         }
     }
 }

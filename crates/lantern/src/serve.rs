@@ -9,7 +9,6 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum, builder::BoolishValueParser};
 use lantern_api::TenantName;
 use lantern_bucket::{Backend, Bucket, S3Backend, S3Credentials, S3Options};
-use lantern_log::SegmentCopies;
 use lantern_node::{Layout, NodeOptions};
 use lantern_runtime::{Runtime, ThreadPools};
 use lantern_server::{Server, ServerOptions, TlsFiles};
@@ -79,7 +78,7 @@ pub struct ServeArguments {
     /// Tenants that get a stream of their own under --layout shared
     #[arg(long, env = "LANTERN_DEDICATED_TENANTS", value_name = "NAMES", value_delimiter = ',')]
     dedicated_tenants: Vec<TenantName>,
-    /// How many PUTs of each log segment start together under --layout shared
+    /// How many log segments may contain each record under --layout shared
     #[arg(long, env = "LANTERN_SEGMENT_COPIES", value_name = "COUNT", default_value = "auto")]
     segment_copies: SegmentCopiesName,
     /// Trade commit latency for a lower bill: what the requests of the whole cluster's log and checkpoints may cost at S3's prices; give every node the same value
@@ -174,7 +173,7 @@ enum LayoutName {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum SegmentCopiesName {
-    /// Two while that measurably lowers the commit latency, and otherwise one
+    /// Up to three, while the link has spare capacity
     Auto,
     #[value(name = "1")]
     One,
@@ -269,10 +268,10 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
     };
     options.node_options.cluster.zone =
         arguments.zone.filter(|zone| !zone.is_empty()).map(Into::into);
-    options.node_options.log.shared_policy.segment_copies = match arguments.segment_copies {
-        SegmentCopiesName::Auto => SegmentCopies::Auto,
-        SegmentCopiesName::One => SegmentCopies::One,
-        SegmentCopiesName::Two => SegmentCopies::Two,
+    options.node_options.log.shared_policy.max_repeat_count = match arguments.segment_copies {
+        SegmentCopiesName::Auto => lantern_log::format::MAX_REPEAT_COUNT,
+        SegmentCopiesName::One => 0,
+        SegmentCopiesName::Two => 1,
     };
     options.node_options.tenant.default_retention =
         std::time::Duration::from_secs(arguments.retention);

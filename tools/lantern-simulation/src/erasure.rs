@@ -102,7 +102,9 @@ impl Simulation {
             let is_segment = parse_slot_key(key).is_some_and(|(stream, slot)| {
                 match cluster.read_slot(stream, slot) {
                     Some(SlotObject::Seal) => false,
-                    Some(SlotObject::Segment(segment)) => !segment.batches.is_empty(),
+                    Some(SlotObject::Segment(segment)) => {
+                        segment.iterate_batches().next().is_some()
+                    }
                     None => cluster
                         .store
                         .inspect_object(key)

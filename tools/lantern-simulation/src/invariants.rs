@@ -4,12 +4,12 @@
 //! checks ask at once what a successor would recover, with a reader that shares no logic with the
 //! real one, so one run covers a crash at every moment.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_log::{
     Manifest, ManifestState, STREAM_PREFIX, Slot, StreamId,
-    format::{Segment, SlotObject, StoredRecord, decode_trim},
+    format::{Section, Segment, SlotObject, StoredRecord, decode_trim},
     get_blob_key,
 };
 use parking_lot::Mutex;
@@ -50,7 +50,7 @@ impl SimulatedCluster {
         tenants.iter().for_each(|tenant| _ = self.check_durable_position(tenant));
     }
 
-    /// A manifest may cover only durable records, and may not bind beyond an empty or sealed slot.
+    /// A manifest may cover only durable records, and may not bind beyond a section that is not stored.
     pub(crate) fn check_manifest_write(&self, manifest: &Manifest) {
         // The manifest of a creation or a restore is itself the record at its position, and that of
         // a name that is only reserved covers no record.
@@ -67,20 +67,23 @@ impl SimulatedCluster {
         let Some(binding) = manifest.binding else { return };
         let mut skipped_slots = self.read_trim(binding.stream).iterate_until(binding.first_slot);
         if let Some(slot) =
-            skipped_slots.find(|slot| self.read_segment(binding.stream, *slot).is_none())
+            skipped_slots.find(|slot| self.read_section(binding.stream, *slot).is_none())
         {
-            self.report_violation(format!("{binding:?} skips slot {slot}, which holds no segment"));
+            self.report_violation(format!(
+                "{binding:?} skips slot {slot}, whose section is not stored"
+            ));
         }
     }
 
-    /// A slot may be deleted only below the trim, or after a seal that the trim has reached.
+    /// A slot may be deleted only below the trim, or after the end once the trim has reached that.
     pub(crate) fn check_delete(&self, key: &str) {
         let is_allowed = match parse_slot_key(key) {
             Some((stream, slot)) => {
                 let trim = self.read_trim(stream);
                 slot < trim
                     || (slot > trim
-                        && matches!(self.read_slot(stream, trim), Some(SlotObject::Seal)))
+                        && matches!(self.read_slot(stream, trim), Some(SlotObject::Seal))
+                        && self.read_section(stream, trim).is_none())
             }
             None if crate::packs::parse_pack_key(key)
                 .is_some_and(|(stream, end)| end <= self.read_trim(stream)) =>
@@ -104,6 +107,11 @@ impl SimulatedCluster {
     pub(crate) fn read_trim(&self, stream: StreamId) -> Slot {
         let content = self.store.inspect_object(&stream.get_trim_key());
         content.and_then(|content| decode_trim(stream, &content).ok()).unwrap_or(Slot(0))
+    }
+
+    /// Returns the section of `slot` from its own segment or from one of the next two.
+    pub(crate) fn read_section(&self, stream: StreamId, slot: Slot) -> Option<Arc<Section>> {
+        (0..3).find_map(|offset| self.read_segment(stream, slot + offset)?.find_section(slot))
     }
 
     pub(crate) fn read_segment(&self, stream: StreamId, slot: Slot) -> Option<Segment> {
@@ -141,8 +149,8 @@ impl SimulatedCluster {
         {
             let slots =
                 binding.first_slot.max(self.read_trim(binding.stream)).iterate_until(end_slot);
-            let segments = slots.map_while(|slot| self.read_segment(binding.stream, slot));
-            let batches = segments.flat_map(|segment| segment.batches);
+            let sections = slots.map_while(|slot| self.read_section(binding.stream, slot));
+            let batches = sections.flat_map(|section| section.batches.clone());
             for batch in batches
                 .filter(|batch| batch.tenant == manifest.tenant && batch.epoch == binding.epoch)
             {

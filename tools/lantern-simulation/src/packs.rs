@@ -10,7 +10,7 @@ pub(crate) fn parse_pack_key(key: &str) -> Option<(StreamId, Slot)> {
 }
 
 impl SimulatedCluster {
-    /// A pack may span no empty or sealed slot, and its index lists every uncovered batch.
+    /// A pack may span only stored sections, and its index lists every uncovered batch.
     pub(crate) fn check_pack_write(&self, stream: StreamId, end_slot: Slot, content: &[u8]) {
         self.recorder.add_count("packs", 1);
         let key = stream.get_pack_key(end_slot);
@@ -18,10 +18,10 @@ impl SimulatedCluster {
             return self.report_violation(format!("the index of {key} is unreadable"));
         };
         for slot in self.read_trim(stream).iterate_until(end_slot) {
-            let Some(segment) = self.read_segment(stream, slot) else {
-                return self.report_violation(format!("{key} spans slot {slot} without a segment"));
+            let Some(section) = self.read_section(stream, slot) else {
+                return self.report_violation(format!("{key} spans slot {slot} without a section"));
             };
-            for batch in segment.batches {
+            for batch in &section.batches {
                 let mut fragments = (index.tenants.iter())
                     .filter(|entry| entry.tenant == batch.tenant && entry.epoch == batch.epoch)
                     .flat_map(|entry| &entry.fragments);

@@ -155,13 +155,13 @@ impl Simulation {
             keys.iter().filter_map(|key| key.split('/').nth(1)?.parse().ok()).collect();
         streams.into_iter().find_map(|stream| {
             let trim = self.cluster.read_trim(stream);
-            self.cluster.read_segment(stream, trim)?;
+            self.cluster.read_section(stream, trim)?;
             let mut tail = (trim.iterate_until(Slot(u64::MAX)))
-                .map_while(|slot| self.cluster.read_segment(stream, slot));
+                .map_while(|slot| self.cluster.read_section(stream, slot));
             // An empty lease segment can land in a released stream after the last sweep.
             let is_late_garbage = skips_late_objects
                 && stream.is_dedicated()
-                && tail.all(|segment| segment.batches.is_empty());
+                && tail.all(|section| section.batches.is_empty());
             (!is_late_garbage).then(|| stream.get_slot_key(trim))
         })
     }
@@ -199,7 +199,7 @@ impl Simulation {
         let holds_records = |key: &str| {
             let segment = parse_slot_key(key)
                 .and_then(|(stream, slot)| self.cluster.read_segment(stream, slot));
-            segment.is_some_and(|segment| !segment.batches.is_empty())
+            segment.is_some_and(|segment| segment.iterate_batches().next().is_some())
                 || parse_pack_key(key).is_some()
         };
         self.wait_for_erasure("deleted", holds_records).await;

@@ -12,8 +12,8 @@ use lantern_encoding::{Encoding, MalformedValue};
 pub(crate) use pack::PACK_HEADER_BYTES;
 pub use pack::{Fragment, PackIndex, PackedTenant, PayloadLocation, encode_pack};
 pub use segment::{
-    Batch, BlobReference, HEADER_BYTES, Segment, SlotHeader, SlotObject, StoredBatch, StoredRecord,
-    encode_seal, encode_segment,
+    Batch, BlobReference, EncodedSection, HEADER_BYTES, MAX_REPEAT_COUNT, Section, Segment,
+    SlotHeader, SlotObject, StoredBatch, StoredRecord, encode_seal, encode_section, encode_segment,
 };
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -47,6 +47,8 @@ const BLOB_FORMAT: Format = Format { name: "blob", magic: *b"LNBL", version: 1 }
 const VERSION_RECORD_FORMAT: Format =
     Format { name: "version record", magic: *b"LNVR", version: 1 };
 const END_RECORD_FORMAT: Format = Format { name: "end record", magic: *b"LNER", version: 1 };
+/// Version 2 has the fields of version 1. It keeps Lantern 0.3.0, which writes one seal, from ending the stream.
+const REPEATING_END_RECORD_FORMAT: Format = Format { version: 2, ..END_RECORD_FORMAT };
 const BINDING_RECORD_FORMAT: Format =
     Format { name: "binding record", magic: *b"LNBR", version: 1 };
 const POSITION_RECORD_FORMAT: Format =
@@ -131,13 +133,16 @@ pub fn encode_tagged_manifest(manifest: &Manifest) -> Bytes {
     wrap_payload(TAGGED_MANIFEST_FORMAT, &Encoding::Tagged.encode_value(&[], manifest, &[])).into()
 }
 
+/// Returns the version that the envelope of `object` names, without verifying it.
+fn get_format_version(object: &[u8]) -> u32 {
+    object.as_chunks().0.get(1).map_or(0, |version| u32::from_le_bytes(*version))
+}
+
 /// Returns the encoding that the envelope of the manifest `object` names, without verifying it.
 pub(crate) fn get_manifest_encoding(object: &[u8]) -> Encoding {
-    match object.as_chunks().0 {
-        [_magic, version, ..] if u32::from_le_bytes(*version) >= TAGGED_MANIFEST_FORMAT.version => {
-            Encoding::Tagged
-        }
-        _ => Encoding::Positional,
+    match get_format_version(object) >= TAGGED_MANIFEST_FORMAT.version {
+        true => Encoding::Tagged,
+        false => Encoding::Positional,
     }
 }
 
@@ -219,12 +224,17 @@ pub(crate) fn decode_position_record(
 
 /// Encodes an end record. Its fields only rise, so its bytes never repeat and need no nonce.
 pub fn encode_end_record(stream: StreamId, record: EndRecord) -> Bytes {
-    wrap_payload(END_RECORD_FORMAT, &serialize_value(&(stream, record))).into()
+    let format =
+        if record.allows_repeats { REPEATING_END_RECORD_FORMAT } else { END_RECORD_FORMAT };
+    wrap_payload(format, &serialize_value(&(stream, record.min_end, record.is_sealed))).into()
 }
 
 /// Decodes the end record of `stream`.
 pub fn decode_end_record(stream: StreamId, object: &[u8]) -> Result<EndRecord, DecodeError> {
-    let (stored_stream, record): (StreamId, _) = decode_value(END_RECORD_FORMAT, object)?;
+    let (stored_stream, min_end, is_sealed): (StreamId, _, _) =
+        decode_value(REPEATING_END_RECORD_FORMAT, object)?;
+    let allows_repeats = get_format_version(object) == REPEATING_END_RECORD_FORMAT.version;
+    let record = EndRecord { min_end, is_sealed, allows_repeats };
     if stored_stream == stream { Ok(record) } else { Err(DecodeError::Misplaced) }
 }
 

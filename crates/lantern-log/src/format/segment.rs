@@ -1,20 +1,30 @@
 //! Segments and seals: a fixed header, a directory of batches, and one payload for each batch.
 //!
+//! The batches that a writer assigns to one slot are the *section* of that slot. A segment contains
+//! its own section, and may repeat those of the [`MAX_REPEAT_COUNT`] slots before it.
+//!
 //! The three levels have separate checksums, so that a probe reads the header alone and a damaged
 //! payload affects only its own tenant.
+
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use lantern_api::{Epoch, Position, TenantName};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DecodeError, ENVELOPE_BYTES, Format, compute_checksum, serialize_value, unwrap_payload,
-    verify_checksum, wrap_payload,
+    DecodeError, ENVELOPE_BYTES, Format, compute_checksum, get_format_version, serialize_value,
+    unwrap_payload, verify_checksum, wrap_payload,
 };
 use crate::{KeyHash, Slot, StreamId};
 
 const SEGMENT_FORMAT: Format = Format { name: "segment", magic: *b"LNSG", version: 1 };
+/// Only a segment that repeats a section has version 2.
+const REPEATING_SEGMENT_FORMAT: Format = Format { version: 2, ..SEGMENT_FORMAT };
 const SEAL_FORMAT: Format = Format { name: "seal", magic: *b"LNSL", version: 1 };
+
+/// No segment repeats more sections. Sealers and readers rely on this value.
+pub const MAX_REPEAT_COUNT: u64 = 2;
 
 /// The length of the header of a segment, and of a whole seal.
 pub const HEADER_BYTES: usize = ENVELOPE_BYTES + 40;
@@ -148,13 +158,15 @@ fn take_record(payload: &mut Bytes) -> Option<StoredRecord> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SlotHeader {
     Seal {
-        /// The sealer knew that every earlier slot had held a segment. Older seals have slot 0.
+        /// The sealer knew that the section of every earlier slot had been stored. Older seals have slot 0.
         min_end: Slot,
     },
     Segment {
-        /// The writer's first unconfirmed slot when it built this segment. Every earlier slot
-        /// held a segment, so the stream cannot end before this one.
+        /// The writer's first unconfirmed slot when it built this segment. The section of every
+        /// earlier slot was stored, so the stream cannot end before this one.
         first_unconfirmed_slot: Slot,
+        /// The segment contains the sections from this slot up to its own.
+        first_section: Slot,
         directory_length: u32,
         directory_checksum: u32,
     },
@@ -165,30 +177,94 @@ impl SlotHeader {
     pub fn decode(stream: StreamId, slot: Slot, object: &[u8]) -> Result<Self, DecodeError> {
         let header = object.get(..HEADER_BYTES).ok_or(DecodeError::Length)?;
         let is_seal = header.starts_with(&SEAL_FORMAT.magic);
-        let (mut fields, _) =
-            unwrap_payload(if is_seal { SEAL_FORMAT } else { SEGMENT_FORMAT }, header)?;
+        let format = if is_seal { SEAL_FORMAT } else { REPEATING_SEGMENT_FORMAT };
+        let (mut fields, _) = unwrap_payload(format, header)?;
         if (StreamId::from_bits(fields.get_u128_le()), Slot(fields.get_u64_le())) != (stream, slot)
         {
             return Err(DecodeError::Misplaced);
         }
-        let first_unconfirmed_slot = Slot(fields.get_u64_le());
+        let (first_unconfirmed_slot, first_section) = if get_format_version(header)
+            == REPEATING_SEGMENT_FORMAT.version
+        {
+            let [unconfirmed_count, repeat_count] = [(); 2].map(|()| fields.get_u32_le().into());
+            let repeat_counts = 1..=stream.get_max_repeat_count().min(unconfirmed_count);
+            if unconfirmed_count > slot.0 || !repeat_counts.contains(&repeat_count) {
+                return Err(DecodeError::Length);
+            }
+            (Slot(slot.0 - unconfirmed_count), Slot(slot.0 - repeat_count))
+        } else {
+            (Slot(fields.get_u64_le()), slot)
+        };
         let (directory_length, directory_checksum) = (fields.get_u32_le(), fields.get_u32_le());
         // The checksum does not cover the magic, so a seal is also marked by an empty directory.
         match (is_seal, directory_length == 0) {
             _ if first_unconfirmed_slot > slot => Err(DecodeError::Length),
             (true, true) => Ok(Self::Seal { min_end: first_unconfirmed_slot }),
-            (false, false) => {
-                Ok(Self::Segment { first_unconfirmed_slot, directory_length, directory_checksum })
-            }
+            (false, false) => Ok(Self::Segment {
+                first_unconfirmed_slot,
+                first_section,
+                directory_length,
+                directory_checksum,
+            }),
             _ => Err(DecodeError::Length),
         }
+    }
+}
+
+/// The decoded batches of one slot.
+#[derive(Debug)]
+pub struct Section {
+    pub slot: Slot,
+    pub batches: Vec<StoredBatch>,
+}
+
+impl Section {
+    /// Decodes `directory`, and takes the payloads of its batches from the start of `payloads`.
+    fn decode(slot: Slot, directory: &[u8], payloads: &mut Bytes) -> Result<Self, DecodeError> {
+        let (mut batches, trailer): (Vec<StoredBatch>, _) = postcard::take_from_bytes(directory)?;
+        if !trailer.is_empty() {
+            let blob_hashes: Vec<BlobHash> = postcard::from_bytes(trailer)?;
+            for (batch_index, record_index, hash) in blob_hashes {
+                let batch = batches.get_mut(batch_index).ok_or(DecodeError::Length)?;
+                batch.blob_hashes.push((record_index, hash));
+            }
+        }
+        for batch in &mut batches {
+            batch.payload = take_bytes(payloads, batch.payload_length)?;
+        }
+        Ok(Self { slot, batches })
+    }
+
+    /// Returns whether every payload has its checksum.
+    pub(crate) fn is_intact(&self) -> bool {
+        self.batches.iter().all(|batch| compute_checksum(&batch.payload) == batch.payload_checksum)
+    }
+}
+
+fn take_bytes(remainder: &mut Bytes, length: u32) -> Result<Bytes, DecodeError> {
+    match length as usize <= remainder.len() {
+        true => Ok(remainder.split_to(length as usize)),
+        false => Err(DecodeError::Length),
     }
 }
 
 /// A decoded segment.
 #[derive(Clone, Debug)]
 pub struct Segment {
-    pub batches: Vec<StoredBatch>,
+    /// In slot order, so the segment's own section is the last.
+    pub sections: Vec<Arc<Section>>,
+}
+
+impl Segment {
+    /// Returns the section of `slot`, if this segment contains it.
+    pub fn find_section(&self, slot: Slot) -> Option<Arc<Section>> {
+        self.sections.iter().find(|section| section.slot == slot).cloned()
+    }
+
+    /// Iterates over the batches of all sections.
+    pub fn iterate_batches(&self) -> impl Iterator<Item = &StoredBatch> {
+        self.sections.iter().flat_map(|section| &section.batches)
+    }
 }
 
 /// The content of an occupied slot.
@@ -203,45 +279,41 @@ impl SlotObject {
     pub fn decode(stream: StreamId, slot: Slot, object: &Bytes) -> Result<Self, DecodeError> {
         let header = SlotHeader::decode(stream, slot, object)?;
         let mut remainder = object.slice(HEADER_BYTES..);
-        let mut take_bytes = |length: u32| match length as usize <= remainder.len() {
-            true => Ok(remainder.split_to(length as usize)),
-            false => Err(DecodeError::Length),
-        };
         let decoded = match header {
             SlotHeader::Seal { .. } => Self::Seal,
-            SlotHeader::Segment { directory_length, directory_checksum, .. } => {
-                let directory = take_bytes(directory_length)?;
+            SlotHeader::Segment { first_section, directory_length, directory_checksum, .. } => {
+                let directory = take_bytes(&mut remainder, directory_length)?;
                 verify_checksum(&directory, directory_checksum)?;
-                let (mut batches, trailer): (Vec<StoredBatch>, _) =
-                    postcard::take_from_bytes(&directory)?;
-                if !trailer.is_empty() {
-                    let blob_hashes: Vec<BlobHash> = postcard::from_bytes(trailer)?;
-                    for (batch_index, record_index, hash) in blob_hashes {
-                        let batch = batches.get_mut(batch_index).ok_or(DecodeError::Length)?;
-                        batch.blob_hashes.push((record_index, hash));
-                    }
+                let directories: Vec<&[u8]> = match first_section == slot {
+                    true => vec![&directory],
+                    false => postcard::from_bytes(&directory)?,
+                };
+                if directories.len() as u64 != slot.0 - first_section.0 + 1 {
+                    return Err(DecodeError::Length);
                 }
-                for batch in &mut batches {
-                    batch.payload = take_bytes(batch.payload_length)?;
-                }
-                Self::Segment(Segment { batches })
+                let sections =
+                    (first_section.0..=slot.0).zip(directories).map(|(slot, directory)| {
+                        Section::decode(Slot(slot), directory, &mut remainder).map(Arc::new)
+                    });
+                Self::Segment(Segment { sections: sections.collect::<Result<_, _>>()? })
             }
         };
         if remainder.is_empty() { Ok(decoded) } else { Err(DecodeError::Length) }
     }
 }
 
+/// `progress` is the field between the slot and the directory's length, which depends on `format`.
 fn encode_header(
     format: Format,
     stream: StreamId,
     slot: Slot,
-    first_unconfirmed_slot: Slot,
+    progress: u64,
     directory: &[u8],
 ) -> Vec<u8> {
     let mut fields = Vec::with_capacity(HEADER_BYTES);
     fields.put_u128_le(stream.to_bits());
     fields.put_u64_le(slot.0);
-    fields.put_u64_le(first_unconfirmed_slot.0);
+    fields.put_u64_le(progress);
     fields.put_u32_le(directory.len() as u32);
     fields.put_u32_le(compute_checksum(directory));
     wrap_payload(format, &fields)
@@ -249,17 +321,24 @@ fn encode_header(
 
 /// Encodes a seal. All seals for one slot are equivalent, so it does not matter whose lands.
 pub fn encode_seal(stream: StreamId, slot: Slot, min_end: Slot) -> Bytes {
-    encode_header(SEAL_FORMAT, stream, slot, min_end, &[]).into()
+    encode_header(SEAL_FORMAT, stream, slot, min_end.0, &[]).into()
 }
 
-/// Encodes a segment as two parts: the header with the directory, and the payloads.
-/// Each batch has at least one record and less than 4 GiB.
-pub fn encode_segment(
-    stream: StreamId,
-    slot: Slot,
-    first_unconfirmed_slot: Slot,
-    batches: Vec<Batch>,
-) -> [Bytes; 2] {
+/// A section that is encoded once, and shared by all segments that contain it.
+#[derive(Clone)]
+pub struct EncodedSection {
+    directory: Bytes,
+    payloads: Bytes,
+}
+
+impl EncodedSection {
+    pub(crate) fn get_size(&self) -> u64 {
+        (self.directory.len() + self.payloads.len()) as u64
+    }
+}
+
+/// Encodes the section with `batches`. Each batch has at least one record and less than 4 GiB.
+pub fn encode_section(batches: Vec<Batch>) -> EncodedSection {
     let records = batches.iter().flat_map(|batch| &batch.records);
     let mut payloads =
         Vec::with_capacity(records.map(StoredRecord::get_encoded_length).sum::<u64>() as usize);
@@ -289,7 +368,30 @@ pub fn encode_segment(
     if !blob_hashes.is_empty() {
         directory.extend(serialize_value(&blob_hashes));
     }
-    let mut head = encode_header(SEGMENT_FORMAT, stream, slot, first_unconfirmed_slot, &directory);
+    EncodedSection { directory: directory.into(), payloads: payloads.into() }
+}
+
+/// Encodes a segment as parts: the header with the directory, and the payloads of each section.
+///
+/// The last of `sections` is that of `slot`. The others are those of the slots directly before it,
+/// none of which is before `first_unconfirmed_slot`.
+pub fn encode_segment(
+    stream: StreamId,
+    slot: Slot,
+    first_unconfirmed_slot: Slot,
+    sections: &[EncodedSection],
+) -> Vec<Bytes> {
+    let (format, progress, directory) = match sections {
+        [section] => (SEGMENT_FORMAT, first_unconfirmed_slot.0, section.directory.clone()),
+        _ => {
+            let repeat_count = sections.len() as u64 - 1;
+            let progress = (slot.0 - first_unconfirmed_slot.0) | repeat_count << 32;
+            let directories = Vec::from_iter(sections.iter().map(|section| &section.directory));
+            (REPEATING_SEGMENT_FORMAT, progress, serialize_value(&directories).into())
+        }
+    };
+    let mut head = encode_header(format, stream, slot, progress, &directory);
     head.put_slice(&directory);
-    [head.into(), payloads.into()]
+    let payloads = sections.iter().map(|section| section.payloads.clone());
+    [head.into()].into_iter().chain(payloads).collect()
 }

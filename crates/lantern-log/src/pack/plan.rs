@@ -11,8 +11,8 @@ use crate::{
 };
 
 /// This many bytes are worth a read of their own, so they are not copied to save one. A memtable of
-/// 64 MiB then takes at most 256 reads, and the largest tenants add nothing to the packs.
-const MIN_SEPARATE_READ_BYTES: Threshold = Threshold::new(256 << 10, 64..=2048);
+/// 64 MiB then takes at most 512 reads, and the largest tenants add nothing to the packs.
+const MIN_SEPARATE_READ_BYTES: Threshold = Threshold::new(128 << 10, 64..=2048);
 
 /// Every index repeats the key hashes, so a fragment keeps them only if they are few, or if it has
 /// this many record bytes for each.

@@ -16,26 +16,43 @@ impl Successors<'_> {
                 next.streams[index].has_append_lease_expired = true;
             });
         }
-        if stream.end_record.min_end < stream.first_unconfirmed_slot {
+        // The writer may raise the record over sections that it has stored and not yet confirmed.
+        let min_end = stream.find_first_unstored_slot();
+        if stream.end_record.min_end < min_end {
+            let allows_repeats = self.protocol.old_release_node.is_some();
             self.add("raise_end_record", (index, 0), |next| {
-                next.streams[index].end_record.min_end = stream.first_unconfirmed_slot;
+                next.streams[index].end_record =
+                    EndRecord { min_end, is_sealed: false, allows_repeats };
             });
         }
-        for sealers in self.state.sealers {
-            if let Sealer::Verifying { end, .. } = sealers[index] {
+        for (node, sealers) in self.state.sealers.into_iter().enumerate() {
+            if let Sealer::Verifying { end, .. } = sealers[index]
+                && self.may_read_end_record(node, stream)
+            {
                 let min_end = end.max(stream.end_record.min_end);
                 self.add("seal_end_record", (index, end.into()), |next| {
-                    next.streams[index].end_record = EndRecord { min_end, is_sealed: true };
+                    next.streams[index].end_record =
+                        EndRecord { min_end, is_sealed: true, ..stream.end_record };
                 });
             }
         }
     }
 
-    /// Returns whether the writer of `stream` may confirm the segment that has landed in `slot`.
+    pub fn may_read_end_record(&self, node: usize, stream: &Stream) -> bool {
+        !stream.end_record.allows_repeats || self.protocol.old_release_node != Some(node)
+    }
+
+    /// Returns whether the writer of `stream` may confirm `slot` because of a landed segment.
     pub fn may_confirm_slot(&self, stream: &Stream, slot: u8) -> bool {
-        !stream.segments[usize::from(slot)].is_late
-            || slot < stream.end_record.min_end
-            || self.is_mutated(Mutation::ConfirmWithoutAppendLease)
+        let is_within_lease = |(own_slot, copy): (usize, &Segment)| {
+            !copy.is_late
+                || slot < stream.end_record.min_end
+                || self.is_mutated(Mutation::ConfirmWithoutAppendLease)
+                || (own_slot > slot.into() && self.is_mutated(Mutation::RepeatWithoutAppendLease))
+        };
+        stream.iterate_copies(slot).filter(|(_, copy)| copy.has_landed).any(is_within_lease)
+            || (self.is_mutated(Mutation::ConfirmUnrepeatedSlot)
+                && stream.segments.get(usize::from(slot) + 1).is_some_and(|next| next.has_landed))
     }
 
     /// Returns whether the seal at `end` has outlasted the append lease, or `None` during that lease.
@@ -43,7 +60,8 @@ impl Successors<'_> {
         if !self.protocol.has_end_records {
             return Some(true);
         }
-        let has_seal = stream.slots[usize::from(end)] == SlotContent::Seal;
+        let has_seal = stream.slots[usize::from(end)] == SlotContent::Seal
+            && (!stream.has_section(end) || self.is_mutated(Mutation::CheckOnlyFirstSeal));
         stream
             .has_append_lease_expired
             .then(|| has_seal || self.is_mutated(Mutation::SkipSealCheck))

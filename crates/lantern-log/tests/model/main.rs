@@ -13,6 +13,7 @@ mod packs;
 mod positions;
 mod properties;
 mod restore;
+mod sections;
 mod state;
 mod steps;
 mod takeover;
@@ -42,6 +43,10 @@ struct Protocol {
     has_end_records: bool,
     /// Whether a writer reports its first unconfirmed slot to the other nodes.
     has_reports: bool,
+    /// How many earlier sections a segment may repeat. A dedicated stream has 0.
+    max_repeat_count: u8,
+    /// This node ends a stream with one seal, and refuses an end record that allows repeats.
+    old_release_node: Option<usize>,
     goal: fn(&State) -> bool,
     mutation: Option<Mutation>,
 }
@@ -118,6 +123,8 @@ const BASE: Protocol = Protocol {
     has_retention: false,
     has_end_records: false,
     has_reports: false,
+    max_repeat_count: 2,
+    old_release_node: None,
     goal: |_| false,
     mutation: None,
 };
@@ -158,6 +165,49 @@ fn sealer_races_with_a_deep_pipeline() {
     let goal =
         |state: &State| state.streams[0].trim == 3 && state.tenants[0].newest_served_epoch == 2;
     Protocol { budget, goal, ..BASE }.assert_safe("deep pipeline");
+    Protocol { budget, goal, max_repeat_count: 0, ..BASE }.assert_safe("dedicated stream");
+}
+
+/// Seals take the slots of segments whose sections a later segment has repeated.
+#[test]
+fn repeated_sections_outlast_seals_in_their_own_slots() {
+    use SlotContent::{Seal, Segment};
+    let takeovers = [[0, 0], [1, 0], [0, 0]];
+    let protocol = Protocol {
+        budget: Budget { segments: [3, 0, 0], takeovers, checkpoints: 1, ..NO_BUDGET },
+        goal: |State { streams: [stream, ..], tenants: [tenant, _], .. }| {
+            stream.slots[..4] == [Seal, Seal, Segment, Seal]
+                && (stream.first_unconfirmed_slot, tenant.newest_served_epoch) == (3, 2)
+        },
+        ..BASE
+    };
+    protocol.assert_safe("repeated sections");
+    protocol.assert_detects(&[
+        Mutation::OmitLastSeal,
+        Mutation::EndAtRepeatedSlot,
+        Mutation::DeleteLaterSeals,
+        Mutation::ConfirmUnrepeatedSlot,
+        Mutation::IgnoreRepeatedSections,
+    ]);
+    let budget = Budget { segments: [4, 0, 0], checkpoints: 0, ..protocol.budget };
+    Protocol { budget, has_collection: false, ..protocol }.assert_safe("four slots");
+}
+
+/// A node of release 0.3.0 seals a stream whose writer is about to repeat sections.
+#[test]
+fn old_release_seals_no_stream_with_repeated_sections() {
+    let takeovers = [[0, 0], [1, 0], [0, 0]];
+    let protocol = Protocol {
+        budget: Budget { segments: [3, 0, 0], takeovers, ..NO_BUDGET },
+        has_end_records: true,
+        old_release_node: Some(1),
+        goal: |State { streams: [stream, ..], .. }| {
+            stream.slots[1] == SlotContent::Seal && stream.first_unconfirmed_slot == 3
+        },
+        ..BASE
+    };
+    protocol.assert_safe("old release");
+    protocol.assert_detects(&[Mutation::RepeatWithoutEndRecord]);
 }
 
 /// A successor reads a pack or the segments, while the old owner checkpoints or releases.
@@ -299,10 +349,17 @@ fn lost_objects_never_end_a_stream() {
             let has_losses = stream.lost_trim == 1 && stream.lost_slots[1];
             is_at_end && has_losses && stream.slots[0] == SlotContent::Seal
         },
+        max_repeat_count: 0,
         ..BASE
     };
     protocol.assert_safe("lost objects");
     protocol.assert_detects(&[Mutation::IgnoreLaterObjects, Mutation::DeleteAfterContradictedEnd]);
+    let budget = Budget { checkpoints: 0, ..protocol.budget };
+    let goal = |State { streams: [stream, ..], tenants: [tenant, _], .. }: &State| {
+        stream.lost_slots[0] && (tenant.newest_served_epoch, tenant.observed.length) == (2, 3)
+    };
+    Protocol { budget, goal, max_repeat_count: 2, has_collection: false, ..protocol }
+        .assert_safe("lost objects and repeats");
 }
 
 /// The bucket loses the newest segment, of which only the writer's report is evidence.
@@ -338,6 +395,8 @@ fn end_record_outlasts_lost_seals_and_segments() {
         Mutation::IgnoreRecordedMinEnd,
         Mutation::ConfirmWithoutAppendLease,
         Mutation::SkipSealCheck,
+        Mutation::RepeatWithoutAppendLease,
+        Mutation::CheckOnlyFirstSeal,
     ]);
     let budget = Budget {
         takeovers: [[0, 0], [1, 0], [0, 1]],
@@ -370,6 +429,7 @@ fn restore_and_undelete_race_with_a_takeover_and_an_expiry() {
         Mutation::RestoreBeforeConfirmation,
         Mutation::CollectRetainingTombstone,
         Mutation::ExpireWithoutCas,
+        Mutation::ExpireWithoutNextIncarnation,
         Mutation::RestoreAtLastPosition,
         Mutation::RestoreWithoutOutcome,
         Mutation::UndeleteAtRootPosition,

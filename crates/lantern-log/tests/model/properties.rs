@@ -43,6 +43,15 @@ pub fn list_safety_properties() -> Vec<Property<Protocol>> {
         Property::always("P5: a resent restore takes effect once", |_, state: &State| {
             state.tenants.iter().all(|tenant| tenant.manifest.restore_count <= 1)
         }),
+        Property::always(
+            "a recreated tenant has the incarnation that a client has looked up",
+            |_, state: &State| {
+                state.tenants.iter().all(|Tenant { manifest, expected_incarnation, .. }| {
+                    manifest.lifecycle == Lifecycle::Deleted
+                        || manifest.incarnation == *expected_incarnation
+                })
+            },
+        ),
         Property::always("an undamaged bucket never looks corrupt", |_, state: &State| {
             !state.has_false_corruption
         }),
@@ -82,7 +91,7 @@ fn may_answer_read(protocol: &Protocol, state: &State, node: usize, tenant: &Ten
 
 fn is_in_landed_prefix(state: &State, index: usize, record: Record) -> bool {
     state.streams.iter().any(|stream| {
-        let mut prefix = stream.segments.iter().take_while(|segment| segment.has_landed);
+        let mut prefix = stream.segments.iter().take(stream.find_first_unstored_slot().into());
         prefix.any(|segment| segment.batches[index] == Some(record))
     })
 }
@@ -94,7 +103,7 @@ pub fn recover_history(state: &State, index: usize) -> Option<History> {
     let replay_binding = |mut history: History, binding: Binding, end_slot: u8| {
         let stream = state.streams[usize::from(binding.stream)].restore_lost_objects();
         let slots = usize::from(binding.first_slot.max(stream.trim))..end_slot.into();
-        for slot in slots.take_while(|slot| stream.slots[*slot] == SlotContent::Segment) {
+        for slot in slots.take_while(|slot| stream.has_section(*slot as u8)) {
             history =
                 replay_batch(tenant, history, binding.epoch, stream.segments[slot].batches[index])?;
         }

@@ -53,8 +53,17 @@ impl Successors<'_> {
             return;
         }
         let counter = manifest.counter + u8::from(!self.is_mutated(Mutation::ExpireWithoutCas));
+        let next_incarnation = Some(manifest.get_next_incarnation())
+            .filter(|_| !self.is_mutated(Mutation::ExpireWithoutNextIncarnation));
         self.add("expire_tombstone", (node, index), |next| {
-            next.tenants[index].manifest = Manifest { counter, run: None, root: None, ..manifest };
+            next.tenants[index].manifest = Manifest {
+                counter,
+                epoch: manifest.epoch + 1,
+                next_incarnation,
+                run: None,
+                root: None,
+                ..manifest
+            };
         });
         if self.state.budget.takeovers[node][index] > 0 {
             let (epoch, first_slot) =

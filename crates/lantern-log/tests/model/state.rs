@@ -7,7 +7,7 @@
 pub const MODEL_NODE_COUNT: usize = 3;
 pub const TENANT_COUNT: usize = 2;
 /// A writer leaves at least the last slot for a seal.
-pub const SLOT_COUNT: usize = 4;
+pub const SLOT_COUNT: usize = 5;
 
 /// A tenant's records in position order, each named by the epoch that wrote it, as a digit string.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -95,6 +95,10 @@ pub struct Manifest {
     pub epoch: u8,
     pub lifecycle: Lifecycle,
     pub was_deleted: bool,
+    /// The first tenant of a name has 0.
+    pub incarnation: u8,
+    /// Only a tombstone whose history has expired has this.
+    pub next_incarnation: Option<u8>,
     pub binding: Option<Binding>,
     pub closed_extents: [Option<Extent>; 2],
     pub checkpoint: History,
@@ -105,6 +109,12 @@ pub struct Manifest {
     pub has_restore_outcome: bool,
     /// How often that request has taken effect. No step reads this.
     pub restore_count: u8,
+}
+
+impl Manifest {
+    pub fn get_next_incarnation(&self) -> u8 {
+        self.next_incarnation.unwrap_or(self.epoch + 1)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -118,7 +128,10 @@ pub enum SlotContent {
 /// The bytes that a writer sends to one slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Segment {
+    /// The section of this slot.
     pub batches: [Option<Record>; TENANT_COUNT],
+    /// The segment also repeats the sections from this slot up to its own.
+    pub first_section: u8,
     pub first_unconfirmed_slot: u8,
     /// The writer can learn this at any later time, from a response or a probe.
     pub has_landed: bool,
@@ -130,6 +143,8 @@ pub struct Segment {
 pub struct EndRecord {
     pub min_end: u8,
     pub is_sealed: bool,
+    /// It has the format version that an old release refuses.
+    pub allows_repeats: bool,
 }
 
 /// The newest pack that a writer has sent. It may be readable at any later time.
@@ -171,8 +186,10 @@ pub struct Stream {
 pub enum Sealer {
     #[default]
     Idle,
+    /// The first `fence_count` slots from `slot` on were found occupied, without its section.
     Searching {
         slot: u8,
+        fence_count: u8,
     },
     /// The lease wait is over once the segments before `lease_slot` are no longer recent.
     Verifying {
@@ -230,6 +247,8 @@ pub struct Tenant {
     /// The longest history that any client has been shown or had acknowledged.
     pub observed: History,
     pub newest_served_epoch: u8,
+    /// What a client has looked up directly after the last deletion. Its requests name this incarnation.
+    pub expected_incarnation: u8,
 }
 
 /// How many more times each optional step may happen.

@@ -74,15 +74,15 @@ impl Successors<'_> {
                 && tenants.clone().all(is_serving)
                 && (0..TENANT_COUNT).any(is_serving)
             {
-                self.add("send_segment", (node, tenant_mask), |next| {
-                    send_segment(next, node, tenants)
-                });
+                for repeat_count in 0..=self.get_max_repeat_count(stream) {
+                    self.add("send_segment", (node, tenant_mask), |next| {
+                        send_segment(next, node, tenants.clone(), repeat_count)
+                    });
+                }
             }
         }
         for slot in stream.first_unconfirmed_slot..stream.next_slot {
-            if !stream.segments[usize::from(slot)].has_landed
-                || !self.may_confirm_slot(stream, slot)
-            {
+            if !self.may_confirm_slot(stream, slot) {
                 continue;
             }
             if slot == stream.first_unconfirmed_slot {
@@ -107,7 +107,7 @@ impl Successors<'_> {
                 || self.is_mutated(Mutation::TrimUncoveredBatch)
                 || (self.is_mutated(Mutation::TrimOnceDeletedTenant) && tenant.manifest.was_deleted)
         };
-        stream.slots[slot] == SlotContent::Segment
+        stream.has_section(slot as u8)
             && stream.segments[slot].batches.iter().zip(&self.state.tenants).all(is_batch_covered)
     }
 
@@ -116,8 +116,7 @@ impl Successors<'_> {
     fn add_bucket_steps(&mut self, index: usize) {
         let stream = &self.state.streams[index];
         let trim = usize::from(stream.trim);
-        let last_slot = usize::from(stream.next_slot + self.state.budget.segments[index]);
-        for slot in 0..=last_slot {
+        for slot in 0..=self.get_last_slot(index).into() {
             if stream.slots[slot] == SlotContent::Empty {
                 if slot < stream.next_slot.into() {
                     self.add("land_segment", (index, slot), |next| {
@@ -132,7 +131,7 @@ impl Successors<'_> {
                         next.streams[index].slots[slot] = SlotContent::Seal;
                     });
                 }
-            } else if self.protocol.has_collection && self.may_delete(stream, slot) {
+            } else if self.protocol.has_collection && self.may_delete(index, slot) {
                 self.add("delete_slot", (index, slot), |next| {
                     next.streams[index].slots[slot] = SlotContent::Empty;
                 });
@@ -143,15 +142,20 @@ impl Successors<'_> {
         }
     }
 
-    fn may_delete(&self, stream: &Stream, slot: usize) -> bool {
+    fn may_delete(&self, index: usize, slot: usize) -> bool {
+        let stream = &self.state.streams[index];
         let trim = usize::from(stream.trim);
         let is_finished = stream.slots[trim] == SlotContent::Seal
+            && self.list_fence_slots(index).all(|slot| stream.slots[slot] == SlotContent::Seal)
             && self.check_seal(stream, stream.trim).is_some()
             && (stream.find_min_end().max(stream.end_record.min_end).max(stream.reported_slot)
                 <= stream.trim
                 || self.is_mutated(Mutation::DeleteAfterContradictedEnd));
+        let is_after_fence = slot > trim
+            && (self.list_fence_slots(index).all(|fence_slot| fence_slot != slot)
+                || self.is_mutated(Mutation::DeleteLaterSeals));
         slot < trim
-            || (is_finished && (slot > trim || self.is_mutated(Mutation::DeleteSeal)))
+            || (is_finished && (is_after_fence || self.is_mutated(Mutation::DeleteSeal)))
             || (self.is_mutated(Mutation::DeleteBeforeTrim)
                 && (trim..=slot).all(|slot| self.is_covered(stream, slot)))
             || (self.is_mutated(Mutation::DeleteAfterUnverifiedSeal)
@@ -274,6 +278,9 @@ impl Successors<'_> {
             self.add("land_manifest", (node, index), |next| {
                 let tenant = &mut next.tenants[index];
                 tenant.manifest = manifest;
+                if manifest.lifecycle == Lifecycle::Deleted {
+                    tenant.expected_incarnation = manifest.get_next_incarnation();
+                }
                 tenant.sessions[node].write = Some(PendingWrite { manifest, has_landed: true });
             });
         }
@@ -292,10 +299,16 @@ pub fn send_manifest(tenant: &mut Tenant, node: usize, mut manifest: Manifest) {
 }
 
 /// Every record is a blob, which is the harder case: it is stored before its segment is sent.
-fn send_segment(state: &mut State, node: usize, tenants: impl Iterator<Item = usize>) {
+fn send_segment(
+    state: &mut State,
+    node: usize,
+    tenants: impl Iterator<Item = usize>,
+    repeat_count: u8,
+) {
     let stream = &mut state.streams[node];
     let segment = &mut stream.segments[usize::from(stream.next_slot)];
     segment.first_unconfirmed_slot = stream.first_unconfirmed_slot;
+    segment.first_section = stream.next_slot - repeat_count;
     for index in tenants {
         let tenant = &mut state.tenants[index];
         let session = &mut tenant.sessions[node];

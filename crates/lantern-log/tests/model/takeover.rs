@@ -43,7 +43,7 @@ impl Successors<'_> {
     pub fn add_sealer_steps(&mut self, node: usize, index: usize) {
         let (state, stream) = (self.state, &self.state.streams[index]);
         let search_from = move |next: &mut State, slot: u8| {
-            next.sealers[node][index] = Sealer::Searching { slot };
+            next.sealers[node][index] = Sealer::Searching { slot, fence_count: 0 };
             let first_sealed_slot = &mut next.streams[index].first_sealed_slot;
             *first_sealed_slot = Some(first_sealed_slot.map_or(slot, |first| first.min(slot)));
         };
@@ -72,16 +72,31 @@ impl Successors<'_> {
                     }
                 }
             }
-            Sealer::Searching { slot } => {
-                match stream.slots[usize::from(slot)] {
-                    SlotContent::Empty => {}
-                    SlotContent::Segment => {
-                        self.add("pass_segment", (node, index), |next| search_from(next, slot + 1));
-                    }
-                    SlotContent::Seal => self.add("find_seal", (node, index), |next| {
-                        let lease_slot = if self.protocol.has_reads { stream.next_slot } else { 0 };
-                        next.sealers[node][index] = Sealer::Verifying { end: slot, lease_slot };
-                    }),
+            Sealer::Searching { slot, fence_count } => {
+                let is_old_release = self.protocol.old_release_node == Some(node);
+                let read_slot = slot + fence_count;
+                let content = stream.slots[usize::from(read_slot)];
+                let has_section = content == SlotContent::Segment
+                    && !stream.omits_section(read_slot.into(), slot)
+                    && !(fence_count > 0 && self.is_mutated(Mutation::EndAtRepeatedSlot));
+                if has_section {
+                    self.add("pass_segment", (node, index), |next| {
+                        search_from(next, read_slot + 1)
+                    });
+                } else if content != SlotContent::Empty {
+                    let is_fenced = fence_count + 1 >= self.protocol.get_fence_length(node)
+                        || read_slot + 1 >= self.get_last_slot(index);
+                    // Only a section before the end can be a proof, so the lease wait covers no other.
+                    let lease_slot = if self.protocol.has_reads { slot } else { 0 };
+                    self.add("find_seal", (node, index), |next| {
+                        next.sealers[node][index] = match is_fenced {
+                            true => Sealer::Verifying { end: slot, lease_slot },
+                            false => Sealer::Searching { slot, fence_count: fence_count + 1 },
+                        };
+                    });
+                }
+                if !has_section && !is_old_release && stream.has_section(slot) {
+                    self.add("skip_by_repeat", (node, index), |next| search_from(next, slot + 1));
                 }
                 for (content, segment) in stream.slots.iter().zip(stream.segments) {
                     let hint = segment.first_unconfirmed_slot;
@@ -91,7 +106,13 @@ impl Successors<'_> {
                 }
             }
             Sealer::Verifying { end, lease_slot } => {
-                let Some(has_seal) = self.check_seal(stream, end) else { return };
+                let Some(mut has_seal) = self.check_seal(stream, end) else { return };
+                if !self.may_read_end_record(node, stream) {
+                    return;
+                }
+                // An old release reads only the first seal again.
+                has_seal |= self.protocol.old_release_node == Some(node)
+                    && stream.slots[usize::from(end)] == SlotContent::Seal;
                 let mut min_end = match self.is_mutated(Mutation::IgnoreLaterObjects) {
                     true => stream.trim,
                     false => stream.trim.max(stream.find_min_end()),
@@ -185,7 +206,9 @@ impl Successors<'_> {
                 self.add("skip_trimmed", (node, index), |next| advance(next, history, extent));
             }
             let mut sources = Vec::new();
-            if stream.slots[usize::from(slot)] == SlotContent::Segment {
+            if stream.slots[usize::from(slot)] == SlotContent::Segment
+                || (stream.has_section(slot) && !self.is_mutated(Mutation::IgnoreRepeatedSections))
+            {
                 sources.push(("replay", stream.segments[usize::from(slot)].batches[index]));
             } else if slot >= stream.trim {
                 self.add("miss_segment", (node, index), |next| fail_replay(next, node, index));
@@ -246,6 +269,10 @@ pub fn send_open(
     let binding = Some(Binding { epoch, stream: node as u8, first_slot });
     let mut manifest =
         Manifest { epoch, lifecycle: Lifecycle::Open, binding, ..tenant.sessions[node].manifest };
+    let previous = tenant.sessions[node].manifest;
+    if previous.lifecycle == Lifecycle::Deleted {
+        (manifest.incarnation, manifest.next_incarnation) = (previous.get_next_incarnation(), None);
+    }
     if extent.is_some() {
         let free_entry = manifest.closed_extents.iter_mut().find(|entry| entry.is_none());
         *free_entry.expect("a scenario closes at most two extents") = extent;

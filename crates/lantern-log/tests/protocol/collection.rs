@@ -52,7 +52,9 @@ async fn collected_stream_keeps_the_seal_that_fences_a_paused_writer() {
     assert_eq!(new.log.collect_stream(id).await.unwrap(), Collection::Finished);
     gates.iter().for_each(|gate| gate.open());
     assert_deposed(old_log.wait_confirmed(Position(2)).await);
-    assert_eq!(bucket.inspect_keys(&id.get_prefix()), [old.get_slot_key(1), id.get_trim_key()]);
+    // The fence has no seal in slot 2, whose deleted segment did not repeat the section of slot 1.
+    let expected_keys = [old.get_slot_key(1), old.get_slot_key(3), id.get_trim_key()];
+    assert_eq!(bucket.inspect_keys(&id.get_prefix()), expected_keys);
 }
 
 #[tokio::test(start_paused = true)]
@@ -208,6 +210,7 @@ async fn dedicated_stream_that_stops_with_an_unconfirmed_segment_is_collected() 
         sleep(Duration::from_secs(600)).await;
         let gates = ["ends/", "/manifest"]
             .map(|key| node.backend.add_gate(RequestKind::Get, key, Stage::BeforeEffect));
+        let record_write = node.backend.add_gate(RequestKind::Put, "ends/", Stage::BeforeEffect);
         assert!(is_blocked(log.take_barrier()).await);
         assert!(bucket.inspect_object(&node.get_slot_key(1)).is_some());
         gates[1].open();
@@ -216,6 +219,7 @@ async fn dedicated_stream_that_stops_with_an_unconfirmed_segment_is_collected() 
             false => log.release(Position(1), Bytes::new()).await.unwrap(),
         }
         gates[0].open();
+        record_write.open();
         sleep(Duration::from_secs(600)).await;
         let trim_key = node.stream.get_id().get_trim_key();
         assert_eq!(bucket.inspect_keys("streams/"), [node.get_slot_key(2), trim_key]);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use lantern_bucket::simulated::{Connectivity, FaultProfile, MemoryBucket};
-use lantern_log::{LogOptions, SegmentCopies, TenantLog};
+use lantern_log::{LogOptions, TenantLog};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::*;
@@ -129,21 +129,14 @@ async fn takeover_on_a_slow_link_downloads_the_tail_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn second_copy_is_sent_only_while_it_lowers_the_latency() {
+async fn each_segment_takes_one_put_on_any_store() {
     let correlated = FaultProfile { latency_correlation: 0.98, ..FaultProfile::STANDARD };
-    for profile in [MUTUAL_CONFLICTS, KEY_WRITE_LIMIT, correlated] {
-        let bucket = MemoryBucket::new(profile, 1);
-        let [node] = start_nodes(&bucket);
+    for profile in [FaultProfile::STANDARD, MUTUAL_CONFLICTS, KEY_WRITE_LIMIT, correlated] {
+        let [node] = start_nodes(&MemoryBucket::new(profile, 1));
         let log = node.create_tenant("t").await;
         assert!(measure_puts(&node, &log, 10).await.0 > 0.95, "{profile:?}");
         let (goodput, put_count) = measure_puts(&node, &log, 20).await;
-        println!("{goodput} {put_count}");
-        assert!(goodput > 0.95 && put_count < 1.2, "{goodput} {put_count} {profile:?}");
-
-        bucket.set_profile(FaultProfile::STANDARD);
-        measure_puts(&node, &log, 120).await;
-        let (_, put_count) = measure_puts(&node, &log, 20).await;
-        assert!(put_count > 1.9, "{put_count} after {profile:?}");
+        assert!(goodput > 0.95 && put_count < 1.1, "{goodput} {put_count} {profile:?}");
     }
 }
 
@@ -175,19 +168,16 @@ async fn concurrent_successors_seal_a_stream_although_their_puts_interfere() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn fixed_number_of_copies_is_kept_and_commits_on_any_store() {
-    for (segment_copies, profile, expected_put_counts) in [
-        (SegmentCopies::One, FaultProfile::STANDARD, 1.0..1.1),
-        (SegmentCopies::Two, MUTUAL_CONFLICTS, 3.0..5.0),
-    ] {
-        let mut options = LogOptions::default();
-        options.shared_policy.segment_copies = segment_copies;
-        let node = TestNode::start(&MemoryBucket::new(profile, 1), 1, options);
-        let (goodput, put_count) = measure_puts(&node, &node.create_tenant("t").await, 30).await;
-        assert!(
-            goodput > 0.95 && expected_put_counts.contains(&put_count),
-            "{goodput} {put_count}"
-        );
+async fn repeat_count_bounds_the_uploaded_bytes() {
+    for (max_repeat_count, expected_ratios) in [(0, 1.0..1.1), (1, 1.8..2.1), (2, 2.2..3.1)] {
+        let (bucket, mut options) =
+            (MemoryBucket::new(FaultProfile::STANDARD, 1), LogOptions::default());
+        options.shared_policy.max_repeat_count = max_repeat_count;
+        let node = TestNode::start(&bucket, 1, options);
+        let goodput = measure_goodput(&[node.create_tenant("t").await], 10_000, 30).await;
+        let ratio =
+            bucket.get_statistics().bytes_in as f64 / (10_000 * 30 * RECORDS_PER_SECOND) as f64;
+        assert!(goodput > 0.95 && expected_ratios.contains(&ratio), "{goodput} {ratio}");
     }
 }
 

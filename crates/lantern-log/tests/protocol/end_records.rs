@@ -8,7 +8,7 @@ use lantern_log::{
     LogError, Slot,
     format::{EndRecord, decode_end_record, encode_end_record},
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{gate::Stage, harness::*, lost_objects::*};
 
@@ -136,27 +136,47 @@ async fn busy_writer_waits_for_no_request_on_its_end_record() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn quiet_writer_waits_for_no_stalled_read_of_its_end_record() {
+    let [node] = start_nodes(&MemoryBucket::default());
+    let log = node.create_tenant("t").await;
+    node.backend.add_gate(RequestKind::Get, "ends/", Stage::BeforeEffect);
+    for _ in 0..50 {
+        sleep(Duration::from_secs(1)).await;
+        timeout(Duration::from_millis(500), commit_texts(&log, &["next"])).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn missing_or_damaged_end_record_fails_no_request_and_is_replaced() {
     for content in [None, Some(Bytes::from("damaged"))] {
         let bucket = MemoryBucket::default();
-        let [old, new] = start_nodes(&bucket);
+        let [old, new] = start_nodes_at_version_4(&bucket);
         let (id, log) = (old.stream.get_id(), old.create_tenant("t").await);
         let key = id.get_end_record_key();
         let read_record = || decode_end_record(id, &bucket.inspect_object(&key).unwrap());
         for min_end in [Slot(16), Slot(32)] {
             commit_records(&log, 16).await;
-            assert_eq!(read_record(), Ok(EndRecord { min_end, is_sealed: false }));
+            assert_eq!(
+                read_record(),
+                Ok(EndRecord { min_end, is_sealed: false, allows_repeats: false })
+            );
             bucket.overwrite_object(&key, content.clone());
         }
         assert_eq!(new.take_over("t").await.1.len(), 32);
-        assert_eq!(read_record(), Ok(EndRecord { min_end: Slot(32), is_sealed: true }));
+        assert_eq!(
+            read_record(),
+            Ok(EndRecord { min_end: Slot(32), is_sealed: true, allows_repeats: false })
+        );
     }
 }
 
 #[test]
 fn end_record_of_version_1_keeps_its_bytes() {
     let id = "00000000000000010000000000000002".parse().unwrap();
-    let (record, payload) = (EndRecord { min_end: Slot(300), is_sealed: true }, [1, 2, 0xac, 2, 1]);
+    let (record, payload) = (
+        EndRecord { min_end: Slot(300), is_sealed: true, allows_repeats: false },
+        [1, 2, 0xac, 2, 1],
+    );
     let checksum = crc_fast::crc32_iscsi(&payload).to_le_bytes();
     let object = [&b"LNER\x01\0\0\0"[..], &checksum, &payload].concat();
     assert_eq!(encode_end_record(id, record), object);

@@ -104,7 +104,7 @@ async fn damaged_segment_stays_while_a_neighbour_needs_it() {
 #[tokio::test(start_paused = true)]
 async fn intact_or_newer_manifest_is_not_claimed_as_damaged() {
     let bucket = MemoryBucket::default();
-    let [old, new] = start_nodes(&bucket);
+    let [old, new] = start_nodes_at_version_4(&bucket);
     old.create_tenant("t").await;
     for version in [2, 3] {
         set_format_version(&bucket, MANIFEST_KEY, version);

@@ -53,11 +53,16 @@ fn generate_manifest() -> impl Strategy<Value = Manifest> {
     })
 }
 
+fn encode_sections(sections: Vec<Vec<Batch>>) -> Vec<Bytes> {
+    let sections = Vec::from_iter(sections.into_iter().map(encode_section));
+    encode_segment(get_stream(), SLOT, Slot(7), &sections)
+}
+
 /// Decodes all three levels; a seal has no records.
 fn decode_records(object: &Bytes) -> Result<Vec<(Position, StoredRecord)>, DecodeError> {
     let mut records = Vec::new();
     if let SlotObject::Segment(segment) = SlotObject::decode(get_stream(), SLOT, object)? {
-        for batch in segment.batches {
+        for batch in segment.iterate_batches() {
             records.extend(batch.decode_records()?);
         }
     }
@@ -78,12 +83,12 @@ fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
 proptest! {
     #[test]
     fn segment_round_trips_and_detects_damage(
-        batches in vec(generate_batch(), 0..4), index: Index, mask in 1..=255u8,
+        sections in vec(vec(generate_batch(), 0..4), 1..=3), index: Index, mask in 1..=255u8,
     ) {
-        let expected: Vec<_> = (batches.iter())
+        let expected: Vec<_> = (sections.iter().flatten())
             .flat_map(|batch| (batch.first_position.0..).map(Position).zip(batch.records.clone()))
             .collect();
-        let object = Bytes::from(encode_segment(get_stream(), SLOT, Slot(7), batches).concat());
+        let object = Bytes::from(encode_sections(sections).concat());
         prop_assert_eq!(decode_records(&object), Ok(expected));
         prop_assert!(SlotObject::decode(get_stream(), Slot(10), &object).is_err());
         for damaged in create_damaged_copies(&object, index, mask) {
@@ -129,7 +134,7 @@ proptest! {
     #[test]
     fn changed_content_with_valid_checksums_decodes_within_the_input_size(
         manifest in generate_manifest(),
-        batches in vec(generate_batch(), 1..4),
+        sections in vec(vec(generate_batch(), 1..4), 1..=3),
         changes in vec(any::<(Index, u8)>(), 1..6),
     ) {
         let change_bytes = |bytes: &mut [u8]| {
@@ -143,8 +148,8 @@ proptest! {
             prop_assert!(decoded.closed_extents.len() + decoded.checkpoint_state.len() < object.len());
         }
 
-        let [head, payloads] = encode_segment(get_stream(), SLOT, Slot(7), batches);
-        let mut head = head.to_vec();
+        let parts = encode_sections(sections);
+        let (mut head, payloads) = (parts[0].to_vec(), parts[1..].concat());
         change_bytes(&mut head[HEADER_BYTES..]);
         let checksum = compute_checksum(&head[HEADER_BYTES..]);
         head[HEADER_BYTES - 4..HEADER_BYTES].copy_from_slice(&checksum);

@@ -15,6 +15,7 @@ mod newer_formats;
 mod packs;
 mod random_faults;
 mod reads;
+mod repeats;
 mod takeover;
 mod unavailable_listings;
 mod undetectable_losses;

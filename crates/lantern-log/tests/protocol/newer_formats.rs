@@ -57,7 +57,7 @@ async fn newer_blob_and_trim_are_reported() {
 #[tokio::test(start_paused = true)]
 async fn manifests_are_written_in_version_2_and_a_newer_one_covers_nothing() {
     let bucket = MemoryBucket::default();
-    let ([old, new], key) = (start_nodes(&bucket), "tenants/t/manifest");
+    let ([old, new], key) = (start_nodes_at_version_4(&bucket), "tenants/t/manifest");
     commit_text(&old.create_tenant("t").await, "record").await.unwrap();
     set_format_version(&bucket, key, 1);
     checkpoint_all(&new.take_over("t").await.0).await;

@@ -234,7 +234,7 @@ async fn pack_that_lands_after_its_tenant_was_deleted_is_swept() {
 async fn writer_sends_few_probes_while_reads_are_throttled() {
     let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
     let mut options = LogOptions::default();
-    options.shared_policy.segment_copies = lantern_log::SegmentCopies::One;
+    options.shared_policy.max_repeat_count = 0;
     let node = TestNode::start(&bucket, 1, options);
     let log = node.create_tenant("t").await;
     bucket.set_profile(FaultProfile { max_reads_per_second: 5.0, ..FaultProfile::STANDARD });

@@ -121,9 +121,14 @@ async fn segment_after_the_seal_does_not_renew_the_lease() {
     let _new_log = new.take_over("t").await;
     // The successors of earlier releases store no end record.
     bucket.overwrite_object(&old.stream.get_id().get_end_record_key(), None);
-    append_text(&log, "after the seal");
-    sleep(Duration::from_millis(100)).await;
-    assert!(bucket.inspect_object(&old.get_slot_key(1)).is_some());
+    for slot in [1, 2] {
+        old.hold_slot(slot);
+    }
+    for text in ["second seal", "third seal", "after the fence"] {
+        append_text(&log, text);
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!(bucket.inspect_object(&old.get_slot_key(3)).unwrap().starts_with(b"LNSG"));
     assert!(!log.holds_read_lease());
 }
 

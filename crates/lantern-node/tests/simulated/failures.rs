@@ -264,10 +264,14 @@ async fn tails_of_a_dead_node_are_collected_without_any_request() {
         sleep_seconds(400).await;
         cluster.assert_settled().await;
         assert_eq!(cluster.sum_metric(|metrics| metrics.open_tenant_count), 0);
-        // Only its trim and its final seal may remain of a stream.
+        // Only its trim and the seals of its fence may remain of a stream.
         let keys = cluster.store.inspect_keys("streams/");
         let streams: Vec<_> = keys.iter().map(|key| key.rsplit_once('/').unwrap().0).collect();
-        assert!(streams.chunk_by(PartialEq::eq).all(|keys| keys.len() <= 2), "{keys:?}");
+        let max_count = if layout == Layout::Shared { 4 } else { 2 };
+        assert!(streams.chunk_by(PartialEq::eq).all(|keys| keys.len() <= max_count), "{keys:?}");
+        for key in keys.iter().filter(|key| !key.ends_with("/trim")) {
+            assert!(cluster.store.inspect_object(key).unwrap().starts_with(b"LNSL"), "{key}");
+        }
     }
 }
 

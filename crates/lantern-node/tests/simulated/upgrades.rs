@@ -277,7 +277,7 @@ fn list_format_versions(key: &str, object: &Bytes) -> Vec<(String, u8)> {
         let stream = key.split('/').nth(1).unwrap().parse().unwrap();
         if let SlotObject::Segment(segment) = SlotObject::decode(stream, slot, object).unwrap() {
             for (_, record) in
-                segment.batches.iter().flat_map(|batch| batch.decode_records().unwrap())
+                segment.iterate_batches().flat_map(|batch| batch.decode_records().unwrap())
             {
                 if let StoredRecord::Inline(record) = record {
                     // Type 4 is a timestamp of 8 bytes, and then another record.

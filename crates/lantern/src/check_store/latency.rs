@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, future::join_all, stream};
-use lantern_bucket::{BackendError, Condition, ErrorKind, Payload};
+use lantern_bucket::{BackendError, Condition, Payload};
 use serde::Serialize;
 
 use super::{TestedStore, send_once};
@@ -16,11 +16,8 @@ const BLOCK_BYTES: u64 = 16 << 10;
 /// Low enough that the link is not the bottleneck.
 const CONCURRENT_SAMPLE_COUNT: usize = 4;
 
-/// A second copy doubles the log's PUTs, so it must save at least this share of the mean latency.
+/// A second copy of each record doubles the log's upload, so it must save at least this share of the mean latency.
 const MIN_COPY_GAIN: f64 = 0.1;
-
-/// If this much more of the copies fail than of single PUTs, the store penalizes them.
-const MAX_ADDED_FAILED_FRACTION: f64 = 0.1;
 
 #[derive(Serialize)]
 pub(super) struct Measurements {
@@ -43,7 +40,6 @@ pub(super) struct Latency {
 pub(super) enum CopyEffect {
     Faster,
     NoFaster,
-    Refused,
 }
 
 impl CopyEffect {
@@ -51,7 +47,6 @@ impl CopyEffect {
         match self {
             Self::Faster => "shortens its upload, so the default of --segment-copies is right",
             Self::NoFaster => "does not shorten its upload",
-            Self::Refused => "is throttled or conflicts with the first",
         }
     }
 }
@@ -68,7 +63,7 @@ impl Measurements {
     pub fn get_serve_flags(&self) -> Vec<String> {
         match self.second_copy {
             CopyEffect::Faster => Vec::new(),
-            _ => vec!["--segment-copies".into(), "1".into()],
+            CopyEffect::NoFaster => vec!["--segment-copies".into(), "1".into()],
         }
     }
 }
@@ -79,15 +74,14 @@ type Sample = Vec<Option<Duration>>;
 pub(super) async fn measure_store(store: &TestedStore, sample_count: u32) -> Result<Measurements> {
     let random_words = (0..SEGMENT_BYTES / 8).map(|_| store.runtime.random_u64());
     let segment = Payload::from(random_words.flat_map(u64::to_le_bytes).collect::<Vec<u8>>());
-    let put_copies = async |key: &str, copy_count| {
-        let put = || store.backend.put(key, segment.clone(), Condition::Absent);
-        join_all((0..copy_count).map(|_| time_request(store, put()))).await
+    let put_segment = async |key: String| {
+        time_request(store, store.backend.put(&key, segment.clone(), Condition::Absent)).await
     };
     // The three kinds alternate, so that a slow period affects them alike.
     let take_samples = async |_| {
         let key = store.create_key("latency");
-        let put = put_copies(&key, 1).await;
-        let copies = put_copies(&store.create_key("latency"), 2).await;
+        let put = vec![put_segment(key.clone()).await];
+        let copies = join_all((0..2).map(|_| put_segment(store.create_key("latency")))).await;
         let get = time_request(store, store.backend.get(&key, Some(0..BLOCK_BYTES))).await;
         [put, copies, vec![get]]
     };
@@ -96,26 +90,19 @@ pub(super) async fn measure_store(store: &TestedStore, sample_count: u32) -> Res
     let [put, put_with_two_copies, get] =
         [0, 1, 2].map(|index| summarize_samples(samples.iter().map(|kinds| &kinds[index])));
     ensure!(put.failed_fraction.max(get.failed_fraction) < 1.0, "every PUT or every GET failed");
-    let second_copy =
-        if put_with_two_copies.failed_fraction > put.failed_fraction + MAX_ADDED_FAILED_FRACTION {
-            CopyEffect::Refused
-        } else if put_with_two_copies.mean_ms < put.mean_ms * (1.0 - MIN_COPY_GAIN) {
-            CopyEffect::Faster
-        } else {
-            CopyEffect::NoFaster
-        };
+    let second_copy = match put_with_two_copies.mean_ms < put.mean_ms * (1.0 - MIN_COPY_GAIN) {
+        true => CopyEffect::Faster,
+        false => CopyEffect::NoFaster,
+    };
     Ok(Measurements { put, put_with_two_copies, get, second_copy })
 }
 
-/// A 412 is no failure: it shows that the other copy is stored.
 async fn time_request<T>(
     store: &TestedStore,
     request: impl Future<Output = Result<T, BackendError>>,
 ) -> Option<Duration> {
     let start_time = store.runtime.now();
-    let error = send_once(request).await.err();
-    (error.is_none_or(|error| error.kind == ErrorKind::PreconditionFailed))
-        .then(|| store.runtime.now() - start_time)
+    send_once(request).await.is_ok().then(|| store.runtime.now() - start_time)
 }
 
 /// The times are those of each sample's first success, and NaN if there is none at all.

@@ -83,8 +83,8 @@ async fn second_copy_is_recommended_only_where_it_is_faster() {
     let standard = FaultProfile::STANDARD;
     for (profile, expected_effect) in [
         (FaultProfile { latency_correlation: 1.0, ..standard }, CopyEffect::NoFaster),
-        (FaultProfile { mutual_conflict_probability: 1.0, ..standard }, CopyEffect::Refused),
-        (FaultProfile { key_write_interval_ms: 1000.0, ..standard }, CopyEffect::Refused),
+        (FaultProfile { mutual_conflict_probability: 1.0, ..standard }, CopyEffect::Faster),
+        (FaultProfile { key_write_interval_ms: 1000.0, ..standard }, CopyEffect::Faster),
         (standard, CopyEffect::Faster),
     ] {
         let report = check_simulated_store(profile, Defect::None).await;
