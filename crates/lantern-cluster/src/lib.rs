@@ -53,7 +53,8 @@ pub use member_list::{
 pub use memory_network::{MemoryNetwork, NetworkConditions};
 pub use plan::{Assignment, HostId, PLAN_KEY, Plan, PlanUpdate};
 pub use planner::{
-    ChangeReason, CpuUsage, MIN_OVERLOAD_UTILIZATION, NodeLoad, Planner, RoleChange, TenantLoad,
+    ChangeReason, CpuBacklog, CpuUsage, LARGE_OBJECT_DIVISOR, MAX_PLANNED_UTILIZATION,
+    MovingAverage, NodeLoad, Planner, RoleChange, TenantLoad,
 };
 pub use probe::PeerReport;
 pub use protocol::{Channel, Envelope, PeerMessage, VersionRange};

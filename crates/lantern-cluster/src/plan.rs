@@ -47,8 +47,15 @@ pub struct Assignment {
     pub standby: Option<HostId>,
     /// Cache the index, and execute queries. The standby is one of them.
     pub readers: Vec<HostId>,
-    /// Cache equal shares of the payload. If there are none, the owner caches it.
+    /// Cache shares of the payload. If there are none, the owner caches it.
     pub cache_homes: Vec<HostId>,
+    /// The homes of its large objects, by key. Hashing would divide those few objects unevenly.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub object_homes: BTreeMap<String, HostId>,
+    /// The assignment before one of its hosts was lost. It applies again if that host returns, since
+    /// its disk may still have what those roles need.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub former_roles: Option<Box<Assignment>>,
 }
 
 impl Assignment {
@@ -57,20 +64,28 @@ impl Assignment {
         self.standby.iter().chain(&self.readers).chain(&self.cache_homes).copied()
     }
 
+    /// Iterates over [`Self::iterate_caches`] and the planned owner.
+    pub fn iterate_hosts(&self) -> impl Iterator<Item = HostId> {
+        self.iterate_caches().chain([self.planned_owner])
+    }
+
     /// Returns whether `host` is one of [`Self::iterate_caches`], or is about to get the tenant.
     pub fn has_cache_on(&self, host: HostId) -> bool {
         self.iterate_caches().any(|other| other == host)
             || (self.planned_owner == host && self.owner != host)
     }
 
-    /// Returns the home of the object with `key`, by rendezvous hashing among the eligible ones.
+    /// Returns the home of the object with `key`: the one in `object_homes`, or else one of the
+    /// eligible ones by rendezvous hashing.
     pub fn choose_cache_home(
         &self,
         key: &str,
         is_eligible: impl Fn(HostId) -> bool,
     ) -> Option<HostId> {
         let homes = self.cache_homes.iter().copied().filter(|host| is_eligible(*host));
-        homes.max_by_key(|host| XxHash3_64::oneshot_with_seed(host.0, key.as_bytes()))
+        (self.object_homes.get(key).copied().filter(|host| is_eligible(*host))).or_else(|| {
+            homes.max_by_key(|host| XxHash3_64::oneshot_with_seed(host.0, key.as_bytes()))
+        })
     }
 
     /// Creates the assignment of a tenant that involves only `owner`.
@@ -83,6 +98,8 @@ impl Assignment {
             standby: None,
             readers: Vec::new(),
             cache_homes: Vec::new(),
+            object_homes: BTreeMap::new(),
+            former_roles: None,
         }
     }
 }

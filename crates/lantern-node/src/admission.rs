@@ -3,6 +3,11 @@
 //! The scheduler gives each tenant its share of the CPU, so only a tenant that wants more than its
 //! share builds a backlog. Admission refuses that tenant's requests, and no other's. The space for
 //! records that await a checkpoint is shared in the same spirit.
+//!
+//! Admission also watches the CPU queue for a [`CpuBacklog`] of the whole node. The planner then moves
+//! tenants away. If checkpoints lag meanwhile, the node first gives up what it can do without: warming
+//! pauses, and checkpoints take the CPU time of queries. Refusing commits comes last, because their
+//! retries take the CPU time that would end the backlog, and it happens before a commit is parsed.
 
 use std::{
     sync::{
@@ -15,12 +20,14 @@ use std::{
 use lantern_api::{
     ApiError, Gate, TenantName, TenantOperation, Validate, estimate_parsed_bytes, parse_request,
 };
+use lantern_cluster::CpuBacklog;
 use lantern_runtime::Pool;
 use lantern_scheduler::{
     Class, CpuScheduler, MemoryAccount, MemoryLedger, MemoryUse, Reservation, TaskSize, TenantKey,
     WorkContext,
 };
 use lantern_tenant::{Tenant, TenantError};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::{NodeRequest, context::NodeContext, memory::REQUEST_OVERHEAD_BYTES};
@@ -36,6 +43,14 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// Refusals let the I/O threads park, so they count as saturated for this long after the last sign.
 const SATURATION_HOLD_TIME: Duration = Duration::from_secs(1);
 
+/// The node has a [`CpuBacklog`] after requests or checkpoints have waited for a core at every sample
+/// of this time. A burst, such as the requests that were held during a takeover, ends sooner.
+const MIN_BACKLOG_TIME: Duration = Duration::from_secs(3);
+
+/// Checkpoints count as lagging for this long after a commit has found them so, which spans the pause
+/// of a client that was refused.
+const CHECKPOINT_LAG_HOLD_TIME: Duration = Duration::from_secs(2);
+
 pub(crate) struct Admission {
     context: Arc<NodeContext>,
     cpu: CpuScheduler,
@@ -45,6 +60,12 @@ pub(crate) struct Admission {
     /// the sockets, where it is neither fair nor visible.
     is_io_saturated: AtomicBool,
     scheduling_delay_micros: AtomicU64,
+    /// The size of a tenant's memtables above which its commits are refused.
+    max_memtable_bytes: u64,
+    /// Whether a commit has found its tenant above half of that size or of its share, since the
+    /// latest sample.
+    has_checkpoint_lag: AtomicBool,
+    cpu_backlog: Mutex<CpuBacklog>,
 }
 
 pub(crate) fn classify_body(body_bytes: usize) -> TaskSize {
@@ -61,6 +82,12 @@ impl Admission {
         budget.set_capacity_bytes(context.memory.get_memtable_limit());
         Self {
             cpu: context.tenant_context.get_cpu_scheduler().clone(),
+            max_memtable_bytes: context
+                .memory
+                .limit_tenant_options(context.options.tenant.clone())
+                .max_memtable_bytes,
+            has_checkpoint_lag: false.into(),
+            cpu_backlog: Mutex::default(),
             context,
             free_log_bytes: u64::MAX.into(),
             is_io_saturated: false.into(),
@@ -72,16 +99,32 @@ impl Admission {
         Duration::from_micros(self.scheduling_delay_micros.load(Relaxed))
     }
 
+    pub fn get_cpu_backlog(&self) -> CpuBacklog {
+        *self.cpu_backlog.lock()
+    }
+
     pub fn set_free_log_bytes(&self, free_bytes: u64) {
         self.free_log_bytes.store(free_bytes, Relaxed);
     }
 
-    /// Refuses the commit of a tenant that is above its share already, before it is parsed. The
-    /// tenant reserves the size of the record itself when it appends.
-    pub fn check_log_space(&self, tenant: &Tenant) -> Result<(), ApiError> {
+    /// Refuses the commit of a tenant that is above its limit or its share already, before it is parsed.
+    /// The tenant reserves the size of the record itself when it appends.
+    pub fn check_log_space(&self, tenant: &Tenant, body_bytes: usize) -> Result<(), TenantError> {
         let budget = self.context.tenant_context.get_ledger().get_memtable_budget();
-        (budget.check_share(tenant.get_memtable_bytes(), self.free_log_bytes.load(Relaxed)))
-            .inspect_err(|_| tenant.request_checkpoint())
+        let (held_bytes, free_bytes) =
+            (tenant.get_memtable_bytes(), self.free_log_bytes.load(Relaxed));
+        if held_bytes > self.max_memtable_bytes / 2
+            || budget.check_share(2 * held_bytes, free_bytes).is_err()
+        {
+            self.has_checkpoint_lag.store(true, Relaxed);
+        }
+        // The tenant decides whether a large commit waits for space instead.
+        if held_bytes > self.max_memtable_bytes && body_bytes <= MAX_INLINE_BODY_BYTES {
+            tenant.check_backlog(held_bytes)?;
+        }
+        Ok(budget
+            .check_share(held_bytes, free_bytes)
+            .inspect_err(|_| tenant.request_checkpoint())?)
     }
 
     /// See [`crate::Node::admit_headers`].
@@ -123,9 +166,10 @@ impl Admission {
         self.cpu.count_waiting_tasks(Class::Commit, TaskSize::Short) > 0
     }
 
-    /// Samples whether the I/O threads are saturated.
+    /// Samples whether the I/O threads are saturated, and whether the node has a [`CpuBacklog`].
     pub async fn run_sampling(self: Arc<Self>) {
         let (mut park_count, mut saturation_end_time) = (None, Duration::ZERO);
+        let mut backlog_times = BacklogTimes::default();
         loop {
             let start_time = self.context.runtime.now();
             tokio::time::sleep(SAMPLE_INTERVAL).await;
@@ -141,8 +185,35 @@ impl Admission {
                 saturation_end_time = start_time + duration + SATURATION_HOLD_TIME;
             }
             self.is_io_saturated.store(start_time + duration < saturation_end_time, Relaxed);
+            self.sample_cpu_backlog(&mut backlog_times);
         }
     }
+
+    fn sample_cpu_backlog(&self, times: &mut BacklogTimes) {
+        let (now, usage) = (self.context.runtime.now(), self.cpu.get_usage());
+        let classes = [Class::Commit, Class::Query, Class::Checkpoint];
+        let has_waiters = classes.iter().any(|class| usage[*class as usize].queue_length > 0);
+        times.queue_start_time = has_waiters.then(|| times.queue_start_time.unwrap_or(now));
+        if self.has_checkpoint_lag.swap(false, Relaxed) {
+            times.lag_end_time = now + CHECKPOINT_LAG_HOLD_TIME;
+        }
+        let has_backlog = times.queue_start_time.is_some_and(|time| now >= time + MIN_BACKLOG_TIME);
+        let is_lagging = now < times.lag_end_time;
+        self.cpu.set_checkpoint_priority(is_lagging);
+        *self.cpu_backlog.lock() = match (has_backlog, is_lagging) {
+            (false, _) => CpuBacklog::None,
+            (true, false) => CpuBacklog::Requests,
+            (true, true) => CpuBacklog::Checkpoints,
+        };
+    }
+}
+
+#[derive(Default)]
+struct BacklogTimes {
+    /// Since this time, every sample has found a task waiting for a core.
+    queue_start_time: Option<Duration>,
+    /// Checkpoints count as lagging until this time.
+    lag_end_time: Duration,
 }
 
 impl Admission {

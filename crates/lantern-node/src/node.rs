@@ -112,7 +112,7 @@ impl Node {
         let ownership = Ownership::start(context.clone(), admission.clone());
         let router = Router::start(context.clone(), admission.clone(), ownership.clone());
         Collector::start(context.clone(), ownership.clone(), router.clone());
-        let placement = Placement::start(context.clone(), ownership.clone());
+        let placement = Placement::start(context.clone(), admission.clone(), ownership.clone());
         let replica_server = ReplicaServer::new(context.clone(), admission.clone());
         let traffic = TrafficMeter::new(runtime.clone());
         let node = Self(Arc::new(NodeParts {

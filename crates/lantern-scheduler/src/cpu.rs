@@ -60,6 +60,11 @@ impl CpuScheduler {
         self.threads.admit_task(GroupKey::new(context, size))
     }
 
+    /// While `is_urgent` is set, checkpoints precede all other work on three quarters of the cores.
+    pub fn set_checkpoint_priority(&self, is_urgent: bool) {
+        self.threads.set_checkpoint_priority(is_urgent);
+    }
+
     /// Returns the CPU time that each tenant has used since the previous call.
     pub fn take_cpu_times(&self) -> CpuTimes {
         self.threads.take_cpu_times()

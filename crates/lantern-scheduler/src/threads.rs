@@ -30,6 +30,9 @@ use crate::{
 /// of the others. Against a backlog of either, checkpoints keep 40% of the pool and merges 20%.
 const CPU_WEIGHTS: ClassWeights = [16, 4, 4, 4, 1, 2];
 
+/// Urgent checkpoints leave the cores divided by this number to the fair queue.
+const RESERVED_CORE_DIVISOR: usize = 4;
+
 /// A longer simulated poll has included a pause of the process.
 const MAX_POLL_CHARGE: Duration = Duration::from_secs(1);
 
@@ -124,6 +127,10 @@ struct PoolState {
     io_threads: LaneState,
     groups: BTreeMap<GroupKey, Group>,
     long_poll_count: usize,
+    running_checkpoint_count: usize,
+    /// Whether checkpoints precede all other classes. A higher weight would not achieve that: a poll
+    /// is charged at its end, so a class wins several threads before its virtual time advances.
+    are_checkpoints_urgent: bool,
     spawned_count: u64,
     refused_small_commit_count: u64,
     meter: CpuMeter,
@@ -148,6 +155,7 @@ impl PoolState {
     fn grant_thread(&mut self, task: &TaskState) {
         self.get_lane(task).running_count += usize::from(!task.has_extra_turn.load(Relaxed));
         self.long_poll_count += usize::from(task.group.has_long_polls());
+        self.running_checkpoint_count += usize::from(task.group.class == Class::Checkpoint);
         self.get_group(task).running_count += 1;
         task.has_thread.store(true, Relaxed);
     }
@@ -157,6 +165,7 @@ impl PoolState {
             self.get_lane(task).running_count -=
                 usize::from(!task.has_extra_turn.swap(false, Relaxed));
             self.long_poll_count -= usize::from(task.group.has_long_polls());
+            self.running_checkpoint_count -= usize::from(task.group.class == Class::Checkpoint);
             self.get_group(task).running_count -= 1;
             let GroupKey { tenant, class, .. } = task.group;
             self.get_lane(task).queue.charge(class, tenant, (cpu_time.as_nanos() as u64).max(1));
@@ -206,6 +215,8 @@ impl PoolThreads {
             io_threads: create_lane(),
             groups: BTreeMap::new(),
             long_poll_count: 0,
+            running_checkpoint_count: 0,
+            are_checkpoints_urgent: false,
             spawned_count: 0,
             refused_small_commit_count: 0,
             meter: CpuMeter::default(),
@@ -230,6 +241,10 @@ impl PoolThreads {
             task.waker.wake();
         }
         is_admitted
+    }
+
+    pub fn set_checkpoint_priority(&self, is_urgent: bool) {
+        self.state.lock().are_checkpoints_urgent = is_urgent;
     }
 
     pub fn take_cpu_times(&self) -> CpuTimes {
@@ -287,14 +302,25 @@ impl PoolThreads {
         }
         let has_free_core = *running_count < self.core_count;
         let admits_long_poll = state.long_poll_count < self.core_count;
-        let (_, task) = queue.pop_eligible(|_, task| {
+        let prefers_checkpoint = state.are_checkpoints_urgent
+            && state.running_checkpoint_count
+                < self.core_count - self.core_count / RESERVED_CORE_DIVISOR;
+        let get_eligibility = |task: &TaskState| {
             // These are small administrative calls, which must not wait for each other's turns.
             let is_small_commit = task.group.is_small_commit();
             let is_eligible =
                 (has_free_core || is_small_commit || state.groups[&task.group].running_count == 0)
                     && (admits_long_poll || !task.group.has_long_polls());
             if is_eligible { Eligibility::Ready } else { Eligibility::SkipTenant }
-        })?;
+        };
+        let checkpoint = prefers_checkpoint.then(|| {
+            queue.pop_eligible(|key, task| match key.class {
+                Class::Checkpoint => get_eligibility(task),
+                _ => Eligibility::SkipClass,
+            })
+        });
+        let (_, task) =
+            checkpoint.flatten().or_else(|| queue.pop_eligible(|_, task| get_eligibility(task)))?;
         Some(task)
     }
 }

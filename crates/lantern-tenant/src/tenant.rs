@@ -503,6 +503,11 @@ impl Tenant {
         self.end_epoch(async move { engine.checkpointer.release(ReleaseKind::Idle).await }).await
     }
 
+    /// Fails as a commit would if `memtable_bytes` awaited a checkpoint.
+    pub fn check_backlog(&self, memtable_bytes: u64) -> Result<()> {
+        self.engine.maintenance.check_backlog(memtable_bytes)
+    }
+
     /// Starts a checkpoint in the background, unless one is running or there is nothing to write.
     pub fn request_checkpoint(&self) {
         if self.get_memtable_bytes() > 0 {

@@ -1,6 +1,6 @@
 //! What each node reports to the planner.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use lantern_api::{Epoch, TenantName};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,10 @@ pub(super) const REQUEST_CPU_SECONDS: f64 = 350e-6;
 /// On a machine without idle time, the kernel would give a node about this fraction of its cores.
 const MIN_AVAILABLE_FRACTION: f64 = 0.25;
 
+/// An object is large if its payload exceeds a node's cache divided by this number. Objects have at most
+/// 16 MiB, so only caches of up to 512 MiB have large ones.
+pub const LARGE_OBJECT_DIVISOR: u64 = 32;
+
 /// The capacity of a node, and what its tenants use.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeLoad {
@@ -22,16 +26,30 @@ pub struct NodeLoad {
     pub zone: Option<Arc<str>>,
     /// Whether it may get new roles and tenants. It keeps its present ones in any case.
     pub accepts_roles: bool,
+    /// See [`CpuUsage::available_cores`].
     pub core_count: f64,
     /// The work that one core does in a second, in a unit that all nodes share.
     pub core_speed: f64,
     pub cache_bytes: u64,
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub backlog: CpuBacklog,
     /// The bytes that queries read on this node, and that it has yet to download.
     pub queried_cold_bytes: u64,
     /// The open tenants. An idle tenant is released, and so costs the planner nothing.
     pub tenants: Vec<TenantLoad>,
     /// The cores that the node uses as a reader of other nodes' tenants.
     pub reader_cores: Vec<(TenantName, f32)>,
+}
+
+/// The work that has been waiting for a node's cores for several seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CpuBacklog {
+    #[default]
+    None,
+    /// Requests have been waiting, and the node refuses some or soon will.
+    Requests,
+    /// Checkpoints also lag so far that the node will soon refuse commits.
+    Checkpoints,
 }
 
 /// The cores that the tenants of a node use, and the cores that are available to them.
@@ -42,34 +60,32 @@ pub struct CpuUsage {
 }
 
 impl CpuUsage {
+    /// `available_cores` are those that tenants use and the idle ones. A node without idle time is
+    /// then fully utilized, whether refusals, the kernel, other processes or the hypervisor take the
+    /// rest of `core_count`.
+    pub fn new(used_cores: f64, available_cores: f64, core_count: f64) -> Self {
+        let available_cores =
+            available_cores.clamp(MIN_AVAILABLE_FRACTION * core_count, core_count);
+        Self { used_cores, available_cores }
+    }
+
     /// Each of `tenant_loads` has a tenant's cores for writes and for queries, and its request rate.
-    ///
-    /// Only the cores that tenants use and `idle_cores` count as available. A node without idle time
-    /// is then fully utilized, whether refusals, the kernel, other processes or the hypervisor take
-    /// the rest of `core_count`.
-    pub fn compute(
-        tenant_loads: impl Iterator<Item = [f32; 3]>,
-        idle_cores: f64,
-        core_count: f64,
-    ) -> Self {
+    pub fn count_used_cores(tenant_loads: impl Iterator<Item = [f32; 3]>) -> f64 {
         let get_cores = |[write_cores, query_cores, request_rate]: [f32; 3]| {
             f64::from(write_cores + query_cores) + f64::from(request_rate) * REQUEST_CPU_SECONDS
         };
-        let used_cores = tenant_loads.map(get_cores).fold(0.0, |sum, cores| sum + cores);
-        let available_cores =
-            (idle_cores + used_cores).clamp(MIN_AVAILABLE_FRACTION * core_count, core_count);
-        Self { used_cores, available_cores }
+        tenant_loads.map(get_cores).fold(0.0, |sum, cores| sum + cores)
     }
 }
 
 impl NodeLoad {
-    /// Lowers `core_count` to [`CpuUsage::available_cores`].
-    pub fn limit_core_count(self, idle_cores: f64) -> Self {
+    /// Returns the cores that are available to its tenants if `idle_cores` are idle.
+    pub(super) fn count_available_cores(&self, idle_cores: f64) -> f64 {
         let owner_loads = (self.tenants.iter())
             .map(|tenant| [tenant.write_cores, tenant.query_cores, tenant.request_rate]);
         let reader_loads = self.reader_cores.iter().map(|(_, cores)| [0.0, *cores, 0.0]);
-        let usage = CpuUsage::compute(owner_loads.chain(reader_loads), idle_cores, self.core_count);
-        Self { core_count: usage.available_cores, ..self }
+        let used_cores = CpuUsage::count_used_cores(owner_loads.chain(reader_loads));
+        CpuUsage::new(used_cores, used_cores + idle_cores, self.core_count).available_cores
     }
 }
 
@@ -88,6 +104,9 @@ pub struct TenantLoad {
     pub index_bytes: u64,
     /// The other bytes of its runs.
     pub payload_bytes: u64,
+    /// The payload bytes of its objects above [`LARGE_OBJECT_DIVISOR`], by key, if it has cache homes.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub large_objects: BTreeMap<String, u64>,
     /// Whether it is queried often enough to be worth caching.
     pub has_queries: bool,
     /// Whether its traffic has not been measured for a whole averaging period on this node.

@@ -1,21 +1,28 @@
 //! The planner: computes the next plan from the previous one and the nodes' loads, without I/O.
 //!
-//! Every change of a role costs a download, which is what an overloaded cluster is short of. So:
+//! Every change of a role costs a download, which is what an overloaded cluster is short of. So a
+//! role changes only for a gain that will outlast that download:
 //!
-//! - An **absent** host keeps its roles, and gets its tenants back when it returns.
+//! - Only an **overloaded** node is relieved, and only readers are added, on the CPU time of the last
+//!   seconds. Every other decision uses **averages over minutes**, which `history` keeps.
+//! - An **absent** host keeps its roles, and gets its tenants back when it returns. If it stays away,
+//!   other nodes replace it, and the plan remembers the **former roles** for its later return.
 //! - Only a tenant's first standby and cache homes, the replacements of lost roles and the moves
-//!   off an overloaded node are unconditional. Every other change spends from one **download budget**, which is empty while a
-//!   host is absent or caches are cold.
+//!   off an overloaded node are unconditional. Every other change spends from one **download
+//!   budget**, which is empty while a host is absent or caches are cold.
 //! - Bytes are a constraint: a tenant or a further reader goes only where it fits.
 //! - A standby and a second reader are in another **zone** than the owner, if such a node exists.
 //!
-//! `roles` chooses standbys, readers and cache homes, and `moves` the owners. journal/planner.md
-//! has the measurements.
+//! A round builds a `model` of the nodes and of each `tenant` with its previous roles. Then `roles`
+//! revises readers and cache homes, `standbys` the other tenants' standbys, and `moves` the owners.
+//! journal/planner.md and journal/steady-plan.md have the measurements.
 
+mod history;
 mod load;
 mod model;
 mod moves;
 mod roles;
+mod standbys;
 mod tenant;
 #[cfg(test)]
 mod tests;
@@ -25,11 +32,12 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
+pub use history::MovingAverage;
 use lantern_api::TenantName;
-pub use load::{CpuUsage, NodeLoad, TenantLoad};
-pub use moves::MIN_OVERLOAD_UTILIZATION;
+pub use load::{CpuBacklog, CpuUsage, LARGE_OBJECT_DIVISOR, NodeLoad, TenantLoad};
+pub use moves::MAX_PLANNED_UTILIZATION;
 
-use self::model::ClusterModel;
+use self::{history::History, model::ClusterModel, tenant::TenantModel};
 use crate::{Assignment, HostId, Plan};
 
 /// A tenant that no node reports keeps its roles for this many rounds of 2 s. It is being moved,
@@ -37,7 +45,8 @@ use crate::{Assignment, HostId, Plan};
 const RETENTION_ROUND_COUNT: u32 = 15 * 60 / 2;
 
 /// A tenant with cache homes takes minutes to warm, so it keeps the roles that it does not need,
-/// readers included, until after the next day's peak. A busy cluster with full caches does not wait.
+/// readers included, until after the next day's peak. A busy cluster with full caches waits only
+/// for [`RETENTION_ROUND_COUNT`].
 const DIVIDED_RETENTION_ROUND_COUNT: u32 = 36 * 3600 / 2;
 
 /// Such a tenant gets another reader only after it has needed one for this many rounds, since a
@@ -62,11 +71,15 @@ pub enum ChangeReason {
     RoleImbalance,
     /// A host has been absent for too long, and loses its role.
     HostLost,
+    /// Such a host has returned, and gets its role back.
+    HostReturned,
+    /// The tenant leaves a node that has no CPU time to spare.
+    Overload,
 }
 
 impl ChangeReason {
     /// The values of the `reason` label in metrics, in the order of the variants.
-    pub const NAMES: [&str; 7] = [
+    pub const NAMES: [&str; 9] = [
         "owner_returned",
         "cpu_imbalance",
         "cache_full",
@@ -74,6 +87,8 @@ impl ChangeReason {
         "size",
         "role_imbalance",
         "host_lost",
+        "host_returned",
+        "overload",
     ];
 }
 
@@ -82,32 +97,9 @@ pub type RoleChange = (TenantName, ChangeReason);
 /// The state between rounds. A new planner only makes its changes later.
 #[derive(Default)]
 pub struct Planner {
-    /// Of the tenants that have roles which they do not need.
-    surpluses: RoundCounts,
-    /// Of those that need more readers.
-    shortages: RoundCounts,
+    history: History,
     /// Whether the roles of the previous round left too little cache for standbys.
     are_caches_full: bool,
-}
-
-/// For how many consecutive rounds a condition has held for each tenant.
-#[derive(Default)]
-struct RoundCounts {
-    previous: BTreeMap<TenantName, u32>,
-    current: BTreeMap<TenantName, u32>,
-}
-
-impl RoundCounts {
-    fn start_round(&mut self) {
-        self.previous = std::mem::take(&mut self.current);
-    }
-
-    /// Records that the condition holds in this round, and returns the count.
-    fn count_round(&mut self, tenant: &TenantName) -> u32 {
-        let round_count = self.previous.get(tenant).map_or(1, |count| count + 1);
-        self.current.insert(tenant.clone(), round_count);
-        round_count
-    }
 }
 
 impl Planner {
@@ -119,46 +111,21 @@ impl Planner {
         loads: &[NodeLoad],
         absent_hosts: &BTreeSet<HostId>,
     ) -> (Plan, Vec<RoleChange>) {
-        self.surpluses.start_round();
-        self.shortages.start_round();
-        let mut retains_surplus = |name: &TenantName, assignment: &Assignment, is_peak: bool| {
-            let round_count = self.surpluses.count_round(name);
-            match assignment.cache_homes.is_empty() {
-                true => round_count <= RETENTION_ROUND_COUNT,
-                false if is_peak && self.are_caches_full => {
-                    round_count <= DIVIDED_SURGE_ROUND_COUNT
-                }
-                false => round_count <= DIVIDED_RETENTION_ROUND_COUNT,
-            }
-        };
-
-        let mut cluster = ClusterModel::new(loads, absent_hosts);
-        let mut tenants = tenant::create_tenant_models(previous, loads, &cluster);
+        let hosts = BTreeSet::from_iter(loads.iter().map(|load| load.host));
+        self.history.start_round(|host| hosts.contains(&host) || absent_hosts.contains(&host));
+        let mut cluster = ClusterModel::new(loads, absent_hosts, &mut self.history);
+        let mut tenants =
+            tenant::create_tenant_models(previous, loads, &cluster, &mut self.history);
+        let is_busy = !tenant::add_nominal_cpu(&mut tenants, cluster.nodes.len());
         let mut assignments: BTreeMap<_, _> = (previous.iterate_assignments())
             .filter(|(name, assignment)| {
                 tenants.binary_search_by_key(name, |tenant| &tenant.load.name).is_err()
-                    && retains_surplus(name, assignment, false)
+                    && self.retain_surplus(name, assignment.cache_homes.is_empty())
             })
             .map(|(name, assignment)| (name.clone(), assignment.clone()))
             .collect();
         for tenant in &mut tenants {
-            let (name, present_count) = (&tenant.load.name, tenant.previous.readers.len());
-            let min_count = roles::count_min_readers(tenant);
-            let count = roles::count_readers(tenant).max(min_count);
-            let is_deferred = match count.cmp(&present_count) {
-                Ordering::Less if tenant.load.is_recently_opened => true,
-                Ordering::Less => {
-                    tenant.is_divided()
-                        && retains_surplus(name, &tenant.previous, tenant.nominal_cpu == 0.0)
-                }
-                Ordering::Equal => false,
-                Ordering::Greater => {
-                    tenant.is_divided()
-                        && self.shortages.count_round(name) <= DIVIDED_SURGE_ROUND_COUNT
-                        && tenant.divide_demand(present_count)[1].cpu <= MIN_OVERLOAD_UTILIZATION
-                }
-            };
-            tenant.reader_count = if is_deferred { present_count.max(min_count) } else { count };
+            tenant.reader_count = self.choose_reader_count(tenant, is_busy);
             tenant.charge_nodes(&mut cluster.nodes, 1.0);
             if tenant.owner != tenant.planned_owner {
                 cluster.record_download(tenant.planned_owner, tenant.get_owner_demand().cache);
@@ -168,7 +135,7 @@ impl Planner {
         roles::assign_roles(&mut tenants, &mut cluster);
         tenants.iter().for_each(|tenant| tenant.charge_successor(&mut cluster.nodes));
         moves::pace_returns(&mut tenants, &cluster.nodes);
-        moves::plan_moves(&mut tenants, &mut cluster);
+        moves::plan_moves(&mut tenants, &mut cluster, &mut self.history);
 
         self.are_caches_full = cluster.get_mean_fill(0.0) > model::MAX_MEAN_FILL;
         tracing::debug!(has_budget = cluster.has_download_budget(), nodes = %cluster, "planned");
@@ -188,5 +155,35 @@ impl Planner {
             }
         }
         (Plan::new(assignments), changes)
+    }
+
+    /// Counts a round in which `tenant` has roles that it does not need, and returns whether it keeps
+    /// them. `is_short` selects the shorter of the two retentions.
+    fn retain_surplus(&mut self, tenant: &TenantName, is_short: bool) -> bool {
+        let round = self.history.round;
+        self.history.get_tenant(tenant).surplus.count_round(round)
+            <= if is_short { RETENTION_ROUND_COUNT } else { DIVIDED_RETENTION_ROUND_COUNT }
+    }
+
+    /// Returns the number of readers that `tenant` needs, unless that change has to wait.
+    fn choose_reader_count(&mut self, tenant: &TenantModel, is_cluster_busy: bool) -> usize {
+        let (name, present_count) = (&tenant.load.name, tenant.previous.readers.len());
+        let (min_count, round) = (roles::count_min_readers(tenant), self.history.round);
+        let count = roles::count_readers(tenant).max(min_count);
+        let is_deferred = match count.cmp(&present_count) {
+            Ordering::Less if tenant.load.is_recently_opened => true,
+            Ordering::Less => {
+                tenant.is_divided()
+                    && self.retain_surplus(name, is_cluster_busy && self.are_caches_full)
+            }
+            Ordering::Equal => false,
+            Ordering::Greater => {
+                tenant.is_divided()
+                    && self.history.get_tenant(name).shortage.count_round(round)
+                        <= DIVIDED_SURGE_ROUND_COUNT
+                    && tenant.divide_demand(present_count)[1].recent_cpu <= MAX_PLANNED_UTILIZATION
+            }
+        };
+        if is_deferred { present_count.max(min_count) } else { count }
     }
 }

@@ -7,33 +7,57 @@ use std::{
     sync::Arc,
 };
 
-use super::load::NodeLoad;
-use crate::HostId;
+use super::{
+    history::History,
+    load::{CpuBacklog, NodeLoad},
+};
+use crate::{HostId, successors::select_successors};
 
 /// The download budget, as a fraction of all caches. Warming takes a few seconds for it if it is
 /// spread over all nodes.
 const DOWNLOAD_BUDGET: f64 = 0.02;
 
+/// Roles leave a cache above this fill, just before warming has to omit some of their bytes.
+pub(super) const MAX_FILL: f64 = 0.92;
+
 /// A node takes a tenant up to this fill of its cache. The rest is for growth, merges and a failed
 /// node's tenants, and meanwhile holds standbys' indexes.
 pub(super) const MAX_PLANNED_FILL: f64 = 0.87;
 
-/// If the roles exceed this fill of all caches, the caches count as correspondingly larger,
-/// so that moves spread the excess evenly.
+/// The caches count as full above this mean fill. An optional role goes to a single cache only up to
+/// this fill, from which the cycle of its tenants' merges cannot take it to [`MAX_FILL`].
 pub(super) const MAX_MEAN_FILL: f64 = 0.82;
 
 /// An amount of CPU and cache, as fractions of the mean node.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Resources {
+    /// The average over minutes.
     pub cpu: f64,
+    /// The average over seconds, without the nominal load.
+    pub recent_cpu: f64,
     pub cache: f64,
+}
+
+impl Resources {
+    pub fn from_cache(cache: f64) -> Self {
+        Self { cache, ..Self::default() }
+    }
+
+    /// Returns the higher of the two averages, which is what a node must have space for.
+    pub fn get_max_cpu(self) -> f64 {
+        self.cpu.max(self.recent_cpu)
+    }
 }
 
 impl Add for Resources {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { cpu: self.cpu + other.cpu, cache: self.cache + other.cache }
+        Self {
+            cpu: self.cpu + other.cpu,
+            recent_cpu: self.recent_cpu + other.recent_cpu,
+            cache: self.cache + other.cache,
+        }
     }
 }
 
@@ -41,7 +65,11 @@ impl Mul<f64> for Resources {
     type Output = Self;
 
     fn mul(self, factor: f64) -> Self {
-        Self { cpu: self.cpu * factor, cache: self.cache * factor }
+        Self {
+            cpu: self.cpu * factor,
+            recent_cpu: self.recent_cpu * factor,
+            cache: self.cache * factor,
+        }
     }
 }
 
@@ -58,6 +86,9 @@ pub(super) struct NodeModel {
     /// `None` for a node without a zone, and for an absent host.
     zone: Option<Arc<str>>,
     pub accepts_roles: bool,
+    pub backlog: CpuBacklog,
+    /// The nodes that share its tenants after its failure.
+    pub successors: Vec<usize>,
     pub capacity: Resources,
     /// With every tenant on its planned owner.
     pub used: Resources,
@@ -67,26 +98,28 @@ pub(super) struct NodeModel {
     pub standby_cache: f64,
     /// Whether queries read more than its share of the download budget from the bucket.
     pub is_cold: bool,
+    /// Whether it has had no idle time for longer than noise lasts.
+    pub has_lasting_overload: bool,
     /// The cache that it has yet to fill, for its present roles and for changes of the plan.
     pub pending_download: f64,
-    /// One core of this node, as a fraction of the mean node's CPU.
-    pub core_share: f64,
 }
 
 impl NodeModel {
-    fn new(host: HostId, accepts_roles: bool, capacity: Resources, core_share: f64) -> Self {
+    fn new(host: HostId, accepts_roles: bool, capacity: Resources) -> Self {
         let (used, fixed, standby_cache, is_cold, pending_download) = Default::default();
         Self {
             host,
             zone: None,
             accepts_roles,
+            backlog: CpuBacklog::None,
+            successors: Vec::new(),
             capacity,
             used,
             fixed,
             standby_cache,
             is_cold,
+            has_lasting_overload: false,
             pending_download,
-            core_share,
         }
     }
 
@@ -96,7 +129,11 @@ impl NodeModel {
 
     /// Returns `amount` as fractions of this node.
     pub fn get_fractions(&self, amount: Resources) -> Resources {
-        Resources { cpu: amount.cpu / self.capacity.cpu, cache: amount.cache / self.capacity.cache }
+        Resources {
+            cpu: amount.cpu / self.capacity.cpu,
+            recent_cpu: amount.recent_cpu / self.capacity.recent_cpu,
+            cache: amount.cache / self.capacity.cache,
+        }
     }
 
     /// Returns the CPU utilization and the fill of the cache, with `demand` added.
@@ -109,39 +146,58 @@ pub(super) struct ClusterModel {
     /// One for each of the loads, and then one for each absent host.
     pub nodes: Vec<NodeModel>,
     pub mean_cache_bytes: f64,
-    pub mean_core_count: f64,
+    /// The work that the mean node can do, in cores times their speed.
+    pub mean_capacity: f64,
     /// In caches of the mean node. One change may make it negative.
     download_budget: f64,
 }
 
 impl ClusterModel {
     /// Creates a model without roles.
-    pub fn new(loads: &[NodeLoad], absent_hosts: &BTreeSet<HostId>) -> Self {
+    pub fn new(loads: &[NodeLoad], absent_hosts: &BTreeSet<HostId>, history: &mut History) -> Self {
         let node_count = loads.len() as f64;
         let get_mean =
             |get_value: fn(&NodeLoad) -> f64| loads.iter().map(get_value).sum::<f64>() / node_count;
         let get_cache_bytes = |load: &NodeLoad| load.cache_bytes.max(1) as f64;
-        let mean_cpu = get_mean(|load| load.core_count * load.core_speed);
+        let mean_capacity = get_mean(|load| load.core_count * load.core_speed);
         let mean_cache_bytes = get_mean(get_cache_bytes);
         let cold_fraction = get_mean(|load| load.queried_cold_bytes as f64) / mean_cache_bytes;
         let present_nodes = loads.iter().map(|load| {
-            let core_share = load.core_speed / mean_cpu;
-            let cache = get_cache_bytes(load) / mean_cache_bytes;
-            let capacity = Resources { cpu: load.core_count * core_share, cache };
+            // A backlog shows at once that no core is idle, which the averages would show too late.
+            let recent_core_count = match load.backlog {
+                CpuBacklog::None => load.core_count,
+                _ => load.count_available_cores(0.0),
+            };
+            let capacity = Resources {
+                cpu: history
+                    .get_node(load.host)
+                    .average_capacity(load.core_count * load.core_speed / mean_capacity),
+                recent_cpu: recent_core_count * load.core_speed / mean_capacity,
+                cache: get_cache_bytes(load) / mean_cache_bytes,
+            };
             let pending_download = load.queried_cold_bytes as f64 / mean_cache_bytes;
             NodeModel {
                 zone: load.zone.clone(),
+                backlog: load.backlog,
                 is_cold: pending_download > DOWNLOAD_BUDGET,
                 pending_download,
-                ..NodeModel::new(load.host, load.accepts_roles, capacity, core_share)
+                ..NodeModel::new(load.host, load.accepts_roles, capacity)
             }
         });
-        let absent_nodes = (absent_hosts.iter())
-            .map(|host| NodeModel::new(*host, false, Resources { cpu: 1.0, cache: 1.0 }, 0.0));
+        let absent_nodes = (absent_hosts.iter()).map(|host| {
+            NodeModel::new(*host, false, Resources { cpu: 1.0, recent_cpu: 1.0, cache: 1.0 })
+        });
+        let mut nodes = Vec::from_iter(present_nodes.chain(absent_nodes));
+        for owner in 0..nodes.len() {
+            let others = (0..loads.len()).filter(|node| *node != owner).collect();
+            nodes[owner].successors = select_successors(nodes[owner].host, others, |node| {
+                (nodes[*node].host, nodes[*node].has_same_zone(&nodes[owner]))
+            });
+        }
         Self {
-            nodes: present_nodes.chain(absent_nodes).collect(),
+            nodes,
             mean_cache_bytes,
-            mean_core_count: get_mean(|load| load.core_count),
+            mean_capacity,
             download_budget: match absent_hosts.is_empty() {
                 true => (DOWNLOAD_BUDGET - cold_fraction) * node_count,
                 false => 0.0,
@@ -158,6 +214,17 @@ impl ClusterModel {
         self.download_budget -= cache;
     }
 
+    /// Returns the CPU utilization of all nodes together.
+    pub fn get_mean_utilization(&self) -> f64 {
+        self.nodes.iter().map(|node| node.used.cpu).sum::<f64>() / self.nodes.len() as f64
+    }
+
+    /// Returns the factor by which the thresholds of the fill rise if the roles exceed
+    /// [`MAX_MEAN_FILL`], so that the excess is spread evenly.
+    pub fn get_fill_scale(&self) -> f64 {
+        (self.get_mean_fill(0.0) / MAX_MEAN_FILL).max(1.0)
+    }
+
     /// Returns the fill of all caches together, with `cache` added.
     pub fn get_mean_fill(&self, cache: f64) -> f64 {
         let used_cache: f64 = self.nodes.iter().map(|node| node.used.cache).sum();
@@ -165,13 +232,16 @@ impl ClusterModel {
     }
 }
 
-/// Lists each node's CPU capacity, and its planned CPU utilization and fill, in percent.
+/// Lists each node's CPU capacity, its planned CPU utilization over minutes and over seconds, and its fill, in percent.
 impl fmt::Display for ClusterModel {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.nodes.iter().try_for_each(|node| {
-            let Resources { cpu, cache } = node.get_fractions(node.used) * 100.0;
+            let Resources { cpu, recent_cpu, cache } = node.get_fractions(node.used) * 100.0;
             let (host, capacity) = (node.host.0 >> 48, 100.0 * node.capacity.cpu);
-            write!(formatter, "[{host:04x} capacity={capacity:.0} cpu={cpu:.0} fill={cache:.0}]")
+            write!(
+                formatter,
+                "[{host:04x} capacity={capacity:.0} cpu={cpu:.0}/{recent_cpu:.0} fill={cache:.0}]"
+            )
         })
     }
 }

@@ -1,61 +1,72 @@
 //! Decides which tenants change their owner.
 //!
-//! Moves start at one imbalance and go on to a much smaller one, so that the noise of a steady load
-//! starts no further move. Only an overloaded node sheds tenants without the download budget.
+//! A move costs the download of its tenant, so a node sheds tenants only for an [`Imbalance`] that
+//! will outlast that download. Each imbalance starts moves at one threshold and continues them down
+//! to a much lower one, and a target must stay well below the first threshold. The gaps are wider
+//! than the noise of a steady load, which therefore moves nothing.
+//!
+//! The planner compares each node with the thresholds, and looks at tenants only on the nodes that
+//! exceed one. It tries each such tenant on a few targets, so a round never costs tenants times nodes.
 
 use std::cmp::Reverse;
 
 use super::{
     ChangeReason,
-    model::{ClusterModel, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel},
+    history::{History, MAX_NOISE_RATIO},
+    load::CpuBacklog,
+    model::{ClusterModel, MAX_FILL, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel, Resources},
     tenant::TenantModel,
 };
 
-/// The imbalance that justifies a move.
-#[derive(Clone, Copy)]
-struct Tolerance {
-    /// The difference of the two nodes' CPU utilizations.
-    cpu: f64,
-    /// The fill of the source's cache.
-    fill: f64,
-    /// The fill that the target's cache may reach.
-    target_fill: f64,
-    needs_budget: bool,
-    is_first_move: bool,
+/// The reasons for which a node sheds tenants, most urgent first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Imbalance {
+    /// The node is saturated, or nearly so for a reason other than noise. These
+    /// moves need no download budget, and may nearly fill their targets' caches.
+    Overload,
+    /// What its queries read is about to exceed its cache, while another cache has space.
+    Cache,
+    /// It has been much busier than another node for minutes, or that node is new.
+    Cpu,
 }
 
-/// A lack of CPU time refuses queries, while a small lack of cache space only delays some.
-const OVERLOAD_TOLERANCE: Tolerance = Tolerance {
-    cpu: 0.25,
-    fill: f64::INFINITY,
-    target_fill: 1.0,
-    needs_budget: false,
-    is_first_move: true,
-};
-const START_TOLERANCE: Tolerance =
-    Tolerance { cpu: 0.2, fill: 0.92, is_first_move: true, ..STOP_TOLERANCE };
-const STOP_TOLERANCE: Tolerance = Tolerance {
-    cpu: 0.1,
-    fill: MAX_PLANNED_FILL,
-    target_fill: MAX_PLANNED_FILL,
-    needs_budget: true,
-    is_first_move: false,
-};
+/// An overloaded node sheds tenants down to this CPU utilization, and no other move takes its target
+/// above it.
+pub const MAX_PLANNED_UTILIZATION: f64 = 0.8;
 
-/// A node with less planned CPU utilization is not overloaded, however idle another one is.
-pub const MIN_OVERLOAD_UTILIZATION: f64 = 0.8;
+/// A node has no idle time above this recent utilization, which a [`CpuBacklog`] implies.
+const SATURATED_UTILIZATION: f64 = 0.98;
 
-/// A full cache moves no tenant to a node whose CPU utilization would exceed this. At
-/// [`MIN_OVERLOAD_UTILIZATION`], the tenant would come back.
-const MAX_TARGET_UTILIZATION: f64 = 0.68;
+/// A saturation that lasts for more rounds than this is not noise. Then, and at once if checkpoints
+/// lag, a target needs to be less busy only by the second factor.
+const MAX_NOISE_ROUND_COUNT: u32 = 40 / 2;
+const MIN_LASTING_OVERLOAD_RATIO: f64 = 1.15;
 
-/// Unless it is overloaded, a node starts to shed tenants only if it is this many times as busy as
-/// another. The speed of a virtual machine varies too much for a closer balance to last.
-const MAX_HARMLESS_RATIO: f64 = 1.7;
+/// Above this fill, a cache lacks some of the bytes that queries read.
+const MIN_MISSING_FILL: f64 = 0.95;
+
+/// The differences between two nodes' CPU utilizations that start moves, and that continue them.
+const START_CPU_DIFFERENCE: f64 = 0.2;
+const STOP_CPU_DIFFERENCE: f64 = 0.1;
+
+/// A node below this fraction of the mean CPU utilization, such as a new one, gets tenants from every
+/// node that exceeds it by [`STOP_CPU_DIFFERENCE`].
+const MAX_UNDERUSED_RATIO: f64 = 0.72;
+
+/// Moves start only if a target could take this fraction of the source's capacity. Otherwise noise
+/// would cause a few of them whenever it opens a little space.
+const MIN_STEP: f64 = 0.06;
 
 /// A node is the target of further moves while it has less than this fraction of the mean cache to
 /// download, which takes it about 15 s.
 const MAX_PENDING_DOWNLOAD: f64 = 0.08;
+
+/// A target on which a tenant would need another standby, which is a second download, counts as this
+/// much more utilized.
+const NEW_STANDBY_PRESSURE: f64 = 0.1;
+
+/// A source tries its tenants on this many targets in one round.
+const MAX_TARGET_COUNT: usize = 8;
 
 /// A tenant above either of these delays many requests at once, and moves only as a last resort.
 const MAX_SMALL_TENANT_CPU: f64 = 0.04;
@@ -73,108 +84,264 @@ pub(super) fn pace_returns(tenants: &mut [TenantModel], nodes: &[NodeModel]) {
         if tenant.can_move(nodes) && !tenant.previous.is_moving {
             let budget = &mut budgets[tenant.planned_owner];
             tenant.is_return_deferred = *budget <= 0.0;
-            *budget -= tenant.write_cpu + tenant.query_cpu;
+            *budget -= tenant.get_owner_demand().recent_cpu;
         }
     }
 }
 
-pub(super) fn plan_moves(tenants: &mut [TenantModel], cluster: &mut ClusterModel) {
-    let fill_scale = (cluster.get_mean_fill(0.0) / MAX_MEAN_FILL).max(1.0);
-    let mut planner = MovePlanner { cluster, fill_scale };
-    let mut candidates: Vec<_> = (tenants.iter_mut())
-        .filter(|tenant| tenant.load.is_movable && !tenant.load.is_recently_opened)
-        .filter(|tenant| tenant.owner == tenant.planned_owner)
-        .collect();
-    // One node's imbalance must not apply the narrower tolerance to all others.
-    let mut is_source = vec![false; planner.cluster.nodes.len()];
-    for tenant in &candidates {
-        let has_move = |tolerance| planner.find_move(tenant, tolerance).is_some();
-        is_source[tenant.owner] =
-            is_source[tenant.owner] || has_move(OVERLOAD_TOLERANCE) || has_move(START_TOLERANCE);
+pub(super) fn plan_moves(
+    tenants: &mut [TenantModel],
+    cluster: &mut ClusterModel,
+    history: &mut History,
+) {
+    let has_running_moves = tenants.iter().any(|tenant| tenant.can_move(&cluster.nodes));
+    let mut candidates = Vec::from_iter(cluster.nodes.iter().map(|_| Vec::new()));
+    for tenant in tenants {
+        let load = tenant.load;
+        if load.is_movable && !load.is_recently_opened && tenant.owner == tenant.planned_owner {
+            candidates[tenant.owner].push(tenant);
+        }
     }
-    candidates.retain(|tenant| is_source[tenant.owner]);
-    candidates.sort_by_cached_key(|tenant| {
-        let (cpu, byte_count) = (tenant.get_owner_demand().cpu, tenant.get_total_bytes());
-        let is_small = cpu <= MAX_SMALL_TENANT_CPU && byte_count <= MAX_SMALL_TENANT_BYTES;
-        // The busiest tenants end an overload with the fewest handovers.
-        let owner = &planner.cluster.nodes[tenant.owner];
-        let is_overloaded = owner.get_fractions(owner.used).cpu > MAX_TARGET_UTILIZATION;
-        let urgency = Reverse(is_overloaded.then_some(cpu.to_bits()));
-        ((!is_small).then_some(byte_count), urgency, tenant.hash_name())
-    });
-    // The worst imbalances get the download budget first.
-    for tolerance in [OVERLOAD_TOLERANCE, START_TOLERANCE, STOP_TOLERANCE] {
-        candidates.retain_mut(|tenant| !planner.try_move(tenant, tolerance));
+    let fill_scale = cluster.get_fill_scale();
+    let mean_utilization = cluster.get_mean_utilization();
+    let round = history.round;
+    for node in &mut cluster.nodes {
+        node.has_lasting_overload = node.backlog == CpuBacklog::Checkpoints
+            || (node.backlog == CpuBacklog::Requests
+                || node.get_fractions(node.used).recent_cpu > SATURATED_UTILIZATION)
+                && history.get_node(node.host).saturation.count_round(round)
+                    > MAX_NOISE_ROUND_COUNT;
+    }
+    let previous_sources = std::mem::take(&mut history.sources);
+    for imbalance in [Imbalance::Overload, Imbalance::Cache, Imbalance::Cpu] {
+        // The worst imbalances get the targets and the download budget first.
+        let mut sources = Vec::from_iter(0..cluster.nodes.len());
+        sort_nodes(&mut sources, &cluster.nodes, imbalance);
+        for source in sources.into_iter().rev() {
+            let key = (cluster.nodes[source].host, imbalance);
+            let is_continued = previous_sources.contains(&key);
+            let mut planner = MovePlanner {
+                cluster,
+                source,
+                imbalance,
+                is_continued,
+                fill_scale,
+                mean_utilization,
+            };
+            // Further moves may have to wait for the downloads of the running ones.
+            if planner.shed_tenants(&mut candidates[source]) || (is_continued && has_running_moves)
+            {
+                history.sources.insert(key);
+            }
+        }
     }
 }
 
+/// Returns the part of a node's `utilization` that `imbalance` is about.
+fn get_pressure(utilization: Resources, imbalance: Imbalance) -> f64 {
+    match imbalance {
+        Imbalance::Overload => utilization.recent_cpu,
+        Imbalance::Cache => utilization.cache,
+        Imbalance::Cpu => utilization.cpu,
+    }
+}
+
+fn is_small(tenant: &TenantModel) -> bool {
+    tenant.get_owner_demand().cpu <= MAX_SMALL_TENANT_CPU
+        && tenant.get_total_bytes() <= MAX_SMALL_TENANT_BYTES
+}
+
+/// Sorts `indexes` by rising pressure.
+fn sort_nodes(indexes: &mut [usize], nodes: &[NodeModel], imbalance: Imbalance) {
+    let get_key =
+        |node: &usize| get_pressure(nodes[*node].get_utilization(Resources::default()), imbalance);
+    indexes.sort_by(|left, right| get_key(left).total_cmp(&get_key(right)));
+}
+
+/// Plans the moves off one node for one imbalance.
 struct MovePlanner<'a> {
     cluster: &'a mut ClusterModel,
+    source: usize,
+    imbalance: Imbalance,
+    /// Whether the lower thresholds apply.
+    is_continued: bool,
+    /// See [`ClusterModel::get_fill_scale`].
     fill_scale: f64,
+    mean_utilization: f64,
 }
 
 impl MovePlanner<'_> {
-    /// Returns the least utilized node that the tenant fits, if its owner exceeds `tolerance`.
-    fn find_move(
-        &self,
-        tenant: &TenantModel,
-        tolerance: Tolerance,
-    ) -> Option<(usize, ChangeReason)> {
-        let (nodes, demand) = (&self.cluster.nodes, tenant.get_owner_demand());
-        // A tenant with readers fits no full node, so it ignores the small tenants, which then leave.
-        let get_utilization = |node: usize, factor: f64| {
-            let model = &nodes[node];
-            let load = if tenant.readers.is_empty() { model.used } else { model.fixed };
-            model.get_fractions(load + demand * factor)
-        };
-        let source_utilization = get_utilization(tenant.owner, 0.0);
-        let is_allowed = match tolerance.needs_budget {
-            true => self.cluster.has_download_budget(),
-            false => source_utilization.cpu > MIN_OVERLOAD_UTILIZATION,
-        };
-        let find_utilization = |node: usize| {
-            let utilization = get_utilization(node, 1.0);
-            // An owner in the zone of its standby needs another standby, which is a second download.
-            let displaces_standby = (tenant.standby).is_some_and(|standby| {
-                standby != node && nodes[standby].has_same_zone(&nodes[node])
-            }) && !nodes[tenant.owner].has_same_zone(&nodes[node]);
-            let is_candidate = node != tenant.owner
-                && !(displaces_standby && tolerance.needs_budget)
-                && nodes[node].accepts_roles
-                && !nodes[node].is_cold
-                && nodes[node].pending_download < MAX_PENDING_DOWNLOAD
-                && !tenant.readers.contains(&node)
-                && utilization.cache <= tolerance.target_fill * self.fill_scale;
-            is_candidate.then_some((utilization.cpu, nodes[node].get_utilization(demand).cpu, node))
-        };
-        let (target_utilization, _, target) = (0..nodes.len())
-            .filter(|_| is_allowed)
-            .filter_map(find_utilization)
-            .min_by(|left, right| left.0.total_cmp(&right.0).then(left.1.total_cmp(&right.1)))?;
-        // Comparing the nodes half way through the move makes each move lower the sum of squares.
-        let difference = get_utilization(tenant.owner, -0.5).cpu - get_utilization(target, 0.5).cpu;
-        let fill = source_utilization.cache / self.fill_scale;
-        if fill > tolerance.fill
-            && demand.cache > 0.0
-            && target_utilization <= MAX_TARGET_UTILIZATION
-        {
-            Some((target, ChangeReason::CacheFull))
-        } else {
-            let is_harmless = tolerance.is_first_move
-                && source_utilization.cpu < MIN_OVERLOAD_UTILIZATION
-                && source_utilization.cpu < MAX_HARMLESS_RATIO * get_utilization(target, 0.0).cpu;
-            (difference > tolerance.cpu && !is_harmless)
-                .then_some((target, ChangeReason::CpuImbalance))
+    /// Moves `tenants` until the imbalance has ended or none fits a target. Returns whether any moved.
+    fn shed_tenants(&mut self, tenants: &mut Vec<&mut TenantModel>) -> bool {
+        if !self.needs_move(self.cluster.nodes[self.source].used) {
+            return false;
         }
+        let (nodes, imbalance) = (&self.cluster.nodes, self.imbalance);
+        let source = &nodes[self.source];
+        let step = match self.is_continued {
+            true => Resources::default(),
+            false => {
+                source.used
+                    * (MIN_STEP / get_pressure(source.get_fractions(source.used), imbalance))
+            }
+        };
+        let accepts_step =
+            |node: &usize| self.accepts_move(*node, [source.used, nodes[*node].used], step);
+        let mut targets = Vec::from_iter((0..nodes.len()).filter(accepts_step));
+        sort_nodes(&mut targets, nodes, imbalance);
+        targets.truncate(MAX_TARGET_COUNT);
+        if targets.is_empty() {
+            return false;
+        }
+        // The heaviest tenants need the fewest handovers, and the lightest ones gain too little for
+        // theirs. But a node that is nearly empty should get tenants of all sizes.
+        let get_weight = |tenant: &TenantModel| get_pressure(tenant.get_owner_demand(), imbalance);
+        let target = &nodes[targets[0]];
+        let fills_new_node =
+            imbalance == Imbalance::Cpu && self.is_underused(target.get_fractions(target.used));
+        let small_weights =
+            tenants.iter().filter(|tenant| is_small(tenant)).map(|tenant| get_weight(tenant));
+        let min_weight = match fills_new_node || source.backlog == CpuBacklog::Checkpoints {
+            true => 0.0,
+            false if imbalance == Imbalance::Overload && !source.has_lasting_overload => {
+                source.used.recent_cpu / tenants.len() as f64 / 2.0
+            }
+            false => small_weights.sum::<f64>() / tenants.len() as f64 / 2.0,
+        };
+        tenants.sort_by_cached_key(|tenant| {
+            let weight = (!fills_new_node).then(|| get_weight(tenant).to_bits());
+            (
+                (!is_small(tenant)).then(|| tenant.get_total_bytes()),
+                Reverse(weight),
+                tenant.hash_name(),
+            )
+        });
+        let tenant_count = tenants.len();
+        tenants.retain_mut(|tenant| {
+            get_weight(tenant) <= min_weight || !self.try_move(tenant, &targets)
+        });
+        tenants.len() < tenant_count
     }
 
-    fn try_move(&mut self, tenant: &mut TenantModel, tolerance: Tolerance) -> bool {
-        let Some((target, reason)) = self.find_move(tenant, tolerance) else { return false };
-        self.cluster.record_download(target, tenant.get_owner_demand().cache);
+    fn is_underused(&self, utilization: Resources) -> bool {
+        utilization.cpu < MAX_UNDERUSED_RATIO * self.mean_utilization
+    }
+
+    /// Returns whether the source has the imbalance if its roles take `load`.
+    fn needs_move(&self, load: Resources) -> bool {
+        let utilization = self.cluster.nodes[self.source].get_fractions(load);
+        let threshold = match (self.imbalance, self.is_continued) {
+            (Imbalance::Overload, false) if utilization.cpu <= MAX_PLANNED_UTILIZATION => {
+                (MAX_NOISE_RATIO * utilization.cpu)
+                    .clamp(MAX_PLANNED_UTILIZATION, SATURATED_UTILIZATION)
+            }
+            (Imbalance::Overload, _) => MAX_PLANNED_UTILIZATION,
+            (Imbalance::Cache, false) => MAX_FILL * self.fill_scale,
+            (Imbalance::Cache, true) => MAX_PLANNED_FILL * self.fill_scale,
+            (Imbalance::Cpu, _) => self.mean_utilization,
+        };
+        get_pressure(utilization, self.imbalance) > threshold
+            && (self.imbalance == Imbalance::Overload || self.cluster.has_download_budget())
+    }
+
+    /// Returns whether moving `demand` to `target` lessens the imbalance and causes no other one.
+    /// `loads` are those of the source and of `target`.
+    fn accepts_move(&self, target: usize, loads: [Resources; 2], demand: Resources) -> bool {
+        let (source, target) = (&self.cluster.nodes[self.source], &self.cluster.nodes[target]);
+        let result = target.get_fractions(loads[1] + demand);
+        // Comparing the nodes half way through the move makes each move lower the sum of squares.
+        let source_halfway = source.get_fractions(loads[0] - demand * 0.5);
+        let target_halfway = target.get_fractions(loads[1] + demand * 0.5);
+        let (has_gain, max_fill) = match self.imbalance {
+            Imbalance::Overload => {
+                let min_ratio = match source.has_lasting_overload {
+                    true => MIN_LASTING_OVERLOAD_RATIO,
+                    false => MAX_NOISE_RATIO,
+                };
+                // The tenant that takes most of its node would overload the next one too.
+                let has_gain = source_halfway.recent_cpu > min_ratio * target_halfway.get_max_cpu()
+                    && result.recent_cpu < SATURATED_UTILIZATION
+                    && demand.recent_cpu <= source.used.recent_cpu / 2.0;
+                (has_gain, MAX_FILL)
+            }
+            Imbalance::Cache => {
+                // Only actual cache misses are worth a target that noise can saturate.
+                let max_cpu = match source.get_fractions(loads[0]).cache
+                    > MIN_MISSING_FILL * self.fill_scale
+                {
+                    true => MAX_PLANNED_UTILIZATION,
+                    false => 1.0 / MAX_NOISE_RATIO,
+                };
+                (result.get_max_cpu() <= max_cpu, MAX_PLANNED_FILL)
+            }
+            Imbalance::Cpu => {
+                let min_difference = if self.is_continued || self.is_underused(target_halfway) {
+                    STOP_CPU_DIFFERENCE
+                } else {
+                    START_CPU_DIFFERENCE
+                };
+                let has_gain = source_halfway.cpu - target_halfway.get_max_cpu() > min_difference
+                    && source_halfway.cpu >= self.mean_utilization
+                    && result.get_max_cpu() <= MAX_PLANNED_UTILIZATION;
+                (has_gain, MAX_MEAN_FILL)
+            }
+        };
+        let has_cache = !target.is_cold
+            && target.pending_download < MAX_PENDING_DOWNLOAD
+            && result.cache <= max_fill * self.fill_scale;
+        // Commits need no cache, and their refusal is worse than slow queries.
+        let protects_commits =
+            self.imbalance == Imbalance::Overload && source.backlog == CpuBacklog::Checkpoints;
+        target.host != source.host
+            && target.accepts_roles
+            && has_gain
+            && (has_cache || protects_commits)
+    }
+
+    /// Moves `tenant` to the least loaded of the `targets` that accept it, if the source needs that.
+    fn try_move(&mut self, tenant: &mut TenantModel, targets: &[usize]) -> bool {
+        let (nodes, demand) = (&self.cluster.nodes, tenant.get_owner_demand());
+        // A tenant with readers fits no full node, so it ignores the small tenants, which then leave.
+        let get_load = |node: usize| match tenant.readers.is_empty() {
+            true => nodes[node].used,
+            false => nodes[node].fixed,
+        };
+        if !self.needs_move(get_load(self.source)) {
+            return false;
+        }
+        let is_suitable = |node: &usize| {
+            !tenant.readers.contains(node)
+                && self.accepts_move(*node, [self.source, *node].map(get_load), demand)
+        };
+        let get_key = |node: &usize| {
+            let result = nodes[*node].get_fractions(get_load(*node) + demand);
+            let pressure = if self.imbalance == Imbalance::Cache {
+                result.cache
+            } else {
+                result.get_max_cpu()
+            };
+            // A move to the standby makes the source the standby.
+            let standby =
+                tenant.standby.map(|standby| if standby == *node { self.source } else { standby });
+            let keeps_standby =
+                standby.is_none_or(|standby| nodes[*node].successors.contains(&standby));
+            if keeps_standby { pressure } else { pressure + NEW_STANDBY_PRESSURE }
+        };
+        let targets = targets.iter().copied().filter(is_suitable);
+        let Some(target) = targets.min_by(|left, right| get_key(left).total_cmp(&get_key(right)))
+        else {
+            return false;
+        };
+        self.cluster.record_download(target, demand.cache);
         tenant.charge_nodes(&mut self.cluster.nodes, -1.0);
         tenant.set_planned_owner(target, Some(tenant.owner));
         tenant.charge_nodes(&mut self.cluster.nodes, 1.0);
-        tenant.reasons.push(reason);
+        tenant.reasons.push(match self.imbalance {
+            Imbalance::Overload => ChangeReason::Overload,
+            Imbalance::Cache => ChangeReason::CacheFull,
+            Imbalance::Cpu => ChangeReason::CpuImbalance,
+        });
+        self.is_continued = true;
         true
     }
 }

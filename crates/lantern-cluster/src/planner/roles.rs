@@ -1,15 +1,15 @@
-//! Decides how many standbys, readers and cache homes a tenant has, and which nodes they are.
+//! Decides how many readers and cache homes a tenant has, and which nodes they are.
+//!
+//! Few tenants have these roles, so each is priced on every node. The number of readers follows the
+//! recent CPU time of the tenant's queries. Prices use the averages over minutes, and a node keeps
+//! its role unless another one is much cheaper, as a new node is.
 
 use super::{
     ChangeReason,
     model::{ClusterModel, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel, Resources},
-    tenant::TenantModel,
+    standbys::StandbyPlanner,
+    tenant::{CpuDemand, LargeObject, TenantModel},
 };
-use crate::successors::select_successors;
-
-/// A standby that is no successor of its owner would add a reader of the owner's tail. This price
-/// exceeds that of any successor, but the change still waits for the download budget.
-const NON_SUCCESSOR_PRICE: f64 = 1e6;
 
 /// A role stays with its node unless another one's price is lower by this much. A change costs a
 /// download, and leaves the tenant without that role's cache meanwhile.
@@ -18,22 +18,24 @@ const ROLE_CHANGE_PRICE: f64 = 0.5;
 /// A node with this price gets the role before all others, in whichever zone it is.
 const REQUIRED_NODE_PRICE: f64 = f64::NEG_INFINITY;
 
-/// The price of a standby with an index of the mean size, on a cache that it fills beyond
-/// [`MAX_PLANNED_FILL`]. The present standby has a higher limit, so that noise moves none.
-const OVERFLOW_PRICE: f64 = 3.0;
-const MAX_INCUMBENT_FILL: f64 = 0.9;
-
 /// A tenant loses a reader or a cache home only if it could grow by this factor without it.
 const ROLE_COUNT_HYSTERESIS: f64 = 1.6;
 
+/// A tenant gets further cache homes only after their shares have grown by this factor.
+const MAX_SHARE_GROWTH: f64 = 1.5;
+
 /// A tenant that takes more of the mean cache than the first fraction has cache homes, each of
-/// which holds at most the second. Smaller tenants are evened out by moves, and need no peer reads.
+/// which gets at most the second. Smaller tenants are evened out by moves, and need no peer reads.
 const MAX_UNDIVIDED_CACHE: f64 = 1.0 / 4.0;
 const MAX_CACHE_PER_HOME: f64 = 1.0 / 16.0;
 
 /// A node with a tenant's index is not its home if both together would exceed this fill. The rest
 /// is for merges, and for shares that the hash makes larger than the mean.
 const MAX_INDEX_AND_SHARE_FILL: f64 = 0.7;
+
+/// A large object changes its home only if the new one is then emptier than the old one was by this
+/// much. Both fills count only the roles that no move of a small tenant frees.
+const MIN_OBJECT_MOVE_GAIN: f64 = 0.2;
 
 /// A tenant has enough readers to take at most this fraction of its owner's CPU.
 const MAX_OWNER_CPU: f64 = 0.5;
@@ -54,10 +56,16 @@ pub(super) fn assign_roles(tenants: &mut [TenantModel], cluster: &mut ClusterMod
         let is_placed_by_size = tenant.standby.is_none() || tenant.reader_count > 0;
         (std::cmp::Reverse(is_placed_by_size.then(|| tenant.get_total_bytes())), tenant.hash_name())
     });
-    let mut standby_counts = StandbyCounts::new(tenants, &cluster.nodes);
+    let mut standbys = StandbyPlanner::new(tenants, cluster);
     for tenant in tenants {
         tenant.charge_nodes(&mut cluster.nodes, -1.0);
-        assign_standby(tenant, cluster, &mut standby_counts);
+        if !tenant.needs_standby() {
+            tenant.reasons.extend(tenant.standby.take().map(|_| ChangeReason::Queries));
+        } else if tenant.reader_count > 0 || tenant.needs_cache_homes() {
+            assign_standby_reader(tenant, cluster);
+        } else {
+            standbys.assign_standby(tenant, cluster);
+        }
         assign_cache_homes(tenant, cluster);
         assign_readers(tenant, cluster);
         tenant.charge_nodes(&mut cluster.nodes, 1.0);
@@ -67,10 +75,11 @@ pub(super) fn assign_roles(tenants: &mut [TenantModel], cluster: &mut ClusterMod
 /// Returns the number of readers that the CPU time of the tenant's queries needs. Queries that wait
 /// for the bucket or for a core use none, so cold or idle readers never lead to more.
 pub(super) fn count_readers(tenant: &TenantModel) -> usize {
+    let CpuDemand { write, query } = tenant.recent_cpu;
     let node_demand = match tenant.is_divided() {
         // Each copy of a large index takes much space, so it gets as much work as an owner.
-        true => (tenant.write_cpu.min(MAX_OWNER_CPU) + tenant.query_cpu) / MAX_OWNER_CPU,
-        false => tenant.query_cpu / (MAX_OWNER_CPU - tenant.write_cpu).max(MIN_DIVIDED_QUERY_CPU),
+        true => (write.min(MAX_OWNER_CPU) + query) / MAX_OWNER_CPU,
+        false => query / (MAX_OWNER_CPU - write).max(MIN_DIVIDED_QUERY_CPU),
     };
     let count = count_nodes(node_demand, 1 + tenant.previous.readers.len());
     let max_count = if tenant.is_divided() { (node_demand + 0.5).ceil() as usize } else { count };
@@ -86,18 +95,20 @@ pub(super) fn count_min_readers(tenant: &TenantModel) -> usize {
     }
 }
 
-fn needs_standby(tenant: &TenantModel) -> bool {
-    tenant.load.has_queries || needs_cache_homes(tenant)
-}
+impl TenantModel<'_> {
+    pub(super) fn needs_standby(&self) -> bool {
+        self.load.has_queries || self.needs_cache_homes()
+    }
 
-fn needs_cache_homes(tenant: &TenantModel) -> bool {
-    let margin = if tenant.is_divided() { ROLE_COUNT_HYSTERESIS } else { 1.0 };
-    (tenant.index_cache + tenant.payload_cache) * margin > MAX_UNDIVIDED_CACHE
+    fn needs_cache_homes(&self) -> bool {
+        let margin = if self.is_divided() { ROLE_COUNT_HYSTERESIS } else { 1.0 };
+        (self.index_cache + self.payload_cache) * margin > MAX_UNDIVIDED_CACHE
+    }
 }
 
 fn assign_cache_homes(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
     let (node_count, present_count) = (cluster.nodes.len(), tenant.previous.cache_homes.len());
-    if present_count == 0 && !needs_cache_homes(tenant) {
+    if present_count == 0 && !tenant.needs_cache_homes() {
         return;
     }
     let index_nodes =
@@ -112,9 +123,15 @@ fn assign_cache_homes(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
     let excludes_index_nodes = other_count > 1
         && fill * fill_margin
             > MAX_INDEX_AND_SHARE_FILL.max(tenant.payload_cache / other_count as f64);
-    let count = match needs_cache_homes(tenant) {
+    let home_demand = tenant.payload_cache / MAX_CACHE_PER_HOME;
+    let count = match tenant.needs_cache_homes() {
         _ if present_count > 0 && !cluster.has_download_budget() => present_count,
-        true => count_nodes(tenant.payload_cache / MAX_CACHE_PER_HOME, present_count),
+        true if (present_count as f64..=present_count as f64 * MAX_SHARE_GROWTH)
+            .contains(&home_demand) =>
+        {
+            present_count
+        }
+        true => count_nodes(home_demand, present_count),
         false => 0,
     };
     let count = count.min(if excludes_index_nodes { other_count } else { node_count });
@@ -124,7 +141,7 @@ fn assign_cache_homes(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
         let has_index = index_nodes.contains(&node);
         let cache = if has_index { share + tenant.index_cache } else { share };
         (!excludes_index_nodes || !has_index)
-            .then(|| model.get_utilization(Resources { cpu: 0.0, cache }).cache)
+            .then(|| model.get_utilization(Resources::from_cache(cache)).cache)
     };
     let homes = choose_nodes(cluster, count, &tenant.cache_homes, share, None, find_price);
     tenant.reasons.extend(find_reason(
@@ -134,81 +151,43 @@ fn assign_cache_homes(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
         ChangeReason::Size,
     ));
     tenant.cache_homes = homes;
+    assign_large_objects(tenant, cluster);
 }
 
-/// Counts, for each owner, its tenants that need a standby and the ones that each node has.
-struct StandbyCounts {
-    totals: Vec<u32>,
-    by_node: Vec<Vec<u32>>,
-    /// The nodes that share the tenants of each owner after its failure.
-    successors: Vec<Vec<usize>>,
-    /// Of all tenants that need a standby.
-    mean_index_cache: f64,
-}
-
-impl StandbyCounts {
-    fn new(tenants: &[TenantModel], nodes: &[NodeModel]) -> Self {
-        let node_count = nodes.len();
-        let successors = Vec::from_iter(nodes.iter().enumerate().map(|(index, owner)| {
-            let others = (0..node_count).filter(|node| *node != index).collect();
-            select_successors(owner.host, others, |node| {
-                (nodes[*node].host, nodes[*node].has_same_zone(owner))
-            })
-        }));
-        let totals = vec![0; node_count];
-        let tenants = Vec::from_iter(tenants.iter().filter(|tenant| needs_standby(tenant)));
-        let index_cache: f64 = tenants.iter().map(|tenant| tenant.index_cache).sum();
-        let mean_index_cache = (index_cache / tenants.len() as f64).max(f64::MIN_POSITIVE);
-        let mut counts = Self {
-            by_node: vec![totals.clone(); node_count],
-            totals,
-            successors,
-            mean_index_cache,
+/// Evens out the cache homes' shares of the large objects. An object starts at the home that its hash selects.
+fn assign_large_objects(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
+    if tenant.cache_homes.is_empty() {
+        tenant.large_objects.clear();
+    }
+    for index in 0..tenant.large_objects.len() {
+        let LargeObject { cache, home, .. } = tenant.large_objects[index];
+        let get_fill = |node: usize| {
+            let own_objects = tenant.large_objects.iter().filter(|object| object.home == node);
+            let own_cache: f64 = own_objects.map(|object| object.cache).sum();
+            let cache = if node == home { own_cache } else { own_cache + cache };
+            let model = &cluster.nodes[node];
+            model.get_fractions(model.fixed + Resources::from_cache(cache)).cache
         };
-        for tenant in tenants {
-            counts.totals[tenant.planned_owner] += 1;
-            tenant.standby.inspect(|standby| counts.by_node[tenant.planned_owner][*standby] += 1);
+        let homes = tenant.cache_homes.iter().copied();
+        let target = (homes.filter(|node| cluster.nodes[*node].accepts_roles))
+            .min_by(|left, right| get_fill(*left).total_cmp(&get_fill(*right)))
+            .unwrap_or(tenant.cache_homes[0]);
+        if !tenant.cache_homes.contains(&home)
+            || get_fill(home) - get_fill(target) > MIN_OBJECT_MOVE_GAIN
+        {
+            tenant.large_objects[index].home = target;
+            cluster.record_download(target, cache);
+            tenant.reasons.push(ChangeReason::CacheFull);
         }
-        counts
     }
 }
 
-/// The price rises with the node's share of the same owner's tenants, so that the failure of an
-/// owner adds about the same load to each successor. On a full cache it also rises with the size of
-/// the index, so such a node gets its share in small tenants.
-fn assign_standby(
-    tenant: &mut TenantModel,
-    cluster: &mut ClusterModel,
-    counts: &mut StandbyCounts,
-) {
-    if !needs_standby(tenant) {
-        tenant.reasons.extend(tenant.standby.take().map(|_| ChangeReason::Queries));
-        return;
-    }
-    let successors = &counts.successors[tenant.planned_owner];
-    let even_count = f64::from(counts.totals[tenant.planned_owner]) / (successors.len() + 1) as f64;
-    let overflow_price = OVERFLOW_PRICE * tenant.index_cache / counts.mean_index_cache;
-    let counts = &mut counts.by_node[tenant.planned_owner];
-    tenant.standby.inspect(|standby| counts[*standby] -= 1);
-    let is_reader = tenant.reader_count > 0 || needs_cache_homes(tenant);
-    let demand = Resources { cpu: tenant.get_owner_demand().cpu, cache: tenant.index_cache };
-    let find_price = |node: usize, model: &NodeModel| match is_reader {
+/// Chooses the standby of a tenant with readers, which is one of them.
+fn assign_standby_reader(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
+    let demand = Resources { cache: tenant.index_cache, ..tenant.get_owner_demand() };
+    let find_price = |node: usize, model: &NodeModel| match node {
         _ if node == tenant.planned_owner => None,
-        true => find_reader_price(model, demand, tenant.readers.contains(&node)),
-        false => {
-            let cache = demand.cache + model.standby_cache;
-            let utilization = model.get_utilization(Resources { cache, ..demand });
-            let max_fill =
-                if tenant.standby == Some(node) { MAX_INCUMBENT_FILL } else { MAX_PLANNED_FILL };
-            let share = f64::from(counts[node]) / even_count.max(1.0);
-            let ring_price = NON_SUCCESSOR_PRICE * f64::from(!successors.contains(&node));
-            Some(
-                utilization.cpu
-                    + share
-                    + ring_price
-                    + overflow_price * f64::from(utilization.cache > max_fill),
-            )
-        }
+        _ => find_reader_price(model, demand, tenant.readers.contains(&node)),
     };
     // A lost standby is replaced by a reader, which has the index already.
     let incumbents =
@@ -229,7 +208,6 @@ fn assign_standby(
         ChangeReason::Queries,
     ));
     tenant.standby = standby.first().copied();
-    tenant.standby.inspect(|standby| counts[*standby] += 1);
 }
 
 fn assign_readers(tenant: &mut TenantModel, cluster: &mut ClusterModel) {

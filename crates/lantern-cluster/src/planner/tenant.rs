@@ -6,12 +6,17 @@ use twox_hash::XxHash3_64;
 
 use super::{
     ChangeReason,
+    history::History,
     load::{NodeLoad, REQUEST_CPU_SECONDS, TenantLoad},
     model::{ClusterModel, NodeModel, Resources},
 };
 use crate::{Assignment, HostId, Plan};
 
-/// Each reader adds this fraction of that time, since the owner sends it every record.
+/// The former roles of a tenant are kept for this many rounds of 2 s. After that time, much of what
+/// their hosts have cached has been merged away.
+const FORMER_ROLES_ROUND_COUNT: u32 = 15 * 60 / 2;
+
+/// Each reader adds this fraction of [`REQUEST_CPU_SECONDS`], since the owner sends it every record.
 const READER_REQUEST_FRACTION: f64 = 0.15;
 
 /// A cluster with less CPU utilization is planned as if it had this much, with the difference
@@ -28,6 +33,31 @@ const MAX_NOMINAL_CPU: f64 = 0.02;
 /// A tenant with cache homes gets at least this fraction of that difference on each of its nodes.
 const DIVIDED_NOMINAL_FRACTION: f64 = 0.6;
 
+/// The CPU time of a tenant, as fractions of the mean node.
+#[derive(Clone, Copy)]
+pub(super) struct CpuDemand {
+    pub write: f64,
+    /// The sum over the owner and all readers.
+    pub query: f64,
+}
+
+impl CpuDemand {
+    /// Returns the parts of the owner and of each of `reader_count` readers. The owner executes
+    /// queries only as far as its writes leave it less busy than they are.
+    fn divide_among_nodes(self, reader_count: usize) -> [f64; 2] {
+        let total_cpu = self.write + self.query;
+        let owner_cpu = self.write.max(total_cpu / (1 + reader_count) as f64);
+        [owner_cpu, (total_cpu - owner_cpu) / reader_count.max(1) as f64]
+    }
+}
+
+/// An object whose cache home the planner chooses.
+pub(super) struct LargeObject<'a> {
+    pub key: &'a str,
+    pub cache: f64,
+    pub home: usize,
+}
+
 /// Nodes are indexes into [`ClusterModel::nodes`].
 pub(super) struct TenantModel<'a> {
     pub load: &'a TenantLoad,
@@ -42,16 +72,16 @@ pub(super) struct TenantModel<'a> {
     /// The number of readers that it should have.
     pub reader_count: usize,
     pub cache_homes: Vec<usize>,
-    pub write_cpu: f64,
-    /// On the owner and all readers together.
-    pub query_cpu: f64,
-    /// It is 0 while the cluster is busy.
-    pub nominal_cpu: f64,
+    pub large_objects: Vec<LargeObject<'a>>,
+    /// The average over seconds.
+    pub recent_cpu: CpuDemand,
+    /// The average over minutes. Its queries include the nominal load of a quiet cluster.
+    pub mean_cpu: CpuDemand,
     pub index_cache: f64,
     pub payload_cache: f64,
 }
 
-impl TenantModel<'_> {
+impl<'a> TenantModel<'a> {
     /// Returns the sort key for changes. An order by size would give a new node only large or only
     /// small tenants.
     pub fn hash_name(&self) -> u64 {
@@ -67,28 +97,30 @@ impl TenantModel<'_> {
         !self.cache_homes.is_empty()
     }
 
-    /// Returns the demands of the owner and of each of `reader_count` readers. The owner executes
-    /// queries only as far as its writes leave it less busy than they are.
+    /// Returns the demands of the owner and of each of `reader_count` readers.
     pub fn divide_demand(&self, reader_count: usize) -> [Resources; 2] {
-        let total_cpu = self.write_cpu + self.query_cpu + self.nominal_cpu;
-        let owner_cpu = self.write_cpu.max(total_cpu / (1 + reader_count) as f64);
+        let [cpu, recent_cpu] =
+            [self.mean_cpu, self.recent_cpu].map(|cpu| cpu.divide_among_nodes(reader_count));
         let cache = self.index_cache + if self.is_divided() { 0.0 } else { self.payload_cache };
-        [owner_cpu, (total_cpu - owner_cpu) / reader_count.max(1) as f64]
-            .map(|cpu| Resources { cpu, cache })
+        [0, 1].map(|index| Resources { cpu: cpu[index], recent_cpu: recent_cpu[index], cache })
     }
 
     pub fn get_owner_demand(&self) -> Resources {
         self.divide_demand(self.readers.len())[0]
     }
 
-    /// Returns the demand on `node` as a reader. The one that is the standby also reserves the CPU
-    /// for a takeover. Any other standby uses only the cache space that is left over.
+    /// Returns the demand on `node` as a reader. A standby that is none uses only the cache space
+    /// that is left over.
     pub fn get_reader_demand(&self, node: usize) -> Resources {
         match self.readers.contains(&node) {
-            true if self.standby == Some(node) => self.divide_demand(self.readers.len() - 1)[0],
             true => self.divide_demand(self.readers.len())[1],
             false => Resources::default(),
         }
+    }
+
+    /// Returns the part of its payload that is divided by hash, and so in equal shares.
+    pub fn get_hashed_cache(&self) -> f64 {
+        self.payload_cache - self.large_objects.iter().map(|object| object.cache).sum::<f64>()
     }
 
     /// Adds the demand of each role, times `factor`, to its node.
@@ -101,8 +133,11 @@ impl TenantModel<'_> {
         };
         charge_node(self.planned_owner, self.get_owner_demand());
         self.readers.iter().for_each(|node| charge_node(*node, self.get_reader_demand(*node)));
-        let cache = self.payload_cache / self.cache_homes.len() as f64;
-        self.cache_homes.iter().for_each(|node| charge_node(*node, Resources { cpu: 0.0, cache }));
+        let share = Resources::from_cache(self.get_hashed_cache() / self.cache_homes.len() as f64);
+        self.cache_homes.iter().for_each(|node| charge_node(*node, share));
+        for object in &self.large_objects {
+            charge_node(object.home, Resources::from_cache(object.cache));
+        }
         if let Some(standby) = self.standby.filter(|node| !self.readers.contains(node)) {
             nodes[standby].standby_cache += self.index_cache * factor;
         }
@@ -112,7 +147,9 @@ impl TenantModel<'_> {
     pub fn charge_successor(&self, nodes: &mut [NodeModel]) {
         if self.owner != self.planned_owner && !nodes[self.planned_owner].accepts_roles {
             let demand = self.get_owner_demand() - self.get_reader_demand(self.owner);
-            nodes[self.owner].used.cpu += demand.cpu.max(0.0);
+            let used = &mut nodes[self.owner].used;
+            used.cpu += demand.cpu.max(0.0);
+            used.recent_cpu += demand.recent_cpu.max(0.0);
         }
     }
 
@@ -125,17 +162,40 @@ impl TenantModel<'_> {
         self.planned_owner = target;
     }
 
+    /// Makes the former roles the previous ones if all of their hosts have returned, and forgets
+    /// them after [`FORMER_ROLES_ROUND_COUNT`] rounds.
+    fn resume_former_roles(&mut self, is_present: impl Fn(HostId) -> bool, history: &mut History) {
+        let Some(former) = self.previous.former_roles.take() else { return };
+        let round = history.round;
+        if former.iterate_hosts().all(is_present) {
+            self.previous = Assignment { is_moving: false, ..*former };
+            self.reasons.push(ChangeReason::HostReturned);
+        } else if history.get_tenant(&self.load.name).host_loss.count_round(round)
+            <= FORMER_ROLES_ROUND_COUNT
+        {
+            self.previous.former_roles = Some(former);
+        }
+    }
+
     /// Adopts the roles of `self.previous` whose hosts are in `indexes`.
     fn restore_roles(&mut self, indexes: &BTreeMap<HostId, usize>, nodes: &[NodeModel]) {
         let (previous, find_node) = (&self.previous, |host: &HostId| indexes.get(host).copied());
         self.standby = previous.standby.as_ref().and_then(find_node);
         self.readers = previous.readers.iter().filter_map(find_node).collect();
         self.cache_homes = previous.cache_homes.iter().filter_map(find_node).collect();
+        let load = self.load;
+        let create_object = |(key, byte_count): (&'a String, &u64)| {
+            let home = previous.choose_cache_home(key, |host| indexes.contains_key(&host))?;
+            let cache = self.payload_cache * *byte_count as f64 / load.payload_bytes as f64;
+            Some(LargeObject { key, cache, home: indexes[&home] })
+        };
+        self.large_objects = load.large_objects.iter().filter_map(create_object).collect();
         let planned_owner = find_node(&previous.planned_owner);
-        if planned_owner.is_none()
-            || previous.iterate_caches().any(|host| find_node(&host).is_none())
-        {
+        if previous.iterate_hosts().any(|host| find_node(&host).is_none()) {
             self.reasons.push(ChangeReason::HostLost);
+            if previous.former_roles.is_none() {
+                self.previous.former_roles = Some(Box::new(previous.clone()));
+            }
         }
         match planned_owner {
             Some(node) if self.load.is_movable => self.planned_owner = node,
@@ -163,6 +223,10 @@ impl TenantModel<'_> {
             standby: self.standby.map(|node| nodes[node].host),
             readers: list_hosts(&self.readers),
             cache_homes: list_hosts(&self.cache_homes),
+            object_homes: (self.large_objects.iter())
+                .map(|object| (object.key.to_owned(), nodes[object.home].host))
+                .collect(),
+            former_roles: self.previous.former_roles.clone(),
         }
     }
 }
@@ -172,27 +236,39 @@ pub(super) fn create_tenant_models<'a>(
     previous: &Plan,
     loads: &'a [NodeLoad],
     cluster: &ClusterModel,
+    history: &mut History,
 ) -> Vec<TenantModel<'a>> {
     let nodes = &cluster.nodes;
-    let indexes = nodes.iter().enumerate().map(|(index, node)| (node.host, index)).collect();
+    let indexes: BTreeMap<_, _> =
+        nodes.iter().enumerate().map(|(index, node)| (node.host, index)).collect();
     let mut reports = Vec::new();
-    let mut reader_cpu = BTreeMap::<_, f64>::new();
+    let mut reader_work = BTreeMap::<_, f64>::new();
     for (index, load) in loads.iter().enumerate() {
         reports.extend(load.tenants.iter().map(|tenant| (tenant, index)));
         for (tenant, cores) in &load.reader_cores {
-            *reader_cpu.entry(tenant).or_default() += f64::from(*cores) * nodes[index].core_share;
+            *reader_work.entry(tenant).or_default() += f64::from(*cores) * load.core_speed;
         }
     }
     reports.sort_by_key(|(load, _)| (&load.name, std::cmp::Reverse(load.epoch)));
     reports.dedup_by_key(|(load, _)| &load.name);
 
     let create_model = |(load, owner): (&'a TenantLoad, usize)| {
-        let convert_cores = |cores: f32| f64::from(cores) * nodes[owner].core_share;
         let previous = previous.find_assignment(&load.name).cloned();
         let reader_count = previous.as_ref().map_or(0, |assignment| assignment.readers.len());
         let request_cores = f64::from(load.request_rate)
             * REQUEST_CPU_SECONDS
             * (1.0 + READER_REQUEST_FRACTION * reader_count as f64);
+        let core_speed = loads[owner].core_speed;
+        let recent_work = [
+            (f64::from(load.write_cores) + request_cores) * core_speed,
+            f64::from(load.query_cores) * core_speed + reader_work.get(&load.name).unwrap_or(&0.0),
+        ];
+        let recent_cpu = recent_work.map(|work| work / cluster.mean_capacity);
+        // A tenant that has just moved takes more CPU time until its memory cache is warm.
+        let mean_cpu =
+            history.get_tenant(&load.name).average_cpu(recent_cpu, !load.is_recently_opened);
+        let [recent_cpu, mean_cpu] =
+            [recent_cpu, mean_cpu].map(|[write, query]| CpuDemand { write, query });
         let mut tenant = TenantModel {
             load,
             previous: previous.unwrap_or(Assignment::new(nodes[owner].host)),
@@ -204,22 +280,24 @@ pub(super) fn create_tenant_models<'a>(
             readers: Vec::new(),
             reader_count: 0,
             cache_homes: Vec::new(),
-            write_cpu: convert_cores(load.write_cores) + request_cores / cluster.mean_core_count,
-            query_cpu: convert_cores(load.query_cores) + reader_cpu.get(&load.name).unwrap_or(&0.0),
-            nominal_cpu: 0.0,
+            large_objects: Vec::new(),
+            recent_cpu,
+            mean_cpu,
             index_cache: load.index_bytes as f64 / cluster.mean_cache_bytes,
             payload_cache: load.payload_bytes as f64 / cluster.mean_cache_bytes,
         };
+        let is_present = |host| indexes.get(&host).is_some_and(|node| nodes[*node].accepts_roles);
+        tenant.resume_former_roles(is_present, history);
         tenant.restore_roles(&indexes, nodes);
         tenant
     };
-    let mut tenants: Vec<_> = reports.into_iter().map(create_model).collect();
-    add_nominal_cpu(&mut tenants, nodes.len());
-    tenants
+    reports.into_iter().map(create_model).collect()
 }
 
-fn add_nominal_cpu(tenants: &mut [TenantModel], node_count: usize) {
-    let used_cpu: f64 = tenants.iter().map(|tenant| tenant.write_cpu + tenant.query_cpu).sum();
+/// Raises the mean CPU time of `tenants` to [`MIN_MEAN_UTILIZATION`]. Returns whether it was lower.
+pub(super) fn add_nominal_cpu(tenants: &mut [TenantModel], node_count: usize) -> bool {
+    let used_cpu: f64 =
+        tenants.iter().map(|tenant| tenant.mean_cpu.write + tenant.mean_cpu.query).sum();
     let missing_cpu = (MIN_MEAN_UTILIZATION * node_count as f64 - used_cpu).max(0.0);
     let get_weight = |tenant: &TenantModel| tenant.get_total_bytes() as f64 + NOMINAL_BYTES;
     let total_weight: f64 = tenants.iter().map(get_weight).sum();
@@ -231,6 +309,7 @@ fn add_nominal_cpu(tenants: &mut [TenantModel], node_count: usize) {
         let reserved_count = if tenant.is_divided() { 1 + tenant.readers.len() } else { 0 };
         let reserved_fraction =
             DIVIDED_NOMINAL_FRACTION * reserved_count as f64 / node_count as f64;
-        tenant.nominal_cpu = share.max(missing_cpu * reserved_fraction);
+        tenant.mean_cpu.query += share.max(missing_cpu * reserved_fraction);
     }
+    missing_cpu > 0.0
 }

@@ -1,6 +1,8 @@
 //! Runs the planner against a model of a cluster that carries out each move within one round.
 
 mod cache_space;
+mod overload;
+mod steady_load;
 mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +11,7 @@ use lantern_api::{Epoch, TenantName};
 use twox_hash::XxHash3_64;
 
 use super::*;
-use crate::HostId;
+use crate::{HostId, successors::select_successors};
 
 const CACHE_BYTES: u64 = 23 << 30;
 const CORE_COUNT: f64 = 4.0;
@@ -25,6 +27,7 @@ struct ModelCluster {
     zone_count: u64,
     /// On each node.
     queried_cold_bytes: u64,
+    backlogs: BTreeMap<HostId, CpuBacklog>,
     planner: Planner,
     plan: Plan,
     /// Each reported CPU time is off by up to this fraction, and each size by a fifth of it.
@@ -42,6 +45,11 @@ fn draw_fraction(seeds: [u64; 2]) -> f64 {
     XxHash3_64::oneshot(seeds.map(u64::to_le_bytes).as_flattened()) as f64 / u64::MAX as f64
 }
 
+fn count_used_cores(load: &NodeLoad) -> f64 {
+    let cores = load.tenants.iter().map(|tenant| tenant.write_cores + tenant.query_cores);
+    f64::from(cores.chain(load.reader_cores.iter().map(|(_, cores)| *cores)).sum::<f32>())
+}
+
 impl ModelCluster {
     /// Creates 3,000 Zipf tenants with 40 million rows, 25,000 commits/s of 0.3 CPU ms and 2,500
     /// queries/s of 7.8 CPU ms, placed by hash on 15 nodes. `traffic` scales both rates.
@@ -56,6 +64,7 @@ impl ModelCluster {
                 query_cores: (traffic * share * 19.5) as f32,
                 index_bytes: (share * 40e6 * 1200.0) as u64,
                 payload_bytes: (share * 40e6 * 4000.0) as u64,
+                large_objects: BTreeMap::new(),
                 has_queries: true,
                 is_recently_opened: false,
                 is_movable: true,
@@ -78,6 +87,7 @@ impl ModelCluster {
                 host: id,
                 zone: id.0.checked_rem(self.zone_count).map(|zone| zone.to_string().into()),
                 accepts_roles: true,
+                backlog: self.backlogs.get(&id).copied().unwrap_or_default(),
                 queried_cold_bytes: self.queried_cold_bytes,
                 core_count: CORE_COUNT,
                 core_speed,
@@ -116,9 +126,15 @@ impl ModelCluster {
 
     /// Returns whether the plan has changed.
     fn run_round(&mut self, counts: &mut ChangeCounts) -> bool {
+        let previous_checksum = self.plan.get_checksum();
+        self.apply_loads(&self.create_loads(), counts);
+        self.plan.get_checksum() != previous_checksum
+    }
+
+    /// Plans one round for `loads`, and carries out its moves.
+    fn apply_loads(&mut self, loads: &[NodeLoad], counts: &mut ChangeCounts) -> Vec<RoleChange> {
         self.round_count += 1;
-        let loads = self.create_loads();
-        let (plan, _) = self.planner.compute_plan(&self.plan, &loads, &self.absent_hosts);
+        let (plan, changes) = self.planner.compute_plan(&self.plan, loads, &self.absent_hosts);
         assert_eq!(self.plan.apply_update(plan.create_update(&self.plan)).as_ref(), Some(&plan));
         for (load, owner) in &mut self.tenants {
             let Some(next) = plan.find_assignment(&load.name) else { continue };
@@ -139,7 +155,8 @@ impl ModelCluster {
             counts.move_count += usize::from(next.is_moving);
             *owner = if next.is_moving { next.planned_owner } else { *owner };
         }
-        std::mem::replace(&mut self.plan, plan) != self.plan
+        self.plan = plan;
+        changes
     }
 
     fn run_rounds(&mut self, round_count: usize) {
@@ -156,12 +173,7 @@ impl ModelCluster {
     }
 
     fn list_utilizations(&self) -> Vec<f64> {
-        let get_utilization = |load: &NodeLoad| {
-            let cores = load.tenants.iter().map(|tenant| tenant.write_cores + tenant.query_cores);
-            let cores = cores.chain(load.reader_cores.iter().map(|(_, cores)| *cores));
-            f64::from(cores.sum::<f32>()) / CORE_COUNT
-        };
-        self.create_loads().iter().map(get_utilization).collect()
+        self.create_loads().iter().map(|load| count_used_cores(load) / CORE_COUNT).collect()
     }
 
     /// Counts what queries read, and not the indexes that only standbys hold.
@@ -398,7 +410,7 @@ fn node_without_idle_time_sheds_tenants_although_their_cpu_time_is_normal() {
     let saturated = cluster.tenants[2999].1;
     let limit_cores = |load: NodeLoad| {
         let idle_cores = if load.host == saturated { 0.0 } else { CORE_COUNT };
-        load.limit_core_count(idle_cores)
+        NodeLoad { core_count: load.count_available_cores(idle_cores), ..load }
     };
     let loads: Vec<_> = cluster.create_loads().into_iter().map(limit_cores).collect();
     let (plan, _) = cluster.planner.compute_plan(&cluster.plan, &loads, &BTreeSet::new());
@@ -488,7 +500,15 @@ fn plan_for_60_nodes_omits_idle_tenants_and_gives_each_owner_eight_standby_nodes
                 let Assignment { owner, planned_owner, standby, .. } = assignment;
                 if standby == Some(owner) { Some(planned_owner) } else { standby }
             });
-        assert_eq!(BTreeSet::from_iter(standbys).len(), 8);
+        let mut counts = BTreeMap::<_, usize>::new();
+        standbys.for_each(|standby| *counts.entry(standby.unwrap()).or_default() += 1);
+        let others = (0..60).filter(|id| *id != owner as u64).map(HostId).collect();
+        let successors = select_successors(HostId(owner as u64), others, |host| (*host, false));
+        assert_eq!(BTreeSet::from_iter(counts.keys()), BTreeSet::from_iter(&successors));
+        assert!(
+            counts.len() == 8 && counts.values().all(|count| *count <= 50 / 8 * 3 / 2),
+            "{counts:?}"
+        );
     }
 }
 

@@ -166,7 +166,7 @@ impl Executor {
         if let Some(delay) = tenant.get_commit_delay() {
             tokio::time::sleep(delay).boxed().await;
         }
-        admission.check_log_space(tenant)?;
+        admission.check_log_space(tenant, request.body.len())?;
         let (commit, _reservation) =
             match admission.admit_body(tenant, Class::Commit, &request.body)? {
                 None => self.sequence_commit(tenant, request).await?,

@@ -48,6 +48,15 @@ impl Checkpoint {
             [index_bytes + length, payload_bytes + object.handle.get_size() - length]
         })
     }
+
+    /// Returns the payload bytes of each object that has more than `min_bytes` of them, by key.
+    pub fn list_large_objects(&self, min_bytes: u64) -> BTreeMap<String, u64> {
+        let find_entry = |StoredObject { handle, index_range }: &StoredObject| {
+            let byte_count = handle.get_size() - (index_range.end - index_range.start);
+            (byte_count > min_bytes).then(|| (handle.get_key().to_owned(), byte_count))
+        };
+        self.objects.iter().filter_map(find_entry).collect()
+    }
 }
 
 pub(super) struct Checkpoints {

@@ -42,9 +42,7 @@ impl HostTracker {
         now: Duration,
     ) -> BTreeSet<HostId> {
         let mut hosts: BTreeSet<_> = (plan.iterate_assignments())
-            .flat_map(|(_, assignment)| {
-                assignment.iterate_caches().chain([assignment.planned_owner])
-            })
+            .flat_map(|(_, assignment)| assignment.iterate_hosts())
             .collect();
         loads.iter().for_each(|load| _ = hosts.remove(&load.host));
         self.absence_start_times.retain(|host, _| hosts.contains(host));

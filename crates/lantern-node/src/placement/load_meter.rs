@@ -7,7 +7,7 @@ use std::{
 };
 
 use lantern_api::TenantName;
-use lantern_cluster::CpuUsage;
+use lantern_cluster::{CpuUsage, MovingAverage};
 use lantern_scheduler::{Class, TenantKey};
 use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
@@ -19,7 +19,7 @@ pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Averages cover about this many samples. That of queries is shorter so that readers are added soon.
 const WRITE_SAMPLE_COUNT: u32 = 60;
 const QUERY_SAMPLE_COUNT: u32 = 15;
-const IDLE_SAMPLE_COUNT: u32 = 15;
+const CAPACITY_SAMPLE_COUNT: u32 = 15;
 
 /// The speed of a core is measured on this many dependent hashes, which take about 0.1 ms.
 const CALIBRATION_HASH_COUNT: usize = 20_000;
@@ -30,26 +30,13 @@ const CALIBRATION_SAMPLE_COUNT: usize = 31;
 /// The result on virtual time, where computation takes none.
 const MIN_CALIBRATION_TIME: Duration = Duration::from_micros(10);
 
-/// The mean of the first samples, and then their exponential moving average.
-#[derive(Clone, Copy, Default)]
-struct MovingAverage {
-    value: f64,
-    sample_count: u32,
-}
-
-impl MovingAverage {
-    fn add_sample(&mut self, sample: f64, max_sample_count: u32) {
-        self.sample_count = (self.sample_count + 1).min(max_sample_count);
-        self.value += (sample - self.value) / f64::from(self.sample_count);
-    }
-}
-
 #[derive(Default)]
 struct Measurements {
     calibration_times: VecDeque<Duration>,
     /// The cores used for writes and for queries and the request rate, until `sample_time`.
     tenants: BTreeMap<TenantName, [MovingAverage; 3]>,
-    idle_cores: Option<MovingAverage>,
+    /// The cores that tenants have used or could have used, if the idle time is known.
+    available_cores: Option<MovingAverage>,
     spare_seconds: Option<f64>,
     sample_time: Duration,
 }
@@ -83,36 +70,40 @@ impl LoadMeter {
         let now = self.context.runtime.now();
         let cpu_times = self.context.tenant_context.get_cpu_scheduler().take_cpu_times();
         let latest_spare_seconds = self.context.runtime.read_spare_cpu_seconds();
-        let Measurements { tenants: averages, idle_cores, spare_seconds, sample_time, .. } =
+        let Measurements { tenants: averages, available_cores, spare_seconds, sample_time, .. } =
             &mut *self.measurements.lock();
         let interval = now.saturating_sub(std::mem::replace(sample_time, now)).max(SAMPLE_INTERVAL);
-        if let Some((previous, current)) =
-            std::mem::replace(spare_seconds, latest_spare_seconds).zip(latest_spare_seconds)
-        {
-            // A large merge yields about half of its time to queries, and should start no move.
-            let merge_time: Duration =
-                cpu_times.values().map(|times| times[Class::Merge as usize]).sum();
-            let sample = (current - previous + merge_time.as_secs_f64() / 2.0).max(0.0)
-                / interval.as_secs_f64();
-            idle_cores.get_or_insert_default().add_sample(sample, IDLE_SAMPLE_COUNT);
-        }
         averages.retain(|tenant, _| tenants.contains_key(tenant));
+        let mut samples = Vec::with_capacity(tenants.len());
         for (tenant, latest_rate) in tenants {
             let times = cpu_times.get(&TenantKey::from_name(tenant.as_str()));
             let get_cores = |class: Class| {
                 times.map_or(0.0, |times| times[class as usize].div_duration_f64(interval))
             };
-            let [write_cores, query_cores, request_rate] = averages.entry(tenant).or_default();
             // Warming follows a move, and so must not cause the next one. Nor must a large merge,
             // so merges count with their long-term mean, which is about that of checkpoints.
-            write_cores.add_sample(
-                get_cores(Class::Log)
-                    + get_cores(Class::Commit)
-                    + 2.0 * get_cores(Class::Checkpoint),
-                WRITE_SAMPLE_COUNT,
-            );
-            query_cores.add_sample(get_cores(Class::Query), QUERY_SAMPLE_COUNT);
-            request_rate.add_sample(latest_rate, WRITE_SAMPLE_COUNT);
+            let write_cores = get_cores(Class::Log)
+                + get_cores(Class::Commit)
+                + 2.0 * get_cores(Class::Checkpoint);
+            let sample = [write_cores, get_cores(Class::Query), latest_rate];
+            let [write_average, query_average, rate_average] = averages.entry(tenant).or_default();
+            write_average.add_sample(sample[0], WRITE_SAMPLE_COUNT);
+            query_average.add_sample(sample[1], QUERY_SAMPLE_COUNT);
+            rate_average.add_sample(sample[2], WRITE_SAMPLE_COUNT);
+            samples.push(sample.map(|value| value as f32));
+        }
+        if let Some((previous, current)) =
+            std::mem::replace(spare_seconds, latest_spare_seconds).zip(latest_spare_seconds)
+        {
+            let background_time: Duration = (cpu_times.values())
+                .map(|times| times[Class::Merge as usize] + times[Class::Warming as usize])
+                .sum();
+            let idle_cores = (current - previous + background_time.as_secs_f64()).max(0.0)
+                / interval.as_secs_f64();
+            // Used and idle time are added before they are averaged, so a move does not change the sum.
+            let used_cores = CpuUsage::count_used_cores(samples.into_iter());
+            (available_cores.get_or_insert_default())
+                .add_sample(used_cores + idle_cores, CAPACITY_SAMPLE_COUNT);
         }
     }
 
@@ -122,17 +113,14 @@ impl LoadMeter {
         averages.map(|average| average.value as f32)
     }
 
-    /// Returns the idle cores among those that the process may run on, or infinity if that is unknown.
-    pub fn get_idle_cores(&self) -> f64 {
-        self.measurements.lock().idle_cores.map_or(f64::INFINITY, |average| average.value)
-    }
-
     pub fn measure_cpu_usage(&self) -> CpuUsage {
-        let (idle_cores, core_count) =
-            (self.get_idle_cores(), self.context.runtime.get_core_count());
-        let tenants = &self.measurements.lock().tenants;
+        let Measurements { tenants, available_cores, .. } = &*self.measurements.lock();
         let loads = tenants.values().map(|averages| averages.map(|average| average.value as f32));
-        CpuUsage::compute(loads, idle_cores, core_count as f64)
+        CpuUsage::new(
+            CpuUsage::count_used_cores(loads),
+            available_cores.map_or(f64::INFINITY, |average| average.value),
+            self.context.runtime.get_core_count() as f64,
+        )
     }
 
     /// Returns `None` before the first calibration.

@@ -33,6 +33,7 @@ use self::{
     load_meter::LoadMeter,
 };
 use crate::{
+    admission::Admission,
     context::NodeContext,
     message::CheckpointStates,
     ownership::{OpenTenant, Ownership, QUERY_RETENTION},
@@ -76,6 +77,7 @@ impl WarmingStatus {
 
 pub(crate) struct Placement {
     context: Arc<NodeContext>,
+    admission: Arc<Admission>,
     ownership: Arc<Ownership>,
     load_meter: LoadMeter,
     moves: Mutex<BTreeMap<TenantName, MoveState>>,
@@ -89,12 +91,17 @@ pub(crate) struct Placement {
 }
 
 impl Placement {
-    pub fn start(context: Arc<NodeContext>, ownership: Arc<Ownership>) -> Arc<Self> {
+    pub fn start(
+        context: Arc<NodeContext>,
+        admission: Arc<Admission>,
+        ownership: Arc<Ownership>,
+    ) -> Arc<Self> {
         let runtime = context.runtime.clone();
         let placement = Arc::new(Self {
             load_meter: LoadMeter::new(context.clone()),
             checkpoints: Checkpoints::new(context.clone()),
             context,
+            admission,
             ownership,
             moves: Mutex::default(),
             handover_permits: Semaphore::new(MAX_HANDOVER_COUNT),

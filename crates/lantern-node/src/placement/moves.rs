@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::TenantName;
-use lantern_cluster::Peer;
+use lantern_cluster::{CpuBacklog, Peer};
 use lantern_runtime::Pool;
 use tokio::time::timeout;
 
@@ -33,8 +33,8 @@ const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A move is abandoned if its release is not prepared in this time, which is below [`ARRIVAL_TIMEOUT`].
 const RELEASE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// With a smaller fraction of idle cores, the planner regards a node as overloaded.
-const MIN_IDLE_FRACTION: f64 = 1.0 - lantern_cluster::MIN_OVERLOAD_UTILIZATION;
+/// A node whose checkpoints lag waits no longer than this for a target's cache.
+const URGENT_WARMING_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Placement {
     /// Starts each move of the plan that has not been started yet.
@@ -63,8 +63,10 @@ impl Placement {
 
     async fn run_planned_move(self: Arc<Self>, open: Arc<OpenTenant>, target: Peer) {
         let run_bytes = open.tenant.get_statistics().run_bytes;
-        let max_wait =
-            WARMING_TIMEOUT + Duration::from_secs(run_bytes / MIN_WARMING_BYTES_PER_SECOND);
+        let max_wait = match self.admission.get_cpu_backlog() {
+            CpuBacklog::Checkpoints => URGENT_WARMING_TIMEOUT,
+            _ => WARMING_TIMEOUT + Duration::from_secs(run_bytes / MIN_WARMING_BYTES_PER_SECOND),
+        };
         // The plan may change, or a cursor be opened, while the target is warming.
         let is_planned = || {
             self.is_movable(&open) && self.find_move_target(&open.name).as_ref() == Some(&target)
@@ -100,8 +102,7 @@ impl Placement {
     }
 
     fn is_short_of_cpu(&self) -> bool {
-        self.load_meter.get_idle_cores()
-            < MIN_IDLE_FRACTION * self.context.runtime.get_core_count() as f64
+        self.admission.get_cpu_backlog() != CpuBacklog::None
     }
 
     /// Has `target` warm its cache, for about `max_wait` at most: first with the present

@@ -1,14 +1,15 @@
 //! The planning round: every member reports its load to one node, and gets the plan back.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use futures::future::join_all;
 use lantern_cluster::{
-    ChangeReason, ClusterView, CpuUsage, Health, NodeId, NodeLoad, Peer, Plan, PlanUpdate, Planner,
-    RoleChange, TenantLoad,
+    ChangeReason, ClusterView, CpuUsage, Health, LARGE_OBJECT_DIVISOR, NodeId, NodeLoad, Peer,
+    Plan, PlanUpdate, Planner, RoleChange, TenantLoad,
 };
 use lantern_encoding::Encoding;
 use lantern_runtime::Pool;
@@ -148,14 +149,14 @@ impl Placement {
             host,
             zone: self.context.options.cluster.zone.clone(),
             accepts_roles: true,
-            core_count: self.context.runtime.get_core_count() as f64,
+            core_count: self.measure_cpu_usage().available_cores,
             core_speed: self.load_meter.find_core_speed()?,
             cache_bytes: self.context.cache.get_capacity(),
+            backlog: self.admission.get_cpu_backlog(),
             queried_cold_bytes: self.warming_status.borrow().queried_cold_bytes,
             tenants: tenants.iter().map(|open| self.measure_tenant(open, &view)).collect(),
             reader_cores: reader_cores.collect(),
         };
-        let load = load.limit_core_count(self.load_meter.get_idle_cores());
         Some(LoadReport { load, plan_checksum: view.plan.get_checksum() })
     }
 
@@ -164,8 +165,14 @@ impl Placement {
     }
 
     fn measure_tenant(&self, open: &OpenTenant, view: &ClusterView) -> TenantLoad {
-        let [index_bytes, payload_bytes] =
-            self.checkpoints.read_local_checkpoint(open).count_bytes();
+        let checkpoint = self.checkpoints.read_local_checkpoint(open);
+        let [index_bytes, payload_bytes] = checkpoint.count_bytes();
+        let assignment = view.plan.find_assignment(&open.name);
+        let large_objects = match assignment.is_some_and(|roles| !roles.cache_homes.is_empty()) {
+            true => checkpoint
+                .list_large_objects(self.context.cache.get_capacity() / LARGE_OBJECT_DIVISOR),
+            false => BTreeMap::new(),
+        };
         let [write_cores, query_cores, request_rate] = self.load_meter.get_tenant_load(&open.name);
         TenantLoad {
             name: open.name.clone(),
@@ -175,6 +182,7 @@ impl Placement {
             request_rate,
             index_bytes,
             payload_bytes,
+            large_objects,
             has_queries: self.needs_cache(open, view),
             is_recently_opened: self.is_recently_opened(open),
             is_movable: self.is_movable(open),

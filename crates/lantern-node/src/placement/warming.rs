@@ -14,6 +14,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use lantern_bucket::Priority;
 use lantern_cache::Cache;
+use lantern_cluster::CpuBacklog;
 use lantern_scheduler::{Class, TenantKey, WorkContext};
 use tokio::time::{sleep, timeout};
 
@@ -57,7 +58,12 @@ impl Placement {
         loop {
             let now = self.context.runtime.now();
             retry_times.retain(|_, time| now < *time);
-            let mut queue = self.compare_cache().into_iter().peekable();
+            let mut extents = self.compare_cache();
+            if self.admission.get_cpu_backlog() == CpuBacklog::Checkpoints {
+                // A download takes time on the I/O threads, which precede the checkpoints.
+                extents.retain(|extent| extent.cache_use == CacheUse::QueriedIndex);
+            }
+            let mut queue = extents.into_iter().peekable();
             let mut pass_end = pin!(timeout(PASS_INTERVAL, async {
                 sleep(MIN_PASS_INTERVAL).await;
                 self.warming_request.notified().await;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lantern_api::NodeStatus;
-use lantern_cluster::MIN_OVERLOAD_UTILIZATION;
+use lantern_cluster::MAX_PLANNED_UTILIZATION;
 
 /// Returns a warning if the loss of the zone with the most cores would overload the other nodes.
 /// Only the `nodes` that have answered count.
@@ -23,9 +23,9 @@ pub(super) fn find_capacity_warning(nodes: &[NodeStatus]) -> Option<String> {
         ));
     }
     let utilization = used_cores / zone_cores.values().sum::<f64>();
-    (utilization > MIN_OVERLOAD_UTILIZATION).then(|| {
+    (utilization > MAX_PLANNED_UTILIZATION).then(|| {
         let [percent, max_percent] =
-            [utilization, MIN_OVERLOAD_UTILIZATION].map(|value| 100.0 * value);
+            [utilization, MAX_PLANNED_UTILIZATION].map(|value| 100.0 * value);
         format!(
             "Without zone {zone}, the other nodes would need {percent:.0}% of their CPU time. \
              Add nodes until that is below {max_percent:.0}%."

@@ -1,5 +1,6 @@
 //! One tenant wants more CPU time than its node has. Each poll takes 1 ms on one of two cores.
 
+mod checkpoint_lag;
 mod surge;
 
 use std::time::Duration;

@@ -65,3 +65,39 @@ fn assert_standbys_fit(cluster: &ModelCluster) {
     let fills = cluster.list_cache_fills_with_standbys();
     assert!(fills.iter().all(|fill| *fill < 0.92), "the fills are {fills:.2?}");
 }
+
+#[test]
+fn cache_homes_stay_while_their_tenant_grows_by_a_third() {
+    let mut cluster = ModelCluster::new(1.0);
+    cluster.tenants.truncate(30);
+    cluster.run_until_stable();
+    let homes = cluster.get_assignment(1).cache_homes;
+    for (percent, expects_change) in [(133, false), (150, true)] {
+        let load = &mut cluster.tenants[1].0;
+        load.payload_bytes = load.payload_bytes / 100 * percent;
+        cluster.run_until_stable();
+        let new_homes = cluster.get_assignment(1).cache_homes;
+        assert!(homes.iter().all(|home| new_homes.contains(home)));
+        assert_eq!(new_homes != homes, expects_change, "{percent}");
+    }
+}
+
+#[test]
+fn large_objects_that_hash_to_one_home_are_spread_and_then_stay() {
+    let mut cluster = ModelCluster::new(0.1);
+    cluster.nodes.retain(|id, _| id.0 < 4);
+    cluster.tenants.truncate(1);
+    let (load, owner) = &mut cluster.tenants[0];
+    (*owner, load.index_bytes, load.payload_bytes) = (HostId(0), 0, 2 * CACHE_BYTES);
+    cluster.run_until_stable();
+    let assignment = cluster.get_assignment(0);
+    let keys = (0..).map(|index| format!("object{index}"));
+    let keys = keys.filter(|key| assignment.choose_cache_home(key, |_| true) == Some(HostId(1)));
+    let keys = Vec::from_iter(keys.take(4));
+    cluster.tenants[0].0.large_objects =
+        keys.iter().map(|key| (key.clone(), CACHE_BYTES / 2)).collect();
+    cluster.run_until_stable();
+    let assignment = cluster.get_assignment(0);
+    let homes = keys.iter().map(|key| assignment.choose_cache_home(key, |_| true).unwrap());
+    assert_eq!(BTreeSet::from_iter(homes).len(), 4);
+}

@@ -114,22 +114,9 @@ async fn count_failures_after_surge(seed: u64, surge_factor: u32) -> usize {
     failure_count
 }
 
-/// With this seed, queries still fail after the recovery period.
-const KNOWN_ISSUE_SEED: u64 = 19;
-
 #[test]
-fn queries_succeed_30_seconds_after_a_surge_on_full_caches() {
-    check_seeds((1..=40).filter(|seed| *seed != KNOWN_ISSUE_SEED));
-}
-
-#[test]
-#[should_panic(expected = "failed queries by seed")]
-fn queries_succeed_after_a_surge_with_the_remaining_seed() {
-    check_seeds([KNOWN_ISSUE_SEED].into_iter());
-}
-
 #[expect(clippy::disallowed_methods, reason = "each thread runs a separate simulation")]
-fn check_seeds(seeds: impl Iterator<Item = u64>) {
+fn queries_succeed_30_seconds_after_a_surge_on_full_caches() {
     // The load is near the capacity. A seed whose control fails says nothing about the surge.
     let check_seed = async |seed| match count_failures_after_surge(seed, 1).await {
         ..=MAX_FAILURE_COUNT => Some((seed, count_failures_after_surge(seed, 3).await)),
@@ -137,7 +124,7 @@ fn check_seeds(seeds: impl Iterator<Item = u64>) {
     };
     // A lasting overload showed on a quarter of all seeds, and any change of timing alters which.
     let threads = Vec::from_iter(
-        seeds.map(|seed| std::thread::spawn(move || run_with_seed(seed, check_seed(seed)))),
+        (1..=40).map(|seed| std::thread::spawn(move || run_with_seed(seed, check_seed(seed)))),
     );
     let results = Vec::from_iter(threads.into_iter().filter_map(|thread| thread.join().unwrap()));
     assert!(!results.is_empty(), "the control failed with every seed");
