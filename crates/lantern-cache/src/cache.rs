@@ -19,7 +19,7 @@ use lantern_scheduler::Counter;
 use parking_lot::Mutex;
 
 use crate::{
-    BlockRange, CacheError, CacheHomes, ObjectHandle,
+    BlockRange, CacheError, CacheHomes, ObjectHandle, StoredObject,
     disk::{DiskTier, FreeBytesReader, PAGE_SIZE, WriteSource, read_free_bytes},
     disk_queue::DiskQueue,
     fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WHOLE_OBJECT_SIZE},
@@ -92,6 +92,8 @@ pub(crate) struct CacheState {
     pub(crate) homes: OnceLock<Arc<dyn CacheHomes>>,
     /// The objects built here that have a home on another node, oldest first.
     pub(crate) remote_objects: Mutex<VecDeque<ObjectHandle>>,
+    /// The objects that merges have uploaded since the last call of `take_merge_outputs`.
+    merge_outputs: Mutex<Vec<ObjectHandle>>,
     pub(crate) home_hit_count: AtomicU64,
     pub(crate) home_error_count: AtomicU64,
     pub(crate) served_block_count: AtomicU64,
@@ -123,6 +125,7 @@ impl Cache {
             disk,
             homes: OnceLock::new(),
             remote_objects: Mutex::default(),
+            merge_outputs: Mutex::default(),
             home_hit_count: AtomicU64::new(0),
             home_error_count: AtomicU64::new(0),
             served_block_count: AtomicU64::new(0),
@@ -204,6 +207,20 @@ impl Cache {
             self.limit_remote_objects(object).await;
             self.write_range(object, 0, payload, WriteSource::Build).await;
         }
+    }
+
+    /// Records that a merge has uploaded `object`, so that its readers can cache it before it serves.
+    pub fn record_merge_output(&self, object: &ObjectHandle) {
+        self.0.merge_outputs.lock().push(object.clone());
+    }
+
+    /// Returns the objects that have been recorded since the last call.
+    pub fn take_merge_outputs(&self) -> Vec<StoredObject> {
+        let create_object = |handle: ObjectHandle| StoredObject {
+            index_range: 0..handle.payload_offset.unwrap_or(handle.size),
+            handle,
+        };
+        std::mem::take(&mut *self.0.merge_outputs.lock()).into_iter().map(create_object).collect()
     }
 
     /// Downloads the parts of an object that are not cached yet and have no home on another node.

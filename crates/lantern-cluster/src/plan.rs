@@ -4,6 +4,7 @@ use std::{
     borrow::Cow,
     collections::BTreeMap,
     hash::{BuildHasher, BuildHasherDefault},
+    sync::OnceLock,
 };
 
 use lantern_api::TenantName;
@@ -106,13 +107,23 @@ impl Assignment {
 
 /// The result of a [`Planner`](crate::Planner). It omits the tenants that have no
 /// queries and involve only their owner.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub struct Plan {
     assignments: BTreeMap<TenantName, Assignment>,
     /// Identifies the content, and is 0 for the empty plan. Another build may compute another value
     /// for the same content, which costs one complete [`PlanUpdate`].
     checksum: u64,
+    /// The tenants for which each host has a cache. It is built on first use.
+    tenants_by_host: OnceLock<BTreeMap<HostId, Vec<TenantName>>>,
 }
+
+impl PartialEq for Plan {
+    fn eq(&self, other: &Self) -> bool {
+        (self.checksum, &self.assignments) == (other.checksum, &other.assignments)
+    }
+}
+
+impl Eq for Plan {}
 
 /// The difference between two plans.
 #[derive(Debug, Serialize, Deserialize)]
@@ -132,7 +143,8 @@ struct StoredPlan<'a> {
 impl Plan {
     pub(crate) fn new(assignments: BTreeMap<TenantName, Assignment>) -> Self {
         let hash = BuildHasherDefault::<XxHash64>::default().hash_one(&assignments);
-        Self { checksum: if assignments.is_empty() { 0 } else { hash }, assignments }
+        let checksum = if assignments.is_empty() { 0 } else { hash };
+        Self { assignments, checksum, tenants_by_host: OnceLock::new() }
     }
 
     /// Returns the stored form for `write_version`, which `nonce` makes unique.
@@ -170,6 +182,32 @@ impl Plan {
         self.assignments.iter()
     }
 
+    /// Iterates over the assignments that [have a cache on](Assignment::has_cache_on) `host`. While the
+    /// plan is unchanged, that takes no time for the tenants of other hosts.
+    pub fn iterate_host_assignments(
+        &self,
+        host: HostId,
+    ) -> impl Iterator<Item = (&TenantName, &Assignment)> {
+        let tenants_by_host = self.tenants_by_host.get_or_init(|| {
+            let mut lists = BTreeMap::<_, Vec<_>>::new();
+            for (tenant, assignment) in &self.assignments {
+                for host in assignment.iterate_hosts().filter(|host| assignment.has_cache_on(*host))
+                {
+                    let tenants = lists.entry(host).or_default();
+                    if tenants.last() != Some(tenant) {
+                        tenants.push(tenant.clone());
+                    }
+                }
+            }
+            lists
+        });
+        tenants_by_host
+            .get(&host)
+            .into_iter()
+            .flatten()
+            .map(|tenant| (tenant, &self.assignments[tenant]))
+    }
+
     /// Returns the update that turns `base` into this plan. That of an empty `base` applies to any plan.
     pub fn create_update(&self, base: &Self) -> PlanUpdate {
         let removals = (base.assignments.keys())
@@ -195,6 +233,6 @@ impl Plan {
                 None => assignments.remove(&tenant),
             };
         }
-        Some(Self { assignments, checksum: update.checksum })
+        Some(Self { assignments, checksum: update.checksum, tenants_by_host: OnceLock::new() })
     }
 }

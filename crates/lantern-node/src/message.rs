@@ -44,6 +44,8 @@ pub(crate) enum Message {
     UpdatePlan { planner: NodeId },
     /// Seal a shared stream for the sender. The reply is an optional [`lantern_log::VerifiedEnd`].
     SealStream(SealRequest),
+    /// The reply lists the objects that the tenant's running merges have uploaded.
+    GetMergeOutputs { tenant: TenantName },
 }
 
 impl PeerMessage for Message {

@@ -254,6 +254,12 @@ impl Node {
                 self.call_placement(envelope, |placement| placement.list_checkpoints(checksums))
                     .await
             }
+            Message::GetMergeOutputs { tenant } => {
+                self.call_placement(envelope, move |placement| {
+                    placement.describe_merge_outputs(&tenant)
+                })
+                .await
+            }
             Message::UpdatePlan { planner } => {
                 self.call_placement(envelope, move |placement| {
                     placement.update_plan(planner, envelope.get_encoding(), &body)

@@ -1,4 +1,7 @@
 //! Sends the cache's requests to the homes, in one message for each tenant and home.
+//!
+//! A home downloads a new run about a second after its checkpoint. The owner keeps what it has just
+//! built, so a reader asks the owner for the blocks that it or a home lacks, before it asks the bucket.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -49,18 +52,40 @@ impl HomeClient {
         (peer != self.cluster.get_local()).then(|| Home { tenant, address: peer.address.clone() })
     }
 
+    /// Returns the owner of `tenant`, if this node is one of its readers.
+    fn find_remote_owner(&self, tenant: &TenantName) -> Option<Home> {
+        let (view, local) = (self.cluster.get_view(), self.cluster.get_local());
+        let assignment = view.plan.find_assignment(tenant)?;
+        let owner = view.find_available(assignment.owner)?;
+        (owner != local && assignment.readers.contains(&local.into()))
+            .then(|| Home { tenant: tenant.clone(), address: owner.address.clone() })
+    }
+
     async fn send_batch(self, home: Home, channel: Channel, batch: Batch) {
-        let (requests, senders): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-        let lengths: Vec<_> = requests.iter().map(BlockRequest::count_bytes).collect();
-        let message = Message::ReadBlocks { tenant: home.tenant, requests };
+        let misses = self.request_batch(&home, channel, batch).await;
+        if !misses.is_empty()
+            && let Some(owner) = self.find_remote_owner(&home.tenant).filter(|owner| *owner != home)
+        {
+            self.request_batch(&owner, channel, misses).await;
+        }
+    }
+
+    /// Completes the requests of `batch` that `home` has cached, and returns those that it has not.
+    /// Drops all of them if it does not reply.
+    async fn request_batch(&self, home: &Home, channel: Channel, batch: Batch) -> Batch {
+        let requests = batch.iter().map(|(request, _)| request.clone()).collect();
+        let message = Message::ReadBlocks { tenant: home.tenant.clone(), requests };
         let reply = self.cluster.send_message::<Vec<bool>>(&home.address, channel, &message, &[]);
-        let Ok(Ok((hits, mut body))) = timeout(REPLY_TIMEOUT, reply).await else { return };
-        for ((sender, length), is_hit) in senders.into_iter().zip(lengths).zip(hits) {
-            if is_hit {
+        let mut misses = Vec::new();
+        let Ok(Ok((hits, mut body))) = timeout(REPLY_TIMEOUT, reply).await else { return misses };
+        for ((request, sender), is_hit) in batch.into_iter().zip(hits) {
+            match is_hit {
                 // The read may have been cancelled, or answered by the bucket.
-                let _ = sender.send(body.split_to(length.min(body.len())));
+                true => drop(sender.send(body.split_to(request.count_bytes().min(body.len())))),
+                false => misses.push((request, sender)),
             }
         }
+        misses
     }
 
     fn spawn_batch(&self, home: Home, channel: Channel, batch: Batch) {
@@ -80,7 +105,10 @@ impl CacheHomes for HomeClient {
         priority: Priority,
     ) -> oneshot::Receiver<Bytes> {
         let (sender, receiver) = oneshot::channel();
-        let Some(home) = self.find_remote_home(object.get_key()) else { return receiver };
+        let find_owner = || self.find_remote_owner(&parse_run_tenant(object.get_key())?);
+        let Some(home) = self.find_remote_home(object.get_key()).or_else(find_owner) else {
+            return receiver;
+        };
         let request = BlockRequest::new(object, ranges);
         if priority > Priority::Query || request.count_bytes() > MAX_QUERY_READ_BYTES {
             self.spawn_batch(home, Channel::BulkBlocks, vec![(request, sender)]);

@@ -16,7 +16,7 @@ pub(crate) fn parse_run_tenant(key: &str) -> Option<TenantName> {
 }
 
 /// Names some blocks of one object.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BlockRequest {
     key: String,
     object_size: u64,

@@ -11,6 +11,11 @@ use lantern_cluster::ClusterView;
 
 use super::{Placement, checkpoints::Checkpoint};
 
+/// A standby may lack this fraction of a tenant's index, up to this size. The smallest runs are merged
+/// soonest, so most of them are never downloaded, and each costs one GET after a takeover.
+const STANDBY_LAG_DIVISOR: u64 = 8;
+const MAX_STANDBY_LAG_BYTES: u64 = 32 << 20;
+
 /// Why an extent is cached, in the order in which extents get space and are downloaded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum CacheUse {
@@ -22,6 +27,8 @@ pub(super) enum CacheUse {
     OwnedPayload,
     /// Of a tenant that is about to move here.
     Announced,
+    /// Queries will read it when its merge ends.
+    MergeOutput,
     /// It is read only after a takeover, so it never displaces what queries read now.
     StandbyIndex,
     /// Missing payload that the plan has on another host, which is expected back. A query reads it
@@ -59,9 +66,7 @@ impl Placement {
         let (view, host) = (self.context.cluster.get_view(), self.context.get_host());
         let mut tenants: BTreeSet<_> = announcements.keys().cloned().collect();
         tenants.extend(self.ownership.list_open().iter().map(|open| open.name.clone()));
-        let assignments = view.plan.iterate_assignments();
-        let assignments = assignments.filter(|(_, assignment)| assignment.has_cache_on(host));
-        tenants.extend(assignments.map(|(tenant, _)| tenant.clone()));
+        tenants.extend(view.plan.iterate_host_assignments(host).map(|(tenant, _)| tenant.clone()));
         let list_extents =
             |tenant| self.list_tenant_extents(tenant, announcements.get(tenant), &view);
         tenants.iter().filter_map(list_extents).flatten().collect()
@@ -98,8 +103,15 @@ impl Placement {
             (open.activity.lock().recent_query_count + 1.0) / byte_count
         });
 
+        let mut outputs = self.list_merge_outputs(tenant);
+        if !outputs.is_empty() {
+            let named_ids = checkpoint.list_object_ids();
+            outputs.retain(|output| !named_ids.contains(&output.handle.get_id()));
+        }
         let mut extents = Vec::new();
-        for StoredObject { handle, index_range } in checkpoint.objects.iter() {
+        for (index, StoredObject { handle, index_range }) in
+            checkpoint.objects.iter().chain(&outputs).enumerate()
+        {
             let planned_home = assignment
                 .and_then(|assignment| assignment.choose_cache_home(handle.get_key(), |_| true));
             let (payload_use, is_planned) = match planned_home {
@@ -120,6 +132,12 @@ impl Placement {
             for (range, cache_use) in
                 [(index_range.clone(), index_use), (payload_range, payload_use)]
             {
+                let cache_use = match index < checkpoint.objects.len() {
+                    true => cache_use,
+                    false => cache_use
+                        .filter(|cache_use| *cache_use < CacheUse::Announced)
+                        .map(|_| CacheUse::MergeOutput),
+                };
                 extents.extend(cache_use.filter(|_| !range.is_empty()).map(|cache_use| Extent {
                     tenant: tenant.clone(),
                     object: handle.clone(),
@@ -130,6 +148,21 @@ impl Placement {
                 }));
             }
         }
+        defer_small_standby_extents(&mut extents);
         Some(extents)
+    }
+}
+
+/// Marks the smallest missing `extents` of one tenant's standby as cached, as far as it may lag.
+fn defer_small_standby_extents(extents: &mut [Extent]) {
+    let mut extents = Vec::from_iter(
+        extents.iter_mut().filter(|extent| extent.cache_use == CacheUse::StandbyIndex),
+    );
+    let index_bytes: u64 = extents.iter().map(|extent| extent.range.end - extent.range.start).sum();
+    let mut free_bytes = (index_bytes / STANDBY_LAG_DIVISOR).min(MAX_STANDBY_LAG_BYTES);
+    extents.sort_by_key(|extent| extent.missing_bytes);
+    for extent in extents {
+        let Some(remaining_bytes) = free_bytes.checked_sub(extent.missing_bytes) else { break };
+        (free_bytes, extent.missing_bytes) = (remaining_bytes, 0);
     }
 }

@@ -1,7 +1,11 @@
 //! The latest checkpoints of the tenants that this node caches. Those of other nodes' tenants come
 //! from their owners, which costs no bucket request.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -39,6 +43,10 @@ impl Checkpoint {
     pub fn new(state: &[u8], confirmation_time: Duration) -> Self {
         let objects = TenantContext::list_checkpoint_objects(state).unwrap_or_default().into();
         Self { checksum: XxHash3_64::oneshot(state), objects, confirmation_time }
+    }
+
+    pub fn list_object_ids(&self) -> BTreeSet<u128> {
+        self.objects.iter().map(|object| object.handle.get_id()).collect()
     }
 
     /// Returns the bytes of the index and of the payload.
@@ -104,8 +112,8 @@ impl Checkpoints {
         loop {
             let (view, host) = (self.context.cluster.get_view(), self.context.get_host());
             let mut requests = BTreeMap::<HostId, Vec<_>>::new();
-            for (tenant, assignment) in view.plan.iterate_assignments() {
-                if assignment.owner != host && assignment.has_cache_on(host) {
+            for (tenant, assignment) in view.plan.iterate_host_assignments(host) {
+                if assignment.owner != host {
                     let checksum = self.find_checkpoint(tenant).map(|known| known.checksum);
                     requests.entry(assignment.owner).or_default().push((tenant.clone(), checksum));
                 }

@@ -2,14 +2,15 @@
 //!
 //! Every node measures its load (`load_meter`). One of them collects all loads, computes the plan
 //! and sends it to the others (`planning`). Owners then hand tenants over (`moves`, `drain`), and
-//! every node follows the `checkpoints` of the tenants for which it has a role, derives its
-//! `cache_contents` from them, downloads those (`warming`) and drops all others (`purging`).
+//! every node follows the `checkpoints` and `merge_outputs` of the tenants for which it has a role,
+//! derives its `cache_contents` from them, downloads those (`warming`) and drops all others (`purging`).
 
 mod cache_contents;
 mod checkpoints;
 mod drain;
 mod host_tracker;
 mod load_meter;
+mod merge_outputs;
 mod moves;
 mod plan_store;
 mod planning;
@@ -31,6 +32,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use self::{
     checkpoints::{Checkpoint, Checkpoints},
     load_meter::LoadMeter,
+    merge_outputs::MergeOutputs,
 };
 use crate::{
     admission::Admission,
@@ -83,6 +85,7 @@ pub(crate) struct Placement {
     moves: Mutex<BTreeMap<TenantName, MoveState>>,
     handover_permits: Semaphore,
     checkpoints: Arc<Checkpoints>,
+    merge_outputs: Mutex<MergeOutputs>,
     /// The tenants that are about to move here, each with the time at which that expires.
     announcements: Mutex<BTreeMap<TenantName, (Checkpoint, Duration)>>,
     /// Starts the next pass of the warming task early.
@@ -105,6 +108,7 @@ impl Placement {
             ownership,
             moves: Mutex::default(),
             handover_permits: Semaphore::new(MAX_HANDOVER_COUNT),
+            merge_outputs: Mutex::default(),
             announcements: Mutex::default(),
             warming_request: Notify::new(),
             warming_status: watch::Sender::default(),
@@ -112,6 +116,7 @@ impl Placement {
         runtime.spawn_critical(Pool::Write, placement.clone().run_sampling());
         runtime.spawn_critical(Pool::Write, placement.clone().run_planning());
         runtime.spawn_critical(Pool::Write, placement.checkpoints.clone().run_polling());
+        runtime.spawn_critical(Pool::Write, placement.clone().run_merge_output_polling());
         runtime.spawn_critical(Pool::Write, placement.clone().run_warming());
         runtime.spawn_critical(Pool::Write, placement.clone().run_cache_purges());
         placement

@@ -31,7 +31,7 @@ impl Placement {
         loop {
             self.load_meter.calibrate_speed().await;
             let (view, host) = (self.context.cluster.get_view(), self.context.get_host());
-            let read_tenants = (view.plan.iterate_assignments())
+            let read_tenants = (view.plan.iterate_host_assignments(host))
                 .filter(|(_, assignment)| assignment.readers.contains(&host))
                 .map(|(tenant, _)| (tenant.clone(), 0.0));
             let open_tenants = self.ownership.list_open().into_iter().map(|open| {
@@ -140,7 +140,7 @@ impl Placement {
         }
         let (view, host) = (self.context.cluster.get_view(), self.context.get_host());
         let tenants = self.ownership.list_open();
-        let reader_cores = (view.plan.iterate_assignments())
+        let reader_cores = (view.plan.iterate_host_assignments(host))
             .filter(|(tenant, assignment)| {
                 assignment.readers.contains(&host) && !self.ownership.contains_tenant(tenant)
             })

@@ -103,6 +103,7 @@ impl Placement {
     /// Protects the extents that fit from eviction. Returns the missing ones, most urgent first.
     fn compare_cache(&self) -> Vec<Extent> {
         let (cache, announcements) = (&self.context.cache, self.list_announcements());
+        self.collect_merge_outputs();
         let mut extents = self.list_extents(&announcements);
         cache.get_bucket().set_cold_tenants(list_cold_tenants(&extents));
         let max_bytes = cache.get_capacity() / 100 * MAX_FILL_PERCENT;
@@ -137,9 +138,9 @@ impl Placement {
 /// Returns the tenants of which so much is missing that most searches of ten rows need a GET.
 fn list_cold_tenants(extents: &[Extent]) -> BTreeSet<TenantKey> {
     let is_cold = |extents: &&[Extent]| {
-        let byte_count: u64 =
-            extents.iter().map(|extent| extent.range.end - extent.range.start).sum();
-        extents.iter().map(|extent| extent.missing_bytes).sum::<u64>() > byte_count / 10
+        let extents = || extents.iter().filter(|extent| extent.cache_use != CacheUse::MergeOutput);
+        let byte_count: u64 = extents().map(|extent| extent.range.end - extent.range.start).sum();
+        extents().map(|extent| extent.missing_bytes).sum::<u64>() > byte_count / 10
     };
     let tenants = extents.chunk_by(|left, right| left.tenant == right.tenant).filter(is_cold);
     tenants.map(|extents| TenantKey::from_name(extents[0].tenant.as_str())).collect()
@@ -192,6 +193,9 @@ fn select_extents(
 /// Returns the `missing_bytes` of `extent`. After a failure, queries go on reading single blocks.
 async fn download_extent(cache: &Cache, extent: Extent) -> u64 {
     let context = WorkContext::new(Class::Warming, TenantKey::from_name(extent.tenant.as_str()));
+    let Extent { tenant, cache_use, missing_bytes, .. } = &extent;
+    let (key, object_bytes) = (extent.object.get_key(), extent.object.get_size());
+    tracing::debug!(%tenant, ?cache_use, missing_bytes, object_bytes, key, "warming an extent");
     let download = cache.prefetch_range(&extent.object, extent.range, Priority::Warming);
     let _ = context.attach_to(download).await;
     extent.missing_bytes

@@ -342,6 +342,10 @@ impl RunStore {
     ) -> Result<(), BucketError> {
         let upload =
             self.cache.get_bucket().create_unique(handle.get_key(), object.clone(), priority);
-        futures::join!(upload, self.cache.insert_object(handle, object)).0
+        futures::join!(upload, self.cache.insert_object(handle, object)).0?;
+        if priority == Priority::Background {
+            self.cache.record_merge_output(handle);
+        }
+        Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! A tenant of three times one node's cache, whose payload is spread over cache homes.
 
 mod eviction;
+mod new_runs;
 
 use std::{cell::Cell, path::PathBuf, time::Duration};
 

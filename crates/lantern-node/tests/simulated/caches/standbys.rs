@@ -8,6 +8,7 @@ use futures::future::join_all;
 use lantern_api::TenantOperation::{Checkpoint, Commit, Compact, Delete, PutSchema, Query};
 use lantern_bucket::FaultProfile;
 use lantern_node::{Layout, NodeOptions};
+use lantern_scheduler::Class;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -201,6 +202,24 @@ async fn standbys_save_the_index_misses_of_the_first_text_searches() {
     // The returned rows are payload, which no standby caches.
     let mut pairs = warm_counts.iter().zip(&cold_counts);
     assert!(pairs.all(|(warm, cold)| warm < cold), "{warm_counts:?}, {cold_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_downloads_small_runs_only_when_they_exceed_an_eighth_of_the_index() {
+    let fixture = Fixture::start(2, 1, false).await;
+    let cluster = &fixture.cluster;
+    fixture.wait_for_standbys().await;
+    let count_bytes = || cluster.get_metrics(1).bucket_usage[Class::Warming as usize].byte_count;
+    let byte_count = count_bytes();
+    cluster.commit_row(0, "tenant0", "small").await;
+    assert_eq!(cluster.call_operation(0, "tenant0", Checkpoint).await.status, 200);
+    sleep_seconds(5).await;
+    assert_eq!((count_bytes(), cluster.get_metrics(1).cold_bytes), (byte_count, 0));
+    fixture.write_rows("tenant0", "changed").await;
+    sleep_seconds(5).await;
+    assert!(count_bytes() > byte_count);
+    cluster.kill_node(0);
+    assert_eq!(fixture.assert_revision("changed").await, [1]);
 }
 
 #[tokio::test(start_paused = true)]
