@@ -70,6 +70,19 @@ impl<'a> BitmapBlock<'a> {
         is_in_range
     }
 
+    /// Adds the ordinals within `window`, whose first word has the index `first_word_index` in the
+    /// run, to it. Returns how many ordinals precede it.
+    #[inline(always)]
+    pub fn insert_into(self, window: &mut [u64], first_word_index: usize) -> u32 {
+        let skipped_count = first_word_index.saturating_sub(self.first_word_index);
+        let (skipped_words, words) = self.words.split_at(skipped_count.min(self.words.len()));
+        let start = self.first_word_index.saturating_sub(first_word_index).min(window.len());
+        for (target, &word) in window[start..].iter_mut().zip(words) {
+            *target |= u64::from_le_bytes(word);
+        }
+        skipped_words.iter().map(|&word| u64::from_le_bytes(word).count_ones()).sum()
+    }
+
     #[inline(always)]
     fn get_word_index(self, ordinal: u32) -> usize {
         (ordinal as usize / 64).wrapping_sub(self.first_word_index)

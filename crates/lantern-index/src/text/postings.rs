@@ -135,12 +135,25 @@ fn unpack_value(packed: &[u8], bits: u8, index: usize) -> u32 {
     (pair >> (bit_offset % 32) & ((1 << bits) - 1)) as u32
 }
 
+/// The frequencies of a full block.
+#[derive(Clone, Copy)]
+pub(super) struct PackedFrequencies<'a> {
+    bytes: &'a [u8],
+    bits: u8,
+}
+
+impl PackedFrequencies<'_> {
+    #[inline(always)]
+    pub fn get_frequency(self, index: usize) -> u32 {
+        unpack_value(self.bytes, self.bits, index).wrapping_add(1)
+    }
+}
+
 /// A block whose postings can be looked up without decoding it.
 #[derive(Clone, Copy)]
 pub(super) struct DenseBlock<'a> {
     pub ordinals: BitmapBlock<'a>,
-    packed_frequencies: &'a [u8],
-    frequency_bits: u8,
+    frequencies: PackedFrequencies<'a>,
 }
 
 impl DenseBlock<'_> {
@@ -149,8 +162,7 @@ impl DenseBlock<'_> {
     pub fn replace_with_frequencies(self, ordinals: &mut [u32]) {
         self.ordinals.replace_with_indexes(ordinals);
         for value in ordinals {
-            *value = unpack_value(self.packed_frequencies, self.frequency_bits, *value as usize)
-                .wrapping_add(1);
+            *value = self.frequencies.get_frequency(*value as usize);
         }
     }
 }
@@ -258,9 +270,22 @@ impl<'a> PostingList<'a> {
             return Ok(None);
         }
         let entry = self.get_checked_entry()?;
-        let (bitmap, packed_frequencies) = self.data.split_at(entry.get_ordinal_bytes());
+        let (bitmap, bytes) = self.data.split_at(entry.get_ordinal_bytes());
         let ordinals = BitmapBlock::new(bitmap, entry.last_ordinal);
-        Ok(Some(DenseBlock { ordinals, packed_frequencies, frequency_bits: entry.frequency_bits }))
+        Ok(Some(DenseBlock {
+            ordinals,
+            frequencies: PackedFrequencies { bytes, bits: entry.frequency_bits },
+        }))
+    }
+
+    /// Requires a full block.
+    #[inline(always)]
+    pub(super) fn get_packed_frequencies(&self) -> Result<PackedFrequencies<'a>, DecodeError> {
+        let entry = self.get_checked_entry()?;
+        Ok(PackedFrequencies {
+            bytes: &self.data[entry.get_ordinal_bytes()..],
+            bits: entry.frequency_bits,
+        })
     }
 
     /// Requires a full block.
@@ -282,6 +307,12 @@ impl<'a> PostingList<'a> {
     #[inline]
     pub(super) fn get_block_summary(&self) -> Option<(u32, BlockBound)> {
         self.entries.first().map(SkipEntry::decode).map(|entry| (entry.last_ordinal, entry.bound))
+    }
+
+    /// Yields [`Self::get_block_summary`] of the current and each later full block.
+    #[inline(always)]
+    pub(super) fn iterate_block_summaries(&self) -> impl Iterator<Item = (u32, BlockBound)> {
+        self.entries.iter().map(SkipEntry::decode).map(|entry| (entry.last_ordinal, entry.bound))
     }
 
     /// Moves to the next block. Does nothing at the tail.
@@ -338,7 +369,7 @@ impl<'a> PostingList<'a> {
 
     /// Requires a full block.
     #[inline]
-    fn decode_ordinals(
+    pub(super) fn decode_ordinals(
         &self,
         ordinals: &mut [u32; BLOCK_LENGTH],
     ) -> Result<SkipEntry, DecodeError> {

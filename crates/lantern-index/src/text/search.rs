@@ -3,12 +3,16 @@
 //! Rows are processed in windows. In each, the clauses whose bounds sum to less than the current
 //! threshold cannot produce a result by themselves, so they are only probed for the candidates
 //! that the other clauses, the drivers, produce. A conjunction is driven by its rarest token.
+//!
+//! A disjunction of a few clauses with many postings uses [`BitmapSearch`] in each window instead.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use fixedbitset::FixedBitSet;
 use lantern_threshold::Threshold;
 
+use super::bitmap_search::{BitmapSearch, WINDOW_ROW_COUNT};
+use super::clause_bitmap::ClauseBitmap;
 use super::clause_cursor::ClauseCursor;
 use super::cursor::PostingCursor;
 use super::passes::ClauseRole;
@@ -22,6 +26,10 @@ const FIRST_WINDOW_ROW_COUNT: Threshold = Threshold::new(512, 1..=16);
 const DENSE_WINDOW_ROW_COUNT: u32 = 8192;
 /// The window of rare clauses grows to hold this many postings, so that their cache misses overlap.
 const SPARSE_WINDOW_POSTING_COUNT: u64 = 256;
+/// A bitmap costs time for each row of the run, which sparser postings do not repay.
+const MAX_ROWS_PER_BITMAP_POSTING: Threshold = Threshold::new(128, 2..=64);
+/// Cursors are as fast for two clauses. Beyond the end, too many sets of clauses reach a threshold.
+const BITMAP_CLAUSE_COUNTS: RangeInclusive<usize> = 3..=16;
 
 /// What one run stores for one clause.
 #[derive(Clone, Copy)]
@@ -43,6 +51,8 @@ pub struct RunSearch<'a> {
     scorer: &'a Bm25Scorer<'a>,
     /// The clauses that have postings, in order of evaluation within the current window.
     cursors: Vec<ClauseCursor<'a>>,
+    /// If this is set, it has the clauses, and `cursors` is empty.
+    bitmap_search: Option<BitmapSearch<'a>>,
     /// For each clause of a phrase query, a second cursor with its encoded positions.
     phrase_cursors: Vec<(PostingCursor<'a>, &'a [u8])>,
     /// For a conjunction, the number of leading cursors that belong to its rarest token.
@@ -87,7 +97,11 @@ impl<'a> RunSearch<'a> {
         let mut group_order: Vec<usize> = (0..groups.len()).collect();
         group_order.sort_by_key(|&index| (!groups[index].is_required, count_postings(index)));
         let driver_group = group_order.first().copied().filter(|&index| groups[index].is_required);
-        if limit == 0 || driver_group.is_some_and(|index| count_postings(index) == 0) {
+        let bitmap_search = open_bitmap_search(scorer, pass, postings, allowed.len())?;
+        if limit == 0
+            || bitmap_search.is_some()
+            || driver_group.is_some_and(|index| count_postings(index) == 0)
+        {
             group_order.clear();
         }
         let (mut cursors, mut batch) = (Vec::new(), PostingBatch::default());
@@ -119,6 +133,11 @@ impl<'a> RunSearch<'a> {
         let max_window_length =
             (SPARSE_WINDOW_POSTING_COUNT * allowed.len() as u64 / posting_count.max(1))
                 .clamp(DENSE_WINDOW_ROW_COUNT.into(), u32::MAX.into()) as u32;
+        let first_window_length = FIRST_WINDOW_ROW_COUNT.get_limit_for(allowed.len()) as u32;
+        let (first_window_length, max_window_length) = match bitmap_search {
+            Some(_) => (first_window_length.next_multiple_of(64), WINDOW_ROW_COUNT),
+            None => (first_window_length, max_window_length),
+        };
         Ok(Self {
             max_window_length,
             candidate_index: 0,
@@ -126,17 +145,14 @@ impl<'a> RunSearch<'a> {
             phrase_matcher: PhraseMatcher::default(),
             scorer,
             cursors,
+            bitmap_search: bitmap_search.filter(|_| limit > 0),
             phrase_cursors,
             required_driver_count,
             batch,
             allowed,
             excluded_ordinals: Vec::new(),
             limit,
-            next_window: 0..if min_score > 0.0 {
-                max_window_length
-            } else {
-                FIRST_WINDOW_ROW_COUNT.get_limit_for(allowed.len()) as u32
-            },
+            next_window: 0..if min_score > 0.0 { max_window_length } else { first_window_length },
             threshold: min_score,
             accumulators: Vec::new(),
             candidates: Vec::new(),
@@ -158,11 +174,16 @@ impl<'a> RunSearch<'a> {
             return self.accept_candidates(self.candidate_index).map(|()| true);
         }
         let window = self.next_window.start..self.next_window.end.min(self.allowed.len() as u32);
-        if window.is_empty() || self.cursors.is_empty() {
+        if window.is_empty() || self.cursors.is_empty() && self.bitmap_search.is_none() {
             return Ok(false);
         }
         self.next_window =
             window.end..window.end.saturating_add(window.end.min(self.max_window_length));
+        if let Some(search) = &mut self.bitmap_search {
+            let (candidates, batch) = (&mut self.candidates, &mut self.batch);
+            search.search_window(window, self.allowed, self.threshold, candidates, batch)?;
+            return self.accept_candidates(0).map(|()| true);
+        }
         self.cursors.iter_mut().for_each(|cursor| cursor.start_window(&window));
         let total_bound: f64 = self.cursors.iter().map(|cursor| cursor.get_bound()).sum();
         if total_bound >= self.threshold {
@@ -323,6 +344,33 @@ impl<'a> RunSearch<'a> {
     }
 }
 
+/// Returns `None` if cursors are faster for this pass, or the query is no disjunction.
+fn open_bitmap_search<'a>(
+    scorer: &Bm25Scorer,
+    pass: &SearchPass,
+    postings: &[Option<ClausePostings<'a>>],
+    row_count: usize,
+) -> Result<Option<BitmapSearch<'a>>, DecodeError> {
+    let clauses = (postings.iter().zip(&pass.roles).zip(&scorer.clauses))
+        .filter(|((_, role), _)| **role != ClauseRole::Finished)
+        .filter_map(|((postings, role), scorer)| {
+            Some(((*postings)?, *scorer, *role == ClauseRole::Searched))
+        });
+    let drivers = clauses.clone().filter(|(_, _, can_drive)| *can_drive);
+    let posting_count: usize =
+        drivers.map(|driver| driver.0.list.get_posting_count() as usize).sum();
+    if !scorer.query.is_disjunction()
+        || !BITMAP_CLAUSE_COUNTS.contains(&clauses.clone().count())
+        || MAX_ROWS_PER_BITMAP_POSTING
+            .is_exceeded_by(row_count.checked_div(posting_count).unwrap_or(usize::MAX))
+    {
+        return Ok(None);
+    }
+    let bitmaps =
+        clauses.map(|(postings, scorer, can_drive)| ClauseBitmap::new(postings, scorer, can_drive));
+    Ok(Some(BitmapSearch::new(bitmaps.collect::<Result<_, _>>()?)))
+}
+
 /// Sorts `rows` by ordinal, and replaces those of one ordinal with the sum of their scores.
 pub(super) fn sum_scores_by_row(rows: &mut Vec<ScoredRow>) {
     // The stable sort merges the ascending sequences of the clauses.
@@ -336,8 +384,8 @@ pub(super) fn sum_scores_by_row(rows: &mut Vec<ScoredRow>) {
 }
 
 /// Like [`Vec::retain`], but without a branch. `is_kept` takes the index and the score of a row.
-#[inline]
-fn retain_rows(rows: &mut Vec<ScoredRow>, is_kept: impl Fn(usize, f64) -> bool) {
+#[inline(always)]
+pub(super) fn retain_rows(rows: &mut Vec<ScoredRow>, is_kept: impl Fn(usize, f64) -> bool) {
     let (slice, mut kept_count) = (rows.as_mut_slice(), 0);
     for index in 0..slice.len() {
         let row = slice[index];

@@ -33,6 +33,16 @@ impl BlockBound {
         u32::from(self.min_length_root).pow(2) / Self::LENGTH_SCALE
     }
 
+    /// Returns a bound that holds for the postings of both blocks.
+    #[inline(always)]
+    pub fn widen(self, other: Self) -> Self {
+        Self {
+            max_frequency: self.max_frequency.max(other.max_frequency),
+            min_ratio: self.min_ratio.min(other.min_ratio),
+            min_length_root: self.min_length_root.min(other.min_length_root),
+        }
+    }
+
     pub fn compute(ordinals: &[u32], frequencies: &[u32], lengths: &RowLengths) -> Self {
         let max_frequency = frequencies.iter().copied().max().unwrap_or(0);
         let (mut length, mut frequency) = (u64::from(u32::MAX), 1);
