@@ -21,13 +21,12 @@ use lantern_index::text::{
 use lantern_run::text::PartTerms;
 use lantern_run::words::PartWords;
 use lantern_run::{TenantSchema, TextField};
-use lantern_scheduler::{StageTimer, yield_if_due};
+use lantern_scheduler::{MemoryAccount, Reservation, StageTimer, yield_if_due};
 use lantern_snapshot::Part;
 
 use super::pattern_phrases::find_phrases;
 use super::text_search::{get_counted_rows, get_text_field};
 use super::{PartSearcher, ResolvedFilter, TextScoring, TextStatistics};
-use crate::budget::Reservation;
 use crate::hit::{Hit, keep_best_hits};
 
 /// The weight of a word in a field that has it only by its pattern.
@@ -51,7 +50,8 @@ pub(super) struct ScoredGroup<'a> {
     pub fields: Vec<FieldSearch<'a>>,
     parts: Vec<PartScores<'a>>,
     max_inexact_score: f64,
-    _memory: Reservation<'a>,
+    /// This depends on how the rows are divided into parts, so it is outside the limit of a query.
+    _memory: Reservation,
 }
 
 /// The parts that are being scored, and the statistics that their words have used so far.
@@ -151,7 +151,7 @@ impl<'a> PatternSearch<'a> {
         let mut fields = parse_fields(schema, self.query)?;
         let group = &self.searcher.parts[part_indexes.clone()];
         let row_count: usize = group.iter().map(|part| part.get_row_count() as usize).sum();
-        let memory = self.searcher.budget.reserve(ROW_BYTES * row_count)?;
+        let memory = MemoryAccount::get_current().reserve_bytes(ROW_BYTES * row_count)?;
         let create_part =
             |(index, part)| PartScores::new(part, self.visible_rows.map(|rows| &rows[index]));
         let mut parts = Vec::from_iter(part_indexes.clone().zip(group).map(create_part));
