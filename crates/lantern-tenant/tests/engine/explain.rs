@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 
-use crate::support::{Owner, upsert};
+use crate::support::{Owner, remove_nulls, upsert};
 
 #[tokio::test(start_paused = true)]
 async fn explain_tells_a_cold_query_from_a_warm_one_and_counts_no_hidden_rows() {
@@ -67,4 +67,66 @@ async fn search_does_not_apply_a_large_commit_to_a_tenant_that_is_being_searched
     let prepared_count = count_blocks().await;
     assert!(prepared_count < applying_count, "{prepared_count} blocks after {applying_count}");
     assert_eq!(prepared_count, count_blocks().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_filter_reads_one_cached_bitmap_and_follows_later_writes() {
+    let owner = Owner::create().await;
+    let create_row = |index: u32| {
+        upsert(&index.to_string(), json!({"key": format!("{index:060}"), "batch": index / 200}))
+    };
+    owner.commit((0..10_000).map(create_row).collect()).await;
+    owner.tenant.compact().await.unwrap();
+    let keys = Vec::from_iter((0..10_000).step_by(100).map(|index| format!("{index:060}")));
+    let count_blocks = async |expected_count: u64| {
+        let count = json!({"type": "count", "filter": {"key": {"$in": keys}}});
+        let response = owner.query(json!({"explain": true, "queries": [count]})).await.unwrap();
+        assert_eq!(response.results[0].count, Some(expected_count));
+        let counts = response.explain.unwrap().counts.unwrap();
+        counts.cache_hits + counts.cache_misses
+    };
+    assert!(count_blocks(100).await > 1);
+    count_blocks(100).await;
+    assert_eq!(count_blocks(100).await, 1);
+
+    let patch = json!({"op": "patch_where", "filter": {"batch": 1}, "set": {"key": "other"}});
+    owner.commit(json!([{"op": "delete", "id": "0"}, patch])).await;
+    assert_eq!(owner.count_rows(json!({})).await, 9999);
+    assert_eq!(count_blocks(97).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_document_frequency_counts_neither_hidden_nor_deleted_rows() {
+    let create_row = |index: u32| {
+        let body = if index.is_multiple_of(3) { "seal" } else { "log" };
+        upsert(&index.to_string(), json!({"body": body, "hidden": index >= 4000}))
+    };
+    let find_score = async |owner: &Owner, filter: &serde_json::Value| {
+        let search = json!({"type": "search", "text": {"field": "body", "query": "log"}});
+        let response = owner
+            .query(remove_nulls(json!({"filter": filter, "queries": [search]})))
+            .await
+            .unwrap();
+        response.results[0].rows.as_ref().unwrap()[0].score
+    };
+    let (owner, visible_owner) = (Owner::create().await, Owner::create().await);
+    owner.commit((0..6000).map(create_row).collect()).await;
+    owner.tenant.compact().await.unwrap();
+    visible_owner.commit((0..4000).map(create_row).collect()).await;
+    let (no_filter, permission_filter) = (json!(null), json!({"hidden": false}));
+    let mut scores = Vec::new();
+    for id in ["1", "2"] {
+        for owner in [&owner, &visible_owner] {
+            owner.commit(json!([{"op": "delete", "id": id}])).await;
+        }
+        let score = find_score(&owner, &no_filter).await;
+        assert_eq!(find_score(&owner, &no_filter).await, score);
+        let expected_score = find_score(&visible_owner, &no_filter).await;
+        assert_eq!(find_score(&owner, &permission_filter).await, expected_score);
+        scores.push(score);
+    }
+    assert!(
+        scores[0] < scores[1],
+        "a deletion makes the term rarer, but the scores are {scores:?}"
+    );
 }
