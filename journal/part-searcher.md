@@ -21,6 +21,7 @@ searchers and merges the replies. With one searcher it returns that reply, and c
 
 The same grouping removed a limit. Patterns took 10 bytes for every row of the tenant, and so failed from 27 million rows. Filters held up to 16 bitmaps of all rows.
 Both now work on groups of parts with at most 16 million rows. A pattern search of several groups scores each of them three times.
+On 28 million small rows, a rare prefix then took 150 ms, a prefix of nearly all rows 2.6 s, and a filter of 20 members 75 ms.
 
 ## Check
 
