@@ -93,7 +93,7 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=23700, help="The node's port; the bucket gets the next one")
     parser.add_argument("--node-cpus", default="0-3")
     parser.add_argument("--client-cpus", default="4-7", help="Also runs the bucket")
-    parser.add_argument("--node-flags", default="--cores 4 --memory-limit 11GiB --cache-limit 23GiB")
+    parser.add_argument("--node-flags", default="--cores 4 --memory-limit 11GiB --cache-limit 23GiB --log error")
     parser.add_argument("--skip-seconds", type=float, default=0)
     parser.add_argument("workload", choices=["churn", "import"])
     parser.add_argument("workload_flags", nargs=argparse.REMAINDER)
@@ -101,7 +101,7 @@ def main() -> None:
     node_address, bucket_address = (f"127.0.0.1:{arguments.port + offset}" for offset in (0, 1))
     url, bucket_url, executable = f"http://{node_address}", f"http://{bucket_address}", arguments.executable
     bucket_command = f"s3sim --listen {bucket_address} --profile standard --in-memory"
-    node_command = f"serve --bucket s3://lantern/data --endpoint {bucket_url} --listen {node_address} --log error"
+    node_command = f"serve --bucket s3://lantern/data --endpoint {bucket_url} --listen {node_address}"
     client_command = f"bench churn --bucket-url {bucket_url}" if arguments.workload == "churn" else "import"
     with (
         tempfile.TemporaryDirectory() as cache_directory,
