@@ -9,6 +9,10 @@ use crate::CompactionPolicy;
 /// directions, so that equal tenants under equal traffic are not cleaned at the same time.
 const MAX_THRESHOLD_JITTER: f64 = 0.2;
 
+/// A tenant of several full runs always stays near its threshold, while a smaller one falls far below
+/// it with each cleaning. With this factor, both store about the same multiple of their data.
+const LARGE_TENANT_THRESHOLD_FACTOR: f64 = 0.9;
+
 /// A tenant whose live bytes are at most this many times the records of one checkpoint keeps
 /// `settled_dead_fraction`: even a full rewrite in each checkpoint uploads only this multiple.
 const MAX_CHEAP_REWRITE_RATIO: u64 = 4;
@@ -30,9 +34,11 @@ impl CompactionPolicy {
     /// Returns this policy with the `max_dead_fraction` that applies under `conditions`.
     pub(crate) fn apply_conditions(&self, conditions: TenantConditions) -> Self {
         // A tenant above `max_run_bytes` is cleaned run by run, so it causes no burst of merges.
-        let jitter =
-            if conditions.live_bytes > self.max_run_bytes { 0.0 } else { conditions.jitter };
-        let busy_fraction = self.max_dead_fraction * (1.0 + MAX_THRESHOLD_JITTER * jitter);
+        let factor = match conditions.live_bytes > self.max_run_bytes {
+            true => LARGE_TENANT_THRESHOLD_FACTOR,
+            false => 1.0 + MAX_THRESHOLD_JITTER * conditions.jitter,
+        };
+        let busy_fraction = self.max_dead_fraction * factor;
         let is_rewrite_cheap =
             conditions.live_bytes / MAX_CHEAP_REWRITE_RATIO < conditions.checkpoint_record_bytes;
         let max_dead_fraction = match conditions.is_idle || is_rewrite_cheap {
@@ -61,7 +67,7 @@ mod tests {
             (busy, 0.3),
             (TenantConditions { is_idle: true, jitter: 1.0, ..busy }, 0.18),
             (TenantConditions { jitter: -1.0, ..busy }, 0.24),
-            (TenantConditions { jitter: 1.0, live_bytes: 5 << 30, ..busy }, 0.3),
+            (TenantConditions { jitter: 1.0, live_bytes: 9 << 30, ..busy }, 0.27),
             (TenantConditions { checkpoint_record_bytes: 3 * MIB, ..busy }, 0.18),
         ] {
             let fraction = policy.apply_conditions(conditions).max_dead_fraction;

@@ -148,7 +148,7 @@ impl Default for CompactionPolicy {
             max_short_merge_bytes: 1 << 30,
             min_run_bytes: 32 << 10,
             max_run_bytes: 8 << 30,
-            max_dead_fraction: 0.26,
+            max_dead_fraction: 0.3,
             settled_dead_fraction: 0.18,
         }
     }
@@ -423,8 +423,8 @@ mod tests {
     #[test]
     fn request_ids_do_not_make_cleaning_select_a_run_below_the_threshold() {
         let run_with_requests =
-            RunSize { live_request_bytes: 10 * MIB, ..create_run(20 * MIB, 6 * MIB) };
-        let runs = [create_run(30 * MIB, 10 * MIB), run_with_requests];
+            RunSize { live_request_bytes: 10 * MIB, ..create_run(20 * MIB, 8 * MIB) };
+        let runs = [create_run(28 * MIB, 12 * MIB), run_with_requests];
         assert_eq!(CompactionPolicy::default().select_runs(&runs, 0), [1]);
     }
 
