@@ -35,5 +35,8 @@ replay now reads with the priority of queries, which are what waits for it.
 **Cost.** The first query after a cold takeover of a large tenant now waits for up to its whole key table, about 12 bytes a row, instead of 25 MB.
 A standby has that table already. A commit with a filter during the replay applies the tail a second time, without lookups.
 
+**Measured.** A tenant of 1.6 million rows went from 1.61 to 0.41 checkpoints a second, and from at most 35 runs to 26. In that one run its query p99 rose, which I did not trace.
+[Row files](row-files.md) has the table.
+
 **Tests.** `takeover_right_after_a_burst_of_scattered_overwrites_meets_the_bound` was an expected failure and now passes.
 `commits_during_a_replay_match_the_reference_model` sends random transactions into running replays, and the snapshot model checks provisional snapshots.

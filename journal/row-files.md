@@ -45,13 +45,32 @@ Three things could have kept data that must be erased, and each has a test in `h
 
 ## Measured
 
-One run each on a busy machine, with `scripts/benchmark-merges.py`: 20 tenants, 300,000 rows, 2,000 commits/s and 1,500 MiB of memory. These tenants have only about
-15 checkpoints' worth of rows, where the model expects the least.
+All figures are from `scripts/benchmark-merges.py` on one node of four cores. The variants ran side by side on an idle machine, from one build with temporary switches.
+"Before" is that build without row files, with a factor of 8, runs of 4 GiB and a threshold of 26%. There were fewer than three runs of each, so trust the counts more than the latencies.
 
-| | Runs a tenant | Of the largest | Runs written, MB/s | Stored runs, MB | Merge cores |
-|---|---|---|---|---|---|
-| Before | 4.5 | 8.8 | 21.1 | 1,838 | 0.08 |
-| Row files | 2.7 | 4.9 | 23.2 | 1,741 | 0.13 |
+**100 tenants:** 600,000 rows, 3,500 commits/s and 250 queries/s, seeds 71 and 72. Most of these tenants have under 15 checkpoints' worth of rows.
+
+| | Runs a tenant | Of the largest | Runs written, MB/s | Stored runs, MB | Cores of builds; of queries | Query p99 ms | $ a million commits |
+|---|---|---|---|---|---|---|---|
+| Before | 3.5, 3.5 | 8.4, 8.6 | 35.0, 35.7 | 3,494, 3,482 | 0.30, 0.31; 0.48, 0.48 | 17.5, 17.1 | 0.092 |
+| Row files | 2.2, 2.3 | 5.2, 5.1 | 33.4, 36.8 | 3,469, 3,407 | 0.33, 0.39; 0.45, 0.45 | 17.8, 19.4 | 0.095 |
+| And [paced merges](build-pacing.md) | 2.2, 2.2 | 5.3, 5.2 | 32.5, 32.8 | 3,485, 3,478 | 0.32, 0.33; 0.45, 0.45 | 16.4, 15.1 | 0.095 |
+
+**One tenant:** 1.6 million rows, 5,000 commits/s and 100 queries/s, seed 73. The uploads and the latencies cover 140 s, in which cleaning only begins. The other columns cover 240 s, with the end of the preload.
+
+| | Checkpoints/s | Runs, mean and most | Uploaded / committed, with hedges | Runs written, MB/s | Merge cores | Query p99 ms | Headers, MB |
+|---|---|---|---|---|---|---|---|
+| Before, with the bound on all key downloads | 1.61 | 18.1, 35 | 6.32 | 93 | 0.75 | 224 | 21 |
+| Before, with [provisional snapshots](provisional-snapshots.md) | 0.41 | 15.3, 26 | 5.73 | 83 | 0.69 | 1,326 | 20 |
+| Row files | 0.39 | 12.3, 20 | 4.30 | 55 | 1.26 | 409 | 28 |
+| And paced merges | 0.39 | 12.9, 21 | 4.17 | 52 | 1.27 | 220 | 29 |
+
+So small tenants gain a third of their runs and few bytes, and the large one gains a third of its bytes and a fifth of its runs.
+
+**My wrong guess** was that a merge of indexes would take half the CPU time of a full one. The large tenant's merges took 1.8 times as much in total, because there are more of them, and training centroids
+and encoding vectors and postings are most of each. Keeping the centroids and the codes of the largest input would be the next gain. Queries saved only 4 to 7% of their CPU time.
+
+With the first threshold of 26%, 20 tenants on a busy machine stored 5% less than before and wrote 10% more. The model gave an eighth fewer bytes at 30%, for 4% more space, so that is the default.
 
 ## Not built
 
@@ -59,3 +78,4 @@ One run each on a busy machine, with `scripts/benchmark-merges.py`: 20 tenants, 
 |---|---|
 | A Zstandard dictionary for each tenant | It saves about 190 of a row's 3,660 bytes, and 3 µs. But a dictionary holds pieces of rows, so each erasure would have to replace it and compress every row again. Row files already compress and copy a row less often |
 | Dead marks as a base and deltas | The marks of the largest tenant are about 3 MB. They mattered at two checkpoints a second, and are 5% of a checkpoint of 64 MiB. A tenant of 50 million rows will need them |
+| Reused object buffers | Faulting them in was 2.4% of the samples in the first 14 s of an import, while the heap still grew. The allocator already keeps freed memory for about 40 s |

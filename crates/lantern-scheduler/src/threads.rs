@@ -30,6 +30,10 @@ use crate::{
 /// of the others. Against a backlog of either, checkpoints keep 40% of the pool and merges 20%.
 const CPU_WEIGHTS: ClassWeights = [16, 4, 4, 4, 1, 2];
 
+/// While any query runs or waits, merges hold at most the cores divided by this number. Their threads
+/// precede those of queries in the kernel, so a burst of merges would otherwise take every core.
+const MERGE_CORE_DIVISOR: usize = 4;
+
 /// Urgent checkpoints leave the cores divided by this number to the fair queue.
 const RESERVED_CORE_DIVISOR: usize = 4;
 
@@ -127,7 +131,8 @@ struct PoolState {
     io_threads: LaneState,
     groups: BTreeMap<GroupKey, Group>,
     long_poll_count: usize,
-    running_checkpoint_count: usize,
+    /// The running tasks of each class.
+    running_class_counts: [usize; Class::COUNT],
     /// Whether checkpoints precede all other classes. A higher weight would not achieve that: a poll
     /// is charged at its end, so a class wins several threads before its virtual time advances.
     are_checkpoints_urgent: bool,
@@ -155,7 +160,7 @@ impl PoolState {
     fn grant_thread(&mut self, task: &TaskState) {
         self.get_lane(task).running_count += usize::from(!task.has_extra_turn.load(Relaxed));
         self.long_poll_count += usize::from(task.group.has_long_polls());
-        self.running_checkpoint_count += usize::from(task.group.class == Class::Checkpoint);
+        self.running_class_counts[task.group.class as usize] += 1;
         self.get_group(task).running_count += 1;
         task.has_thread.store(true, Relaxed);
     }
@@ -165,7 +170,7 @@ impl PoolState {
             self.get_lane(task).running_count -=
                 usize::from(!task.has_extra_turn.swap(false, Relaxed));
             self.long_poll_count -= usize::from(task.group.has_long_polls());
-            self.running_checkpoint_count -= usize::from(task.group.class == Class::Checkpoint);
+            self.running_class_counts[task.group.class as usize] -= 1;
             self.get_group(task).running_count -= 1;
             let GroupKey { tenant, class, .. } = task.group;
             self.get_lane(task).queue.charge(class, tenant, (cpu_time.as_nanos() as u64).max(1));
@@ -215,7 +220,7 @@ impl PoolThreads {
             io_threads: create_lane(),
             groups: BTreeMap::new(),
             long_poll_count: 0,
-            running_checkpoint_count: 0,
+            running_class_counts: [0; Class::COUNT],
             are_checkpoints_urgent: false,
             spawned_count: 0,
             refused_small_commit_count: 0,
@@ -302,10 +307,17 @@ impl PoolThreads {
         }
         let has_free_core = *running_count < self.core_count;
         let admits_long_poll = state.long_poll_count < self.core_count;
+        let get_running_count = |class: Class| state.running_class_counts[class as usize];
+        let has_queries = get_running_count(Class::Query) + queue.count_items(Class::Query) > 0;
+        let admits_merge = !has_queries
+            || get_running_count(Class::Merge) < self.core_count.div_ceil(MERGE_CORE_DIVISOR);
         let prefers_checkpoint = state.are_checkpoints_urgent
-            && state.running_checkpoint_count
+            && get_running_count(Class::Checkpoint)
                 < self.core_count - self.core_count / RESERVED_CORE_DIVISOR;
         let get_eligibility = |task: &TaskState| {
+            if task.group.class == Class::Merge && !admits_merge {
+                return Eligibility::SkipClass;
+            }
             // These are small administrative calls, which must not wait for each other's turns.
             let is_small_commit = task.group.is_small_commit();
             let is_eligible =

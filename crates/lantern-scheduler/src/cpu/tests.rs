@@ -88,6 +88,22 @@ async fn merge_keeps_a_fifth_of_the_pool_against_bulk_commits_and_against_querie
 }
 
 #[tokio::test(start_paused = true)]
+async fn merges_use_all_cores_only_without_queries() {
+    for (query_poll_count, expected_range) in [(1, 95..105), (1000, 190..210)] {
+        let cpu = create_scheduler();
+        spawn_polls(&cpu, create_context(Class::Query, 0), TaskSize::Unbounded, query_poll_count);
+        let spawn_merge = |index| {
+            spawn_polls(&cpu, create_context(Class::Merge, index), TaskSize::Unbounded, 100)
+        };
+        let latency = join_all([1, 2].map(spawn_merge)).await.into_iter().max().unwrap();
+        assert!(
+            expected_range.contains(&latency),
+            "query_poll_count={query_poll_count}: {latency}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn critical_section_is_not_queued_but_is_charged() {
     let cpu = create_scheduler();
     spawn_backlog(&cpu, Class::Query, TaskSize::Unbounded, 30).await;
