@@ -37,7 +37,7 @@ It also makes the output of every cleaning fall below that threshold, so cleanin
 | Vector codes? | Encoded again from the exact vectors, which the merge reads but does not write | From the old codes: the error would add up with each merge |
 | The unit of the history's names? | A file has a name of its own | The name of the run that wrote it, which would keep that run's indexes too |
 
-Three things could have kept data that must be erased, and each has a test in `history/row_files.rs` or `copy_cleaning.rs`:
+Three things could have kept erased data or lost live data, and each has a test:
 
 - A merged run has no dead marks, but its files may have dead rows. `unused_row_bytes` records that for `compact` and for copies.
 - The cleaning of a copy looks for its source's dead rows in the runs of the first state. It assumed that any merge removes them, so merges reuse no file until it has ended.

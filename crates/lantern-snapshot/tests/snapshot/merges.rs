@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use lantern_run::{BulkPatch, CompactString, Direction, RowPatch};
+use lantern_bucket::Priority;
+use lantern_run::{BuildOptions, BulkPatch, CompactString, Direction, RowPatch};
 use lantern_scheduler::{MemoryLedger, MemoryUse, TenantKey};
-use lantern_snapshot::Effect;
+use lantern_snapshot::{Effect, Encoding, Snapshot, get_state_encoding};
 use serde_json::json;
 
 use crate::fixture::{
@@ -63,4 +64,27 @@ async fn edge_deleted_during_a_merge_with_an_edgeless_run_stays_deleted() {
     let merge = checkpoint.merge_parts(&list_part_ids(&checkpoint), &options()).await.unwrap();
     let merged = live.replace_parts(&merge).unwrap();
     assert_eq!(merged.scan_edges(&scan).await.unwrap().len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_files_need_write_version_5_and_survive_a_request_for_the_positional_encoding() {
+    for (write_version, expected_encoding) in [(4, Encoding::Positional), (5, Encoding::Tagged)] {
+        let fixture = Fixture::new();
+        let fields = json!({"text": "x".repeat(600_000)}).to_string();
+        let rows = vec![put_row("a", &fields), put_row("b", &fields)];
+        let snapshot = commit(&fixture.create_snapshot(), rows).await;
+        let options = BuildOptions { write_version, ..fixture.create_build_options(0) };
+        let merge = snapshot.merge_parts(&list_part_ids(&snapshot), &options).await.unwrap();
+        let snapshot = snapshot.replace_parts(&merge).unwrap();
+        let state = snapshot
+            .encode_state("marks", Encoding::Positional, Priority::Checkpoint)
+            .await
+            .unwrap();
+        assert_eq!(get_state_encoding(&state.bytes), expected_encoding);
+        assert_eq!(state.object_keys.iter().any(|key| key.ends_with(".rows")), write_version == 5);
+        let reopened =
+            Snapshot::open(fixture.create_store(), snapshot.get_position(), &state.bytes).unwrap();
+        let row = reopened.get_rows(&["b"], &[]).await.unwrap().remove(0).unwrap();
+        assert_eq!(row.fields, fields);
+    }
 }

@@ -20,12 +20,21 @@ fn count_stored_secrets(tenant: &TestTenant) -> usize {
 
 /// Returns a copy whose cleaning waits for the guard, its position and its rows.
 async fn create_uncleaned_copy(retention_seconds: u64) -> (TestTenant, impl Sized, u64, Value) {
+    create_padded_copy(retention_seconds, 0).await
+}
+
+/// Like [`create_uncleaned_copy`], with `padding_bytes` of compressible text in the first row.
+async fn create_padded_copy(
+    retention_seconds: u64,
+    padding_bytes: usize,
+) -> (TestTenant, impl Sized, u64, Value) {
     let mut source = TestTenant::start(retention_seconds).await;
     source.cluster.options.tenant.min_bulk_patch_row_count = 1;
     source.crash_node().await;
     let ids = (0..40).map(|id| id.to_string()).chain([SECRETS[0].into()]);
     let operations = Value::from_iter(ids.flat_map(|id| {
-        let fields = json!({"text": source.cluster.runtime.random_u64().to_string()});
+        let padding = "p".repeat(if id == "0" { padding_bytes } else { 0 });
+        let fields = json!({"text": format!("{}{padding}", source.cluster.runtime.random_u64())});
         let edge = json!({"op": "upsert_edge", "source": "0", "label": "", "target": id});
         [json!({"op": "upsert", "id": id, "fields": fields}), edge]
     }));
@@ -125,4 +134,22 @@ async fn copy_that_was_backed_up_before_its_cleaning_is_cleaned_after_a_restore(
         assert_eq!(count_stored_secrets(&target), 0, "{retention_seconds}");
         assert_eq!(target.scan_rows(json!({})).await, rows);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_before_the_cleaning_reuses_no_row_file_of_the_source() {
+    let _thresholds = ShrunkThresholds::new(Shrinking::All);
+    let (target, guard, ..) = create_padded_copy(0, 2048).await;
+    let list_keys = || target.cluster.store.inspect_keys("runs/target/");
+    assert!(list_keys().iter().any(|key| key.ends_with(".rows")), "{:?}", list_keys());
+    // The second checkpoint merges the copied run.
+    for id in ["x", "y"] {
+        target.upsert_row(id, "new").await;
+        target.call_operation(Checkpoint, json!({})).await;
+    }
+    let rows = target.scan_rows(json!({})).await;
+    drop(guard);
+    sleep_seconds(600).await;
+    assert_eq!(count_stored_secrets(&target), 0);
+    assert_eq!(target.scan_rows(json!({})).await, rows);
 }
