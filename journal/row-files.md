@@ -40,7 +40,7 @@ It also makes the output of every cleaning fall below that threshold, so cleanin
 Three things could have kept erased data or lost live data, and each has a test:
 
 - A merged run has no dead marks, but its files may have dead rows. `unused_row_bytes` records that for `compact` and for copies.
-- The cleaning of a copy looks for its source's dead rows in the runs of the first state. It assumed that any merge removes them, so merges reuse no file until it has ended.
+- The cleaning of a copy looks for its source's dead rows in the runs of the first state. It assumes that any merge removes them. I first added a guard for that, but its test also passed without it: a copy starts a new drop generation, so its first merge of each run copies every row. The guard is gone.
 - A successor may see write version 4 for a moment, and the positional encoding would have dropped the list of files. A state with row files is always tagged.
 
 ## Measured

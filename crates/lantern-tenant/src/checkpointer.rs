@@ -30,7 +30,7 @@ use crate::{
     collection::create_object_key,
     error::Result,
     head::Head,
-    history::{CLEANING_PIN_ID, History, Predecessor},
+    history::{History, Predecessor},
     job::Job,
     objects::ObjectSet,
     pins::{PinCalls, PinRecords, add_ended_pins},
@@ -231,14 +231,9 @@ impl Checkpointer {
     }
 
     /// Returns the dead fraction up to which a merge that the policy has selected reuses a row file.
-    pub fn get_max_dead_file_fraction(&self, checkpoint: &mut Checkpoint) -> Option<f64> {
-        // The cleaning of a copy finds the source's dead data only in the runs of the first state.
-        let cleaning_id = Some(CLEANING_PIN_ID.to_owned());
-        let is_cleaning_copy =
-            self.progress.lock().pins.values().any(|pin| pin.holders.contains_key(&cleaning_id));
+    pub fn get_max_dead_file_fraction(&self, checkpoint: &mut Checkpoint) -> f64 {
         let record_count = self.head.lock_state().get_record_count();
-        (!is_cleaning_copy)
-            .then(|| checkpoint.get_schedule().get_policy(record_count).max_dead_fraction)
+        checkpoint.get_schedule().get_policy(record_count).max_dead_fraction
     }
 
     /// Builds one run from `part_ids` and uploads it as `key`; see [`merge_parts`].
@@ -319,7 +314,7 @@ impl Checkpointer {
                 (parts.iter().filter(|part| groups.len() > 1 && part.kind == PartKind::Stored))
                     .map(|part| self.start_edge_resolution(&view, part.id));
             let resolutions = join_all(resolutions.collect::<Vec<_>>());
-            let max_dead_file_fraction = self.get_max_dead_file_fraction(checkpoint);
+            let max_dead_file_fraction = Some(self.get_max_dead_file_fraction(checkpoint));
             let builds = groups.into_iter().map(|part_ids| {
                 self.write_run(
                     &view,

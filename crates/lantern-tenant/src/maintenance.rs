@@ -226,7 +226,7 @@ impl Maintenance {
                 let mut checkpoint = maintenance.checkpointer.lock_checkpoint().await;
                 let view = checkpoint.get_view().clone();
                 let max_dead_file_fraction =
-                    maintenance.checkpointer.get_max_dead_file_fraction(&mut checkpoint);
+                    Some(maintenance.checkpointer.get_max_dead_file_fraction(&mut checkpoint));
                 drop(checkpoint);
                 let result =
                     maintenance.merge_runs(view, part_ids.clone(), max_dead_file_fraction).await;

@@ -7,6 +7,9 @@
 //! A row is *copied* if its file is not reused, if it is in memory or in the payload of a small run,
 //! or if it changes: it has a bulk patch, or its run is older than a change of the schema. The copied
 //! rows form one new file. If they are too few to be worth a PUT, they go to the run's own payload.
+//!
+//! A copy of a tenant starts a new drop generation, so no merge reuses a file of its source. Its
+//! cleaning depends on that: it looks for the source's dead rows only in the runs of its first state.
 
 use std::cmp::Reverse;
 use std::sync::Arc;

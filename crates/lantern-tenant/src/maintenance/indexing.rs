@@ -157,7 +157,8 @@ impl Maintenance {
         };
         let reservation = view.reserve_parts(&part_ids)?;
         let merge = self.pending_merges.add_merge(&self.scope, size);
-        let max_dead_file_fraction = self.checkpointer.get_max_dead_file_fraction(&mut checkpoint);
+        let max_dead_file_fraction =
+            Some(self.checkpointer.get_max_dead_file_fraction(&mut checkpoint));
         drop(checkpoint);
         let result = verify_corruption(
             &self.log,
