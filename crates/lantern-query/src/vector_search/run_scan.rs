@@ -182,9 +182,18 @@ impl<'a> RunScan<'a> {
                 start_downloads(run, index, &ranking.get_lists()[start..end]);
             }
         };
-        let load =
-            index.load_lists(run, &step.list_indexes, &mut step.lists, &mut step.loaded_pages);
-        overlap_prefetch(load, prefetch).await
+        let mut gaps = Vec::from_iter(step.list_indexes.iter().zip(&mut step.lists));
+        gaps.retain(|(_, list)| list.is_none());
+        let list_indexes = Vec::from_iter(gaps.iter().map(|&(&list_index, _)| list_index));
+        // Decoding yields, which must not count as waiting for the bucket.
+        let read = index.read_coarse_blocks(run, &list_indexes, &mut step.loaded_pages);
+        let blocks = overlap_prefetch(read, prefetch).await?;
+        for ((_, gap), codes) in
+            gaps.into_iter().zip(index.decode_lists(run, &list_indexes, &blocks).await?)
+        {
+            *gap = Some(codes);
+        }
+        Ok(())
     }
 
     /// Appends the lists of the step, which must be loaded, to `output`.

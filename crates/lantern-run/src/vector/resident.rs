@@ -55,25 +55,31 @@ impl VectorIndex {
         lists.into_iter().map(Option::<&Arc<_>>::cloned).collect()
     }
 
-    /// Fills the gaps in `lists`, which [`Self::find_lists`] has returned for `list_indexes`, in at most
-    /// one round trip.
-    pub async fn load_lists(
+    /// Returns the coarse blocks of `list_indexes`, after at most one round trip.
+    pub async fn read_coarse_blocks(
         &self,
         run: &Run,
         list_indexes: &[u32],
-        lists: &mut [Option<Arc<CoarseList>>],
         loaded_pages: &mut LoadedPages,
-    ) -> Result<(), RunError> {
-        let mut gaps = Vec::from_iter(list_indexes.iter().copied().zip(lists));
-        gaps.retain(|(_, list)| list.is_none());
+    ) -> Result<Vec<Bytes>, RunError> {
         let chunk_indexes =
-            gaps.iter().flat_map(|(index, _)| self.chunks.get_chunk_indexes(*index));
+            list_indexes.iter().flat_map(|&index| self.chunks.get_chunk_indexes(index));
         let chunk_indexes = Vec::from_iter(chunk_indexes);
         let addresses = chunk_indexes.iter().map(|&index| self.chunks.get_chunk(index).coarse);
         let pages = self.find_uncached_pages(run, &chunk_indexes, loaded_pages);
-        let blocks = self.read_with_pages(run, addresses.collect(), &pages, loaded_pages).await?;
-        let mut blocks = blocks.as_slice();
-        for (list_index, list) in gaps {
+        self.read_with_pages(run, addresses.collect(), &pages, loaded_pages).await
+    }
+
+    /// Decodes the `blocks` that [`Self::read_coarse_blocks`] has returned for `list_indexes`, and makes
+    /// those lists resident.
+    pub async fn decode_lists(
+        &self,
+        run: &Run,
+        list_indexes: &[u32],
+        mut blocks: &[Bytes],
+    ) -> Result<Vec<Arc<CoarseList>>, RunError> {
+        let mut lists = Vec::with_capacity(list_indexes.len());
+        for &list_index in list_indexes {
             let chunk_indexes = self.chunks.get_chunk_indexes(list_index);
             let list_blocks;
             (list_blocks, blocks) = blocks.split_at(chunk_indexes.len());
@@ -94,10 +100,10 @@ impl VectorIndex {
                 codes.clone(),
                 byte_count,
             );
-            *list = Some(codes);
+            lists.push(codes);
             yield_if_due().await;
         }
-        Ok(())
+        Ok(lists)
     }
 
     /// Returns the run positions of the rows, as far as queries have added their lists.
