@@ -28,6 +28,9 @@ const FINE_DEVIATION: f32 = 0.33;
 const SIGN_CONFIDENCE: f32 = 2.0;
 /// The same for the estimate from its head. Each step can lose a row, and this one is the cheapest to pass.
 const HEAD_CONFIDENCE: f32 = 2.5;
+/// The error from the query's rounding counts this many times. It dominates only within a tight cluster,
+/// where it also exceeds the distances, so that every near row is at the threshold.
+const ROUNDING_WEIGHT: f32 = 1.5;
 /// The relative error of the `f32` arithmetic in an estimate.
 pub(super) const ROUNDING_ERROR: f32 = 1e-6;
 /// The absolute error of an estimate for a vector whose squared norm underflows.
@@ -206,7 +209,7 @@ impl<'a> RunQuery<'a> {
     fn compute_sign_deviation(&self, squared_distance: f32, bit_count: usize) -> f32 {
         let length = self.centred.len() as f32;
         let factor = length / bit_count as f32;
-        let rounding_variance = self.sign_step * self.sign_step / 12.0 * length * factor;
+        let rounding_variance = (ROUNDING_WEIGHT * self.sign_step).powi(2) / 12.0 * length * factor;
         ((SIGN_DEVIATION * SIGN_DEVIATION + factor - 1.0) * squared_distance + rounding_variance)
             .sqrt()
     }

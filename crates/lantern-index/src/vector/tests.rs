@@ -266,6 +266,28 @@ fn bounds_of_heads_and_sign_codes_are_wrong_as_rarely_as_their_confidence_implie
     }
 }
 
+/// Here the query's rounding is far larger than the distances, so every near row is at the threshold.
+#[test]
+fn nearest_vectors_of_tight_clusters_stay_candidates() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut sample = || random.sample::<f32, _>(StandardNormal);
+    let centers = Vec::from_iter((0..8 * 400).map(|_| sample()));
+    let centers = centers.chunks(400).cycle().take(8400);
+    let vectors = Vec::from_iter(
+        centers.map(|center| encode_values(center.iter().map(|value| value + 3e-3 * sample()))),
+    );
+    let (queries, vectors) = vectors.split_at(200);
+    let (index, mut found_count) = (build_index(Metric::Euclidean, vectors), 0);
+    for query in queries.iter().map(|bytes| QueryVector::new(Metric::Euclidean, bytes.clone())) {
+        let mut keys = Vec::from_iter(vectors.iter().map(|vector| query.compute_key(vector)));
+        let tenth_key = *keys.select_nth_unstable_by(9, f64::total_cmp).1;
+        let is_near =
+            |row: &&Candidate| query.compute_key(&vectors[row.ordinal as usize]) <= tenth_key;
+        found_count += find_candidates(&index, &query, 10).unwrap().iter().filter(is_near).count();
+    }
+    assert!(found_count >= 1990, "{found_count} of 2000");
+}
+
 #[test]
 fn dense_and_sparse_scans_find_the_nearest_allowed_vectors() {
     let vectors = generate_vectors(9020, 600, 0.5, 1.0);
