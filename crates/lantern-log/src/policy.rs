@@ -70,13 +70,13 @@ pub struct FlushPolicy {
 
 impl FlushPolicy {
     /// The default for a stream that a node's tenants share. Fifteen such streams cost $14.60 an
-    /// hour when busy and $11.60 at light load. Repeats take about 45 ms off the p99, and upload each
+    /// hour at 25,000 commits a second and $11.60 at light load. Repeats take about 45 ms off the p99, and upload each
     /// record up to three times.
     pub fn new_shared() -> Self {
         Self {
-            busy_request_rate: 54.0,
+            busy_request_rate: 72.0,
             light_request_rate: 41.0,
-            busy_record_rate: 1500.0,
+            busy_record_rate: 4000.0,
             max_segment_bytes: 1 << 20,
             max_pipeline_depth: MAX_PIPELINE_DEPTH,
             max_repeat_count: MAX_REPEAT_COUNT,
