@@ -26,19 +26,34 @@ A probe gains 1.5 ms on `standard` and loses 2 on `correlated`, so there is none
 
 ## Both designs, built
 
-The `flush_policy` example: the real writers of 15 nodes on virtual time, Zipf traffic, 40 s, seed 1, one run each. Latencies are p50 / p99 / p99.9 in ms.
+The `flush_policy` example: the real writers of 15 nodes on virtual time, Zipf traffic, 40 s. Latencies are p50 / p99 / p99.9 in ms. A range is of seeds 1 to 3, and the other rows are one run.
 
 | | Copies and probes | Repeats |
 |---|---|---|
-| `standard` | 63 / 107 / 126 | 58 / 102 / 120 |
-| `correlated` | 63 / 123 / 151 | 60 / 115 / 142 |
-| `slow` | 109 / 162 / 191 | 109 / 163 / 186 |
-| `hostile` | 76 / 261 / 405 | 63 / 125 / 174 |
-| PUTs and GETs a second | 764 and 1,163 | 800 and 0 |
-| The log's bill, an hour | $15.42 | $14.41 |
-| Uploaded, of 115 MB/s | 232 MB/s | 322 MB/s |
+| `standard` | 63 / 107 / 126-127 | 57 / 98-99 / 116-119 |
+| `correlated`, one node for 600 s | 62 / 124-130 / 154-170 | 59 / 119-120 / 152-156 |
+| `slow` | 109 / 162 / 191 | 108 / 161 / 185 |
+| `hostile` | 76 / 261 / 405 | 62 / 128 / 217 |
+| A tenth of the load | 65 / 113 / 131 | 57 / 103 / 121 |
+| One commit a second on each node | 46 / 116 / 153 | 48 / 120 / 186 |
+| The whole load on five nodes | 67 / 111 / 129 at $5.48 an hour | 60 / 101 / 123 at $6.52 |
+| PUTs and GETs a second | 764 and 1,163 | 818 and 0 |
+| The log's bill, an hour | $15.42 | $14.72 |
+| Uploaded, of 115 MB/s | 232 MB/s | 324 MB/s |
 
-With one repeated section, `standard` gives 58 / 109 / 133 at 232 MB/s. With uniform traffic and two, it gives 57 / 99 / 114; the busiest node's larger segments explain the rest.
+40 s is too short for `correlated`, whose common delay changes every 200 ms: 15 nodes gave a p99 of 119 to 123 before, and 115, 116 and 129 after.
+
+The first version had 54 PUTs a second from 1,500 records a second on, and gave 102 ms on `standard` and 112 on five nodes. The busiest nodes had large segments, so the budget now rises to 72 at 4,000 records.
+With that first budget, one repeated section gave 58 / 109 / 133 at 232 MB/s.
+
+Real processes: `peak --nodes 1 --tenants 50 --preload 5000 --duration 25` on four shared cores, three alternating runs with clean audits. The second build was an early one, with the first budget and some unrelated changes.
+No run with 15 real nodes was made.
+
+| | Copies and probes | Repeats |
+|---|---|---|
+| Commit p50 / p99 | 68-72 / 109-118 | 62-63 / 104-105 |
+| $ a million commits | 0.186 | 0.171 |
+| Commits a CPU-second | 1,887-2,245 | 2,145-2,304 |
 
 The `node_share` example adds packs, checkpoints and a crash: one node of 15 without queries, 150 + 50 s, one run each. The second run also had the eight successors
 of [few-successors.md](few-successors.md), which the first had not, and merged fragments every 40 packs.
@@ -48,6 +63,20 @@ of [few-successors.md](few-successors.md), which the first had not, and merged f
 | Commit p50 / p99 / p99.9 | 65 / 108 / 125 | 61 / 106 / 125 |
 | $ a million commits | 0.194 | 0.182 |
 | All tenants open after the crash, and the longest commit | 1.66 s, 1.76 s | 1.40 s, 1.45 s |
+
+On links of 100 Mbit/s (`nodes=3 commits=1200`, with a retention, 30 + 40 s, one run each), the steady p99 rose from 191 to 212 ms, and the longest commit of the takeover fell from 2.05 to 1.72 s.
+
+## What processes add
+
+With a constant store latency of 45 ms, the median commit should take 54.6 ms at 1,667 a second, and took 58.3. A lone commit took 48.5, and 2.0 on a store without latency.
+So about 2 ms are two HTTP round trips on loopback, and about 1.5 ms are probably the simulator's timers, which round up to a millisecond. The log adds no timer of its own after the flush.
+On a saturated host the same difference was 7.4 ms, so the rest of the old 8 ms was probably waiting for a CPU.
+
+## Why checkpoints took half of `--request-budget`
+
+The bound on uncovered records is 3 s of the node's own upload rate, which stands in for its successors' bandwidth. A low budget removes copies, so that rate and the bound fall, and more checkpoints then leave the log even less.
+With `nodes=2 commits=3334 budget=1.8` (1,500 tenants, 40 + 30 s), a node made 26.7 checkpoints a second and had a p99 of 204 ms. With `assumed_link_mbit=1000` it made 1.2, at 116 ms, though it had only just reached its memory bound.
+This is not fixed. It needs an estimate of the link's capacity instead of its use.
 
 ## What it costs
 
@@ -84,4 +113,4 @@ Fragments are still merged. Without that, packs would upload 0.4 times the data 
 ## Quiet commits under throttled reads
 
 A commit after a quiet period needs a read of the end record, which took up to 11 s while 80% of the reads got 503. A successful conditional PUT of that record proves the same, so after 0.4 s the writer also raises the record over the section.
-`quiet_writer_waits_for_no_stalled_read_of_its_end_record` holds every read, and requires 0.5 s.
+`quiet_writer_waits_for_no_stalled_read_of_its_end_record` holds every read, and requires 0.5 s. With real processes, the longest of 90 such commits took 0.6 s.
