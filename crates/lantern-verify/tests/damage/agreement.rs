@@ -25,7 +25,15 @@ struct IntactDatabase {
 impl IntactDatabase {
     /// Runs and kills one node for each element of `commit_counts`. The first stream has a trim.
     async fn write_streams(layout: Layout, commit_counts: &[usize]) -> Self {
-        let (store, mut answers) = (MemoryBucket::default(), Vec::new());
+        Self::write_streams_to(MemoryBucket::default(), layout, commit_counts).await
+    }
+
+    async fn write_streams_to(
+        store: MemoryBucket,
+        layout: Layout,
+        commit_counts: &[usize],
+    ) -> Self {
+        let mut answers = Vec::new();
         for (seed, &commit_count) in commit_counts.iter().enumerate() {
             let node = start_node(&store, seed as u64, layout).await;
             if seed == 0 {
@@ -175,4 +183,30 @@ async fn damaged_record_fails_only_the_backup_of_its_tenant() {
         let (key, content) = database.list_slot_keys().into_iter().find_map(find_record).unwrap();
         assert_eq!(database.check_damage(&[key], Some(content.into())).await, ["second"]);
     }
+}
+
+/// A writer repeats sections only while its PUTs take time.
+#[tokio::test(start_paused = true)]
+async fn all_readers_agree_after_damage_to_segments_that_repeat_sections() {
+    let write_latency = FaultProfile::STANDARD.write_latency;
+    let store = MemoryBucket::new(FaultProfile { write_latency, ..FaultProfile::NONE }, 1);
+    let database = IntactDatabase::write_streams_to(store, Layout::Shared, &[24]).await;
+    let (keys, mut harmless_loss_count) = (database.list_slot_keys(), 0);
+    for (index, key) in keys.iter().enumerate().take(keys.len() - 3) {
+        let mut content = database.store.inspect_object(key).unwrap().to_vec();
+        *content.last_mut().unwrap() ^= 1;
+        let is_repeated = database.store.inspect_object(&keys[index + 1]).unwrap()[4] == 2;
+        for content in [None, Some(content.into()), Some("damaged".into())] {
+            let is_loss = content.is_none();
+            let corrupt_tenants = database.check_damage(&keys[index..=index], content).await;
+            if is_repeated && is_loss {
+                assert_eq!(corrupt_tenants, [""; 0], "{key}");
+                harmless_loss_count += 1;
+            }
+        }
+        for count in [2, 3] {
+            database.check_damage(&keys[index..index + count], None).await;
+        }
+    }
+    assert!(harmless_loss_count >= 5, "{harmless_loss_count}");
 }
