@@ -31,3 +31,17 @@ marked as rejecting batches. The fallback hid that, so the tests now count reque
 With the request gone, building a transaction was nearly half of the Python time. It now searches a short operation's JSON for `null` before it visits
 the values for NaN, and formats a UUID itself. In V8, an object literal that adds keys after a spread took 3.2 µs against 0.2 for `Object.assign`.
 The largest remaining cost in Node.js is garbage collection, at a quarter.
+
+## Measurements
+
+`scripts/benchmark-concurrent-commits.py --commits 10000` ran against `lantern dev --nodes 2`, with 256 commits in flight to 20 tenants. The old and the new
+clients alternated three times, on four cores of a heavily shared machine that also ran the nodes.
+
+| Commits for each CPU-second of the client | Before | After | Goal |
+|---|---|---|---|
+| Python, asyncio | 2,227, 1,453, 1,505 | 3,833, 4,240, 4,287 | 5,000 |
+| Python, threads | 763, 744, 720 | 2,056, 1,624, 2,004 | |
+| TypeScript | 1,956, 1,486, 1,560 | 5,058, 4,095, 4,484 | 10,000 |
+| CPU µs of the nodes for each commit, over all three clients | 383, 480, 454 | 256, 286, 249 | |
+
+Both goals were missed on that machine. In single runs, batches alone took asyncio from 1,298 to 3,222, and the cheaper transactions then to 4,572. The Rust client was not measured.

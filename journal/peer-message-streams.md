@@ -23,3 +23,18 @@ and queries, and a query's reads from cache homes.
 
 What an HTTP/2 request had provided is now three kinds of frames: `Cancel` for a reset, `Failure` for a panic, and `Closing` for the last accepted
 id of a `GOAWAY`. A message that is still in the sender's queue when the stream breaks counts as not sent.
+
+## Measurements
+
+Two nodes took 700 commits a second, of which `--no-follow-owner` forwards half. All four combinations of build and flag ran side by side on four cores of a
+heavily shared machine, three times for 10 s. The new build also has the [new executors](executors.md), whose share was not measured apart.
+
+| CPU µs of both nodes | Before | After |
+|---|---|---|
+| A commit that is sent to its owner | 466, 497, 451 | 484, 459, 424 |
+| A commit with `--no-follow-owner` | 630, 643, 598 | 603, 606, 562 |
+| So, added by forwarding one | 335, 298, 294 | 238, 294, 276 |
+
+That is about 13% less, and **far from the goal of 90 µs**. At this rate nearly every message is alone in its write, and costs the owner a wake-up with cold caches.
+In a profile, the forwarder's HTTP/2 connection with its socket write was the largest part, followed by the owner's wake-up and read. Encoding and decoding the message's
+header took a tenth. Higher rates, at which messages share writes, were not measured.
