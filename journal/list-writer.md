@@ -32,3 +32,15 @@ The first version retried a throttled write with its original batch. At one writ
 ## Results
 
 On virtual time, 50 of 150 nodes failed with 450 busy and 1,500 quiet tenants on one partition. The slowest commit took 2.1 s after a crash, and 3.7 s after a power loss. The test keeps the second case, since each takes minutes of CPU time.
+
+The other figures are from real processes on four shared cores.
+
+| Scenario | Slowest commit |
+|---|---|
+| 10 of 30 nodes killed, with 300 tenants and 1,100 reads a second | 2.0, 1.8 and 2.2 s |
+| 20 of 60 nodes killed, with 1,500 tenants | 10.0 s in one run. It says little: the cores were saturated, commits took up to 25 s before the fault, and only 443 requests were throttled |
+| One of 15 nodes paused, on `hostile` with one write a second to a key | 3.3 to 4.9 s in 8 trials |
+| All 5 nodes restarted, on that store | 7.2 to 14.8 s in 8 trials |
+| The same, after the next change | 6.0 to 8.6 s in 12 trials |
+
+The restart was first blamed on the member list alone. But the start-up probe of conditional writes wrote one key in three rounds, and its last two writes conflicted with each other. It now tests each condition on its own key, in two rounds.

@@ -174,8 +174,11 @@ impl Bucket {
     /// A store that ignores either on an existing key fails with [`ErrorKind::Rejected`].
     pub async fn probe_conditional_writes(&self) -> Result<(), BucketError> {
         let key = format!("probes/{:032x}", self.0.runtime.random_u128());
-        let keys = [format!("{key}-missing"), key];
-        let results = tokio::join!(self.run_probe(&keys[1]), self.probe_missing_key(&keys[0]));
+        let keys =
+            ["missing", "replaced", "existing", "mismatched"].map(|name| format!("{key}-{name}"));
+        let [missing_key, existing_keys @ ..] = &keys;
+        let results =
+            tokio::join!(self.run_probe(existing_keys), self.probe_missing_key(missing_key));
         let bucket = self.clone();
         // A probe object that is left behind is harmless, so start-up does not wait for this.
         self.0.runtime.spawn(async move { bucket.delete_many(&keys, Priority::Background).await });
@@ -189,7 +192,7 @@ impl Bucket {
     }
 
     async fn probe_missing_key(&self, key: &str) -> Result<(), BucketError> {
-        let etag = Etag::new(format!("\"{:032}\"", 0));
+        let etag = create_unused_etag();
         let write = self.compare_and_swap(key, Some(&etag), "created".into(), Priority::Log);
         if let CasOutcome::Won(_) = write.await? {
             self.0.recreates_missing_keys.store(true, Relaxed);
@@ -197,23 +200,37 @@ impl Bucket {
         Ok(())
     }
 
-    async fn run_probe(&self, key: &str) -> Result<(), BucketError> {
-        let swap = async |expected: Option<&Etag>, content: &'static str| {
-            self.compare_and_swap(key, expected, content.into(), Priority::Log).await
+    /// Each condition is tested on a key of its own. On a store that accepts one write a second to a
+    /// key, a start then waits once, and the probe's writes cause each other no 409.
+    async fn run_probe(&self, keys: &[String; 3]) -> Result<(), BucketError> {
+        let swap = async |index: usize, expected: Option<&Etag>, content: &'static str| {
+            self.compare_and_swap(&keys[index], expected, content.into(), Priority::Log).await
         };
         let reject = |defect: &str| {
             let message = format!("the store {defect}, so it cannot fence a replaced writer");
-            BucketError::new(RequestKind::Put, key, BackendError::new(ErrorKind::Rejected, message))
+            let cause = BackendError::new(ErrorKind::Rejected, message);
+            BucketError::new(RequestKind::Put, &keys[0], cause)
         };
-        let CasOutcome::Won(first_etag) = swap(None, "first").await? else {
+        let creations = tokio::try_join!(
+            swap(0, None, "first"),
+            swap(1, None, "second"),
+            swap(2, None, "third")
+        );
+        let (CasOutcome::Won(first_etag), CasOutcome::Won(_), CasOutcome::Won(_)) = creations?
+        else {
             return Err(reject("refuses If-None-Match on a new key"));
         };
-        if !matches!(swap(Some(&first_etag), "second").await?, CasOutcome::Won(_)) {
-            return Err(reject("refuses If-Match with the current ETag"));
-        }
-        match tokio::try_join!(swap(None, "third"), swap(Some(&first_etag), "fourth"))? {
-            (CasOutcome::Won(_), _) => Err(reject("ignores If-None-Match")),
-            (_, CasOutcome::Won(_)) => Err(reject("ignores If-Match")),
+        let unused_etag = create_unused_etag();
+        match tokio::try_join!(
+            swap(0, Some(&first_etag), "replacement"),
+            swap(1, None, "replacement"),
+            swap(2, Some(&unused_etag), "replacement"),
+        )? {
+            (CasOutcome::Lost { .. } | CasOutcome::Unknown { .. }, _, _) => {
+                Err(reject("refuses If-Match with the current ETag"))
+            }
+            (_, CasOutcome::Won(_), _) => Err(reject("ignores If-None-Match")),
+            (_, _, CasOutcome::Won(_)) => Err(reject("ignores If-Match")),
             _ => Ok(()),
         }
     }
@@ -251,6 +268,11 @@ impl Bucket {
         }
         result
     }
+}
+
+/// Returns a well-formed ETag that no object has.
+fn create_unused_etag() -> Etag {
+    Etag::new(format!("\"{:032}\"", 0))
 }
 
 fn describe_put(payload: &Payload, priority: Priority) -> Demand {
