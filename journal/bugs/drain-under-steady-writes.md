@@ -22,3 +22,6 @@ At 20 and 40 Mbit/s and three start times, both pass with the delay and fail wit
 now fails 190 commits instead of 162. A drain with such clients, such a link or a long warming can still end in a takeover.
 The test on that link is kept as the expected failure `drain_under_steady_writes_on_a_slow_link_moves_the_tenant`.
 A model tester of the fix still got 503s from a restore under eight waiting connections at 100 Mbit/s, in three of four runs, with gaps of 8 to 10 s instead of 19.
+
+**Later.** The test on the slow link passed all 80 combinations of seeds and start times, where about half had failed, and is now an ordinary test. The cause was not isolated: row files, the wait of large commits
+during lagging checkpoints and the new delay for hedges of large uploads all arrived in between. The restore still fails commits on 12 of 13 seeds, so its expected failure now tries four.

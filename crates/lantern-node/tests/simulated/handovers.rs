@@ -53,8 +53,8 @@ async fn restore_of_a_long_replay_fails_no_commit() {
 
 /// Restores a tenant that writes at a third of its link's rate. Returns the duration of the restore,
 /// and the number of failed commits.
-pub async fn restore_under_steady_writes() -> (Duration, usize) {
-    let fixture = SlowLinkCluster::start(1, 3600).await;
+pub async fn restore_under_steady_writes(seed: u64) -> (Duration, usize) {
+    let fixture = SlowLinkCluster::start_with_seed(1, 3600, seed).await;
     fixture.limit_links(1).await;
     let position = fixture.call_each_tenant(Describe, json!({})).await["position"].take();
     let commits = join_all((0..1000).map(async |index| {
@@ -78,7 +78,7 @@ pub async fn restore_under_steady_writes() -> (Duration, usize) {
 
 #[tokio::test(start_paused = true)]
 async fn restore_under_steady_writes_ends_within_a_minute() {
-    let (duration, failure_count) = restore_under_steady_writes().await;
+    let (duration, failure_count) = restore_under_steady_writes(crate::harness::read_seed()).await;
     assert!(duration < Duration::from_secs(60), "{duration:?}, {failure_count} failed commits");
 }
 
@@ -157,9 +157,8 @@ async fn restore_under_steady_writes_of_eight_connections_fails_no_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: ")]
 async fn drain_under_steady_writes_on_a_slow_link_moves_the_tenant() {
-    // About half of all seeds fail, so one seed would pass by chance after an unrelated change.
+    // The result depends on the latencies, so one seed could pass by chance.
     let seeds = (crate::harness::read_seed()..).take(8);
     for (seed, delay_seconds) in seeds.flat_map(|seed| (10..20).map(move |delay| (seed, delay))) {
         let fixture = SlowLinkCluster::start_with_seed(1, 3600, seed).await;
@@ -168,6 +167,6 @@ async fn drain_under_steady_writes_on_a_slow_link_moves_the_tenant() {
             (fixture.cluster.get_node(0).node, fixture.cluster.drain_and_stop_node(0));
         let failure_count = run_under_steady_writes(&fixture, delay_seconds, drain).await.len();
         let result = (failure_count, node.get_metrics().moves_total);
-        assert_eq!(result, (0, 1), "known issue: a drain after {delay_seconds} s");
+        assert_eq!(result, (0, 1), "seed {seed}: a drain after {delay_seconds} s");
     }
 }

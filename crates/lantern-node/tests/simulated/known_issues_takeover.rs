@@ -3,6 +3,9 @@
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a restore under steady writes")]
 async fn restore_under_steady_writes_fails_no_commit() {
-    let (duration, failure_count) = crate::handovers::restore_under_steady_writes().await;
-    assert_eq!(failure_count, 0, "known issue: a restore under steady writes, in {duration:?}");
+    // A few seeds pass, so one seed could pass by chance after an unrelated change.
+    for seed in (crate::harness::read_seed()..).take(4) {
+        let (duration, count) = crate::handovers::restore_under_steady_writes(seed).await;
+        assert_eq!(count, 0, "known issue: a restore under steady writes, in {duration:?}");
+    }
 }
