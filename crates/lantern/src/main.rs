@@ -58,6 +58,8 @@ enum Command {
     Export(TenantCommand<lantern_transfer::ExportArguments>),
     /// Query a tenant and print a table or JSON
     Query(TenantCommand<query::QueryArguments>),
+    /// Serve a tenant to an agent, as an MCP server on standard input and output
+    Mcp(TenantCommand<lantern_mcp::McpArguments>),
     /// Print a tenant's settings, or change its retention and quotas
     Settings(TenantCommand<settings::SettingsArguments>),
     /// List the tenants, or the deleted ones that can be restored
@@ -124,6 +126,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Import(command) => run_async(command.run(lantern_transfer::import_file)),
         Command::Export(command) => run_async(command.run(lantern_transfer::export_tenant)),
         Command::Query(command) => run_async(command.run(query::run_query)),
+        Command::Mcp(command) => run_async(command.run(lantern_mcp::serve_tenant)),
         Command::Settings(command) => run_async(command.run(settings::run_settings_command)),
         Command::Tenants(arguments) => run_async(tenants::print_tenants(arguments)),
         Command::Usage(arguments) => run_async(tenants::print_usage(arguments)),
