@@ -280,6 +280,11 @@ impl SimulatedCluster {
         self.store.inspect_keys(prefix)
     }
 
+    /// Returns the object at `key`, without a request.
+    pub fn inspect_object(&self, key: &str) -> Option<bytes::Bytes> {
+        self.store.inspect_object(key)
+    }
+
     /// Arms a trap until it is triggered or the faults end.
     pub fn arm_trap(&self, trap: Trap) {
         self.recorder.record_event(format_args!("armed {trap:?}"));

@@ -11,10 +11,14 @@ fn use_one_tenant(configuration: &mut Configuration) {
     (configuration.node_count, configuration.tenant_count) = (3, 1);
 }
 
-/// Fails if the bucket holds more of the stream under `prefix` than its trim and one seal.
+/// Fails if the bucket holds more of the stream under `prefix` than its trim and the seals of its fence.
 fn assert_collected(simulation: &Simulation, prefix: &str) {
     let keys = simulation.cluster.inspect_keys(prefix);
-    assert!(keys.len() <= 2, "{keys:#?}");
+    let stream: lantern_log::StreamId = prefix.split('/').nth(1).unwrap().parse().unwrap();
+    assert!(keys.len() as u64 <= 2 + stream.get_max_repeat_count(), "{keys:#?}");
+    for key in keys.iter().filter(|key| **key != stream.get_trim_key()) {
+        assert!(simulation.cluster.inspect_object(key).unwrap().starts_with(b"LNSL"), "{key}");
+    }
 }
 
 fn get_stream_prefix(simulation: &Simulation) -> String {
