@@ -14,5 +14,15 @@
 
 The model tests compare random aggregates and their pages with a reference that lists each group's rows, and another test compares them with pandas.
 
+On a compacted tenant of a million rows, three strong queries of each kind took these times, in a development build on a busy machine. On 1,000 rows, every kind took 28 to 95 ms.
+
+| Groups | Metric | ms |
+|---|---|---|
+| 1; 20 | `sum` | 83-136; 119-134 |
+| 20 | `distinct` of 100,000 values | 355-498 |
+| 20,000, of two fields | `avg` | 219-223 |
+| 100,000; 500,000 | `sum` | 323-499; 926-1,074 |
+| A million | `sum` | Refused for its memory after 1.1 to 1.3 s |
+
 **Not done.** An aggregate reads the whole snapshot on one node. Its accumulators can be merged, but the part searchers have no phase for them yet.
 Whether partial sums overflow can depend on their order, so values near 10^308 of both signs may give `limit_exceeded` on one layout and a result on another.
