@@ -18,6 +18,9 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Erasing a damaged tenant](erasure.md)
 - [Probes are evidence of a stream's newest segments](reported-slots.md)
 - [An erasure never puts a name ahead of the clock](position-record.md)
+- [Repeated sections](repeated-sections.md)
+- [A failed node has eight successors, and one node seals its stream](few-successors.md)
+- [Only a large transfer is evidence of a slow link](lost-large-uploads.md)
 
 ## Commits
 
@@ -28,6 +31,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Logical size and the storage quota](logical-size.md)
 - [A write has one deadline, on every node](write-deadlines.md)
 - [A refused load commit is confirmed, and never rewritten](confirmed-load-commits.md)
+- [Independent commits in one request](commit-batches.md)
+- [A slow filter commit keeps its reads for the next evaluation](cached-reads-of-slow-commits.md)
 
 ## Storage engine
 
@@ -38,6 +43,9 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [The merge policy under churn](merge-policy.md)
 - [Should vectors or request ids stay out of merges?](merge-traffic.md)
 - [Indexing in place](indexing-in-place.md)
+- [Commits that do not wait for the replay's key lookups](provisional-snapshots.md)
+- [Row files: merge indexes, not rows](row-files.md)
+- [Pacing merges, and pacing a bulk load](build-pacing.md)
 
 ## Indexes and queries
 
@@ -58,6 +66,11 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Pages, boosts and element filters](search-pages.md)
 - [An operand that no id or version can match is an invalid request](impossible-filter-operands.md)
 - [Which lists a vector search scans](probe-margins.md)
+- [A coordinator and part searchers](part-searcher.md)
+- [What a hybrid query need not compute](query-recomputation.md)
+- [Resident vector codes, and a cascade of bounds](vector-cascade.md)
+- [Aggregates from the attribute index](aggregates.md)
+- [Queries can opt in to stale answers while the bucket is down](stale-reads.md)
 
 ## Cluster and placement
 
@@ -72,6 +85,11 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Nodes run beside the previous release only](previous-release-only.md)
 - [Tagged fields in metadata and peer messages](tagged-fields.md)
 - [Zones](zones.md)
+- [One member writes the member list in batches](list-writer.md)
+- [A steady load keeps its plan](steady-plan.md)
+- [Warming follows merges early, and small runs late](warming-of-new-runs.md)
+- [Small peer messages share one stream](peer-message-streams.md)
+- [Many tenants: releases, rosters and scans](many-tenants.md)
 
 ## Scheduling and overload
 
@@ -87,6 +105,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [One scheduler for bucket requests](bucket-scheduler.md)
 - [Retries, the block cache and the S3 simulator](bucket-and-cache.md)
 - [Read whole objects in ranges of 1 MiB](whole-objects-in-ranges.md)
+- [Executors that wake no second thread](executors.md)
+- [A backlog of checkpoints sheds other work first](checkpoint-backlog.md)
 
 ## History and backups
 
@@ -113,6 +133,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [The console](console.md)
 - [LangChain's generated ids outlive the store object](generated-document-ids.md)
 - [TypeScript's `load` holds no unstarted source](asynchronous-edge-sources.md)
+- [The SDKs hedge a slow attempt, and never cancel it on a timer](client-hedges.md)
+- [Tokens limited to rows](tokens-limited-to-rows.md)
 
 ## Measurements
 
