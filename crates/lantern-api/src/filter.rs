@@ -103,6 +103,16 @@ pub struct Reachable {
 }
 
 impl Filter {
+    /// Returns whether the result for a row depends on more than that row.
+    pub fn reads_edges(&self) -> bool {
+        match self {
+            Self::And(members) | Self::Or(members) => members.iter().any(Self::reads_edges),
+            Self::Not(filter) | Self::ElementMatch { filter, .. } => filter.reads_edges(),
+            Self::Field { .. } | Self::TextMatch { .. } => false,
+            Self::Reachable(_) => true,
+        }
+    }
+
     /// Returns whether `{}` occurs at any depth, also in the steps of `$reachable`.
     pub fn contains_empty_filter(&self) -> bool {
         match self {

@@ -64,7 +64,10 @@ impl<'a> RestrictedQuery<'a> {
             ("at_position", at_position.is_some()),
             ("at_time", at_time.is_some()),
             ("explain", *explain),
-            ("$reachable in the top-level filter", filter.as_ref().is_some_and(contains_reachable)),
+            (
+                "$reachable in the top-level filter",
+                filter.as_ref().is_some_and(Filter::reads_edges),
+            ),
         ];
         if let Some((key, _)) = uses.iter().find(|(_, is_used)| *is_used) {
             let message = format!("a token with the scope query cannot use {key}");
@@ -116,14 +119,5 @@ impl<'a> RestrictedQuery<'a> {
                 "cursor is not a next_cursor that was returned to this token",
             )),
         }
-    }
-}
-
-fn contains_reachable(filter: &Filter) -> bool {
-    match filter {
-        Filter::And(members) | Filter::Or(members) => members.iter().any(contains_reachable),
-        Filter::Not(filter) | Filter::ElementMatch { filter, .. } => contains_reachable(filter),
-        Filter::Field { .. } | Filter::TextMatch { .. } => false,
-        Filter::Reachable(_) => true,
     }
 }

@@ -36,13 +36,3 @@ pub(crate) fn get_row_ids(effect: &Effect) -> &[CompactString] {
         _ => &[],
     }
 }
-
-/// Returns whether the result of `filter` for a row depends on more than that row.
-pub(crate) fn reads_edges(filter: &Filter) -> bool {
-    match filter {
-        Filter::And(members) | Filter::Or(members) => members.iter().any(reads_edges),
-        Filter::Not(negated) => reads_edges(negated),
-        Filter::Field { .. } | Filter::TextMatch { .. } | Filter::ElementMatch { .. } => false,
-        Filter::Reachable(_) => true,
-    }
-}

@@ -14,7 +14,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use lantern_api::{ApiError, CommitRequest, Position};
+use lantern_api::{ApiError, CommitRequest, Filter, Position};
 use lantern_query::find_matching_rows;
 use lantern_run::{Row, VectorField};
 use lantern_runtime::Runtime;
@@ -23,7 +23,7 @@ use lantern_snapshot::{Effect, RowBatchReader, RowLocation, Snapshot};
 
 use super::{
     ReadSet, has_filter,
-    later_records::{apply_to_empty_snapshot, get_filter, get_row_ids, reads_edges},
+    later_records::{apply_to_empty_snapshot, get_filter, get_row_ids},
     locate_matching_rows,
 };
 use crate::{error::Result, record::decode_record};
@@ -87,7 +87,8 @@ impl ReadCache {
     pub fn new(request: &CommitRequest, runtime: &Runtime) -> Option<Box<Self>> {
         has_filter(request).then(|| {
             let mut filters = request.operations.iter().map(get_filter);
-            let edge_filter_index = filters.position(|filter| filter.is_some_and(reads_edges));
+            let edge_filter_index =
+                filters.position(|filter| filter.is_some_and(Filter::reads_edges));
             Box::new(Self {
                 runtime: runtime.clone(),
                 start_time: runtime.now() + MIN_SLOW_EVALUATION_TIME,
@@ -141,7 +142,7 @@ impl ReadCache {
         // A bulk patch does not contain the rows that it changes.
         if let Some(mut ids) = self.first_matches.take()
             && let Some(filter) = request.operations.first().and_then(get_filter)
-            && !reads_edges(filter)
+            && !filter.reads_edges()
             && !iterate_effects().any(|effect| matches!(effect, Effect::PatchRows(_)))
         {
             ids.retain(|id| !changed_ids.contains(id.as_str()));

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use lantern_api::{CommitRequest, Position, Precondition};
+use lantern_api::{CommitRequest, Filter, Position, Precondition};
 use lantern_query::count_matching_rows;
 use lantern_run::CompactString;
 use lantern_snapshot::Effect;
@@ -18,7 +18,7 @@ use crate::{
     error::Result,
     evaluation::{
         ReadSet,
-        later_records::{apply_to_empty_snapshot, get_filter, get_row_ids, reads_edges},
+        later_records::{apply_to_empty_snapshot, get_filter, get_row_ids},
     },
     record::decode_record,
 };
@@ -39,7 +39,9 @@ pub(super) async fn advance_reads(
 ) -> Result<bool> {
     let filters: Vec<_> = request.operations.iter().filter_map(get_filter).collect();
     let is_position = |precondition| matches!(precondition, &Precondition::Position { .. });
-    if request.preconditions.iter().any(is_position) || filters.iter().copied().any(reads_edges) {
+    if request.preconditions.iter().any(is_position)
+        || filters.iter().copied().any(Filter::reads_edges)
+    {
         return Ok(false);
     }
     let Some(&(head_position, _)) = later_records.last() else { return Ok(true) };
