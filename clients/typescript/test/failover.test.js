@@ -219,13 +219,13 @@ test("the refusal of a hedge is unknown", async (context) => {
   await assert.rejects(commit, { name: "UnknownOutcomeError", message: /scripted/ });
 });
 
-test("concurrent uploads on a slow link are sent once", async (context) => {
-  const [packetBytes, bytesPerMs, commitCount] = [1400, 20, 16];
-  const { url, requestBodies } = await serveReplies(context, Array(2 * commitCount).fill(COMMITTED));
-  let [linkQueue, sentCommitCount] = [Promise.resolve(), 0];
+/** Relays all connections to `url` over one link of 20 kB/s, and records the uploaded chunks. */
+async function startSlowLink(context, url) {
+  const [packetBytes, bytesPerMs, chunks] = [1400, 20, []];
+  let linkQueue = Promise.resolve();
   const relayUploads = async (source, target) => {
     for await (const chunk of source) {
-      sentCommitCount += chunk.includes("/commit HTTP/1.1");
+      chunks.push(chunk);
       for (let offset = 0; offset < chunk.length; offset += packetBytes) {
         const packet = chunk.subarray(offset, offset + packetBytes);
         await (linkQueue = linkQueue.then(() => sleep(packet.length / bytesPerMs)));
@@ -240,9 +240,33 @@ test("concurrent uploads on a slow link are sent once", async (context) => {
   });
   await once(relay.listen(0, "127.0.0.1"), "listening");
   context.after(() => relay.close());
-  const tenant = new Client(`http://127.0.0.1:${relay.address().port}`, { timeoutMs }).getTenant("notes");
+  return { linkUrl: `http://127.0.0.1:${relay.address().port}`, chunks };
+}
+
+test("batched uploads on a slow link are sent once", async (context) => {
+  const [commitCount, textBytes] = [16, 15_000];
+  const cluster = await startCluster();
+  context.after(() => cluster.stop());
+  await new Client(cluster.urls, { timeoutMs }).getTenant("notes").putSchema({});
+  const { linkUrl, chunks } = await startSlowLink(context, cluster.urls[0]);
+  const tenant = new Client(linkUrl, { timeoutMs }).getTenant("notes");
+  // Commits are sent alone until the client knows the tenant's incarnation.
+  await tenant.commit(new Transaction().upsert("first", {}));
+  const commitRow = () => tenant.commit(new Transaction().upsert("a", { text: "~".repeat(textBytes) }));
+  await Promise.all(Array.from({ length: commitCount }, commitRow));
+  const upload = Buffer.concat(chunks).toString("latin1");
+  assert.match(upload, /POST \/v1\/commits /);
+  assert.equal(upload.split("~").length - 1, commitCount * textBytes);
+});
+
+test("concurrent uploads on a slow link are sent once", async (context) => {
+  const commitCount = 16;
+  const { url, requestBodies } = await serveReplies(context, Array(2 * commitCount).fill(COMMITTED));
+  const { linkUrl, chunks } = await startSlowLink(context, url);
+  const tenant = new Client(linkUrl, { timeoutMs }).getTenant("notes");
   // The filter keeps each commit in a request of its own.
   const commitRow = () => tenant.commit(new Transaction().upsert("a", { text: "x".repeat(15_000) }).deleteWhere({ a: 1 }));
   await Promise.all(Array.from({ length: commitCount }, commitRow));
+  const sentCommitCount = chunks.filter((chunk) => chunk.includes("/commit HTTP/1.1")).length;
   assert.deepEqual([sentCommitCount, requestBodies.length], [commitCount, commitCount]);
 });

@@ -47,6 +47,17 @@ fn seeds_40_to_59_pass() {
     check_seeds(40..60);
 }
 
+/// Half of all seeds have zones, so 120 seeds give each kind of cluster about 60 fault schedules.
+#[test]
+fn seeds_60_to_89_pass() {
+    check_seeds(60..90);
+}
+
+#[test]
+fn seeds_90_to_119_pass() {
+    check_seeds(90..120);
+}
+
 #[test]
 fn indexing_in_place_matches_the_model_under_random_faults() {
     for seed in 46..54 {
