@@ -70,10 +70,11 @@ impl Backend for DefectiveBackend {
 }
 
 /// Also asserts that the check leaves no object behind.
-async fn check_simulated_store(profile: FaultProfile, defect: Defect) -> Report {
+async fn check_simulated_store(profile: FaultProfile, defect: Defect, sample_count: u32) -> Report {
     let bucket = Arc::new(MemoryBucket::new(profile, 1));
     let backend = Arc::new(DefectiveBackend(bucket.clone(), defect));
-    let report = check_store(backend, Runtime::new_simulated(1), 300, Vec::new()).await.unwrap();
+    let report =
+        check_store(backend, Runtime::new_simulated(1), sample_count, Vec::new()).await.unwrap();
     assert!(bucket.inspect_keys("").is_empty());
     report
 }
@@ -87,7 +88,8 @@ async fn second_copy_is_recommended_only_where_it_is_faster() {
         (FaultProfile { key_write_interval_ms: 1000.0, ..standard }, CopyEffect::Faster),
         (standard, CopyEffect::Faster),
     ] {
-        let report = check_simulated_store(profile, Defect::None).await;
+        // Correlated latencies need many samples. Most fall in fast periods, so their median is 42 ms.
+        let report = check_simulated_store(profile, Defect::None, 3000).await;
         assert_eq!(report.checks.iter().find_map(|check| check.error.as_ref()), None);
         let measurements = report.measurements.unwrap();
         assert_eq!(measurements.second_copy, expected_effect);
@@ -104,7 +106,7 @@ async fn each_defect_fails_its_check() {
         (Defect::RefusedStartAfter, [false, false, false, true]),
         (Defect::UnorderedListing, [false, false, false, true]),
     ] {
-        let report = check_simulated_store(FaultProfile::STANDARD, defect).await;
+        let report = check_simulated_store(FaultProfile::STANDARD, defect, 300).await;
         let failures: Vec<_> = report.checks.iter().map(|check| check.error.is_some()).collect();
         assert_eq!(failures, expected_failures);
         assert!(report.measurements.is_none());
@@ -127,7 +129,7 @@ async fn start_up_probe_refuses_a_store_without_start_after() {
 async fn ignored_if_match_on_a_missing_key_is_named_and_fails_no_check() {
     for (ignored_if_match_probability, expected) in [(0.0, &[][..]), (1.0, &[MISSING_KEY_DEFECT])] {
         let profile = FaultProfile { ignored_if_match_probability, ..FaultProfile::STANDARD };
-        let report = check_simulated_store(profile, Defect::None).await;
+        let report = check_simulated_store(profile, Defect::None, 300).await;
         assert_eq!(report.defects, expected);
         assert!(report.measurements.is_some());
     }
