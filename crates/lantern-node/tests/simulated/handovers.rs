@@ -156,10 +156,23 @@ async fn restore_under_steady_writes_of_eight_connections_fails_no_commit() {
     assert!(failures.is_empty(), "{failures:?}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn drain_under_steady_writes_on_a_slow_link_moves_the_tenant() {
-    // The result depends on the latencies, so one seed could pass by chance.
-    let seeds = (crate::harness::read_seed()..).take(8);
+/// The result depends on the latencies, so one seed could pass by chance. Each takes over a minute,
+/// so pairs of seeds are separate tests, which run concurrently.
+mod drain_under_steady_writes_on_a_slow_link_moves_the_tenant {
+    macro_rules! test_seed_pairs {
+        ($($name:ident: $offset:literal),*) => {$(
+            #[tokio::test(start_paused = true)]
+            async fn $name() {
+                super::check_drains_on_a_slow_link($offset).await;
+            }
+        )*};
+    }
+
+    test_seed_pairs!(seeds_0_and_1: 0, seeds_2_and_3: 2, seeds_4_and_5: 4, seeds_6_and_7: 6);
+}
+
+async fn check_drains_on_a_slow_link(seed_offset: u64) {
+    let seeds = (crate::harness::read_seed() + seed_offset..).take(2);
     for (seed, delay_seconds) in seeds.flat_map(|seed| (10..20).map(move |delay| (seed, delay))) {
         let fixture = SlowLinkCluster::start_with_seed(1, 3600, seed).await;
         let fixture = add_steady_write_nodes(fixture, LINK_BYTES_PER_SECOND).await;
