@@ -159,3 +159,4 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A check of the promises for 0.4](check-of-the-promises-for-0.4.md)
 - [An independent check of recall, clocks and upgrades](check-of-recall-clocks-and-versions.md)
 - [An independent check of backups, loads and imports](check-of-backups-loads-and-import.md)
+- [A check of the faster paths](check-of-the-faster-paths.md)
