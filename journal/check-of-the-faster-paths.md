@@ -65,4 +65,4 @@ These verdicts come from the diffs. Every listed change is as strict as what it 
 | The simulation's first 60 seeds | Zones replaced the fault schedules of half of them. 60 further seeds restore the count |
 | The log's protocol tests | **They cover less.** All but three moved to write version 5, although every rolling upgrade runs at 4 |
 | `patch_and_its_replay_and_checkpoint_transfer_no_rows` | It allows up to 2 MiB instead of 1, but any read of a row now fails it |
-| `second_copy_is_recommended_only_where_it_is_faster` | It takes 3,000 samples since it failed with 300. Its bounds are the same, but it no longer checks a recommendation from few samples |
+| `second_copy_is_recommended_only_where_it_is_faster` | It takes 3,000 samples since it failed with 300. Its bounds are the same, but it no longer checked a recommendation from few samples. On this advice, only the median now uses 3,000 |

@@ -88,13 +88,14 @@ async fn second_copy_is_recommended_only_where_it_is_faster() {
         (FaultProfile { key_write_interval_ms: 1000.0, ..standard }, CopyEffect::Faster),
         (standard, CopyEffect::Faster),
     ] {
-        // Correlated latencies need many samples. Most fall in fast periods, so their median is 42 ms.
-        let report = check_simulated_store(profile, Defect::None, 3000).await;
+        let report = check_simulated_store(profile, Defect::None, 300).await;
         assert_eq!(report.checks.iter().find_map(|check| check.error.as_ref()), None);
         let measurements = report.measurements.unwrap();
         assert_eq!(measurements.second_copy, expected_effect);
-        assert!((40.0..60.0).contains(&measurements.list_latencies()[0].1.p50_ms));
         assert_eq!(report.serve_flags.is_empty(), expected_effect == CopyEffect::Faster);
+        // Correlated latencies need more samples. Most fall in fast periods, so their median is 42 ms.
+        let report = check_simulated_store(profile, Defect::None, 3000).await;
+        assert!((40.0..60.0).contains(&report.measurements.unwrap().list_latencies()[0].1.p50_ms));
     }
 }
 
