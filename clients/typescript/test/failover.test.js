@@ -179,6 +179,7 @@ for (const signal of ["SIGKILL", "SIGSTOP"]) {
       return reply;
     };
     const replies = await Promise.all(Array.from({ length: 1000 }, (_, index) => insertRow(index)));
+    await cluster.waitUntilPaused();
     replies.push(await insertRow(1000));
     assert.equal(new Set(replies.map((reply) => reply.position)).size, 1001);
     assert.ok(replies.at(-1).epoch > replies[0].epoch);
