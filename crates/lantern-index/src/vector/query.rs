@@ -28,9 +28,10 @@ const FINE_DEVIATION: f32 = 0.33;
 const SIGN_CONFIDENCE: f32 = 2.0;
 /// The same for the estimate from its head. Each step can lose a row, and this one is the cheapest to pass.
 const HEAD_CONFIDENCE: f32 = 2.5;
-/// The error from the query's rounding counts this many times. It dominates only within a tight cluster,
-/// where it also exceeds the distances, so that every near row is at the threshold.
-const ROUNDING_WEIGHT: f32 = 1.5;
+/// A bound also allows this many deviations of the error from the query's rounding. That error dominates
+/// only near a centroid, where it exceeds the distances of all near rows. Rows with similar sign codes
+/// share it, so one excess would reject all nearest rows at once.
+const ROUNDING_CONFIDENCE: f32 = 6.0;
 /// The relative error of the `f32` arithmetic in an estimate.
 pub(super) const ROUNDING_ERROR: f32 = 1e-6;
 /// The absolute error of an estimate for a vector whose squared norm underflows.
@@ -191,27 +192,28 @@ impl<'a> RunQuery<'a> {
                 shift,
                 step: dot_weight * self.sign_step * length as f32 / bit_count as f32,
                 slack: dot_weight
-                    * confidence
-                    * self.compute_sign_deviation(geometry.squared_distance, bit_count),
+                    * self.compute_sign_error(geometry.squared_distance, bit_count, confidence),
             })
     }
 
     /// Returns the formula that bounds `|w - c|^2` from the sign code of a centroid `c`.
     pub(super) fn create_centroid_formula(&self) -> BoundFormula {
         let constant = compute_dot(&self.centred, &self.centred);
-        let slack =
-            2.0 * SIGN_CONFIDENCE * self.compute_sign_deviation(constant, self.centred.len());
+        let slack = 2.0 * self.compute_sign_error(constant, self.centred.len(), SIGN_CONFIDENCE);
         BoundFormula { constant, step: 2.0 * self.sign_step, slack, factor: 1.0, shift: 0.0 }
     }
 
-    /// Returns the standard deviation, for a scale of 1, of a product that is estimated from the first
-    /// `bit_count` signs. Its causes are the code, the sampling of dimensions and the query's rounding.
-    fn compute_sign_deviation(&self, squared_distance: f32, bit_count: usize) -> f32 {
+    /// Returns the allowed error, for a scale of 1, of a product that is estimated from the first `bit_count`
+    /// signs. Its causes are the code, the sampling of dimensions and the query's rounding.
+    fn compute_sign_error(&self, squared_distance: f32, bit_count: usize, confidence: f32) -> f32 {
         let length = self.centred.len() as f32;
         let factor = length / bit_count as f32;
-        let rounding_variance = (ROUNDING_WEIGHT * self.sign_step).powi(2) / 12.0 * length * factor;
-        ((SIGN_DEVIATION * SIGN_DEVIATION + factor - 1.0) * squared_distance + rounding_variance)
-            .sqrt()
+        let rounding_variance = self.sign_step.powi(2) / 12.0 * length * factor;
+        let code_variance = (SIGN_DEVIATION * SIGN_DEVIATION + factor - 1.0) * squared_distance;
+        let error = confidence * (code_variance + rounding_variance).sqrt();
+        let rounding_error = ROUNDING_CONFIDENCE * rounding_variance.sqrt();
+        // The comparison keeps a NaN in `error`, which rejects nothing.
+        if rounding_error > error { rounding_error } else { error }
     }
 
     /// Prepares the query for the fine codes of one list. It is taken relative to the centroid before

@@ -473,3 +473,23 @@ async fn recall_holds_for_short_queries_among_bags_of_words() {
         assert!(recall >= 0.96, "recall is {recall} at word_count {word_count}");
     }
 }
+
+/// On a curve, the rows of a list share a few sign codes, and with them the error from the query's
+/// rounding. A bound that this error exceeds rejects all nearest rows at once.
+#[tokio::test(start_paused = true)]
+async fn every_search_finds_its_nearest_rows_on_a_circle() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let [rows, queries] = [24_000, 2000].map(|count| sample_centers(random, count, 2));
+    let owner = create_compacted_owner("cosine", &rows).await;
+    let compute_angle = |vector: &[f32]| f64::from(vector[1]).atan2(vector[0].into());
+    let angles = Vec::from_iter(rows.iter().map(|row| compute_angle(row)));
+    for query in &queries {
+        let query_angle = compute_angle(query);
+        let compute_distance = |angle: &f64| 1.0 - (angle - query_angle).cos();
+        let mut distances = Vec::from_iter(angles.iter().map(compute_distance));
+        let max_distance = *distances.select_nth_unstable_by(9, f64::total_cmp).1 + 1e-14;
+        let result = owner.query_one(create_vector_search(query, 10)).await.rows.unwrap();
+        let found_count = result.iter().filter(|row| row.distance.unwrap() <= max_distance).count();
+        assert!(found_count >= 9, "found_count is {found_count} for the query {query:?}");
+    }
+}
