@@ -11,7 +11,7 @@ use lantern_run::{
     BuildOptions, Destination, Direction, Edge, EdgeScan, RequestRecord, Row, RowVectors, RunStore,
 };
 use lantern_runtime::Runtime;
-use lantern_snapshot::{Change, Effect, PartId, Snapshot};
+use lantern_snapshot::{Change, Effect, Encoding, PartId, Snapshot};
 
 pub struct Fixture {
     pub bucket: MemoryBucket,
@@ -59,23 +59,24 @@ impl Fixture {
         parts.retain(|part| part.kind != lantern_snapshot::PartKind::Stored);
         let part_ids: Vec<PartId> = parts.iter().map(|part| part.id).collect();
         let merge = snapshot.merge_parts(&part_ids, &self.create_build_options(0)).await.unwrap();
-        let stored = snapshot.replace_parts(&merge).unwrap();
-        let state = stored
-            .encode_state(
-                &self.create_key(),
-                lantern_snapshot::Encoding::Tagged,
-                Priority::Checkpoint,
-            )
-            .await
-            .unwrap();
+        self.encode_state(&snapshot.replace_parts(&merge).unwrap(), Encoding::Tagged).await
+    }
+
+    /// Returns the checkpoint state of `snapshot`, whose parts must all be stored.
+    pub async fn encode_state(&self, snapshot: &Snapshot, encoding: Encoding) -> Bytes {
+        let key = self.create_key();
+        let state = snapshot.encode_state(&key, encoding, Priority::Checkpoint).await.unwrap();
         assert!(state.object_keys.iter().all(|key| self.bucket.inspect_object(key).is_some()));
         state.bytes
     }
 
-    /// Checkpoints `snapshot` and opens the result on an empty cache.
+    /// Checkpoints `snapshot` and opens the result on an empty cache. The state passes through both encodings.
     pub async fn reopen(&self, snapshot: &Snapshot) -> Snapshot {
-        let state = self.checkpoint(snapshot).await;
-        Snapshot::open(self.create_store(), snapshot.get_position(), &state).unwrap()
+        let open_state = |state: Bytes| {
+            Snapshot::open(self.create_store(), snapshot.get_position(), &state).unwrap()
+        };
+        let tagged = open_state(self.checkpoint(snapshot).await);
+        open_state(self.encode_state(&tagged, Encoding::Positional).await)
     }
 }
 

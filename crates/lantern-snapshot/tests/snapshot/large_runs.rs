@@ -61,13 +61,21 @@ async fn large_marks_are_stored_apart_and_read_on_first_use() {
     let snapshot = commit(&snapshot, ids.iter().step_by(3).flat_map(delete_row).collect()).await;
 
     let state = fixture.checkpoint(&snapshot).await;
-    assert!(state.len() < 1000);
-    let snapshot = Snapshot::open(fixture.create_store(), snapshot.get_position(), &state).unwrap();
-    assert_eq!(snapshot.get_row_count(), 200_000);
-    assert_eq!(count_downloads(&snapshot), (0, 0));
+    let open_state = |state: &bytes::Bytes| {
+        assert!(state.len() < 1000);
+        let opened =
+            Snapshot::open(fixture.create_store(), snapshot.get_position(), state).unwrap();
+        assert_eq!(opened.get_row_count(), 200_000);
+        assert_eq!(count_downloads(&opened), (0, 0));
+        opened
+    };
+    let tagged = open_state(&state);
+    let positional_state =
+        fixture.encode_state(&tagged, lantern_snapshot::Encoding::Positional).await;
+    let positional = open_state(&positional_state);
 
     let ids: Vec<&str> = ids.iter().map(String::as_str).collect();
-    for snapshot in [snapshot.clone(), fixture.compact(&snapshot, 0).await] {
+    for snapshot in [tagged.clone(), positional, fixture.compact(&tagged, 0).await] {
         let locations = snapshot.locate_rows(&ids).await.unwrap();
         assert!(locations.iter().enumerate().all(|(index, row)| row.is_some() == (index % 3 != 0)));
         assert_eq!(count_edges(&snapshot, Direction::Incoming, "").await, 200_000);

@@ -334,3 +334,26 @@ async fn restore_refuses_a_copy_above_the_write_version_of_its_target() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn older_copy_of_the_same_backup_is_restored_after_a_refusal() {
+    let (mut tenant, backup) = (TestTenant::start_at_version(4).await, MemoryBucket::default());
+    tenant.create_with_row("older", "a").await;
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.cluster.drain_and_stop_node(0).await;
+    tenant.cluster.options.cluster.versions.max = 5;
+    tenant.cluster.start_nodes([0]).await;
+    sleep_seconds(600).await;
+    tenant.create_with_row("newer", "b").await;
+    tenant.write_backup(&backup).await.unwrap();
+
+    let target = TestTenant::start_at_version(4).await;
+    sleep_seconds(60).await;
+    for _ in 0..2 {
+        let message = target.restore_backup(&backup, &["newer"]).await.unwrap_err();
+        assert!(message.contains("write version 5") && !message.contains("purge"), "{message}");
+        target.with_name("newer").call_operation(PutSchema, json!({})).await;
+    }
+    target.restore_backup(&backup, &["older"]).await.unwrap();
+    assert_eq!(target.with_name("older").list_ids(json!({})).await, json!(["a"]));
+}
