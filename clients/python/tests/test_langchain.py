@@ -85,6 +85,15 @@ def test_hybrid_search_returns_fused_scores(tenant):
     assert store.similarity_search_with_relevance_scores("lease", 1, hybrid=True)[0][1] == pytest.approx(1)
 
 
+def test_hybrid_relevance_of_a_distant_document_is_low(tenant):
+    store = LanternVectorStore(tenant, TableEmbeddings())
+    # The only row is first on both sides, whatever its distance.
+    tenant.commit(Transaction().upsert("distant", {"text": "log", "embedding": [0.1, 0, 1]}))
+    [(_, relevance)] = store.similarity_search_with_relevance_scores("log", hybrid=True)
+    assert relevance == pytest.approx(0.0995, abs=1e-3)
+    assert store.similarity_search("log", hybrid=True, score_threshold=0.5) == []
+
+
 def test_unsupported_arguments_are_rejected(tenant):
     store = create_store(tenant, batch_size=3)
     with pytest.raises(ValueError, match="hybrid"):

@@ -25,6 +25,8 @@ export interface VectorQuery extends FusionOptions {
   value?: Vector;
   id?: string;
   exact?: boolean;
+  /** This side finds no row at a greater distance. */
+  max_distance?: number;
 }
 
 export interface TextQuery extends FusionOptions {
@@ -36,7 +38,14 @@ export interface TextQuery extends FusionOptions {
   prefix?: boolean;
   /** A word also matches those one edit away from 5 characters on, and two from 9. */
   fuzzy?: boolean;
+  /** This side finds no row with a lower BM25 score. */
+  min_score?: number;
 }
+
+/** A factor of each score. `half_life` is in the unit of `field`, which for timestamps is seconds. */
+export type Boost =
+  | { field: string; origin: number | Date | string; half_life: number }
+  | { field: string; function: "log1p"; weight?: number };
 
 export interface RowSelection {
   select?: readonly string[];
@@ -55,8 +64,9 @@ export interface SearchQuery extends RowSelection {
   filter?: Filter;
   limit_per?: { field: string; limit: number };
   offset?: number;
-  /** `half_life` is in the unit of `field`, which for timestamps is seconds. */
-  boost?: { field: string; origin: number | Date | string; half_life: number };
+  boost?: Boost | readonly Boost[];
+  /** Reorders the best `candidates` rows by maximal marginal relevance in the vector field `field`. */
+  diversify?: { field: string; lambda?: number; candidates?: number };
   snippets?: { fields: readonly string[]; length?: number };
   highlight?: readonly string[];
 }

@@ -26,6 +26,18 @@ test("a search takes a boost with a Date, an offset, snippets and the id of a ve
   assert.deepEqual(results[0].rows[0].snippets, { body: { text: "Sealing the", highlights: [[0, 7]] } });
 });
 
+test("a search takes thresholds, a list of boosts and diversify", async () => {
+  const [text, vector] = [{ field: "body", query: "seal" }, { field: "embedding", value: [1, 30] }];
+  const boost = [{ field: "published", origin: new Date("2011"), half_life: 1e8 }, { field: "absent", function: "log1p" }];
+  const { results } = await tenant.query([
+    { type: "search", text: { ...text, min_score: 9 }, vector: { ...vector, max_distance: 0.1 } },
+    { type: "search", text, boost, limit: 1 },
+    { type: "search", vector, diversify: { field: "embedding", lambda: 0.1 } },
+  ]);
+  const ids = results.map((result) => result.rows.map((row) => row.id));
+  assert.deepEqual(ids, [["2020", "2010"], ["2010"], ["2020", "2000", "2010"]]);
+});
+
 test("an undefined edge_filter or condition is an error, and does not match every edge", async () => {
   for (const edgeFilter of [undefined, { page: undefined }]) {
     await assert.rejects(tenant.query([{ type: "edges", edge_filter: edgeFilter }]), TypeError);

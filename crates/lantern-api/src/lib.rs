@@ -7,6 +7,7 @@
 mod tagged;
 
 mod aggregate;
+mod boost;
 mod cluster;
 mod commit;
 mod commit_batch;
@@ -37,6 +38,7 @@ mod vector;
 mod write_version;
 
 pub use aggregate::*;
+pub use boost::*;
 pub use cluster::*;
 pub use commit::*;
 pub use commit_batch::*;

@@ -30,6 +30,10 @@ pub const MAX_DIMENSION_COUNT: usize = 8192;
 pub const MAX_JSON_DEPTH: usize = 64;
 /// `offset` plus `limit`, `candidates` and the length of a list of ids.
 pub const MAX_RESULT_COUNT: usize = 10_000;
+/// The factors in the `boost` of a search.
+pub const MAX_BOOST_COUNT: usize = 8;
+/// `diversify.candidates`. The work grows with its square.
+pub const MAX_DIVERSIFIED_ROW_COUNT: usize = 1000;
 /// `max_rows` of `patch_where` and `delete_where`.
 pub const MAX_AFFECTED_ROW_COUNT: usize = 100_000;
 /// The fields in `increment`, `add` and `remove` of one operation.

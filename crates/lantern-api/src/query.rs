@@ -10,7 +10,7 @@ use utoipa::{
 };
 
 use crate::{
-    AggregateQuery, Boost, Filter, Position, SnippetOptions, VectorEncoding, is_default,
+    AggregateQuery, Boost, Diversify, Filter, Position, SnippetOptions, VectorEncoding, is_default,
     reject_null,
 };
 
@@ -163,8 +163,13 @@ pub struct SearchQuery {
     pub offset: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit_per: Option<LimitPer>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(serialize_with = "crate::boost::serialize_boosts")]
+    #[serde(deserialize_with = "crate::boost::deserialize_boosts")]
+    #[schema(schema_with = crate::boost::describe_boosts)]
+    pub boost: Vec<Boost>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub boost: Option<Boost>,
+    pub diversify: Option<Diversify>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub snippets: Option<SnippetOptions>,
     /// The text fields whose matches are returned as code point ranges.
@@ -190,6 +195,9 @@ pub struct VectorQuery {
     /// Whether every vector is compared, instead of using the index.
     #[serde(default, skip_serializing_if = "is_default")]
     pub exact: bool,
+    /// This side finds no row at a greater distance.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_distance: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub weight: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -221,6 +229,9 @@ pub struct TextQuery {
     /// A word also matches those one edit away from 5 characters on, and two from 9.
     #[serde(default, skip_serializing_if = "is_default")]
     pub fuzzy: bool,
+    /// This side finds no row with a lower BM25 score.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_score: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub weight: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]

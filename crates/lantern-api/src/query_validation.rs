@@ -7,8 +7,9 @@ use crate::{
     TraversalStep, VERSION_FIELD, Validate, abbreviate_text, check_each, check_id, check_limit,
     check_operand, is_valid_path,
     limits::{
-        MAX_HOP_COUNT, MAX_ID_BYTES, MAX_MATCH_BYTES, MAX_PATH_BYTES, MAX_QUERY_COUNT,
-        MAX_RESULT_COUNT, MAX_TEXT_QUERY_BYTES, MAX_TIMEOUT_MS, MAX_VALUE_FILTER_OPERATOR_COUNT,
+        MAX_BOOST_COUNT, MAX_HOP_COUNT, MAX_ID_BYTES, MAX_MATCH_BYTES, MAX_PATH_BYTES,
+        MAX_QUERY_COUNT, MAX_RESULT_COUNT, MAX_TEXT_QUERY_BYTES, MAX_TIMEOUT_MS,
+        MAX_VALUE_FILTER_OPERATOR_COUNT,
     },
 };
 
@@ -117,6 +118,8 @@ fn check_search(search: &SearchQuery) -> Result<(), ApiError> {
             return Err(ApiError::invalid_request("vector needs either `value` or `id`"));
         }
     }
+    check_limit("the count of boost", search.boost.len(), MAX_BOOST_COUNT)?;
+    search.diversify.iter().try_for_each(|diversify| diversify.check_limits(search))?;
     search.boost.iter().try_for_each(Validate::validate)?;
     search.snippets.iter().try_for_each(Validate::validate)?;
     if let Some(text) = &search.text {
@@ -146,7 +149,7 @@ fn check_side(side: &str, weight: Option<f64>, candidates: Option<usize>) -> Res
 }
 
 /// The upper bound keeps every weighted sum of scores finite.
-fn check_weight(key: &str, weight: f64) -> Result<(), ApiError> {
+pub(crate) fn check_weight(key: &str, weight: f64) -> Result<(), ApiError> {
     if !(0.0..=1e9).contains(&weight) {
         return Err(ApiError::invalid_request(format!("{key} is {weight}; it must be 0 to 1e9")));
     }

@@ -311,6 +311,15 @@ fn search_options_and_field_updates_are_checked() {
         ("vector", json!({"field": "v"}), InvalidRequest),
         ("vector", json!({"field": "v", "id": "a", "value": [1]}), InvalidRequest),
         ("boost", json!({"field": "n", "origin": 0, "half_life": 0}), InvalidRequest),
+        ("boost", json!({"field": "n"}), InvalidRequest),
+        ("boost", json!({"field": "n", "function": "sqrt"}), InvalidRequest),
+        ("boost", json!({"field": "n", "function": "log1p", "weight": -1}), InvalidRequest),
+        ("boost", json!([{"field": "n", "function": "log1p", "half_life": 1}]), InvalidRequest),
+        ("boost", json!({"field": "n", "origin": 0, "half_life": 1, "weight": 2}), InvalidRequest),
+        ("boost", json!(vec![json!({"field": "n", "function": "log1p"}); 9]), LimitExceeded),
+        ("boost", json!("n"), InvalidRequest),
+        ("diversify", json!({"field": "v", "lambda": 1.5}), InvalidRequest),
+        ("diversify", json!({"field": "v", "candidates": 1001}), LimitExceeded),
         ("snippets", json!({"fields": ["t"], "length": 10_001}), LimitExceeded),
     ] {
         let search = json!({"type": "search", "text": {"field": "t", "query": "q"}, key: value});

@@ -17,6 +17,7 @@ mod coordinator;
 mod count;
 mod cursor;
 mod deferred_filter;
+mod diversity;
 mod edge_pages;
 mod edges;
 mod execution;

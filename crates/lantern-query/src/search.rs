@@ -11,6 +11,7 @@ use lantern_threshold::Threshold;
 
 use crate::coordinator::Coordinator;
 use crate::deferred_filter::DeferredFilter;
+use crate::diversity::diversify_rows;
 use crate::execution::Execution;
 use crate::highlights::Highlighter;
 use crate::hit::{RankedRows, compare_scores};
@@ -29,6 +30,7 @@ use crate::vector_search::parse_query_vector;
 const MAX_UNORDERED_READ_COUNT: Threshold = Threshold::new(32, 1..=4);
 
 /// Returns the `limit` rows after `query.offset` by descending score, and perhaps ties of the last.
+/// Under `diversify`, they are in their final order instead.
 /// The second list has exact vector keys that were computed on the way.
 async fn find_page_rows(
     execution: &Execution<'_>,
@@ -37,7 +39,8 @@ async fn find_page_rows(
     limit: usize,
 ) -> Result<(RankedRows, Vec<(RowLocation, f64)>), ApiError> {
     let offset = query.offset.unwrap_or(0);
-    let depth = offset + limit;
+    let diversified_count = query.diversify.as_ref().map(|rule| rule.get_candidate_count(query));
+    let depth = (offset + limit).max(diversified_count.unwrap_or(0));
     let definition = define_search(query, execution);
     let coordinator = &Coordinator::new(execution, definition);
     let prefetch = || {
@@ -61,15 +64,21 @@ async fn find_page_rows(
         }
         _ => {
             let rows = ranking.find_best_rows(coordinator, &allowed, depth).await?;
-            (rows, query.boost.is_some() || ranking.has_ordered_side())
+            (rows, !query.boost.is_empty() || ranking.has_ordered_side())
         }
     };
     // Ordered rows are not sorted by score first, which would move a late find into an earlier page.
-    if offset > 0 && !is_ordered {
+    if (offset > 0 || query.diversify.is_some()) && !is_ordered {
         keep_first_by_id(execution, &mut ranked, depth, compare_scores).await?;
     }
+    if let Some(diversify) = &query.diversify {
+        diversify_rows(execution, query, diversify, &mut ranked, offset + limit).await?;
+        ranked.truncate(offset + limit);
+    }
     ranked.drain(..offset.min(ranked.len()));
-    keep_first_with_ties(&mut ranked, limit, |a, b| compare_scores(&a.0, &b.0));
+    if query.diversify.is_none() {
+        keep_first_with_ties(&mut ranked, limit, |a, b| compare_scores(&a.0, &b.0));
+    }
     Ok((ranked, coordinator.take_exact_keys()))
 }
 
@@ -105,7 +114,7 @@ pub(crate) async fn run_search(
 
     // A fused or boosted score does not give the distance, so the row's vector is read with it.
     let fused_vector =
-        match query.vector.as_ref().filter(|_| query.text.is_some() || query.boost.is_some()) {
+        match query.vector.as_ref().filter(|_| query.text.is_some() || !query.boost.is_empty()) {
             Some(vector) => Some(parse_query_vector(schema, vector)?),
             None => None,
         };
@@ -130,7 +139,7 @@ pub(crate) async fn run_search(
     };
     let get_locations = |ranked: &RankedRows| ranked.iter().map(|row| row.1).collect::<Vec<_>>();
     let mut result_rows = Vec::new();
-    if !MAX_UNORDERED_READ_COUNT.is_exceeded_by(ranked.len()) {
+    if query.diversify.is_none() && !MAX_UNORDERED_READ_COUNT.is_exceeded_by(ranked.len()) {
         // A row whose key is known is read without the vector for its distance.
         let (keyed, unkeyed): (RankedRows, RankedRows) =
             ranked.iter().partition(|row| find_key(row.1).is_some());
@@ -155,7 +164,9 @@ pub(crate) async fn run_search(
             result_rows.push(result_row);
         }
     } else {
-        keep_first_by_id(execution, &mut ranked, page.limit, compare_scores).await?;
+        if query.diversify.is_none() {
+            keep_first_by_id(execution, &mut ranked, page.limit, compare_scores).await?;
+        }
         let locations = get_locations(&ranked);
         result_rows = page
             .read_rows(execution, &locations, projection, |index, row, result_row, size| {

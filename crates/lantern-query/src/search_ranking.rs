@@ -58,13 +58,13 @@ impl<'a> SearchRanking<'a> {
 
     /// Returns whether excluding some rows can change the scores or the presence of the others.
     pub fn depends_on_ranks(&self) -> bool {
-        self.query.vector.is_some() && (self.query.text.is_some() || self.query.boost.is_some())
+        self.query.vector.is_some() && (self.query.text.is_some() || !self.query.boost.is_empty())
     }
 
     /// Returns whether [`Self::find_best_rows`] ranks only the best `MAX_RESULT_COUNT` of its
     /// `allowed` rows, and does so anew in each call.
     pub fn has_bounded_depth(&self) -> bool {
-        self.query.vector.is_some() && self.query.boost.is_some()
+        self.query.vector.is_some() && !self.query.boost.is_empty()
     }
 
     /// Returns whether [`Self::find_unboosted_rows`] has returned its rows in order, without extra ties.
@@ -85,13 +85,11 @@ impl<'a> SearchRanking<'a> {
         allowed: &RowSelection<'_>,
         depth: usize,
     ) -> Result<RankedRows, ApiError> {
-        match &self.query.boost {
-            Some(boost) => {
-                let ranking = Self::new(self.query, coordinator.execution, self.deferred_filter);
-                Box::pin(rank_with_boost(coordinator, ranking, boost, allowed, depth)).await
-            }
-            None => self.find_unboosted_rows(coordinator, allowed, depth).await,
+        if self.query.boost.is_empty() {
+            return self.find_unboosted_rows(coordinator, allowed, depth).await;
         }
+        let ranking = Self::new(self.query, coordinator.execution, self.deferred_filter);
+        Box::pin(rank_with_boost(coordinator, ranking, &self.query.boost, allowed, depth)).await
     }
 
     /// Like [`Self::find_best_rows`], but ignores `boost`.

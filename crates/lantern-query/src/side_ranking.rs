@@ -43,7 +43,13 @@ impl SideQuery<'_> {
             Self::Vector(vector, mode) => {
                 search_vector(coordinator, vector, mode, allowed, limit, hit_use).await
             }
-            Self::Text(_) => coordinator.find_text_hits(allowed, limit).await,
+            Self::Text(text) => {
+                let mut hits = coordinator.find_text_hits(allowed, limit).await?;
+                if let Some(min_score) = text.min_score {
+                    hits.retain(|hit| hit.score >= min_score);
+                }
+                Ok(hits)
+            }
         }
     }
 }

@@ -3,7 +3,7 @@
 //! The searchers estimate distances from codes. This module decides which estimates may change the
 //! result, and has the searchers replace those with exact distances.
 
-use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, VectorQuery};
+use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, Metric, VectorQuery};
 use lantern_index::vector::{Candidate, sort_candidates};
 use lantern_run::VectorField;
 use lantern_snapshot::RowLocation;
@@ -49,8 +49,16 @@ pub(crate) async fn search_vector(
     let mut candidates = coordinator.find_vector_candidates(allowed, limit).await?;
     let (field, vector) = parse_query_vector(coordinator.execution.snapshot.get_schema(), query)?;
     let search = Rerank { coordinator, field };
+    if let Some(distance) = query.max_distance {
+        let max_key =
+            if field.metric == Metric::Euclidean { distance * distance } else { distance };
+        candidates.retain(|candidate| candidate.is_exact || candidate.may_reach(max_key));
+    }
     match hit_use {
-        HitUse::Ranks(selector) if mode == ScanMode::Approximate => {
+        // Only an exact distance proves that a row is within `max_distance`.
+        HitUse::Ranks(selector)
+            if mode == ScanMode::Approximate && query.max_distance.is_none() =>
+        {
             rerank_for_fusion(&search, &mut candidates, limit, selector).await?
         }
         _ => while rerank_candidates(&search, &mut candidates, limit).await? {},
@@ -61,6 +69,9 @@ pub(crate) async fn search_vector(
     };
     let mut hits = candidates.iter().map(create_hit).collect();
     keep_best_hits(&mut hits, limit);
+    if let Some(max_distance) = query.max_distance {
+        hits.retain(|hit| -hit.score <= max_distance);
+    }
     Ok(hits)
 }
 

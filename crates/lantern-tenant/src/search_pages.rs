@@ -62,11 +62,10 @@ pub(crate) fn report_expired_ranking(position: Position) -> ApiError {
 /// Hashes what decides the ranking of the first search of `request`.
 fn hash_ranking(request: &QueryRequest) -> Option<u64> {
     request.queries.iter().find_map(|query| {
-        let Query::Search(SearchQuery { vector, text, filter, limit_per, boost, .. }) = query
-        else {
-            return None;
-        };
-        let json = serde_json::to_vec(&(&request.filter, vector, text, filter, limit_per, boost));
+        let Query::Search(search) = query else { return None };
+        let SearchQuery { vector, text, filter, limit_per, boost, diversify, .. } = search;
+        let ranking = (&request.filter, vector, text, filter, limit_per, boost, diversify);
+        let json = serde_json::to_vec(&ranking);
         Some(XxHash3_64::oneshot(&json.ok()?))
     })
 }

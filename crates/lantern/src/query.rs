@@ -64,9 +64,10 @@ struct QueryFlags {
     /// Skip this many rows of the search [default: 0]
     #[arg(long, requires = "search")]
     offset: Option<usize>,
-    /// Prefer rows near a value, such as '{"field": "year", "origin": 2027, "half_life": 5}'
+    /// Multiply the scores by a factor, such as '{"field": "year", "origin": 2027, "half_life": 5}'
+    /// or '{"field": "citations", "function": "log1p"}'. It can be repeated
     #[arg(long, requires = "search", value_parser = |text: &str| serde_json::from_str::<Boost>(text))]
-    boost: Option<Boost>,
+    boost: Vec<Boost>,
     /// Show the best passage of these text fields, separated by commas
     #[arg(long, value_name = "FIELDS", value_delimiter = ',', requires = "search")]
     snippets: Option<Vec<String>>,

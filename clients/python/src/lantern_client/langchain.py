@@ -25,8 +25,6 @@ T = TypeVar("T")
 MAX_ID_COUNT = 10_000
 DEFAULT_BATCH_SIZE = 500
 RETRY_ADVICE = "add them again from that index; another process must pass their ids, which details['ids'] lists"
-# The reciprocal rank fusion of a row that is first on both sides.
-MAX_FUSED_SCORE = 2 / 61
 
 
 class LanternVectorStore(VectorStore):
@@ -266,7 +264,7 @@ class LanternVectorStore(VectorStore):
         self, query: str, k: int = 4, **kwargs: Any
     ) -> list[tuple[Document, float]]:
         rows = self._search_rows(self._embedding.embed_query(query), query, k, kwargs)
-        return [(self._create_document(row), self._compute_relevance(row, kwargs)) for row in rows]
+        return [(self._create_document(row), self._compute_relevance(row)) for row in rows]
 
     async def _asimilarity_search_with_relevance_scores(
         self, query: str, k: int = 4, **kwargs: Any
@@ -279,10 +277,13 @@ class LanternVectorStore(VectorStore):
             return self._euclidean_relevance_score_fn
         return self._cosine_relevance_score_fn if metric == "cosine" else lambda distance: -distance
 
-    def _compute_relevance(self, row: Row, options: Mapping[str, Any]) -> float:
-        """Returns a score from 0 to 1. LangChain's formulas assume vectors of unit length, and can be negative."""
-        if options.get("hybrid"):
-            return min(row["score"] / MAX_FUSED_SCORE, 1.0)
+    def _compute_relevance(self, row: Row) -> float:
+        """Returns a score from 0 to 1. LangChain's formulas assume vectors of unit length, and can be negative.
+
+        A hybrid search uses the distance too. Its fused score reflects only ranks, and is high for any query.
+        """
+        if "distance" not in row:
+            return 0.0
         return min(max(self._select_relevance_score_fn()(row["distance"]), 0.0), 1.0)
 
     def _search_rows(
@@ -309,7 +310,7 @@ class LanternVectorStore(VectorStore):
         if result.get("truncated"):
             raise ValueError(f"only {len(result['rows'])} of {limit} documents fit in a reply; lower k or fetch_k")
         threshold = options.get("score_threshold") or 0
-        return [row for row in result["rows"] if self._compute_relevance(row, options) >= threshold]
+        return [row for row in result["rows"] if self._compute_relevance(row) >= threshold]
 
     def _search_with_mmr(
         self, vector: list[float], query: str | None, k: int, fetch_k: int, lambda_mult: float, options: dict[str, Any]

@@ -53,6 +53,7 @@ class VectorQuery(TypedDict, total=False):
     value: Vector
     id: str
     exact: bool
+    max_distance: float
     weight: float
     candidates: int
 
@@ -64,6 +65,7 @@ class TextQuery(TypedDict, total=False):
     match: Literal["any", "all", "phrase"]
     prefix: bool
     fuzzy: bool
+    min_score: float
     weight: float
     candidates: int
 
@@ -79,6 +81,18 @@ class Boost(TypedDict):
     field: str
     origin: float | datetime | str
     half_life: float
+
+
+class FunctionBoost(TypedDict):
+    """The factor 1 + weight * ln(1 + value). `weight` defaults to 1."""
+
+    field: str
+    function: Literal["log1p"]
+    weight: NotRequired[float]
+
+
+# `lambda` is a keyword, so this type cannot have the class syntax.
+Diversify = TypedDict("Diversify", {"field": str, "lambda": NotRequired[float], "candidates": NotRequired[int]})
 
 
 class SnippetOptions(TypedDict):
@@ -116,7 +130,8 @@ class SearchQuery(RowSelection, total=False):
     filter: Filter
     offset: int
     limit_per: LimitPer
-    boost: Boost
+    boost: Boost | FunctionBoost | Sequence[Boost | FunctionBoost]
+    diversify: Diversify
     snippets: SnippetOptions
     highlight: Sequence[str]
 

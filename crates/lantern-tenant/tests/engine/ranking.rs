@@ -418,6 +418,37 @@ async fn boost_finds_recent_rows_at_any_depth_of_the_ranking() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn indexed_search_returns_exactly_its_rows_within_max_distance() {
+    let random = &mut StdRng::seed_from_u64(10);
+    let owner = create_collection(random, 6000).await;
+    for _ in 0..5 {
+        let [mut search, mut hybrid_search] = generate_searches(random);
+        let nearest_rows = find_scores(&owner, &search, 10).await;
+        search["vector"]["max_distance"] = json!(-nearest_rows[6].1);
+        assert_eq!(find_scores(&owner, &search, 10).await, nearest_rows[..7]);
+
+        hybrid_search["vector"] = search["vector"].take();
+        hybrid_search["text"]["min_score"] = json!(1e6);
+        let fused_rows = find_scores(&owner, &hybrid_search, 50).await;
+        assert!(fused_rows.iter().map(|row| &row.0).eq(nearest_rows[..7].iter().map(|row| &row.0)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn diversified_search_only_appends_rows_for_a_larger_limit() {
+    let random = &mut StdRng::seed_from_u64(11);
+    let owner = create_collection(random, 6000).await;
+    for mut search in generate_searches(random) {
+        let plain_rows = find_scores(&owner, &search, 30).await;
+        search["diversify"] = json!({"field": "v", "lambda": 0.3, "candidates": 20});
+        let rows = find_scores(&owner, &search, 30).await;
+        assert_ne!(rows[..20], plain_rows[..20]);
+        assert_eq!((&rows[0], &rows[20..]), (&plain_rows[0], &plain_rows[20..]));
+        assert_eq!(find_scores(&owner, &search, 5).await, rows[..5]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn boost_keeps_the_order_of_a_side_with_weight_zero() {
     let random = &mut StdRng::seed_from_u64(10);
     let owner = create_collection(random, 300).await;

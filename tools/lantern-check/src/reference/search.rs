@@ -12,7 +12,7 @@ use serde_json::Value;
 use super::declarations::report_missing_index;
 use super::patterns::{Patterns, get_pattern_term};
 use super::query::{View, create_row_result};
-use super::search_options::{create_boost_function, create_snippet};
+use super::search_options::{boost_score, check_boost, create_snippet, diversify_ids};
 use super::values::{are_equal, collect_values};
 
 const BM25_K1: f64 = 1.2;
@@ -172,15 +172,15 @@ impl<'a> View<'a> {
         if let Some(vector) = &query.vector {
             allowed_ids.retain(|id| Some(*id) != vector.id.as_deref());
             distances = self.compute_distances(vector, &allowed_ids)?;
-            let scores = distances.iter().map(|(id, distance)| (*id, -distance)).collect();
+            let mut scores: Scores =
+                distances.iter().map(|(id, distance)| (*id, -distance)).collect();
+            scores.retain(|id, _| vector.max_distance.is_none_or(|limit| distances[id] <= limit));
             sides.push((scores, vector.weight, vector.candidates));
         }
         if let Some(text) = &query.text {
-            sides.push((
-                self.compute_text_scores(text, &allowed_ids)?,
-                text.weight,
-                text.candidates,
-            ));
+            let mut scores = self.compute_text_scores(text, &allowed_ids)?;
+            scores.retain(|_, score| text.min_score.is_none_or(|limit| *score >= limit));
+            sides.push((scores, text.weight, text.candidates));
         }
         let mut scores = sides[0].0.clone();
         if sides.len() == 2 {
@@ -200,13 +200,15 @@ impl<'a> View<'a> {
             }
         }
 
-        if let Some(boost) = &query.boost {
-            let boost_score = create_boost_function(boost)?;
+        if !query.boost.is_empty() {
+            query.boost.iter().try_for_each(check_boost)?;
             let max_count =
                 if query.vector.is_some() { limits::MAX_RESULT_COUNT } else { usize::MAX };
             let ids = rank_ids(&scores).into_iter().take(max_count);
             scores = ids
-                .map(|id| (id, boost_score(scores[id], &self.get_scalars(id, &boost.field))))
+                .map(|id| {
+                    (id, boost_score(&query.boost, scores[id], |path| self.get_scalars(id, path)))
+                })
                 .collect();
         }
         let mut ids = rank_ids(&scores);
@@ -221,6 +223,10 @@ impl<'a> View<'a> {
                 earlier_keys.push(key);
                 !is_capped || earlier_count < *limit
             });
+        }
+        if let Some(diversify) = &query.diversify {
+            let candidate_count = diversify.get_candidate_count(query).min(ids.len());
+            self.diversify_candidates(&mut ids[..candidate_count], &scores, query, diversify)?;
         }
         let mut rows = Vec::new();
         for id in ids.into_iter().skip(query.offset.unwrap_or(0)).take(limit) {
@@ -240,17 +246,43 @@ impl<'a> View<'a> {
         Ok(create_row_result(rows.into_iter()))
     }
 
+    fn diversify_candidates(
+        &self,
+        ids: &mut [&str],
+        scores: &Scores,
+        query: &SearchQuery,
+        Diversify { field, lambda, .. }: &Diversify,
+    ) -> Result<(), ApiError> {
+        self.get_vector_declaration(field)?;
+        let metric =
+            query.vector.as_ref().map(|side| self.state.schema.vectors[&side.field].metric);
+        let [best, worst] = match (&*ids, metric, &query.text) {
+            ([], ..) | (_, Some(Metric::Cosine), None) => [0.0, -1.0],
+            _ => [ids[0], ids[ids.len() - 1]].map(|id| scores[id]),
+        };
+        let get_relevance =
+            |id: &str| if best > worst { (scores[id] - worst) / (best - worst) } else { 0.0 };
+        let get_similarity = |left: &str, right: &str| {
+            let [left, right] = [left, right].map(|id| self.state.rows[id].vectors.get(field));
+            let distance = left.zip(right).map(|(a, b)| compute_distance(Metric::Cosine, a, b));
+            1.0 - distance.filter(|distance| !distance.is_nan()).unwrap_or(1.0).clamp(0.0, 2.0)
+        };
+        diversify_ids(ids, lambda.unwrap_or(0.5), get_relevance, get_similarity);
+        Ok(())
+    }
+
+    fn get_vector_declaration(&self, field: &str) -> Result<&VectorField, ApiError> {
+        self.state.schema.vectors.get(field).ok_or_else(|| {
+            report_missing_index(field, self.state.pending_schema.vectors.contains_key(field))
+        })
+    }
+
     fn compute_distances(
         &self,
         query: &VectorQuery,
         allowed_ids: &BTreeSet<&'a str>,
     ) -> Result<Scores<'a>, ApiError> {
-        let declaration = self.state.schema.vectors.get(&query.field).ok_or_else(|| {
-            report_missing_index(
-                &query.field,
-                self.state.pending_schema.vectors.contains_key(&query.field),
-            )
-        })?;
+        let declaration = self.get_vector_declaration(&query.field)?;
         let target = match &query.id {
             Some(id) => (self.select_ids(None).get(id.as_str()))
                 .and_then(|id| self.state.rows[*id].vectors.get(&query.field).cloned())

@@ -1,4 +1,4 @@
-//! Boosts and snippets.
+//! Boosts, diversity and snippets.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -11,23 +11,61 @@ use super::timestamp::convert_to_unix_seconds;
 const MAX_HALF_LIFE_COUNT: f64 = 960.0;
 const MAX_TRIMMED_LENGTH: usize = 20;
 
-/// Returns the boosted score for a score and the row's values of `boost.field`.
-pub(super) fn create_boost_function(
-    boost: &Boost,
-) -> Result<impl Fn(f64, &[Value]) -> f64, ApiError> {
-    let convert =
-        |value: &Value| value.as_f64().or_else(|| convert_to_unix_seconds(value.as_str()?));
-    let origin = convert(&boost.origin).ok_or(ApiError::invalid_request("invalid boost.origin"))?;
-    Ok(move |score: f64, values: &[Value]| {
-        let distances = values.iter().filter_map(convert).map(|value| (value - origin).abs());
-        let distance = distances.min_by(f64::total_cmp).unwrap_or(f64::INFINITY);
-        let factor = 0.5f64.powf((distance / boost.half_life).min(MAX_HALF_LIFE_COUNT));
-        let exponent = score.log2() + factor.log2();
-        if score > 0.0 && exponent < -1000.0 {
-            return score.min(0.5f64.powi(1000) * 1000.0 / -exponent);
+fn convert_to_number(value: &Value) -> Option<f64> {
+    value.as_f64().or_else(|| convert_to_unix_seconds(value.as_str()?))
+}
+
+pub(super) fn check_boost(boost: &Boost) -> Result<(), ApiError> {
+    match boost.function.is_some() || convert_to_number(&boost.origin).is_some() {
+        true => Ok(()),
+        false => Err(ApiError::invalid_request("invalid boost.origin")),
+    }
+}
+
+/// Returns the boosted `score` of a row whose scalars at a path are given by `get_values`.
+pub(super) fn boost_score(
+    boosts: &[Boost],
+    mut score: f64,
+    get_values: impl Fn(&str) -> Vec<Value>,
+) -> f64 {
+    let apply_factor =
+        |score: f64, factor| if score < 0.0 { score / factor } else { score * factor };
+    let mut half_life_count = 0.0;
+    for boost in boosts {
+        let values = get_values(&boost.field);
+        if let Some((origin, half_life)) = convert_to_number(&boost.origin).zip(boost.half_life) {
+            let numbers = values.iter().filter_map(convert_to_number);
+            let distance = numbers.map(|value| (value - origin).abs()).min_by(f64::total_cmp);
+            half_life_count += distance.unwrap_or(f64::INFINITY) / half_life;
+        } else {
+            let value = values.iter().filter_map(Value::as_f64).fold(0.0, f64::max);
+            score = apply_factor(score, 1.0 + boost.weight.unwrap_or(1.0) * value.ln_1p());
         }
-        if score < 0.0 { score / factor } else { score * factor }
-    })
+    }
+    let factor = 0.5f64.powf(half_life_count.min(MAX_HALF_LIFE_COUNT));
+    let exponent = score.log2() + factor.log2();
+    if score > 0.0 && exponent < -1000.0 {
+        return score.min(0.5f64.powi(1000) * 1000.0 / -exponent);
+    }
+    apply_factor(score, factor)
+}
+
+/// Orders `ids`, which start in rank order, by maximal marginal relevance.
+pub(super) fn diversify_ids(
+    ids: &mut [&str],
+    lambda: f64,
+    get_relevance: impl Fn(&str) -> f64,
+    get_similarity: impl Fn(&str, &str) -> f64,
+) {
+    for count in 1..ids.len() {
+        let compute_loss = |index: &usize| {
+            let similarities = ids[..count].iter().map(|id| get_similarity(id, ids[*index]));
+            (1.0 - lambda) * similarities.fold(-1.0, f64::max) - lambda * get_relevance(ids[*index])
+        };
+        let losses = (count..ids.len()).map(|index| (compute_loss(&index) + 0.0, index));
+        let (_, index) = losses.min_by(|a, b| a.0.total_cmp(&b.0)).expect("a candidate is left");
+        ids[count..=index].rotate_right(1);
+    }
 }
 
 pub(super) fn create_snippet(text: &str, spans: &[[usize; 2]], length: usize) -> Snippet {

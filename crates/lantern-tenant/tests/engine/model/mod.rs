@@ -8,6 +8,7 @@ mod generator;
 mod hubs;
 mod indexing;
 mod papers;
+mod ranking_controls;
 mod thresholds;
 
 use std::collections::BTreeSet;

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use super::{Comparison, Generator, QUERY_TYPES, run_seeds};
 
 impl Generator {
-    fn draw_element(&mut self, array: Value) -> Value {
+    pub fn draw_element(&mut self, array: Value) -> Value {
         array[self.draw_below(array.as_array().unwrap().len())].clone()
     }
 
