@@ -14,6 +14,7 @@ The check read the code and its history, and ran nothing.
 | A partition from the bucket also blocks the responses in flight | **No**, see below | It was not. The old fault is back, and the system is fixed |
 | The audit turns Python's garbage collector off | Yes. In both gaps above 10 s, the audit itself sent nothing and no timeout of its own fired | The same: no limit, load or seed changed |
 | The mirrored tenant's text search is compared with the model without a limit | Yes. Rounding decides which of two equal scores is inside a limit | Stricter: the model checks every rank, and a limited result must be an exact prefix of the unlimited one |
+| TypeScript's SIGSTOP test waits until the owner has stopped before its last commit | Probably. SIGSTOP is asynchronous, so the old owner could still acknowledge that commit with the old epoch. This cause is not proven | Yes. But in 19 of 24 trials only the last commit reached the new owner, so the test covers few commits in flight |
 | The command that must report an untrusted certificate has a timeout of 3 s, not 100 ms | Yes. It timed a TLS handshake. The client could also report an interrupted last retry instead of the cause, which is fixed and has its own test | The same error is required |
 
 The import tests (`crates/lantern/tests/interface/transfer.rs`) have one version in the history, so only
