@@ -24,6 +24,7 @@ from local_cluster import EXECUTABLE, TIMEOUT_SECONDS
 
 RELEASES = ["c840d98", "f51facf", "4e462dd", "2b5c4e4"]
 OLDER_RELEASES = RELEASES[:-1]
+ENVIRONMENT = {"AWS_ACCESS_KEY_ID": "lantern", "AWS_SECRET_ACCESS_KEY": "lantern-secret", "AWS_REGION": "us-east-1"}
 TENANTS = [f"tenant-{index}" for index in range(6)]
 SCHEMA = {"vectors": {"point": {"dimensions": 2, "metric": "euclidean"}}, "text": {"body": {"language": "english"}}}
 QUERIES = [
@@ -103,13 +104,8 @@ class Deployment:
 
     def start_server(self, command: list[str]) -> Server:
         address, log_path = find_free_address(), self.directory / f"{uuid.uuid4().hex}.log"
-        environment = {
-            "AWS_ACCESS_KEY_ID": "lantern",
-            "AWS_SECRET_ACCESS_KEY": "lantern-secret",
-            "AWS_REGION": "us-east-1",
-        }
         with log_path.open("wb") as log:
-            process = subprocess.Popen([*command, f"--listen={address}"], env=environment, stdout=log, stderr=log)
+            process = subprocess.Popen([*command, f"--listen={address}"], env=ENVIRONMENT, stdout=log, stderr=log)
         self.cleanup.callback(process.wait)
         self.cleanup.callback(process.kill)
         return Server(process, address, log_path)
@@ -248,3 +244,48 @@ def test_rolling_upgrade_and_rollback_keep_every_commit(deployment: Deployment) 
             commit_rows(node, f"row-{step}-{index}")
             expected.add(f"row-{step}-{index}")
             assert all(list_row_ids(node, tenant) == expected for tenant in TENANTS)
+
+
+F16_SCHEMA = {"vectors": {"point": {"dimensions": 2, "type": "f16"}}}
+
+
+def test_f16_field_is_refused_at_write_version_4(deployment: Deployment) -> None:
+    old_node = deployment.start_node("2b5c4e4")
+    old_node.call_route("PUT", "tenants/existing", {})
+    old_node.stop_process()
+    node = deployment.start_node()
+    assert node.call_route("GET", "tenants/existing")["schema"]["vectors"] == {}
+    for tenant in ("existing", "new"):
+        status, body = node.send_request("PUT", f"/v1/tenants/{tenant}", F16_SCHEMA)
+        error = json.loads(body)["error"]
+        assert (status, error["outcome"]) == (400, "refused")
+        assert "needs write version 5, but the cluster has 4" in error["message"]
+    assert node.call_route("GET", "tenants/existing")["schema"]["vectors"] == {}
+    assert node.send_request("GET", "/v1/tenants/new")[0] == 404
+
+
+def test_backup_with_an_f16_field_is_restored_only_at_write_version_5(deployment: Deployment) -> None:
+    source_flag, endpoint_flag = deployment.bucket_flags
+
+    def run_command(*arguments: str) -> subprocess.CompletedProcess[str]:
+        command = [EXECUTABLE, *arguments, endpoint_flag]
+        return subprocess.run(command, env=ENVIRONMENT, capture_output=True, text=True, check=False)
+
+    node = deployment.start_node()
+    node.call_route("PUT", "tenants/points", {})
+    node.call_route("PUT", "tenants/points", F16_SCHEMA)
+    row = {"op": "upsert", "id": "a", "fields": {"point": [0.1, 2049]}}
+    node.call_route("POST", "tenants/points/commit", {"request_id": "a", "operations": [row]})
+    run_command("backup", source_flag, "--to=s3://lantern/backup", "--listing-lag=0").check_returncode()
+
+    deployment.bucket_flags[0] = "--bucket=s3://lantern/old"
+    deployment.start_node("2b5c4e4")
+    result = run_command("restore", "--from=s3://lantern/backup", deployment.bucket_flags[0], "--tenant=points")
+    assert "needs write version 5" in result.stderr
+
+    deployment.bucket_flags[0] = "--bucket=s3://lantern/new"
+    run_command("restore", "--from=s3://lantern/backup", deployment.bucket_flags[0]).check_returncode()
+    node = deployment.start_node()
+    assert node.call_route("GET", "tenants/points")["schema"]["vectors"]["point"]["type"] == "f16"
+    reply = node.call_route("POST", "tenants/points/query", {"queries": QUERIES[:1]})
+    assert reply["results"][0]["rows"][0]["fields"] == {"point": [0.0999755859375, 2048]}

@@ -8,7 +8,7 @@ export type Nodes = string | readonly string[] | { ids: readonly string[] } | { 
 export type EdgeDeletion = "all" | "out" | "none";
 
 export interface Schema {
-  vectors?: Record<string, { dimensions: number; metric?: "cosine" | "dot" | "euclidean" }>;
+  vectors?: Record<string, { dimensions: number; metric?: "cosine" | "dot" | "euclidean"; type?: "f32" | "f16" }>;
   text?: Record<string, { language?: string }>;
   /** In `putSchema`: removes these pending declarations, and keeps their values. */
   cancel_indexing?: readonly string[];

@@ -7,7 +7,8 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::{
-    ApiError, Fields, Language, Validate, append_vector_bytes, check_id, check_limit,
+    ApiError, Fields, Language, RELEASE_0_4_WRITE_VERSION, Validate, append_vector_bytes, check_id,
+    check_limit, convert_f16_to_f32, convert_f32_to_f16,
     limits::{MAX_DECLARED_FIELD_COUNT, MAX_DIMENSION_COUNT},
 };
 
@@ -32,6 +33,9 @@ pub struct VectorField {
     pub dimensions: usize,
     #[serde(default)]
     pub metric: Metric,
+    /// Replies omit the default, `f32`.
+    #[serde(rename = "type", default, skip_serializing_if = "VectorType::is_f32")]
+    pub vector_type: VectorType,
 }
 
 /// The declaration of a full-text field.
@@ -75,10 +79,42 @@ pub enum Metric {
     Euclidean,
 }
 
+/// The precision in which the values of a vector field are stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum VectorType {
+    #[default]
+    F32,
+    /// Values are rounded to IEEE 754 half precision at the commit.
+    F16,
+}
+
+impl VectorType {
+    pub fn is_f32(&self) -> bool {
+        *self == Self::F32
+    }
+}
+
 impl VectorField {
-    /// Decodes a stored or queried vector of this field and appends it to `output` as
-    /// little-endian f32 values. Rejects another dimension count, and a zero vector under `cosine`.
+    /// Decodes a vector that is written to this field, rounds it to the field's type, and appends it
+    /// to `output` as little-endian f32 values. Rejects another dimension count, a value that
+    /// overflows the type, and a vector that is zero after rounding under `cosine`.
     pub fn append_vector(
+        &self,
+        field_name: &str,
+        value: &Value,
+        output: &mut Vec<u8>,
+    ) -> Result<(), ApiError> {
+        let start = output.len();
+        self.append_query_vector(field_name, value, output)?;
+        match self.vector_type {
+            VectorType::F32 => Ok(()),
+            VectorType::F16 => self.round_to_f16(field_name, &mut output[start..]),
+        }
+    }
+
+    /// Like [`Self::append_vector`], but keeps the f32 values, since a query's vector is not stored.
+    pub fn append_query_vector(
         &self,
         field_name: &str,
         value: &Value,
@@ -93,13 +129,34 @@ impl VectorField {
                 self.dimensions
             )));
         }
-        let mut elements = output[start..].as_chunks::<4>().0.iter();
-        if self.metric == Metric::Cosine && elements.all(|bytes| f32::from_le_bytes(*bytes) == 0.0)
-        {
+        if self.has_no_distance(&output[start..]) {
             return Err(ApiError::invalid_request(format!(
                 "vector field {field_name:?}: a zero vector has no cosine distance"
             )));
         }
+        Ok(())
+    }
+
+    fn has_no_distance(&self, vector: &[u8]) -> bool {
+        self.metric == Metric::Cosine && iterate_numbers(vector).all(|number| number == 0.0)
+    }
+
+    fn round_to_f16(&self, field_name: &str, vector: &mut [u8]) -> Result<(), ApiError> {
+        let rounded = convert_f16_to_f32(&convert_f32_to_f16(vector));
+        if let Some(index) = iterate_numbers(&rounded).position(f32::is_infinite) {
+            let number = f32::from_le_bytes(vector.as_chunks().0[index]);
+            return Err(ApiError::invalid_request(format!(
+                "vector field {field_name:?}: index {index} is {number}, which overflows the \
+                 declared type f16, whose largest value is 65504"
+            )));
+        }
+        if self.has_no_distance(&rounded) {
+            return Err(ApiError::invalid_request(format!(
+                "vector field {field_name:?}: all values round to zero in the declared type f16, \
+                 and a zero vector has no cosine distance"
+            )));
+        }
+        vector.copy_from_slice(&rounded);
         Ok(())
     }
 
@@ -108,6 +165,26 @@ impl VectorField {
         let mut bytes = Vec::new();
         self.append_vector(field_name, value, &mut bytes)?;
         Ok(crate::vector::convert_bytes_to_vector(&bytes))
+    }
+}
+
+fn iterate_numbers(vector: &[u8]) -> impl Iterator<Item = f32> {
+    vector.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes))
+}
+
+impl Schema {
+    /// Rejects the declarations that nodes of a cluster at `write_version` may be unable to read.
+    pub fn check_write_version(&self, write_version: u8) -> Result<(), ApiError> {
+        match self.vectors.iter().find(|(_, field)| !field.vector_type.is_f32()) {
+            Some((name, _)) if write_version < RELEASE_0_4_WRITE_VERSION => {
+                Err(ApiError::invalid_request(format!(
+                    "vectors.{name}.type is f16, which needs write version \
+                     {RELEASE_0_4_WRITE_VERSION}, but the cluster has {write_version}; the write \
+                     version rises ten minutes after the last node is upgraded"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 }
 

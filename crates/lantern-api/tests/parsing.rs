@@ -338,7 +338,7 @@ fn search_options_and_field_updates_are_checked() {
 
 #[test]
 fn invalid_vectors_name_the_field_and_the_index() {
-    let field = VectorField { dimensions: 2, metric: Metric::Cosine };
+    let field = VectorField { dimensions: 2, metric: Metric::Cosine, vector_type: VectorType::F32 };
     let code = ErrorCode::InvalidRequest;
     let not_finite = encode_vector(&[1.0, f32::NAN], VectorEncoding::Base64);
     assert_error(field.decode_vector("v", &not_finite), code, "\"v\": index 1");

@@ -6,7 +6,8 @@ mod pending;
 use std::collections::BTreeMap;
 
 use lantern_api::{
-    ApiError, Fields, Language, Metric, Schema, SettingKey, is_path_in_field, visit_text_values,
+    ApiError, Fields, Language, Metric, Schema, SettingKey, VectorType, is_path_in_field,
+    visit_text_values,
 };
 use lantern_index::text::{Analyzer, AnalyzerVersion};
 use serde::{Deserialize, Serialize};
@@ -21,15 +22,19 @@ use self::pending::IndexingState;
 pub struct FieldId(pub u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct VectorField {
     pub id: FieldId,
     pub dimensions: usize,
     pub metric: Metric,
+    #[serde(default, skip_serializing_if = "VectorType::is_f32")]
+    pub vector_type: VectorType,
 }
 
 impl VectorField {
     pub fn get_declaration(&self) -> lantern_api::VectorField {
-        lantern_api::VectorField { dimensions: self.dimensions, metric: self.metric }
+        let Self { dimensions, metric, vector_type, .. } = *self;
+        lantern_api::VectorField { dimensions, metric, vector_type }
     }
 }
 

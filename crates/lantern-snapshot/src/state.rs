@@ -59,10 +59,12 @@ enum MarksLocation {
 
 impl StoredState {
     fn encode(&self, encoding: Encoding) -> Bytes {
-        // A successor may learn the write version later than the owner that wrote a row file.
-        let has_row_files = self.runs.iter().any(|run| !run.reference.row_files.is_empty());
+        // A successor may learn the write version later than the owner that wrote a row file or
+        // declared an f16 field.
+        let needs_version_5 = self.schema.has_f16_field()
+            || self.runs.iter().any(|run| !run.reference.row_files.is_empty());
         let bytes = match encoding {
-            Encoding::Positional if !has_row_files => legacy::encode_state(self),
+            Encoding::Positional if !needs_version_5 => legacy::encode_state(self),
             _ => Encoding::Tagged.encode_value(&[FORMAT_VERSION], self, &[]),
         };
         // A state stays in memory while its tenant is open, so it should have no spare capacity.

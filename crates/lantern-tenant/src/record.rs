@@ -11,6 +11,7 @@
 //!         | 0x07 unix_time_ms:u64 resolutions:bytes preconditions:bytes record    JSON arrays
 //!         | 0x08 schema                                    postcard, with analyzer version 4
 //!         | 0x09 unix_time_ms:u64 min_time_ms:u64 record   around 0x04 or 0x07, if clocks differ
+//!         | 0x0a schema                                    postcard, with an f16 vector field
 //! effect  = 0x01 id:bytes (field_id+1:varint vector:blob)* 0x00 fields:blob
 //!         | 0x02 id:bytes
 //!         | 0x03 source:bytes label:bytes target:bytes fields:blob
@@ -55,7 +56,8 @@ const EXTENDED_SCHEMA_RECORD: u8 = 6;
 const CONDITIONAL_RECORD: u8 = 7;
 const ANALYZER_4_SCHEMA_RECORD: u8 = 8;
 const TIME_RANGE_RECORD: u8 = 9;
-const MAX_RECORD_TYPE: u8 = TIME_RANGE_RECORD;
+const F16_SCHEMA_RECORD: u8 = 10;
+const MAX_RECORD_TYPE: u8 = F16_SCHEMA_RECORD;
 /// A timestamp counts as wrong if it is further ahead of a clock.
 pub(crate) const MAX_TIMESTAMP_SKEW_MS: u64 = 2000;
 /// The type and the time of a record that has a timestamp.
@@ -291,6 +293,7 @@ impl RecordWriter {
 
 pub(crate) fn encode_schema_record(schema: &TenantSchema) -> Bytes {
     let record_type = match schema.has_extended_encoding() {
+        _ if schema.has_f16_field() => F16_SCHEMA_RECORD,
         _ if schema.has_analyzer_4() => ANALYZER_4_SCHEMA_RECORD,
         true => EXTENDED_SCHEMA_RECORD,
         false => SCHEMA_RECORD,
@@ -312,7 +315,10 @@ fn encode_conditional_prefix(resolutions: &[u8], preconditions: &[u8]) -> Vec<u8
 /// [`add_timestamp`]. Only the outer type serves as the version of a record, and the type
 /// [`TIMESTAMPED_RECORD`] is older than extended schemas.
 pub(crate) fn wrap_extended_schema(record: Bytes) -> Bytes {
-    if !matches!(record[..], [EXTENDED_SCHEMA_RECORD | ANALYZER_4_SCHEMA_RECORD, ..]) {
+    if !matches!(
+        record[..],
+        [EXTENDED_SCHEMA_RECORD | ANALYZER_4_SCHEMA_RECORD | F16_SCHEMA_RECORD, ..]
+    ) {
         return record;
     }
     [&encode_conditional_prefix(b"[]", b"[]"), &record[..]].concat().into()
@@ -397,7 +403,7 @@ pub(crate) fn decode_header(record: &[u8]) -> Result<RecordHeader<'_>, DecodeErr
         SCHEMA_V1_RECORD => postcard::from_bytes::<TenantSchemaV1>(reader.get_remaining())
             .map(|schema| RecordHeader::Schema(Arc::new(schema.into())))
             .map_err(|_| DecodeError("invalid schema")),
-        SCHEMA_RECORD | EXTENDED_SCHEMA_RECORD | ANALYZER_4_SCHEMA_RECORD => {
+        SCHEMA_RECORD | EXTENDED_SCHEMA_RECORD | ANALYZER_4_SCHEMA_RECORD | F16_SCHEMA_RECORD => {
             (postcard::from_bytes(reader.get_remaining()).map(RecordHeader::Schema))
                 .map_err(|_| DecodeError("invalid schema"))
         }

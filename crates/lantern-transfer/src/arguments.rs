@@ -8,7 +8,9 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use encoding_rs::Encoding;
-use lantern_api::{Language, Metric, Schema, TextField, Validate, VectorField, parse_request};
+use lantern_api::{
+    Language, Metric, Schema, TextField, Validate, VectorField, VectorType, parse_request,
+};
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -32,8 +34,9 @@ pub struct ImportArguments {
     /// Declare a text field; can be repeated
     #[arg(long, value_name = "NAME[:LANGUAGE]", value_parser = parse_text_field)]
     text: Vec<(String, Option<Language>)>,
-    /// Declare a vector field; can be repeated
-    #[arg(long, value_name = "NAME:DIMENSIONS[:METRIC]", value_parser = parse_vector_field)]
+    /// Declare a vector field; can be repeated. METRIC is cosine, dot or euclidean, and TYPE is f32
+    /// or f16
+    #[arg(long, value_name = "NAME:DIMENSIONS[:METRIC[:TYPE]]", value_parser = parse_vector_field)]
     vector: Vec<(String, VectorFlag)>,
     /// The key that names a row
     #[arg(long, value_name = "KEY", default_value = "id")]
@@ -72,6 +75,7 @@ pub struct ImportArguments {
 struct VectorFlag {
     dimensions: usize,
     metric: Option<Metric>,
+    vector_type: Option<VectorType>,
 }
 
 impl ImportArguments {
@@ -81,8 +85,8 @@ impl ImportArguments {
             || self.vector.iter().any(|(vector_name, _)| vector_name == name)
     }
 
-    /// Returns the fields that `--schema`, `--text` and `--vector` declare. A flag without a language
-    /// or a metric takes that of `existing_schema`.
+    /// Returns the fields that `--schema`, `--text` and `--vector` declare. A flag without a language,
+    /// a metric or a type takes that of `existing_schema`.
     pub(crate) fn read_schema(&self, existing_schema: &Schema) -> Result<Schema> {
         let read_file =
             |path: &PathBuf| -> Result<Schema> { Ok(parse_request(&std::fs::read(path)?)?) };
@@ -96,11 +100,12 @@ impl ImportArguments {
             let language = language.or(existing_schema.text.get(name).map(|field| field.language));
             schema.text.insert(name.clone(), TextField { language: language.unwrap_or_default() });
         }
-        for (name, VectorFlag { dimensions, metric }) in self.vector.iter().cloned() {
-            let metric = metric.or(existing_schema.vectors.get(&name).map(|field| field.metric));
-            schema
-                .vectors
-                .insert(name, VectorField { dimensions, metric: metric.unwrap_or_default() });
+        for (name, VectorFlag { dimensions, metric, vector_type }) in self.vector.iter().cloned() {
+            let existing_field = existing_schema.vectors.get(&name);
+            let metric = metric.or(existing_field.map(|field| field.metric)).unwrap_or_default();
+            let vector_type =
+                vector_type.or(existing_field.map(|field| field.vector_type)).unwrap_or_default();
+            schema.vectors.insert(name, VectorField { dimensions, metric, vector_type });
         }
         schema.validate()?;
         Ok(schema)
@@ -118,10 +123,11 @@ fn parse_text_field(text: &str) -> Result<(String, Option<Language>)> {
 }
 
 fn parse_vector_field(text: &str) -> Result<(String, VectorFlag)> {
-    let mut parts = text.splitn(3, ':');
+    let mut parts = text.splitn(4, ':');
     let name = parts.next().unwrap_or_default().to_owned();
     let dimensions = parts.next().context("expected NAME:DIMENSIONS")?.parse()?;
-    Ok((name, VectorFlag { dimensions, metric: parse_variant(parts.next())? }))
+    let (metric, vector_type) = (parse_variant(parts.next())?, parse_variant(parts.next())?);
+    Ok((name, VectorFlag { dimensions, metric, vector_type }))
 }
 
 fn parse_column_type(text: &str) -> Result<(String, ColumnType)> {

@@ -34,6 +34,7 @@ class EdgePattern(TypedDict, total=False):
 class VectorField(TypedDict):
     dimensions: int
     metric: NotRequired[Metric]
+    type: NotRequired[Literal["f32", "f16"]]
 
 
 class TextField(TypedDict, total=False):

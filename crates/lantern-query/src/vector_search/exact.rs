@@ -40,7 +40,7 @@ pub(crate) fn parse_query_vector<'a>(
     let name = &query.field;
     let field = get_vector_field(schema, name)?;
     let mut bytes = Vec::new();
-    field.get_declaration().append_vector(name, &query.value, &mut bytes)?;
+    field.get_declaration().append_query_vector(name, &query.value, &mut bytes)?;
     Ok((field, QueryVector::new(field.metric, bytes)))
 }
 

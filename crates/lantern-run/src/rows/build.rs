@@ -109,7 +109,7 @@ impl RowInput<'_> {
             if decoder.changes_row(ordinal) {
                 *stored_row =
                     StoredRow::new(&decoder.decode_row(ordinal, std::mem::take(stored_row))?);
-                stored_row.compress_values();
+                stored_row.compress_values(vector_fields);
                 yield_if_due().await;
             }
         }
@@ -257,7 +257,7 @@ pub(crate) async fn build_section(
                     Some(location) => location,
                     None => {
                         if !context.is_in_memory {
-                            row.compress_values();
+                            row.compress_values(&vector_fields);
                         }
                         let row_index = groups.add_row(&row, writer).await?;
                         FileRow { file_number: copied_file_number, row_index }

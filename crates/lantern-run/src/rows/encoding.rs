@@ -5,13 +5,16 @@
 //! vectors_block = ((field_id+1:varint value)* 0x00)*
 //! value         = length:varint data:bytes        compressed if `data` is shorter than `length`
 //! ```
+//!
+//! The `length` of a vector is that of its f32 values. Its `data` holds f16 values if it has half
+//! that size, which packed f32 values always exceed.
 
 use std::cell::RefCell;
 
 use bytes::Bytes;
 use compact_str::CompactString;
-use lantern_api::Position;
 use lantern_api::limits::MAX_EFFECT_BYTES;
+use lantern_api::{Position, VectorType, convert_f16_to_f32, convert_f32_to_f16};
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
 use lantern_index::vector::{pack_floats, unpack_floats};
 use lantern_threshold::Threshold;
@@ -97,7 +100,7 @@ impl StoredRow {
     }
 
     /// Compresses the values that are not compressed yet, where that makes them shorter.
-    pub fn compress_values(&mut self) {
+    pub fn compress_values(&mut self, vector_fields: &[VectorField]) {
         if !self.fields.is_compressed()
             && MIN_COMPRESSED_FIELDS_BYTES.is_reached_by(self.fields.length)
         {
@@ -109,8 +112,12 @@ impl StoredRow {
                 .expect("frame has the capacity of compress_bound");
             self.fields.replace_if_shorter(frame);
         }
-        for (_, vector) in self.vectors.iter_mut().filter(|(_, vector)| !vector.is_compressed()) {
-            vector.replace_if_shorter(pack_floats(&vector.data));
+        for (id, vector) in self.vectors.iter_mut().filter(|(_, vector)| !vector.is_compressed()) {
+            let field = vector_fields.iter().find(|field| field.id == *id);
+            vector.replace_if_shorter(match field.map(|field| field.vector_type) {
+                Some(VectorType::F16) => convert_f32_to_f16(&vector.data),
+                _ => pack_floats(&vector.data),
+            });
         }
     }
 
@@ -119,6 +126,9 @@ impl StoredRow {
             None => Ok(None),
             Some((_, vector)) if vector.length != 4 * field.dimensions => {
                 Err(DecodeError("vector does not have its field's dimension count"))
+            }
+            Some((_, vector)) if vector.data.len() == 2 * field.dimensions => {
+                Ok(Some(convert_f16_to_f32(&vector.data).into()))
             }
             Some((_, vector)) if vector.is_compressed() => {
                 Ok(Some(unpack_floats(&vector.data, field.dimensions)?.into()))

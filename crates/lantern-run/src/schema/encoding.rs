@@ -1,14 +1,26 @@
 //! The positional form of a schema, which log records, histories and older snapshot states have. One
 //! that never indexed a field in place has that of write version 2. The tagged form is derived.
 
+use lantern_api::{Metric, VectorType};
 use lantern_index::text::AnalyzerVersion;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{IndexingState, TenantSchema};
+use super::{IndexingState, TenantSchema, VectorField};
 
 /// Is set in the stored `next_field_id` if an [`IndexingState`] follows the other fields.
 const INDEXING_STATE_BIT: u32 = 1 << 31;
+
+/// The positional form of a vector field ends with an index into this list. The entries for f32 have
+/// the variant indexes of [`Metric`], which releases without vector types stored there.
+const VECTOR_FORMATS: [(Metric, VectorType); 6] = [
+    (Metric::Cosine, VectorType::F32),
+    (Metric::Dot, VectorType::F32),
+    (Metric::Euclidean, VectorType::F32),
+    (Metric::Cosine, VectorType::F16),
+    (Metric::Dot, VectorType::F16),
+    (Metric::Euclidean, VectorType::F16),
+];
 
 impl TenantSchema {
     /// Returns whether nodes of write version 2 cannot decode this schema.
@@ -20,6 +32,36 @@ impl TenantSchema {
     /// Returns whether nodes of write version 3 cannot decode this schema.
     pub fn has_analyzer_4(&self) -> bool {
         self.iterate_text_fields().any(|(_, field)| field.analyzer_version >= AnalyzerVersion::V4)
+    }
+
+    /// Returns whether nodes of write version 4 cannot decode this schema.
+    pub fn has_f16_field(&self) -> bool {
+        self.iterate_vector_fields().any(|(_, field)| field.vector_type == VectorType::F16)
+    }
+}
+
+impl Serialize for VectorField {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            // The inherent function is the derived one.
+            return Self::serialize(self, serializer);
+        }
+        let format_index = (VECTOR_FORMATS.iter())
+            .position(|format| *format == (self.metric, self.vector_type))
+            .expect("VECTOR_FORMATS has every metric with every type");
+        (self.id, self.dimensions, format_index).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for VectorField {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let (id, dimensions, format_index): (_, _, usize) = Deserialize::deserialize(deserializer)?;
+        let &(metric, vector_type) = (VECTOR_FORMATS.get(format_index))
+            .ok_or_else(|| D::Error::custom("unknown metric or type of a vector field"))?;
+        Ok(Self { id, dimensions, metric, vector_type })
     }
 }
 

@@ -58,8 +58,8 @@ impl TenantSchema {
     pub fn add_fields(&self, additions: &Schema, used_names: &[&str]) -> Result<Self, ApiError> {
         let id = FieldId(self.next_field_id);
         let vectors = additions.vectors.iter().map(|(name, field)| {
-            let lantern_api::VectorField { dimensions, metric } = *field;
-            (name, DeclaredField::Vector(VectorField { id, dimensions, metric }))
+            let lantern_api::VectorField { dimensions, metric, vector_type } = *field;
+            (name, DeclaredField::Vector(VectorField { id, dimensions, metric, vector_type }))
         });
         let text = additions.text.iter().map(|(name, &lantern_api::TextField { language })| {
             let analyzer_version = AnalyzerVersion::V4;

@@ -425,6 +425,7 @@ impl TenantContext {
         tombstone: Option<&Manifest>,
         declarations: &Schema,
     ) -> Result<Bytes, ApiError> {
+        declarations.check_write_version(self.get_write_version())?;
         let position =
             tombstone.map_or(Position(0), |tombstone| tombstone.checkpoint_position.next());
         let (scope, _guard) = self.create_scope(tenant, tombstone);

@@ -7,6 +7,7 @@ mod bulk_patches;
 mod cases;
 mod corruption;
 mod explain;
+mod f16_vectors;
 mod field_updates;
 mod graph;
 mod heap;

@@ -287,7 +287,9 @@ impl<'a> View<'a> {
             Some(id) => (self.select_ids(None).get(id.as_str()))
                 .and_then(|id| self.state.rows[*id].vectors.get(&query.field).cloned())
                 .ok_or_else(|| ApiError::invalid_request(format!("row {id:?} has no vector")))?,
-            None => declaration.decode_vector(&query.field, &query.value)?,
+            // The vector of a query is not rounded to the field's type.
+            None => VectorField { vector_type: VectorType::F32, ..*declaration }
+                .decode_vector(&query.field, &query.value)?,
         };
         let distances = allowed_ids.iter().filter_map(|id| {
             let vector = self.state.rows[*id].vectors.get(&query.field)?;

@@ -27,6 +27,8 @@ pub struct Generator {
     id_count: usize,
     /// A field name above the length that the index covers.
     long_name: String,
+    /// Whether "point" and "extra" are declared as f16, and get values that this type rounds.
+    pub has_f16_vectors: bool,
 }
 
 /// The declarations that the tests add to those of `Owner::create`.
@@ -39,7 +41,12 @@ pub fn get_additional_schema() -> Value {
 
 impl Generator {
     pub fn new(seed: u64, id_count: usize) -> Self {
-        Self { rng: StdRng::seed_from_u64(seed), id_count, long_name: "k".repeat(170) }
+        Self {
+            rng: StdRng::seed_from_u64(seed),
+            id_count,
+            long_name: "k".repeat(170),
+            has_f16_vectors: false,
+        }
     }
 
     pub fn draw_below(&mut self, bound: usize) -> usize {
@@ -162,6 +169,13 @@ impl Generator {
             "embedding" => {
                 json!([self.rng.random_range(-1.0..1.0), self.rng.random_range(0.1..1.0)])
             }
+            // Distances stay exact, so both sides find the same ties. 70,000 overflows f16.
+            _ if self.has_f16_vectors => (0..3)
+                .map(|_| match self.draw_below(300) {
+                    0 => 70_000.0,
+                    number => (number % 4) as f64 - 1.0 + (number % 7) as f64 / 4096.0,
+                })
+                .collect(),
             _ => (0..3).map(|_| self.draw_below(4) as i64 - 1).collect(),
         }
     }

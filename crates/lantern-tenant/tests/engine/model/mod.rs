@@ -199,7 +199,12 @@ impl Comparison {
         self.compare_declaration(schema).await;
     }
 
-    async fn compare_declaration(&mut self, schema: Value) {
+    async fn compare_declaration(&mut self, mut schema: Value) {
+        if let Some(Value::Object(fields)) = schema.get_mut("vectors")
+            && self.generator.has_f16_vectors
+        {
+            fields.values_mut().for_each(|field| field["type"] = json!("f16"));
+        }
         let actual = unwrap_api_error(self.owner.tenant.update_schema(parse(schema.clone())).await);
         let expected = self.model.update_schema(&parse(schema.clone()));
         let get_code = |error: ApiError| error.code;
@@ -356,6 +361,24 @@ fn small_tenant_matches_the_reference_model() {
         let mut comparison = Comparison::create(seed, 30).await;
         comparison.insert_data(80).await;
         comparison.run_steps(100).await;
+    });
+}
+
+#[test]
+fn tenant_with_f16_vectors_matches_the_reference_model() {
+    run_seeds(0..12, async |seed| {
+        let _thresholds =
+            (seed % 2 == 1).then(|| ShrunkThresholds::new(Shrinking::Random { seed }));
+        let mut comparison = Comparison::create(seed, 30).await;
+        comparison.generator.has_f16_vectors = true;
+        comparison.owner.tenant.drop_field("point").await.unwrap();
+        comparison.model.drop_field("point");
+        comparison.compare_declaration(get_additional_schema()).await;
+        for _ in 0..8 {
+            comparison.insert_data(10).await;
+        }
+        comparison.run_steps(60).await;
+        comparison.run_indexing_steps(30).await;
     });
 }
 
