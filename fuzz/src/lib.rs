@@ -32,7 +32,7 @@ pub fn wrap_payload(magic: &[u8; 4], payload: &[u8]) -> Vec<u8> {
 
 pub async fn run_query(snapshot: &Snapshot, body: &[u8]) -> Result<(), ApiError> {
     let request: QueryRequest = parse_request(body)?;
-    let context = QueryContext { tenant: &TENANT, memory_limit: 64 << 20 };
+    let context = QueryContext { tenant: &TENANT, memory_limit: 64 << 20, shards: &[] };
     execute_request(snapshot, &request, &context).await.map(drop)
 }
 

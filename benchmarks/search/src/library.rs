@@ -126,7 +126,7 @@ impl Loader<'_> {
 async fn send_query(snapshot: &Snapshot, body: String) -> anyhow::Result<Vec<usize>> {
     let request: QueryRequest = parse_request(body.as_bytes())?;
     let tenant: TenantName = "benchmark".parse()?;
-    let context = QueryContext { tenant: &tenant, memory_limit: DEFAULT_MEMORY_LIMIT };
+    let context = QueryContext { tenant: &tenant, memory_limit: DEFAULT_MEMORY_LIMIT, shards: &[] };
     let response = execute_request(snapshot, &request, &context).await?;
     response.results[0].rows.iter().flatten().map(|row| Ok(row.id.parse()?)).collect()
 }

@@ -79,7 +79,7 @@ pub enum Condition {
 }
 
 /// An order operator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Comparison {
     Greater,
     GreaterOrEqual,

@@ -1,11 +1,12 @@
 //! Sends each phase of one search to all searchers, and merges their replies.
 //!
-//! [`crate::part_searcher`] explains the phases. With one searcher, its reply is the result.
+//! [`crate::part_searcher`] explains the phases. Without shards, the reply of the local searcher is the
+//! result. With shards, their requests are sent first, so that they work while this node does.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{try_join, try_join_all};
 use lantern_api::{ApiError, Filter};
 use lantern_index::vector::{Candidate, sort_candidates};
 use lantern_snapshot::RowLocation;
@@ -17,12 +18,14 @@ use crate::part_searcher::{
     PartSearcher, PrepareReply, PrepareRequest, RowCondition, RowSelection, ScoreReply,
     ScoreRequest, SearchCache, SearchDefinition, TextScoring, TextStatistics,
 };
+use crate::shards::Shard;
 
 pub(crate) struct Coordinator<'a> {
     pub execution: &'a Execution<'a>,
     definition: SearchDefinition<'a>,
-    /// In the order of [`Execution::get_searchers`].
-    searchers: Vec<(&'a PartSearcher<'a>, SearchCache<'a>)>,
+    /// Covers the parts that are in none of [`Execution::shards`].
+    searcher: &'a PartSearcher<'a>,
+    cache: SearchCache<'a>,
     /// The summed statistics and the `exact_bonus` of the text side, which no selection changes.
     text_inputs: OnceCell<(TextStatistics, f64)>,
     next_condition_id: AtomicU32,
@@ -32,11 +35,11 @@ pub(crate) struct Coordinator<'a> {
 
 impl<'a> Coordinator<'a> {
     pub fn new(execution: &'a Execution<'a>, definition: SearchDefinition<'a>) -> Self {
-        let create_cache = |searcher| (searcher, SearchCache::new(definition));
         Self {
             execution,
             definition,
-            searchers: execution.get_searchers().iter().map(create_cache).collect(),
+            searcher: execution.get_phase_searcher(),
+            cache: SearchCache::new(definition),
             text_inputs: OnceCell::new(),
             next_condition_id: AtomicU32::new(0),
             exact_keys: Mutex::default(),
@@ -54,11 +57,7 @@ impl<'a> Coordinator<'a> {
 
     /// See [`PartSearcher::prefetch_indexes`].
     pub async fn prefetch_indexes(&self, limit: usize) {
-        let mut prefetches = Vec::new();
-        for (searcher, _) in &self.searchers {
-            prefetches.push(searcher.prefetch_indexes(self.definition, limit));
-        }
-        join_all(prefetches).await;
+        self.searcher.prefetch_indexes(self.definition, limit).await;
     }
 
     #[lantern_runtime::boxed_future]
@@ -119,19 +118,12 @@ impl<'a> Coordinator<'a> {
         locations: &[RowLocation],
         caches_fields: bool,
     ) -> Result<Vec<f64>, ApiError> {
-        let compute_keys = async |searcher_index: usize, vector_rows: &[RowLocation]| {
-            let (searcher, cache) = &self.searchers[searcher_index];
-            let request = ScoreRequest { vector_rows, caches_fields, text: None };
-            Ok::<_, ApiError>(searcher.score(cache, request).await?.vector_keys)
-        };
-        let keys = if self.searchers.len() == 1 {
-            compute_keys(0, locations).await?
-        } else {
-            let (groups, mut requests) = (self.execution.group_by_searcher(locations), Vec::new());
-            for (searcher_index, group) in groups.iter().enumerate() {
-                requests.push(compute_keys(searcher_index, group));
+        let keys = match self.execution.shards {
+            [] => {
+                let request = ScoreRequest { vector_rows: locations, caches_fields, text: None };
+                self.searcher.score(&self.cache, request).await?.vector_keys
             }
-            self.execution.merge_groups(locations, try_join_all(requests).await?)
+            _ => self.compute_keys_with_shards(locations, caches_fields).await?,
         };
         if caches_fields {
             let mut exact_keys = self.exact_keys.lock().expect("no holder of the lock panics");
@@ -145,19 +137,46 @@ impl<'a> Coordinator<'a> {
         std::mem::take(&mut self.exact_keys.lock().expect("no holder of the lock panics"))
     }
 
+    #[lantern_runtime::boxed_future]
+    async fn compute_keys_with_shards(
+        &self,
+        locations: &[RowLocation],
+        caches_fields: bool,
+    ) -> Result<Vec<f64>, ApiError> {
+        let compute_local_keys = |rows: Vec<_>| async move {
+            let request = ScoreRequest { vector_rows: &rows, caches_fields, text: None };
+            Ok(self.searcher.score(&self.cache, request).await?.vector_keys)
+        };
+        let compute_shard_keys = |shard: &'a Shard, rows: Vec<_>| async move {
+            let request = ScoreRequest { vector_rows: &rows, caches_fields, text: None };
+            Ok(shard.score(self.definition, request).await?.vector_keys)
+        };
+        self.execution.read_from_searchers(locations, compute_local_keys, compute_shard_keys).await
+    }
+
     async fn prepare(
         &self,
         selection: &RowSelection<'_>,
         request: PrepareRequest<'_>,
     ) -> Result<PrepareReply, ApiError> {
-        if let [(searcher, cache)] = &self.searchers[..] {
-            return searcher.prepare(cache, selection, request).await;
+        match self.execution.shards {
+            [] => self.searcher.prepare(&self.cache, selection, request).await,
+            _ => Box::pin(self.prepare_with_shards(selection, request)).await,
         }
-        let (mut requests, mut total) = (Vec::new(), PrepareReply::default());
-        for (searcher, cache) in &self.searchers {
-            requests.push(searcher.prepare(cache, selection, request));
+    }
+
+    async fn prepare_with_shards(
+        &self,
+        selection: &RowSelection<'_>,
+        request: PrepareRequest<'_>,
+    ) -> Result<PrepareReply, ApiError> {
+        let mut requests = Vec::new();
+        for shard in self.execution.shards {
+            requests.push(shard.prepare(self.definition, selection, request));
         }
-        for reply in try_join_all(requests).await? {
+        let local_request = self.searcher.prepare(&self.cache, selection, request);
+        let (replies, mut total) = try_join(try_join_all(requests), local_request).await?;
+        for reply in replies {
             total.row_count += reply.row_count;
             total.passed_rows.extend(reply.passed_rows);
             total.text_statistics.add_statistics(&reply.text_statistics);
@@ -170,18 +189,28 @@ impl<'a> Coordinator<'a> {
 
     async fn score_text(&self, scoring: TextScoring<'_>) -> Result<ScoreReply, ApiError> {
         let request = ScoreRequest { text: Some(scoring), ..ScoreRequest::default() };
-        if let [(searcher, cache)] = &self.searchers[..] {
-            return searcher.score(cache, request).await;
+        match self.execution.shards {
+            [] => self.searcher.score(&self.cache, request).await,
+            _ => Box::pin(self.score_text_with_shards(request, scoring.limit)).await,
         }
-        let (mut requests, mut total) = (Vec::new(), ScoreReply::default());
-        for (searcher, cache) in &self.searchers {
-            requests.push(searcher.score(cache, request));
+    }
+
+    async fn score_text_with_shards(
+        &self,
+        request: ScoreRequest<'_>,
+        limit: usize,
+    ) -> Result<ScoreReply, ApiError> {
+        let mut requests = Vec::new();
+        for shard in self.execution.shards {
+            requests.push(shard.score(self.definition, request));
         }
-        for reply in try_join_all(requests).await? {
+        let local_request = self.searcher.score(&self.cache, request);
+        let (replies, mut total) = try_join(try_join_all(requests), local_request).await?;
+        for reply in replies {
             total.text_hits.extend(reply.text_hits);
             total.max_inexact_score = total.max_inexact_score.max(reply.max_inexact_score);
         }
-        keep_best_hits(&mut total.text_hits, scoring.limit);
+        keep_best_hits(&mut total.text_hits, limit);
         Ok(total)
     }
 }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use futures::future::{try_join, try_join_all};
-use lantern_api::{ApiError, Filter, NodeSet, Query, QueryRequest, QueryResult, TenantName};
+use lantern_api::{
+    ApiError, ErrorCode, Filter, NodeSet, Query, QueryRequest, QueryResult, TenantName,
+};
 use lantern_run::{CompactString, Row, VectorField};
 use lantern_scheduler::{Counter, StageTimer};
 use lantern_snapshot::{Part, RowLocation, Snapshot};
@@ -23,7 +25,7 @@ use crate::prefetch::MAX_PREFETCHED_ROW_COUNT;
 use crate::projection::Projection;
 use crate::ranking::IdSource;
 use crate::row_set::RowSet;
-use crate::shards::Shards;
+use crate::shards::Shard;
 use crate::traversal::{FilterResolution, Visibility, resolve_filter};
 use crate::{aggregate, count, edges, get, scan, search, traversal};
 
@@ -37,10 +39,9 @@ pub(crate) struct Execution<'a> {
     permission_resolution: OnceCell<FilterResolution>,
     /// Covers all parts.
     pub local_searcher: PartSearcher<'a>,
-    /// One for each shard. If there is none, `local_searcher` runs the phases.
-    shard_searchers: Vec<PartSearcher<'a>>,
-    /// The index in `shard_searchers` for each part.
-    shard_indexes: &'a [usize],
+    pub shards: &'a [Shard],
+    /// Covers the parts that are in none of `shards`. It is `None` if there is no shard.
+    unsharded_searcher: Option<PartSearcher<'a>>,
     /// The row ids of each query's result, for later queries that start from it.
     result_ids: Vec<SetOnce<Vec<String>>>,
 }
@@ -50,7 +51,7 @@ pub(crate) async fn prepare_snapshot(snapshot: &Snapshot) -> Result<Snapshot, Ap
     // A reader or a restored backup can have an activation without the checkpoint before it.
     if snapshot.count_rows_before(snapshot.get_schema().get_active_index_generation()) > 0 {
         let message = "some runs lack the index of a declared field and are being rewritten";
-        return Err(ApiError::new(lantern_api::ErrorCode::Unavailable, message));
+        return Err(ApiError::new(ErrorCode::Unavailable, message));
     }
     let _timer = StageTimer::start("snapshot");
     snapshot.prefetch_headers().await?;
@@ -60,19 +61,12 @@ pub(crate) async fn prepare_snapshot(snapshot: &Snapshot) -> Result<Snapshot, Ap
 impl<'a> Execution<'a> {
     pub async fn for_request(
         snapshot: &'a Snapshot,
-        shards: &'a Shards,
         request: &'a QueryRequest,
         budget: &'a MemoryBudget,
     ) -> Result<Self, ApiError> {
-        let mut shard_searchers = Vec::with_capacity(shards.snapshots.len());
-        for snapshot in &shards.snapshots {
-            shard_searchers.push(PartSearcher::open(snapshot, budget).await?);
-        }
         Ok(Self {
             has_fixed_position: request.has_fixed_position(),
             permission_filter: request.filter.as_ref(),
-            shard_searchers,
-            shard_indexes: &shards.shard_indexes,
             result_ids: request.queries.iter().map(|_| SetOnce::new()).collect(),
             ..Self::for_filter(snapshot, budget).await?
         })
@@ -92,10 +86,15 @@ impl<'a> Execution<'a> {
             permission_filter: None,
             permission_resolution: OnceCell::new(),
             local_searcher: PartSearcher::open(snapshot, budget).await?,
-            shard_searchers: Vec::new(),
-            shard_indexes: &[],
+            shards: &[],
+            unsharded_searcher: None,
             result_ids: Vec::new(),
         })
+    }
+
+    /// Sends the phases to `shards`. `unsharded_searcher` must cover exactly the other parts.
+    pub fn set_shards(&mut self, shards: &'a [Shard], unsharded_searcher: PartSearcher<'a>) {
+        (self.shards, self.unsharded_searcher) = (shards, Some(unsharded_searcher));
     }
 
     /// Runs the queries concurrently. One that starts from an earlier result waits for it.
@@ -202,9 +201,10 @@ impl<'a> Execution<'a> {
         self.fetch(locations, FetchedColumns::Rows(vector_fields), |reply| reply.rows).await
     }
 
-    /// Reads the rows at `locations` into the cache, unless they are many.
+    /// Reads the rows at `locations` into the cache, unless they are many. With shards, every step has
+    /// to wait, so a wait does not show that the rows are cold, and nothing is read.
     pub async fn prefetch_rows(&self, locations: &[RowLocation], vector_fields: &[VectorField]) {
-        if !MAX_PREFETCHED_ROW_COUNT.is_exceeded_by(locations.len()) {
+        if self.shards.is_empty() && !MAX_PREFETCHED_ROW_COUNT.is_exceeded_by(locations.len()) {
             let columns = FetchedColumns::Rows(vector_fields);
             let _ = self.fetch(locations, columns, |reply| reply.rows).await;
         }
@@ -215,29 +215,40 @@ impl<'a> Execution<'a> {
         self.local_searcher.get_row_batch_size()
     }
 
-    /// Returns searchers that together have each part exactly once.
-    pub fn get_searchers(&self) -> &[PartSearcher<'a>] {
-        match self.shard_searchers.is_empty() {
-            true => std::slice::from_ref(&self.local_searcher),
-            false => &self.shard_searchers,
-        }
+    /// Returns the searcher of the parts that are in no shard.
+    pub fn get_phase_searcher(&self) -> &PartSearcher<'a> {
+        self.unsharded_searcher.as_ref().unwrap_or(&self.local_searcher)
     }
 
-    /// Returns the `locations` of each shard's searcher, in their order.
-    pub fn group_by_searcher(&self, locations: &[RowLocation]) -> Vec<Vec<RowLocation>> {
-        let mut groups = vec![Vec::new(); self.shard_searchers.len()];
-        locations.iter().for_each(|&row| groups[self.shard_indexes[row.part_index]].push(row));
-        groups
-    }
-
-    /// Puts the values for the groups of [`Self::group_by_searcher`] in the order of `locations`.
-    pub fn merge_groups<T>(&self, locations: &[RowLocation], groups: Vec<Vec<T>>) -> Vec<T> {
-        let mut groups = Vec::from_iter(groups.into_iter().map(Vec::into_iter));
-        let take_value = |location: &RowLocation| {
-            let value = groups[self.shard_indexes[location.part_index]].next();
-            value.expect("a searcher returns one value for each location")
+    /// Returns one value for each of `locations`, in their order. `read_local` gets the locations in
+    /// no shard, and `read_shard` those in each shard, all at once.
+    pub async fn read_from_searchers<T, Local, Remote>(
+        &self,
+        locations: &[RowLocation],
+        read_local: impl FnOnce(Vec<RowLocation>) -> Local,
+        read_shard: impl Fn(&'a Shard, Vec<RowLocation>) -> Remote,
+    ) -> Result<Vec<T>, ApiError>
+    where
+        Local: Future<Output = Result<Vec<T>, ApiError>>,
+        Remote: Future<Output = Result<Vec<T>, ApiError>>,
+    {
+        // The last group has the local rows.
+        let find_group = |row: &RowLocation| {
+            let has_row = |shard: &Shard| shard.find_part(row.part_index).is_some();
+            self.shards.iter().position(has_row).unwrap_or(self.shards.len())
         };
-        locations.iter().map(take_value).collect()
+        let group_indexes = Vec::from_iter(locations.iter().map(find_group));
+        let mut groups = vec![Vec::new(); self.shards.len() + 1];
+        group_indexes.iter().zip(locations).for_each(|(&index, &row)| groups[index].push(row));
+        let (local_read, mut reads) = (read_local(groups.pop().unwrap_or_default()), Vec::new());
+        for (shard, group) in self.shards.iter().zip(groups) {
+            reads.push(read_shard(shard, group));
+        }
+        let (groups, local_values) = try_join(try_join_all(reads), local_read).await?;
+        let mut groups =
+            Vec::from_iter(groups.into_iter().chain([local_values]).map(Vec::into_iter));
+        let values: Option<_> = group_indexes.iter().map(|&index| groups[index].next()).collect();
+        values.ok_or_else(|| ApiError::new(ErrorCode::Internal, "a shard returned too few values"))
     }
 
     async fn fetch<T>(
@@ -246,17 +257,18 @@ impl<'a> Execution<'a> {
         columns: FetchedColumns<'_>,
         take_values: fn(FetchReply) -> Vec<T>,
     ) -> Result<Vec<T>, ApiError> {
+        let searcher = self.get_phase_searcher();
         if locations.is_empty() {
             return Ok(Vec::new());
-        } else if let [searcher] = self.get_searchers() {
+        } else if self.shards.is_empty() {
             return searcher.fetch(locations, columns).await.map(take_values);
         }
-        let (groups, mut requests) = (self.group_by_searcher(locations), Vec::new());
-        for (searcher, group) in self.shard_searchers.iter().zip(&groups) {
-            requests.push(searcher.fetch(group, columns));
-        }
-        let replies = try_join_all(requests).await?;
-        Ok(self.merge_groups(locations, replies.into_iter().map(take_values).collect()))
+        Box::pin(self.read_from_searchers(
+            locations,
+            |rows| async move { searcher.fetch(&rows, columns).await.map(take_values) },
+            |shard, rows| async move { shard.fetch(&rows, columns).await.map(take_values) },
+        ))
+        .await
     }
 }
 

@@ -5,7 +5,8 @@
 //! of the rows in those bitmaps. Ids and rows are read last, and only for what is returned.
 //!
 //! A search is divided between a coordinator, which fuses and orders rankings, and one searcher for
-//! each set of parts. The module `part_searcher` explains their three phases.
+//! each set of parts. The module `part_searcher` explains their three phases, and `shards` carries
+//! them to other nodes.
 //!
 //! The queries of a request, the conditions of a filter and the parts of a snapshot are all read
 //! concurrently, so the number of bucket round trips of a cold query does not depend on their count.
@@ -48,25 +49,26 @@ use lantern_api::{ApiError, Filter, QueryRequest, QueryResponse, TenantName};
 use lantern_snapshot::Snapshot;
 
 pub use cursor::get_cursor_position;
+pub use shards::{RemoteSearcher, Shard, answer_phase};
 
 use crate::budget::MemoryBudget;
 use crate::execution::{Execution, prepare_snapshot};
+use crate::part_searcher::PartSearcher;
 use crate::ranking::IdSource;
-use crate::shards::Shards;
 
 /// The memory that one request may use for its working state and its results. It leaves room for a
 /// traversal through a million rows, or for several full pages.
 pub const DEFAULT_MEMORY_LIMIT: usize = 256 << 20;
 
 /// What a request needs besides its snapshot.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct QueryContext<'a> {
     /// The tenant to which cursors are bound.
     pub tenant: &'a TenantName,
     /// A request that needs more bytes than this fails with `limit_exceeded`.
     pub memory_limit: usize,
-    /// The number of searchers in this process among which the parts are divided.
-    pub shard_count: usize,
+    /// The parts that other nodes search. This process searches all others.
+    pub shards: &'a [Shard],
 }
 
 /// Runs the queries of a validated `request` on `snapshot`. The caller applies its timeout.
@@ -79,12 +81,16 @@ pub async fn execute_request(
     context: &QueryContext<'_>,
 ) -> Result<QueryResponse, ApiError> {
     let snapshot = &prepare_snapshot(snapshot).await?;
-    let shards = match context.shard_count {
-        0 | 1 => Shards::default(),
-        shard_count => Shards::divide_snapshot(snapshot, shard_count).await?,
+    let is_local = |index| context.shards.iter().all(|shard| shard.find_part(index).is_none());
+    let local_snapshot = match context.shards {
+        [] => None,
+        _ => Some(Box::pin(snapshot.retain_parts(is_local)).await?),
     };
     let budget = MemoryBudget::new(context.memory_limit);
-    let execution = Execution::for_request(snapshot, &shards, request, &budget).await?;
+    let mut execution = Execution::for_request(snapshot, request, &budget).await?;
+    if let Some(local_snapshot) = &local_snapshot {
+        execution.set_shards(context.shards, PartSearcher::open(local_snapshot, &budget).await?);
+    }
     let results = execution.run_queries(request, context.tenant).await?;
     budget.transfer_to_account();
     Ok(QueryResponse { position: snapshot.get_position(), results, stale: false, explain: None })

@@ -21,6 +21,7 @@ mod part_list;
 mod provisional;
 mod read;
 mod restore;
+mod shard_state;
 mod snapshot;
 mod state;
 mod stored_marks;
@@ -33,7 +34,7 @@ pub use key_lookups::{KeyLookups, ReplayKind};
 pub use merge::{MergeOutput, Reservation};
 pub use part::{Part, PartId, PartKind, PartStatistics};
 pub use read::{NeighborScan, RowBatchReader, RowLocation};
-
+pub use shard_state::{SentValues, ShardCache, ShardEncoder, ShardState};
 pub use snapshot::{MemoryUsage, Snapshot};
 pub use state::{
     EncodedState, encode_empty_state, get_state_encoding, list_state_objects, rename_state_objects,

@@ -166,6 +166,13 @@ impl Snapshot {
         Ok(state.into_snapshot())
     }
 
+    /// Returns a snapshot for queries that has only the parts at `part_indexes`, in that order.
+    pub async fn select_parts(&self, part_indexes: &[usize]) -> Result<Self, RunError> {
+        let parts = self.load_parts().await?;
+        let parts = Vec::from_iter(part_indexes.iter().map(|&index| parts[index].clone()));
+        Ok(self.0.with_parts(parts).into_snapshot())
+    }
+
     /// Returns a copy of the state, with its marks loaded, to derive another snapshot from.
     pub(crate) async fn fork_state(&self) -> Result<SnapshotState, RunError> {
         Ok(self.0.with_parts(self.load_parts().await?.to_vec()))

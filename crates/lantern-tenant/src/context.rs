@@ -2,20 +2,21 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use lantern_api::{ApiError, ErrorCode, Position};
+use lantern_api::{ApiError, ErrorCode, Position, TenantName};
 use lantern_cache::{Cache, StoredObject};
 use lantern_encoding::Encoding;
 use lantern_log::SharedListing;
+use lantern_query::Shard;
 use lantern_run::RunStore;
 use lantern_runtime::{Pool, Runtime};
 use lantern_scheduler::{CpuScheduler, MemoryLedger, MemoryUse, WorkContext};
-use lantern_snapshot::{Snapshot, list_state_objects};
+use lantern_snapshot::{Part, ShardCache, Snapshot, list_state_objects};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::{
@@ -50,6 +51,21 @@ pub struct TenantMetrics {
     pub index_bytes: u64,
 }
 
+/// Decides which parts of a tenant other nodes search.
+pub trait ShardRouter: Send + Sync {
+    /// Returns false if [`Self::divide_snapshot`] would return no shard.
+    fn is_sharded(&self, tenant: &TenantName) -> bool;
+
+    /// Returns the shards for one query on `snapshot`, which has `parts`. They have no part without
+    /// a live row, since such a run may be damaged.
+    fn divide_snapshot(
+        &self,
+        tenant: &TenantName,
+        snapshot: &Snapshot,
+        parts: &[Part],
+    ) -> Vec<Shard>;
+}
+
 /// What the tenants of one node share. Clones are cheap.
 #[derive(Clone)]
 pub struct TenantContext {
@@ -74,6 +90,7 @@ pub struct TenantContext {
     pub(crate) tail_downloads: watch::Sender<()>,
     /// The replays that [`Self::wait_for_replay_memory`] has admitted within the budget.
     pub(crate) admitted_replay_count: Arc<AtomicU64>,
+    pub(crate) shard_router: Arc<OnceLock<Arc<dyn ShardRouter>>>,
     flush_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
     write_version_source: Arc<dyn Fn() -> u8 + Send + Sync>,
 }
@@ -114,6 +131,7 @@ impl TenantContext {
             indexing_permits: Arc::new(Semaphore::new(core_count.div_ceil(4))),
             tail_downloads: watch::Sender::default(),
             admitted_replay_count: Arc::default(),
+            shard_router: Arc::default(),
             flush_requests,
             write_version_source: Arc::new(|| 0),
         }
@@ -122,6 +140,16 @@ impl TenantContext {
     /// Makes `source` supply [`Self::get_write_version`].
     pub fn with_write_version(self, source: impl Fn() -> u8 + Send + Sync + 'static) -> Self {
         Self { write_version_source: Arc::new(source), ..self }
+    }
+
+    /// Makes queries ask `router` for their shards. Only the first call has an effect.
+    pub fn set_shard_router(&self, router: Arc<dyn ShardRouter>) {
+        self.shard_router.get_or_init(|| router);
+    }
+
+    /// Returns an empty cache for the runs of one tenant that this node searches for their owner.
+    pub fn create_shard_cache(&self) -> ShardCache {
+        ShardCache::new(self.store.clone())
     }
 
     /// Returns the protocol version whose formats every node reads, or 0 outside a cluster.

@@ -69,7 +69,7 @@ mod word_paths;
 
 pub use checkpoint_state::{encode_initial_state, has_pins, verify_checkpoint};
 pub use collection::{format_object_prefix, has_orphans};
-pub use context::{TenantContext, TenantMetrics};
+pub use context::{ShardRouter, TenantContext, TenantMetrics};
 pub use engine::OPEN_TENANT_BYTES;
 pub use error::TenantError;
 pub use feed::Feed;

@@ -51,10 +51,6 @@ pub struct TenantOptions {
     pub default_retention: Duration,
     /// A query that takes at least this long is logged.
     pub slow_query_threshold: Duration,
-    /// The number of searchers in this process among which a query divides the parts at random. More
-    /// than one gains nothing and costs CPU time. Tests use it to check that no answer depends on
-    /// the partition (`journal/part-searcher.md`).
-    pub search_shard_count: usize,
     /// How long the snapshot of a cursor is kept after its last use.
     pub cursor_retention: Duration,
     /// The memory of one tenant's cursors beyond which the least recently used expire early. A
@@ -90,7 +86,6 @@ impl Default for TenantOptions {
             compaction: CompactionPolicy::default(),
             request_retention: Duration::from_secs(24 * 3600),
             default_retention: Duration::ZERO,
-            search_shard_count: 1,
             slow_query_threshold: Duration::from_secs(1),
             cursor_retention: Duration::from_secs(600),
             max_cursor_memory_bytes: 512 << 20,

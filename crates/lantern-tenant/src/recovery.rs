@@ -115,7 +115,7 @@ impl Recovery {
                 let context = QueryContext {
                     tenant: &tenant,
                     memory_limit: DEFAULT_MEMORY_LIMIT,
-                    shard_count: 1,
+                    shards: &[],
                 };
                 let _ = execute_request(&snapshot, &request, &context).await;
             }

@@ -230,11 +230,14 @@ impl Replica {
         if request.queries.iter().any(|query| matches!(query, Query::Search(_))) {
             *self.last_search_time.lock() = Some(self.scope.get_runtime().now());
         }
-        let context = QueryContext {
-            tenant: self.scope.get_tenant(),
-            memory_limit: DEFAULT_MEMORY_LIMIT,
-            shard_count: self.scope.get_context().options.search_shard_count,
+        let tenant = self.scope.get_tenant();
+        let shards = match self.scope.get_context().shard_router.get() {
+            Some(router) if router.is_sharded(tenant) => {
+                router.divide_snapshot(tenant, &view.snapshot, view.snapshot.load_parts().await?)
+            }
+            _ => Vec::new(),
         };
+        let context = QueryContext { tenant, memory_limit: DEFAULT_MEMORY_LIMIT, shards: &shards };
         Ok(execute_request(&view.snapshot, request, &context).await?)
     }
 

@@ -16,8 +16,8 @@
 //! A reply is a function of the request and the snapshot. Bitmaps and postings stay in a
 //! [`SearchCache`] between the phases, but any request can be answered with an empty cache.
 //!
-//! A searcher's snapshot has an empty part in place of each part that belongs to another searcher, so
-//! a [`RowLocation`] means the same to the coordinator and to every searcher.
+//! The snapshot of the coordinator's own searcher has an empty part in place of each part of a
+//! [`Shard`](crate::Shard), so a [`RowLocation`] means the same to both.
 
 mod element_match;
 mod filter;

@@ -30,7 +30,7 @@ const LIST_COUNT_PER_EXACT_ROW: usize = 4;
 const EXHAUSTIVE_DEVIATION_FACTOR: f32 = 4.0;
 
 /// Which rows a search compares with the query.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(crate) enum ScanMode {
     Approximate,
     /// Scans every list, and reads each vector that its codes cannot rule out. It gives the result of

@@ -1,6 +1,6 @@
 //! Property tests: the engine answers every request like the naive reference model, through random
 //! commits, schema changes, checkpoints, compactions and takeovers. Two seeds in five divide the parts
-//! among several searchers, differently at each position.
+//! among several holders, differently at each position.
 //!
 //! `LANTERN_MODEL_SEEDS=100..200` runs other seeds; a failure names the seed that repeats it.
 
@@ -9,9 +9,10 @@ mod hubs;
 mod indexing;
 mod papers;
 mod ranking_controls;
+mod shards;
 mod thresholds;
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use lantern_api::{ApiError, Position, QueryResponse, Schema};
 use lantern_check::{ReferenceTenant, compare_responses};
@@ -22,6 +23,7 @@ use serde_json::{Value, json};
 
 use crate::support::{Owner, create_initial_schema, parse, remove_nulls};
 use generator::{Generator, get_additional_schema};
+use shards::RandomShards;
 
 /// Those that return rows come first, so that the others can start from them.
 const QUERY_TYPES: [&str; 6] = ["get", "search", "scan", "traverse", "edges", "count"];
@@ -33,6 +35,7 @@ struct Comparison {
     seed: u64,
     generator: Generator,
     owner: Owner,
+    shards: Arc<RandomShards>,
     model: ReferenceTenant,
     pinned_positions: Vec<Position>,
     last_commit: Option<Value>,
@@ -83,7 +86,6 @@ impl Comparison {
             checkpoint_bytes: 20_000 << (2 * generator.draw_below(5)),
             max_inline_merge_bytes: 1_000 << (4 * generator.draw_below(3)),
             min_bulk_patch_row_count: [0, 0, 0, 8][seed as usize % 4],
-            search_shard_count: [1, 3, 1, 2, 1][seed as usize % 5],
             activation_delay: indexing::ACTIVATION_DELAY,
             ..TenantOptions::default()
         };
@@ -97,6 +99,8 @@ impl Comparison {
                 Owner::create_with_analyzer(options, json!(schema.text), analyzer_version).await
             }
         };
+        let shards = RandomShards::new(&owner, [0, 3, 0, 2, 0][seed as usize % 5]);
+        owner.context.set_shard_router(shards.clone());
         owner.tenant.update_schema(additions).await.unwrap();
         let description = owner.tenant.describe("").await.unwrap();
         let model = ReferenceTenant::new(description.schema, description.position);
@@ -105,6 +109,7 @@ impl Comparison {
             seed,
             generator,
             owner,
+            shards,
             model,
             pinned_positions: Vec::new(),
             last_commit: None,
@@ -183,6 +188,7 @@ impl Comparison {
             }
             _ => {
                 let successor = self.owner.take_over().await;
+                successor.context.set_shard_router(self.shards.clone());
                 std::mem::replace(&mut self.owner, successor).tenant.stop();
             }
         }
@@ -391,6 +397,7 @@ fn tenant_matches_the_reference_model_before_and_after_an_upgrade() {
         comparison.run_steps(100).await;
         for _ in 0..10 {
             let successor = comparison.owner.take_over().await;
+            successor.context.set_shard_router(comparison.shards.clone());
             std::mem::replace(&mut comparison.owner, successor).tenant.stop();
             // The text fields keep their analyzer until they are declared again.
             for _ in 0..8 {
@@ -417,6 +424,7 @@ fn commits_during_a_replay_match_the_reference_model() {
                 comparison.compare_random_commit().await;
             }
             let successor = comparison.owner.take_over_with_late_replay().await;
+            successor.context.set_shard_router(comparison.shards.clone());
             std::mem::replace(&mut comparison.owner, successor).tenant.stop();
             comparison.compare_random_commit().await;
         }
