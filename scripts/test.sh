@@ -72,12 +72,14 @@ test_simulated() {
 # The Rust tests that use sockets or processes.
 test_processes() {
   scripts/with-external-s3 cargo nextest run "${cargo_flags[@]}" --filterset "$real_time_filter"
-  if command -v minio >/dev/null || [ -n "${LANTERN_REQUIRE_PROGRAMS:-}" ]; then
-    LANTERN_TEST_S3_SERVER=minio scripts/with-external-s3 \
-      cargo nextest run "${cargo_flags[@]}" --test processes --test contract external_s
-  else
-    echo "Skipped the tests on MinIO: minio is not on PATH."
-  fi
+  for program in minio azurite-blob; do
+    if command -v $program >/dev/null || [ -n "${LANTERN_REQUIRE_PROGRAMS:-}" ]; then
+      LANTERN_TEST_S3_SERVER=${program%-blob} scripts/with-external-s3 \
+        cargo nextest run "${cargo_flags[@]}" --test processes --test contract external_s
+    else
+      echo "Skipped the tests on $program, which is not on PATH."
+    fi
+  done
 }
 
 test_python() {

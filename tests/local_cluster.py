@@ -46,9 +46,9 @@ class LocalCluster:
 
 
 @contextlib.contextmanager
-def start_cluster(directory, node_count=3, serve_flags=(), profile="none"):
+def start_cluster(directory, node_count=3, serve_flags=(), profile="none", dev_flags=()):
     command = [EXECUTABLE, "dev", "--port=0", f"--nodes={node_count}", f"--profile={profile}"]
-    command += [f"--data-dir={directory}", "--", *map(str, serve_flags)]
+    command += [f"--data-dir={directory}", *dev_flags, "--", *map(str, serve_flags)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process, contextlib.ExitStack() as cleanup:
         cleanup.callback(process.wait)
         cleanup.callback(process.terminate)

@@ -8,6 +8,7 @@
 //! atomically with it, and GET and HEAD see every completed write. Listings may lag, and a write
 //! that failed or was abandoned may still take effect at any later time.
 
+mod azure;
 mod backend;
 mod bucket;
 mod clock;
@@ -20,6 +21,7 @@ mod listing_probe;
 mod monitor;
 mod permit;
 mod priority;
+mod remote;
 mod request_limit;
 mod retry;
 mod s3;
@@ -27,6 +29,7 @@ mod scheduler;
 pub mod simulated;
 mod transfer_check;
 
+pub use azure::{AZURE_SCHEME, AzureBackend, AzureOptions};
 pub use backend::{
     Backend, Condition, Etag, ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Object, ObjectMetadata,
     Payload, RequestKind,
@@ -38,7 +41,8 @@ pub use error::{BackendError, BucketError, ErrorKind};
 pub use monitor::{BucketHealth, BucketMetrics, RequestCounts};
 pub use permit::Permit;
 pub use priority::{Priority, SCAN_CONCURRENCY};
-pub use s3::{S3Backend, S3ConfigurationError, S3Credentials, S3Options};
+pub use remote::settings::{ConfigurationError, read_store_variables};
+pub use s3::{S3Backend, S3Credentials, S3Options};
 pub use scheduler::BucketUsage;
 pub use simulated::{Connectivity, FaultProfile, MemoryBucket};
 pub use transfer_check::PendingTransfer;

@@ -17,7 +17,7 @@ use serde::de::IgnoredAny;
 
 use crate::{connection::ConnectionArguments, serve::BucketArguments};
 
-const CREDENTIALS_HELP: &str = "Both sides use the AWS_* variables. For the backup's side, one such as LANTERN_BACKUP_AWS_ACCESS_KEY_ID overrides them.";
+const CREDENTIALS_HELP: &str = "Both sides use the AWS_* or AZURE_* variables. For the backup's side, one such as LANTERN_BACKUP_AWS_ACCESS_KEY_ID overrides them.";
 
 #[derive(Args)]
 #[command(after_help = CREDENTIALS_HELP)]

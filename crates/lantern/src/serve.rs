@@ -8,7 +8,10 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum, builder::BoolishValueParser};
 use lantern_api::TenantName;
-use lantern_bucket::{Backend, Bucket, S3Backend, S3Credentials, S3Options};
+use lantern_bucket::{
+    AZURE_SCHEME, AzureBackend, AzureOptions, Backend, Bucket, S3Backend, S3Credentials, S3Options,
+    read_store_variables,
+};
 use lantern_node::{Layout, NodeOptions};
 use lantern_runtime::{Runtime, ThreadPools};
 use lantern_server::{Server, ServerOptions, TlsFiles};
@@ -106,16 +109,16 @@ pub struct ServeArguments {
     log: String,
 }
 
-/// The flags that select a bucket. Credentials and region come from the `AWS_*` variables.
+/// The flags that select a bucket. Credentials come from the `AWS_*` or `AZURE_*` variables.
 #[derive(Args)]
 pub struct BucketArguments {
-    /// The bucket and prefix that hold the database
+    /// The bucket and prefix that hold the database; az://CONTAINER/PREFIX selects Azure Blob
     #[arg(long, env = "LANTERN_BUCKET", value_name = "s3://NAME/PREFIX")]
     bucket: String,
-    /// The URL of an S3-compatible store [default: AWS]
+    /// The URL of an S3-compatible store, or of an Azure account's Blob service [default: AWS or Azure]
     #[arg(long, env = "LANTERN_ENDPOINT", value_name = "URL")]
     endpoint: Option<String>,
-    /// Take credentials from the EC2 instance metadata service if the AWS_* variables have none
+    /// Take credentials from the instance metadata service of EC2 or Azure if the AWS_* or AZURE_* variables have none
     #[arg(long, env = "LANTERN_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new())]
     instance_credentials: bool,
     #[arg(skip)]
@@ -130,15 +133,21 @@ impl BucketArguments {
         endpoint: Option<String>,
         region: Option<String>,
     ) -> Self {
-        let mut overrides = S3Credentials::read_variables("LANTERN_BACKUP_");
+        let mut overrides = read_store_variables("LANTERN_BACKUP_");
         // Each setting has several names, here in the order of their precedence.
         let find_value = |names: &[&str]| {
             let find_variable = |name| overrides.iter().find(|(other, _)| other == name);
             names.iter().find_map(find_variable).map(|(_, value)| value.clone())
         };
+        let is_azure = bucket.starts_with(AZURE_SCHEME);
+        let endpoint_names: &[&str] = match is_azure {
+            true => &["AZURE_STORAGE_ENDPOINT", "AZURE_ENDPOINT"],
+            false => &["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"],
+        };
+        let has_same_protocol = is_azure == self.bucket.starts_with(AZURE_SCHEME);
         let endpoint = endpoint
-            .or(find_value(&["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"]))
-            .or(self.endpoint.clone());
+            .or(find_value(endpoint_names))
+            .or(self.endpoint.clone().filter(|_| has_same_protocol));
         let region = region.or(find_value(&["AWS_REGION", "AWS_DEFAULT_REGION"]));
         overrides.extend(region.map(|region| ("AWS_REGION".to_owned(), region)));
         Self { bucket, endpoint, overrides, ..*self }
@@ -156,6 +165,16 @@ impl BucketArguments {
     }
 
     pub fn create_backend(self, runtime: &Runtime) -> Result<Arc<dyn Backend>> {
+        if self.bucket.starts_with(AZURE_SCHEME) {
+            let options = AzureOptions {
+                uri: self.bucket,
+                endpoint: self.endpoint,
+                variables: read_store_variables(""),
+                overrides: self.overrides,
+                allows_instance_metadata: self.instance_credentials,
+            };
+            return Ok(Arc::new(AzureBackend::new(options, runtime.clone())?));
+        }
         let credentials = S3Credentials::Environment {
             allows_instance_metadata: self.instance_credentials,
             overrides: self.overrides,

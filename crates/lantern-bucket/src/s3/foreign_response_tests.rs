@@ -1,14 +1,14 @@
 //! Responses of a gateway in front of the store, and error bodies that must stay private.
 
-use super::{
-    tests::{create_container_backend, create_static_backend, serve_response, serve_with_headers},
-    *,
+use super::tests::{
+    create_container_backend, create_static_backend, serve_response, serve_with_headers,
 };
+use crate::{Backend, BackendError, Condition, ErrorKind, Etag, ListPage, ListRequest};
 
 const OBJECT_HEADERS: &str = "etag: \"1\"\r\nlast-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\n";
 
 /// Sends a request of every method, and returns the errors.
-async fn send_each_method(backend: &S3Backend) -> [Option<BackendError>; 7] {
+pub(crate) async fn send_each_method(backend: &dyn Backend) -> [Option<BackendError>; 7] {
     [
         backend.put("key", "".into(), Condition::Absent).await.err(),
         backend.put("key", "".into(), Condition::Matches(Etag::new("1"))).await.err(),

@@ -5,14 +5,15 @@ use tokio::{
 };
 
 use super::*;
+use crate::{Backend, Condition, ErrorKind, Etag};
 
 #[test]
 fn uri_gives_bucket_name_and_prefix() {
-    assert_eq!(parse_uri("s3://name"), Some(("name", String::new())));
-    assert_eq!(parse_uri("s3://name/"), Some(("name", String::new())));
-    assert_eq!(parse_uri("s3://name/a/b/"), Some(("name", "a/b/".into())));
+    assert_eq!(parse_uri("s3://", "s3://name"), Some(("name", String::new())));
+    assert_eq!(parse_uri("s3://", "s3://name/"), Some(("name", String::new())));
+    assert_eq!(parse_uri("s3://", "s3://name/a/b/"), Some(("name", "a/b/".into())));
     for uri in ["name/a", "s3:///a", "s3://na me", "s3://name/a//b", "s3://name/../b"] {
-        assert_eq!(parse_uri(uri), None, "{uri}");
+        assert_eq!(parse_uri("s3://", uri), None, "{uri}");
     }
 }
 
@@ -36,7 +37,7 @@ async fn serve_responses(
 }
 
 /// Each line of `headers` ends with CRLF.
-pub(super) async fn serve_with_headers(
+pub(crate) async fn serve_with_headers(
     headers: String,
     responses: impl Iterator<Item = (u16, &'static str)> + Send + 'static,
 ) -> String {

@@ -1,4 +1,4 @@
-//! The end-to-end tests on an S3 server that this project did not write.
+//! The end-to-end tests on an S3 or Azure Blob server that this project did not write.
 
 use lantern_bench::BucketDescription;
 
@@ -9,10 +9,16 @@ fn get_endpoint() -> String {
     std::env::var("LANTERN_TEST_S3_ENDPOINT").expect("run this test under scripts/with-external-s3")
 }
 
+/// Returns the URI of `prefix` in the server's bucket.
+fn get_uri(prefix: &str) -> String {
+    let bucket = std::env::var("LANTERN_TEST_BUCKET").unwrap();
+    format!("{bucket}/{prefix}-{}", std::process::id())
+}
+
 #[tokio::test]
 async fn check_store_accepts_the_server() {
     let _machine = lock_machine().await;
-    let flags = format!("--bucket s3://lantern/checked --endpoint {}", get_endpoint());
+    let flags = format!("--bucket {} --endpoint {}", get_uri("checked"), get_endpoint());
     let output = run_lantern(&format!("check-store {flags} --samples 100")).await;
     assert!(output.contains(&format!("lantern serve {flags}")), "{output}");
 }
@@ -21,10 +27,10 @@ async fn check_store_accepts_the_server() {
 async fn faults_under_load_leave_a_clean_history() {
     let _machine = lock_machine().await;
     let output = run_lantern(&format!(
-        "bench --store-endpoint {} --store-bucket s3://lantern/faults-{} --nodes 3 --tenants 6 \
+        "bench --store-endpoint {} --store-bucket {} --nodes 3 --tenants 6 \
          --preload 300 --rate 30 --seed 1 --warm-up 1 --duration 30 --request-timeout 120 \
          --fault kill,pause,peer-partition --victim hottest --fault-at 2 --fault-duration 6 --fault-gap 3",
-        get_endpoint(), std::process::id()
+        get_endpoint(), get_uri("faults")
     )).await;
     assert!(output.contains("clean, from empty caches: 0 violations"), "{output}");
 }
@@ -34,7 +40,7 @@ async fn commits_survive_a_takeover_and_the_loss_of_every_cache() {
     let bucket = BucketDescription {
         url: get_endpoint(),
         pid: None,
-        uri: format!("s3://lantern/end-to-end-{}", std::process::id()),
+        uri: get_uri("end-to-end"),
         access_key_id: "lantern-test".to_owned(),
         secret_access_key: "lantern-secret".to_owned(),
     };

@@ -72,5 +72,23 @@ async fn sharded_simulator_meets_the_contract() {
 async fn external_server_meets_the_contract() {
     let endpoint = std::env::var("LANTERN_TEST_S3_ENDPOINT").expect("use scripts/with-external-s3");
     let prefix = format!("contract-{}", Runtime::from_current().random_u64());
-    suite::check_contract(connect(endpoint, &prefix, "lantern-test", DEFAULT_SECRET_KEY)).await;
+    let bucket = std::env::var("LANTERN_TEST_BUCKET").unwrap();
+    if !bucket.starts_with(lantern_bucket::AZURE_SCHEME) {
+        return suite::check_contract(connect(
+            endpoint,
+            &prefix,
+            "lantern-test",
+            DEFAULT_SECRET_KEY,
+        ))
+        .await;
+    }
+    let options = lantern_bucket::AzureOptions {
+        uri: format!("{bucket}/{prefix}"),
+        endpoint: Some(endpoint),
+        variables: lantern_bucket::read_store_variables(""),
+        overrides: Vec::new(),
+        allows_instance_metadata: false,
+    };
+    let backend = lantern_bucket::AzureBackend::new(options, Runtime::from_current()).unwrap();
+    suite::check_contract(Arc::new(backend)).await;
 }

@@ -18,9 +18,11 @@ pub async fn check_contract(backend: Arc<dyn Backend>) {
     check_conditions(&*backend).await;
     check_races(&*backend).await;
     check_listing(&*backend).await;
+    check_names_with_final_dots(&*backend).await;
     check_deletes(&*backend).await;
     let bucket = Bucket::new(backend.clone(), Runtime::from_current());
     check_copies(&*backend, &bucket).await;
+    assert!(bucket.contains_key("reads/empty", Priority::Log).await.unwrap());
     bucket.probe_conditional_writes().await.unwrap();
 }
 
@@ -159,6 +161,29 @@ async fn check_listing(backend: &dyn Backend) {
     assert_eq!(list_entries(backend, ListRequest::new("list/e")).await, [""; 0]);
     let page = backend.list_page(&ListRequest::new("list/b/")).await.unwrap();
     assert_eq!(page.objects, [backend.head("list/b/1").await.unwrap().unwrap()]);
+}
+
+/// A tenant's name may end with a dot, which Azure does not allow in a segment of a blob name.
+async fn check_names_with_final_dots(backend: &dyn Backend) {
+    let keys = ["a.-/1", "a../1", "a./1", "a./2", "a./2.", "a./2.-", "a.0/1", "a/1"]
+        .map(|key| format!("dots/{key}"));
+    for key in &keys {
+        put(backend, key, key, Condition::Absent).await.unwrap();
+    }
+    let request = ListRequest { max_keys: 2, ..ListRequest::new("dots/") };
+    for (index, key) in keys.iter().enumerate() {
+        assert_eq!(read(backend, key).await.unwrap(), key.as_bytes());
+        let later_keys = ListRequest { start_after: Some(key.clone()), ..request.clone() };
+        assert_eq!(list_entries(backend, later_keys).await, keys[index + 1..]);
+    }
+    assert_eq!(list_entries(backend, ListRequest::new("dots/a..")).await, keys[1..2]);
+    let directories = ListRequest { groups_directories: true, ..ListRequest::new("dots/a.") };
+    assert_eq!(
+        list_entries(backend, directories).await,
+        ["dots/a.-/", "dots/a../", "dots/a./", "dots/a.0/"]
+    );
+    assert_eq!(backend.delete_many(&keys[..7]).await.unwrap(), [""; 0]);
+    assert_eq!(list_entries(backend, request).await, keys[7..]);
 }
 
 async fn check_deletes(backend: &dyn Backend) {

@@ -6,7 +6,7 @@ use std::{error::Error, fmt};
 
 use object_store::{RetryError, client::HttpError};
 
-use super::validation::{describe_response, is_error_code, parse_error_code, parse_request_id};
+use super::documents::{describe_response, is_error_code, parse_error_code, parse_request_id};
 use crate::{BackendError, ErrorKind, RequestKind};
 
 enum ErrorResponse {
@@ -35,7 +35,7 @@ fn find_response(error: &object_store::Error) -> Option<ErrorResponse> {
 /// not pass for one. Only a HEAD response has no body that tells them apart.
 pub(super) fn is_missing_key(error: &object_store::Error, kind: RequestKind) -> bool {
     matches!(find_response(error), Some(ErrorResponse::Status(404, code))
-        if kind == RequestKind::Head || code.as_deref() == Some("NoSuchKey"))
+        if kind == RequestKind::Head || matches!(code.as_deref(), Some("NoSuchKey" | "BlobNotFound")))
 }
 
 pub(super) fn is_not_implemented(error: &object_store::Error) -> bool {
@@ -59,6 +59,8 @@ fn classify_status(status: u16, code: &str) -> ErrorKind {
         ["RequestTimeout", "BadDigest", "IncompleteBody", "ExpiredToken", "TokenRefreshRequired"];
     match status {
         412 => ErrorKind::PreconditionFailed,
+        // Azure's answer to a create-only PUT of an existing key.
+        409 if code == "BlobAlreadyExists" => ErrorKind::PreconditionFailed,
         409 => ErrorKind::Conflict,
         416 => ErrorKind::InvalidRange,
         429 | 503 => ErrorKind::Throttled,

@@ -4,14 +4,11 @@
 //! request that needs it and under a lock. If the credential endpoint fails or hangs then, so does
 //! every request, although the old credential is still valid.
 
-use std::{sync::Arc, time::Duration};
+use std::{fmt::Debug, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use lantern_runtime::Runtime;
-use object_store::{
-    CredentialProvider,
-    aws::{AwsCredential, AwsCredentialProvider},
-};
+use object_store::CredentialProvider;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -26,7 +23,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// may expire earlier; S3 then answers `ExpiredToken`, which is retried.
 const MAX_CREDENTIAL_AGE: Duration = Duration::from_secs(290);
 
-/// Has no `source`, so that the endpoint's HTTP status is never classified as a response of S3.
+/// Has no `source`, so that the endpoint's HTTP status is never classified as a response of the store.
 #[derive(Debug, thiserror::Error)]
 enum RefreshError {
     #[error("cannot get credentials: {0}")]
@@ -36,42 +33,49 @@ enum RefreshError {
 }
 
 #[derive(Debug)]
-struct CachedCredential {
-    credential: Arc<AwsCredential>,
+struct CachedCredential<T> {
+    credential: Arc<T>,
     expiry_time: Duration,
     next_refresh_time: Duration,
 }
 
 /// Returns the last credential of `source` at once, and asks for the next in the background.
-#[derive(Clone, Debug)]
-pub(super) struct RefreshingProvider {
-    source: AwsCredentialProvider,
+#[derive(Debug)]
+pub(crate) struct RefreshingProvider<T> {
+    source: Arc<dyn CredentialProvider<Credential = T>>,
     runtime: Runtime,
-    cache: Arc<Mutex<Option<CachedCredential>>>,
+    cache: Arc<Mutex<Option<CachedCredential<T>>>>,
 }
 
-impl RefreshingProvider {
-    pub(super) fn new(source: AwsCredentialProvider, runtime: Runtime) -> Self {
+impl<T: Debug + Send + Sync + 'static> RefreshingProvider<T> {
+    pub(crate) fn new(
+        source: Arc<dyn CredentialProvider<Credential = T>>,
+        runtime: Runtime,
+    ) -> Self {
         Self { source, runtime, cache: Arc::default() }
     }
 
-    fn get_cached_credential(&self) -> Option<Arc<AwsCredential>> {
+    fn get_cached_credential(&self) -> Option<Arc<T>> {
         let now = self.runtime.now();
         let mut cache = self.cache.lock();
         let cached = cache.as_mut().filter(|cached| now < cached.expiry_time)?;
         if now >= cached.next_refresh_time {
             cached.next_refresh_time = now + REFRESH_INTERVAL;
-            let provider = self.clone();
+            let provider = Self {
+                source: self.source.clone(),
+                runtime: self.runtime.clone(),
+                cache: self.cache.clone(),
+            };
             self.runtime.spawn(async move {
                 if let Err(error) = provider.refresh_credential().await {
-                    tracing::warn!(%error, "continuing with the previous S3 credentials");
+                    tracing::warn!(%error, "continuing with the previous credentials of the store");
                 }
             });
         }
         Some(cached.credential.clone())
     }
 
-    async fn refresh_credential(&self) -> Result<Arc<AwsCredential>, RefreshError> {
+    async fn refresh_credential(&self) -> Result<Arc<T>, RefreshError> {
         let start_time = self.runtime.now();
         let result = timeout(REFRESH_INTERVAL, self.source.get_credential()).await;
         let credential = result
@@ -87,14 +91,14 @@ impl RefreshingProvider {
 }
 
 #[async_trait]
-impl CredentialProvider for RefreshingProvider {
-    type Credential = AwsCredential;
+impl<T: Debug + Send + Sync + 'static> CredentialProvider for RefreshingProvider<T> {
+    type Credential = T;
 
-    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+    async fn get_credential(&self) -> object_store::Result<Arc<T>> {
         match self.get_cached_credential() {
             Some(credential) => Ok(credential),
             None => (self.refresh_credential().await).map_err(|error| {
-                object_store::Error::Generic { store: "S3", source: error.into() }
+                object_store::Error::Generic { store: "HTTP", source: error.into() }
             }),
         }
     }
@@ -102,6 +106,7 @@ impl CredentialProvider for RefreshingProvider {
 
 #[cfg(test)]
 mod tests {
+    use object_store::aws::AwsCredential;
     use tokio::time::sleep;
 
     use super::*;

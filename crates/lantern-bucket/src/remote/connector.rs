@@ -2,6 +2,7 @@
 //! report the 200 of a GET as the result of a PUT.
 
 use std::{
+    marker::PhantomData,
     sync::{Arc, Once},
     time::{Duration, UNIX_EPOCH},
 };
@@ -14,7 +15,7 @@ use object_store::{
 };
 use reqwest::{Certificate, Client, NoProxy, Proxy, redirect::Policy};
 
-use super::{resolver::CachingResolver, validation::ValidatingClient};
+use super::{Protocol, resolver::CachingResolver};
 use crate::StoreClock;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -25,10 +26,18 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(4);
 /// Creates clients that follow no redirect and validate each response. They have no request
 /// timeout, since those of `Bucket` depend on the size of each request.
 #[derive(Debug)]
-pub(super) struct StoreConnector(pub(super) Runtime, pub(super) Arc<StoreClock>);
+pub(crate) struct StoreConnector<P> {
+    runtime: Runtime,
+    clock: Arc<StoreClock>,
+    protocol: PhantomData<P>,
+}
 
-impl StoreConnector {
-    /// Applies the proxy and TLS settings of `options`, which come from the `AWS_*` variables.
+impl<P> StoreConnector<P> {
+    pub(super) fn new(runtime: Runtime, clock: Arc<StoreClock>) -> Self {
+        Self { runtime, clock, protocol: PhantomData }
+    }
+
+    /// Applies the proxy and TLS settings of `options`, which come from the environment variables.
     fn build_client(&self, options: &ClientOptions) -> reqwest::Result<Client> {
         use ClientConfigKey::*;
         let get_setting = |key| options.get_config_value(&key);
@@ -43,7 +52,7 @@ impl StoreConnector {
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
             .danger_accept_invalid_certs(is_enabled(AllowInvalidCertificates))
-            .dns_resolver(Arc::new(CachingResolver::new(self.0.clone())));
+            .dns_resolver(Arc::new(CachingResolver::new(self.runtime.clone())));
         if let Some(url) = get_setting(ProxyUrl) {
             let exclusions = get_setting(ProxyExcludes).as_deref().and_then(NoProxy::from_string);
             builder = builder.proxy(Proxy::all(url)?.no_proxy(exclusions));
@@ -56,28 +65,30 @@ impl StoreConnector {
     }
 }
 
-impl HttpConnector for StoreConnector {
+impl<P: Protocol> HttpConnector for StoreConnector<P> {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = (self.build_client(options))
-            .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
-        let (runtime, clock) = (self.0.clone(), self.1.clone());
-        Ok(HttpClient::new(DateRecorder { client: ValidatingClient(client), runtime, clock }))
+        let client = (self.build_client(options)).map_err(|error| {
+            object_store::Error::Generic { store: "HTTP", source: error.into() }
+        })?;
+        let (runtime, clock) = (self.runtime.clone(), self.clock.clone());
+        Ok(HttpClient::new(DateRecorder { client, runtime, clock, protocol: self.protocol }))
     }
 }
 
 /// Gives `clock` the `Date` of each successful response. An error may come from a gateway.
 #[derive(Debug)]
-struct DateRecorder {
-    client: ValidatingClient,
+struct DateRecorder<P> {
+    client: Client,
+    protocol: PhantomData<P>,
     runtime: Runtime,
     clock: Arc<StoreClock>,
 }
 
 #[async_trait]
-impl HttpService for DateRecorder {
+impl<P: Protocol> HttpService for DateRecorder<P> {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let start_time = self.runtime.now();
-        let response = self.client.call(request).await?;
+        let response = P::send_and_validate(&self.client, request).await?;
         if let Some(date) = parse_date(&response).filter(|_| response.status().is_success()) {
             self.clock.record_date(date, self.runtime.now().saturating_sub(start_time));
         }
