@@ -535,7 +535,7 @@ impl Tenant {
                 || engine.sequencer.is_indexing(),
             has_pins,
             has_cursors,
-            failure: engine.checkpointer.get_run_count().err(),
+            failure: self.get_failure(),
             ..Default::default()
         };
         let head = engine.head.lock_state();
@@ -543,8 +543,6 @@ impl Tenant {
         statistics.record_bytes = head.get_record_bytes();
         statistics.memtable_bytes = head.get_memtable_bytes();
         drop(head);
-        // Queries load headers without replacing the view.
-        engine.replica.charge_indexes(&view);
         for part in
             view.snapshot.get_part_statistics().iter().filter(|part| part.kind == PartKind::Stored)
         {
@@ -560,6 +558,17 @@ impl Tenant {
             || statistics.is_rewriting
             || engine.checkpointer.is_collecting_orphans();
         statistics
+    }
+
+    /// Returns [`TenantStatistics::failure`] without visiting the runs.
+    pub fn get_failure(&self) -> Option<ApiError> {
+        self.engine.checkpointer.get_run_count().err()
+    }
+
+    /// Records the memory of the decoded run headers in the ledger. Queries load headers without
+    /// replacing the view, so the owner calls this periodically while the tenant is in use.
+    pub fn charge_indexes(&self) {
+        self.engine.replica.charge_indexes(&self.engine.replica.get_view());
     }
 
     /// Frees the decoded run headers, which later reads load again through the cache.

@@ -100,6 +100,7 @@ impl Ownership {
         let now = self.context.runtime.now();
         let max_idle_time = self.context.options.idle_timeout.min(QUERY_RETENTION);
         for open in tenants {
+            open.tenant.charge_indexes();
             let (statistics, mut activity) = (open.tenant.get_statistics(), open.activity.lock());
             if open.get_idle_time(now) >= MIN_IDLE_TIME {
                 activity.skip_samples(now.saturating_sub(SAMPLE_INTERVAL));
@@ -171,7 +172,7 @@ impl Ownership {
     /// Returns the unavailable tenants, and the open ones that corruption has stopped.
     pub fn list_unavailable_tenants(&self) -> Vec<UnavailableTenant> {
         let corrupt_tenants = (self.table.list_open().into_iter())
-            .filter_map(|open| Some((open.name.clone(), open.tenant.get_statistics().failure?)));
+            .filter_map(|open| Some((open.name.clone(), open.tenant.get_failure()?)));
         let node = self.context.get_local().address.to_string();
         (corrupt_tenants.chain(self.unavailable.list_tenants()))
             .map(|(name, error)| UnavailableTenant {
