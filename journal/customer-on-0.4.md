@@ -12,3 +12,36 @@ the caches, so one machine cannot answer these:
 4. Which requests fail through a crash, a pause, the loss of one of three zones and a rolling restart?
 
 The smallest cluster that holds the data has 15 servers of 6 cores, 18 bucket shards of 2 and 5 generators. The generators have 8 cores, because two with 6 lagged in the last run.
+
+## The first run
+
+The build was the commit "Wait until the owner has stopped before the test's last commit", with the profile `experiment` and frame pointers, which is a little slower than a release.
+Each node was pinned to four cores with AVX-512, had `--memory-limit 11GiB --cache-limit 23GiB`, and was in one of three zones. Network tunnels add about 2 ms to each round trip.
+The preload took ten minutes, and the whole run 100 core-hours. There was no violation in 33 million commits and 3.3 million reads, and no final audit.
+
+**The run is void for latencies.** Four of the five generators lagged by 25 ms to 3 s at p99, although their timers were on time and their machines were idle. Each had one or two sending threads,
+which is the default for its rate, and retries saturated them. More cores did not help, so that guess was wrong; the next run needs `--threads`. The latencies below are those of the one generator that kept up.
+
+| Seconds | Event | Commit p50 / p99 ms | Query p50 / p99 ms | Failed commits | Failed queries | With 0.3.0 |
+|---|---|---|---|---|---|---|
+| 0-120 | A step to the peak | | | 0 | 1 | |
+| 120-590 | No fault | 70 / 121 | 7 / 79 | 0 | 0 | 2,373 queries failed until 720 s |
+| 590-650 | The same, after ten minutes | 71 / 126 | 8 / 102 | 0 | 0 | p99 171 and 8,585 ms, over all generators |
+| 650-770 | The largest tenant's owner crashes, and returns after 30 s | | | 0 | 10 | 2 and 16,218 failed |
+| 770-860 | The second largest tenant's owner pauses for 30 s | | | 0 | 62 | |
+| 860-950 | The zone of the largest tenant's owner is down | | | **35,460** | 54,761 (24%) | 14,826 and 38% failed |
+| 950-1010 | It has returned with its disks | | | **32,964** | 4,317 | 13,126 and 73,823 failed in 150 s |
+| 1010-1070 | No fault | 72 / 124 | 8 / 229 | 0 | 0 | |
+| 1070-1330 | A rolling restart, which stops a node every 15 s | | | 0 | 951 | |
+
+That generator has none of the three largest tenants. The largest tenant's generator, whose lag is included, saw a commit p99 of 132 ms and a query p99 of 199 ms after ten minutes.
+The worst tenant committed 2.1 s after the crash, 3.6 s after the pause and 2.5 s after the loss of the zone. A drain took 15 s, so consecutive restarts overlapped by a few seconds.
+
+## Answers
+
+1. No query fails in the steady state any more. Of the logged queries above 30 ms, 42% waited longest in the vector search and 19% in a graph step, mostly in the three largest tenants and without a bucket read.
+   A query makes about 120 reads of the disk cache, and those tenants' indexes exceed the page cache, so the wait is probably for the disk.
+2. The planner makes 1.5 changes a second instead of 14, and 1.0 of them are moves for `cpu_imbalance`. Its model had predicted 1.9 a minute. Nodes download 243 MB/s instead of 909.
+3. The nodes take 22.1 cores instead of 32.6, which is 1,130 commits a CPU-second instead of 770, on other machines. Queries take 43%, the I/O threads 37% and builds 17%. A quarter of all time is in the kernel.
+   Scrapes of the metrics took 1.7%, because each one measured the headers of every run.
+4. **A lost zone still fails commits,** nearly all of them the largest tenant's. The gate `checkpoints` refused nothing this time. The only refusals came from the gates `cpu` and `bucket_reads`.
