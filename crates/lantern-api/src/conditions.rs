@@ -38,6 +38,10 @@ pub struct RequestConditions {
     /// A copy reads only the source that this epoch created. Zero matches no tenant.
     #[serde(default, with = "crate::tagged_only")]
     pub source_incarnation: Option<Epoch>,
+    /// The OpenTelemetry span under which a node that is forwarded this request records its own. It
+    /// is absent unless the trace is sampled. The server sets it, and it has no effect on the result.
+    #[serde(default, with = "crate::tagged_only", skip_serializing_if = "Option::is_none")]
+    pub parent_span_id: Option<u64>,
 }
 
 impl RequestConditions {
@@ -73,6 +77,7 @@ impl RequestConditions {
             drop_generation: parse_integer(DROP_GENERATION_HEADER)?,
             clock_echoes: find_header(CLOCK_HEADER).map(parse_echoes).transpose()?,
             is_operator: false,
+            parent_span_id: None,
             source_incarnation: parse_integer(SOURCE_INCARNATION_HEADER)?.map(Epoch),
             idempotency_key: find_header(IDEMPOTENCY_KEY_HEADER).map(parse_key).transpose()?,
         };

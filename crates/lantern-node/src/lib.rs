@@ -52,5 +52,5 @@ pub use lantern_tenant::TenantOptions;
 pub use metrics::{NodeMetrics, RunMetrics};
 pub use node::Node;
 pub use options::{Layout, NodeOptions};
-pub use request::{NodeReply, NodeRequest};
+pub use request::{ForwardSpan, ForwardTracer, NodeReply, NodeRequest};
 pub use traffic::RequestTimer;

@@ -1,11 +1,13 @@
 //! The settings of a node.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 use lantern_api::TenantName;
 use lantern_cluster::ClusterOptions;
 use lantern_log::LogOptions;
 use lantern_tenant::TenantOptions;
+
+use crate::ForwardTracer;
 
 /// Which stream the batches of a tenant go to. Both layouts use the same protocol.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,6 +59,7 @@ pub struct NodeOptions {
     /// After a pause of the process of this length, changes that waited through it are refused.
     /// No client or proxy is expected to abandon a request sooner.
     pub min_pause: Duration,
+    pub forward_tracer: Option<Arc<dyn ForwardTracer>>,
     /// Whether tenants move between healthy nodes to even out the load.
     pub is_rebalancing_enabled: bool,
     pub cluster: ClusterOptions,
@@ -82,6 +85,7 @@ impl Default for NodeOptions {
             max_open_tenant_count: 2000,
             hold_timeout: Duration::from_secs(8),
             commit_timeout: Duration::from_secs(20),
+            forward_tracer: None,
             min_pause: Duration::from_secs(1),
             is_rebalancing_enabled: true,
             cluster: ClusterOptions::default(),

@@ -42,3 +42,17 @@ impl From<ApiError> for NodeReply {
         Self { status, body: error.encode_response().into(), owner: None, clock: None }
     }
 }
+
+/// Records a span for each traced request that another node forwards to this one.
+pub trait ForwardTracer: std::fmt::Debug + Send + Sync {
+    /// Starts a child of `parent_span_id`. Dropping the result ends the span.
+    fn start_span(&self, request: &NodeRequest, parent_span_id: u64) -> Box<dyn ForwardSpan>;
+}
+
+/// The span of one forwarded attempt.
+pub trait ForwardSpan: Send {
+    fn get_id(&self) -> u64;
+
+    /// It is not called for an attempt that is redirected, repeated or cancelled.
+    fn record_reply(&mut self, reply: &NodeReply);
+}

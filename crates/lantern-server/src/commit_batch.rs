@@ -34,6 +34,7 @@ use crate::{
     reply::{JSON_CONTENT_TYPE, create_response, report_handler_panic},
     route_table::Route,
     token::{Claims, Scope, TenantSelection},
+    traces::find_sampled_span_id,
 };
 
 /// A batch starts this many commits at a time, so that other requests run between them.
@@ -74,7 +75,9 @@ pub(crate) async fn execute_batch(
         Ok(commit)
     };
 
-    let batch = Arc::new(Batch { state: state.clone(), trace_id, start_time, arrival_time });
+    let span_id = find_sampled_span_id(request);
+    let batch =
+        Arc::new(Batch { state: state.clone(), trace_id, span_id, start_time, arrival_time });
     let mut tasks = Vec::with_capacity(commits.len());
     for (index, commit) in commits.into_iter().enumerate() {
         if index > 0 && index.is_multiple_of(COMMITS_PER_POLL) {
@@ -107,6 +110,7 @@ fn open_batch_account(state: &ServerState, claims: &Claims) -> MemoryAccount {
 struct Batch {
     state: Arc<ServerState>,
     trace_id: u128,
+    span_id: Option<u64>,
     /// When the headers arrived, from which the metrics measure a duration.
     start_time: Instant,
     /// When the body was complete, from which the commits' deadlines count. It is a `Runtime::now`.
@@ -134,7 +138,8 @@ impl Batch {
         timer: Option<&mut RequestTimer<'_>>,
     ) -> Result<NodeReply, ApiError> {
         let (node, operation) = (&self.state.node, TenantOperation::Commit);
-        let (conditions, tenant) = (target.create_conditions()?, target.tenant);
+        let (mut conditions, tenant) = (target.create_conditions()?, target.tenant);
+        conditions.parent_span_id = self.span_id;
         let account = node.reserve_request(&tenant, body.len())?;
         node.admit_headers(&account, &operation, body.len())?;
         let trace_id = self.trace_id;

@@ -28,6 +28,7 @@ mod routes;
 mod tenant_routes;
 mod tls;
 pub mod token;
+mod traces;
 
 use std::{
     io,
@@ -48,7 +49,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     audit_log::AuditLog, cors::CorsPolicy, credentials::Credentials, listener::Listener,
-    metrics::HttpMetrics, peer_secret::PeerSecret,
+    metrics::HttpMetrics, peer_secret::PeerSecret, traces::Tracer,
 };
 
 /// The settings of a [`Server`].
@@ -65,6 +66,10 @@ pub struct ServerOptions {
     /// The origins of other sites whose pages may send requests, or `*`.
     pub cors_origins: Vec<String>,
     pub audit_log_path: Option<PathBuf>,
+    /// The OTLP/HTTP collector that gets a span for each request. Tracing is off by default, since it
+    /// needs a collector and CPU time; set this to see requests in the callers' traces
+    /// (journal/request-traces.md).
+    pub otlp_endpoint: Option<String>,
     /// The node's settings, except for its `advertise_url`.
     pub node_options: NodeOptions,
 }
@@ -92,6 +97,7 @@ pub(crate) struct ServerState {
     credentials: Arc<Credentials>,
     cors_policy: CorsPolicy,
     audit_log: Option<AuditLog>,
+    tracer: Option<Arc<Tracer>>,
     peer_secret: Arc<PeerSecret>,
     metrics: HttpMetrics,
     advertise_url: reqwest::Url,
@@ -148,11 +154,16 @@ impl Server {
                 ))
             })?;
 
+        let tracer = (options.otlp_endpoint.as_deref())
+            .map(|endpoint| Tracer::start(endpoint, &advertise_url).map(Arc::new))
+            .transpose()?;
+
         bucket.probe_listing().await?;
         lantern_node::refuse_backup(&bucket).await?;
         let peer_secret = PeerSecret::load_or_create(&bucket).await?;
         let transport = peer::HttpTransport::new(&runtime, &peer_secret, &credentials)?;
-        let node_options = NodeOptions { advertise_url, ..options.node_options };
+        let forward_tracer = tracer.clone().map(|tracer| tracer as _);
+        let node_options = NodeOptions { advertise_url, forward_tracer, ..options.node_options };
         let node =
             Node::start(node_options, runtime.clone(), bucket.clone(), Arc::new(transport)).await?;
         peer_secret.enable_reloads(node.get_database_id());
@@ -163,6 +174,7 @@ impl Server {
             credentials,
             cors_policy,
             audit_log,
+            tracer,
             peer_secret,
             metrics: HttpMetrics::default(),
             advertise_url: parsed_url,
@@ -197,5 +209,6 @@ impl Server {
         self.state.listener_shutdown.cancel();
         self.listener.stop().await;
         self.state.audit_log.iter().for_each(AuditLog::close);
+        self.state.tracer.iter().for_each(|tracer| tracer.stop());
     }
 }

@@ -10,7 +10,7 @@ use lantern_node::NodeReply;
 use serde::Serialize;
 
 pub(crate) const JSON_CONTENT_TYPE: &str = "application/json";
-const OWNER_HEADER: HeaderName = HeaderName::from_static("lantern-owner");
+pub(crate) const OWNER_HEADER: HeaderName = HeaderName::from_static("lantern-owner");
 
 pub(crate) fn create_response(content_type: &'static str, body: impl Into<Body>) -> Response {
     let mut response = Response::new(body.into());

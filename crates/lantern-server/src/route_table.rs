@@ -99,7 +99,7 @@ fn find_route(method: &Method, path: &str) -> Option<Route> {
 }
 
 /// Returns the tenant's encoded name and the rest of `path`.
-fn split_tenant_path(path: &str) -> Option<(&str, &str)> {
+pub(crate) fn split_tenant_path(path: &str) -> Option<(&str, &str)> {
     let path = path.strip_prefix(TENANT_PREFIX).filter(|path| !path.is_empty())?;
     Some(path.split_at(path.find('/').unwrap_or(path.len())))
 }

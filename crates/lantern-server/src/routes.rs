@@ -36,6 +36,7 @@ use crate::{
     restricted_query::RestrictedQuery,
     route_table::{Route, decode_parameters, list_allowed_methods, select_route},
     token::{Claims, Scope, TenantSelection},
+    traces::find_sampled_span_id,
 };
 
 pub(crate) const MAX_TENANT_PAGE_SIZE: usize = 1000;
@@ -82,8 +83,10 @@ fn report_readiness(state: &ServerState) -> Response {
 /// Adds what every route shares: the trace id, error replies, metrics and the log line.
 async fn handle_request(state: &Arc<ServerState>, route: Route, request: Request) -> Response {
     let start_time = Instant::now();
-    let trace_id: u128 = rand::random();
     let (mut request, mut body) = request.into_parts();
+    let span =
+        state.tracer.as_ref().and_then(|tracer| tracer.start_request_span(route, &mut request));
+    let trace_id = span.as_ref().map_or_else(rand::random, |span| span.get_trace_id());
     let mut timer =
         route.find_operation().and_then(|operation| state.node.start_request_timer(&operation));
     let start_audit_entry =
@@ -122,6 +125,9 @@ async fn handle_request(state: &Arc<ServerState>, route: Route, request: Request
     };
 
     let (path, status) = (request.uri.path(), response.status().as_u16());
+    if let Some(span) = span {
+        span.finish(&response);
+    }
     state.metrics.record_request(route.get_name(), path, status, start_time.elapsed(), trace_id);
     let mut trace_id = HeaderValue::try_from(format!("{trace_id:032x}"))
         .expect("hexadecimal digits are a header value");
@@ -166,7 +172,8 @@ async fn execute_route(
             })?;
             let operation = (route.create_operation)(&parameter)?;
             let find_header = |name| Some(request.headers.get(name)?.to_str().unwrap_or_default());
-            let conditions = RequestConditions::parse_headers(find_header)?;
+            let mut conditions = RequestConditions::parse_headers(find_header)?;
+            conditions.parent_span_id = find_sampled_span_id(request);
             let account = state.node.open_request_account(&tenant);
             let body_bytes = body.size_hint().lower() as usize;
             let reservation = state.node.admit_headers(&account, &operation, body_bytes)?;

@@ -66,6 +66,9 @@ pub struct ServeArguments {
     /// Append a JSON line to this file for each call that needs the admin scope, and each refused token
     #[arg(long, env = "LANTERN_AUDIT_LOG", value_name = "FILE")]
     audit_log: Option<PathBuf>,
+    /// Export a span for each request to this OTLP/HTTP collector, such as http://localhost:4318; the standard OTEL_* variables set sampling and headers
+    #[arg(long, env = "LANTERN_OTLP_ENDPOINT", value_name = "URL")]
+    otlp_endpoint: Option<String>,
     /// Serve TLS with this PEM certificate chain, which is reloaded when it changes
     #[arg(long, env = "LANTERN_TLS_CERT", value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -269,6 +272,7 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
         allows_anonymous_access: arguments.no_auth,
         cors_origins: arguments.cors_origins,
         audit_log_path: arguments.audit_log,
+        otlp_endpoint: arguments.otlp_endpoint,
         tls_files: arguments.tls_cert.zip(arguments.tls_key).map(|(certificate_path, key_path)| {
             TlsFiles { certificate_path, key_path, authority_path: arguments.tls_ca }
         }),

@@ -41,10 +41,17 @@ impl Router {
         body: Bytes,
     ) -> AttemptResult {
         let ForwardedRequest { tenant, operation, conditions, trace_id, routing } = header;
-        let request = NodeRequest { tenant, operation, body, conditions, trace_id };
+        let mut request = NodeRequest { tenant, operation, body, conditions, trace_id };
+        let span =
+            (self.context.options.forward_tracer.as_ref().zip(request.conditions.parent_span_id))
+                .map(|(tracer, parent_span_id)| tracer.start_span(&request, parent_span_id));
+        if let Some(span) = &span {
+            // This node may relay the request to the owner.
+            request.conditions.parent_span_id = Some(span.get_id());
+        }
         let write_deadline = self.compute_forwarded_deadline(&request, routing);
         let routing = RoutingContext { write_deadline, ..routing };
-        match self.admission.reserve_request(&request.tenant, request.body.len()) {
+        let result = match self.admission.reserve_request(&request.tenant, request.body.len()) {
             Ok(account) => {
                 // The sender has fenced a commit already.
                 match self.refuse_late_copy(&request, None, self.context.runtime.now()) {
@@ -55,7 +62,11 @@ impl Router {
                 }
             }
             Err(error) => AttemptResult::Reply(error.into()),
+        };
+        if let (Some(mut span), AttemptResult::Reply(reply)) = (span, &result) {
+            span.record_reply(reply);
         }
+        result
     }
 
     /// Makes one attempt: executes the request if the tenant is open here or can be opened here.
