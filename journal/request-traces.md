@@ -12,6 +12,15 @@ node that received it to the tenant's owner.
 
 With the flag off, a request checks three absent options, allocates nothing more, and sends the same bytes to peers.
 
+**Cost.** One client sent 8,000 invalid queries in sequence, which the owner refuses without a bucket request. The table has the node's CPU time for each, in three
+alternating runs of a development build on a busy machine. The collector received every sampled span. A release build was not measured, nor the build before this change.
+
+| Tracing | µs a request |
+|---|---|
+| Off | 106, 108, 117 |
+| On, with an unsampled `traceparent` | 119, 129, 142 |
+| On, sampled | 140, 145, 156 |
+
 **A wrong guess.** The first tests expected two spans for a forwarded commit, and some traces had more. A node that does not know a tenant's incarnation first
 sends an attempt that only returns it. That round trip is real latency, so its span stays, without a status.
 
