@@ -7,6 +7,7 @@
 mod tagged;
 
 mod aggregate;
+mod blind_write;
 mod boost;
 mod cluster;
 mod commit;
@@ -39,6 +40,7 @@ mod vector;
 mod write_version;
 
 pub use aggregate::*;
+pub use blind_write::*;
 pub use boost::*;
 pub use cluster::*;
 pub use commit::*;

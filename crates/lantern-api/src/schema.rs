@@ -106,10 +106,16 @@ impl VectorField {
         output: &mut Vec<u8>,
     ) -> Result<(), ApiError> {
         let start = output.len();
-        self.append_query_vector(field_name, value, output)?;
+        append_vector_bytes(field_name, value, output)?;
+        self.convert_vector(field_name, &mut output[start..])
+    }
+
+    /// Like [`Self::append_vector`], for a `vector` that is already decoded. It is rounded in place.
+    pub fn convert_vector(&self, field_name: &str, vector: &mut [u8]) -> Result<(), ApiError> {
+        self.check_vector(field_name, vector)?;
         match self.vector_type {
             VectorType::F32 => Ok(()),
-            VectorType::F16 => self.round_to_f16(field_name, &mut output[start..]),
+            VectorType::F16 => self.round_to_f16(field_name, vector),
         }
     }
 
@@ -121,7 +127,12 @@ impl VectorField {
         output: &mut Vec<u8>,
     ) -> Result<(), ApiError> {
         let start = output.len();
-        let dimension_count = append_vector_bytes(field_name, value, output)?;
+        append_vector_bytes(field_name, value, output)?;
+        self.check_vector(field_name, &output[start..])
+    }
+
+    fn check_vector(&self, field_name: &str, vector: &[u8]) -> Result<(), ApiError> {
+        let dimension_count = vector.len() / size_of::<f32>();
         if dimension_count != self.dimensions {
             return Err(ApiError::invalid_request(format!(
                 "vector field {field_name:?}: the value has {dimension_count} dimensions, \
@@ -129,7 +140,7 @@ impl VectorField {
                 self.dimensions
             )));
         }
-        if self.has_no_distance(&output[start..]) {
+        if self.has_no_distance(vector) {
             return Err(ApiError::invalid_request(format!(
                 "vector field {field_name:?}: a zero vector has no cosine distance"
             )));

@@ -24,35 +24,41 @@ pub fn append_vector_bytes(
     value: &Value,
     output: &mut Vec<u8>,
 ) -> Result<usize, ApiError> {
-    let locate = |error: ApiError| error.with_location(format_args!("vector field {field_name:?}"));
-    let reject = |message: String| locate(ApiError::invalid_request(abbreviate_text(&message)));
-    let check_dimension_count =
-        |count| check_limit("the dimension count", count, MAX_DIMENSION_COUNT).map_err(locate);
-    let start = output.len();
     match value {
-        Value::String(text) => {
-            check_dimension_count(text.len() * 3 / 16)?;
-            (base64_simd::STANDARD.decode_append(text, output))
-                .map_err(|_| reject(format!("the value is not padded base64: {text:?}")))?;
-        }
+        Value::String(text) => append_base64_vector(field_name, text, output),
         Value::Array(elements) => {
-            check_dimension_count(elements.len())?;
+            check_dimension_count(field_name, elements.len())?;
             output.reserve(4 * elements.len());
             for (index, element) in elements.iter().enumerate() {
                 let number = (element.as_f64().map(|number| number as f32))
                     .filter(|number| number.is_finite())
                     .ok_or_else(|| {
-                        reject(format!("index {index} is {element}, not a finite f32"))
+                        reject_vector(
+                            field_name,
+                            format!("index {index} is {element}, not a finite f32"),
+                        )
                     })?;
                 output.extend_from_slice(&number.to_le_bytes());
             }
+            Ok(elements.len())
         }
-        other => {
-            return Err(reject(format!(
-                "expected an array of numbers or a base64 string, found {other}"
-            )));
-        }
+        other => Err(reject_vector(
+            field_name,
+            format!("expected an array of numbers or a base64 string, found {other}"),
+        )),
     }
+}
+
+/// Like [`append_vector_bytes`], for a value that is the string `text`.
+pub(crate) fn append_base64_vector(
+    field_name: &str,
+    text: &str,
+    output: &mut Vec<u8>,
+) -> Result<usize, ApiError> {
+    let (start, reject) = (output.len(), |message| reject_vector(field_name, message));
+    check_dimension_count(field_name, text.len() * 3 / 16)?;
+    (base64_simd::STANDARD.decode_append(text, output))
+        .map_err(|_| reject(format!("the value is not padded base64: {text:?}")))?;
     let (elements, remainder) = output[start..].as_chunks::<4>();
     if !remainder.is_empty() {
         let byte_count = output.len() - start;
@@ -66,6 +72,16 @@ pub fn append_vector_bytes(
         return Err(reject(format!("index {index} is {number}, not a finite f32")));
     }
     Ok(elements.len())
+}
+
+fn check_dimension_count(field_name: &str, count: usize) -> Result<(), ApiError> {
+    check_limit("the dimension count", count, MAX_DIMENSION_COUNT)
+        .map_err(|error| error.with_location(format_args!("vector field {field_name:?}")))
+}
+
+fn reject_vector(field_name: &str, message: String) -> ApiError {
+    ApiError::invalid_request(abbreviate_text(&message))
+        .with_location(format_args!("vector field {field_name:?}"))
 }
 
 /// Decodes `value`, the vector in the field `field_name`.

@@ -157,7 +157,7 @@ impl Admission {
 
     /// Returns the size of the task that parses a body of `body_bytes`, or `None` if that bypasses
     /// the CPU queue.
-    fn find_task_size(&self, body_bytes: usize) -> Option<TaskSize> {
+    pub fn find_task_size(&self, body_bytes: usize) -> Option<TaskSize> {
         let size = classify_body(body_bytes);
         (size != TaskSize::Short || self.is_io_saturated.load(Relaxed)).then_some(size)
     }

@@ -80,6 +80,11 @@ impl WorkContext {
         CURRENT_CONTEXT.try_with(|context| *context).unwrap_or(Self::NODE)
     }
 
+    /// Makes this the current context during the call of `function`.
+    pub fn enter<T>(self, function: impl FnOnce() -> T) -> T {
+        CURRENT_CONTEXT.sync_scope(self, function)
+    }
+
     /// Makes this the current context whenever `future` is polled. `Runtime::spawn` does not pass
     /// a context on, because a task that outlives a request must not inherit its deadline.
     pub fn attach_to<F: Future>(self, future: F) -> TaskLocalFuture<Self, F> {

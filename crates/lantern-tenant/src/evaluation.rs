@@ -1,5 +1,6 @@
 //! Evaluates a transaction against what it has read, and encodes its resolved effects.
 
+mod blind_write;
 mod bulk_patch;
 mod field_updates;
 pub(crate) mod later_records;
@@ -27,6 +28,7 @@ use lantern_threshold::Threshold;
 use serde::Serialize;
 use serde_json::Value;
 
+pub(crate) use self::blind_write::encode_blind_write;
 pub(crate) use self::bulk_patch::{PatchPlanner, report_checkpoint_needed};
 use self::bulk_patch::{PlannedPatch, check_row_size};
 use self::field_updates::UpdateList;
@@ -36,7 +38,7 @@ use self::read_cache::CachedReader;
 pub(crate) use self::read_cache::{MIN_SLOW_EVALUATION_TIME, ReadCache};
 use crate::{
     patches::{CombinedPatch, find_deferrable_patches},
-    record::RecordWriter,
+    record::{RecordWriter, write_json},
     view::View,
 };
 
@@ -177,6 +179,17 @@ pub(crate) fn check_declared_values(
     Ok(())
 }
 
+/// Writes the deletion of the row `id` and of its `edges`.
+fn write_deletion(writer: &mut RecordWriter, id: &str, edges: EdgeDeletion) {
+    writer.write_row_deletion(id);
+    if edges != EdgeDeletion::None {
+        writer.write_edge_deletion([Some(id), None, None]);
+    }
+    if edges == EdgeDeletion::All {
+        writer.write_edge_deletion([None, None, Some(id)]);
+    }
+}
+
 fn classify_error(error: ApiError, key: &str, index: usize) -> ApiError {
     use ErrorCode::{InvalidRequest, LimitExceeded, PreconditionFailed};
     if error == report_checkpoint_needed() {
@@ -281,7 +294,8 @@ impl Evaluation<'_, '_> {
             }
             Operation::UpsertEdge(edge) => {
                 let components = [&*edge.source, &edge.label, &edge.target];
-                let size = self.writer.write_edge(components, &edge.fields);
+                let size =
+                    self.writer.write_edge(components, |output| write_json(output, &edge.fields));
                 check_limit("the size in bytes of the edge's fields", size, MAX_ROW_BYTES)?;
             }
             Operation::DeleteEdges(edges) => self.writer.write_edge_deletion(
@@ -372,9 +386,10 @@ impl Evaluation<'_, '_> {
         }
         let new_fields = ScalarFields(set, schema);
         let json_bytes = match old_row {
-            None => writer.finish_row(&new_fields),
+            None => writer.finish_row(|output| write_json(output, &new_fields)),
             Some(old_row) => {
-                writer.finish_row_with_json(&merge_fields(old_row, &new_fields, unset)?)
+                let json = merge_fields(old_row, &new_fields, unset)?;
+                writer.finish_row(|output| output.extend_from_slice(&json))
             }
         };
         check_row_size(id, measure_row_size(json_bytes, vector_bytes), old_row)?;
@@ -390,13 +405,7 @@ impl Evaluation<'_, '_> {
     }
 
     fn delete_row(&mut self, id: &str, edges: EdgeDeletion) {
-        self.writer.write_row_deletion(id);
-        if edges != EdgeDeletion::None {
-            self.writer.write_edge_deletion([Some(id), None, None]);
-        }
-        if edges == EdgeDeletion::All {
-            self.writer.write_edge_deletion([None, None, Some(id)]);
-        }
+        write_deletion(self.writer, id, edges);
         if let Some(row) = self.reads.rows.get_mut(id) {
             *row = None;
         }

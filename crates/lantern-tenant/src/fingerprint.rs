@@ -6,8 +6,9 @@
 //! declared at the position of the first attempt (see [`VectorFieldHistory`]).
 
 use lantern_api::{
-    CommitRequest, Fields, Filter, Operation, Position, Precondition, Schema, VectorEncoding,
-    append_vector_bytes, decode_vector, encode_vector,
+    BlindOperation, BlindWrite, BorrowedFields, CommitRequest, EdgeDeletion, FieldValue, Fields,
+    Filter, Operation, Position, Precondition, Schema, VectorEncoding, append_vector_bytes,
+    decode_vector, encode_vector,
 };
 use lantern_index::codec::{write_bytes, write_varint};
 use serde::{Deserialize, Serialize};
@@ -102,8 +103,7 @@ fn hash_request(
     is_vector_field: impl Fn(&str) -> bool,
     replace_value: impl Fn(&str, &Value) -> Option<Value>,
 ) -> Fingerprint {
-    let mut writer =
-        CanonicalWriter { output: Vec::with_capacity(8192), is_vector_field, replace_value };
+    let mut writer = CanonicalWriter::new(is_vector_field, replace_value);
     writer.write_count(request.preconditions.len());
     for precondition in &request.preconditions {
         match precondition {
@@ -119,12 +119,30 @@ fn hash_request(
     }
     for operation in &request.operations {
         writer.write_operation(operation);
-        // Chaining keeps the buffer of a large request within the CPU cache.
-        if writer.output.len() > 65_536 {
-            let digest = writer.compute_digest();
-            writer.output.clear();
-            writer.output.extend_from_slice(&digest);
+        writer.finish_operation();
+    }
+    writer.compute_digest()
+}
+
+/// Returns what [`compute_fingerprint`] returns for the request that `write` was parsed from.
+pub(crate) fn compute_blind_fingerprint(write: &BlindWrite) -> Fingerprint {
+    let mut writer = CanonicalWriter::new(|_: &str| false, |_: &str, _: &Value| None);
+    writer.write_count(0);
+    for operation in &write.operations {
+        match operation {
+            BlindOperation::Upsert { id, fields } => {
+                writer.write_head(0, id);
+                writer.write_borrowed_fields(fields);
+            }
+            BlindOperation::Delete { id, edges } => writer.write_deletion(id, *edges),
+            BlindOperation::UpsertEdge { components, fields } => {
+                writer.write_edge_key(*components);
+                writer.output.push(b'{');
+                writer.write_borrowed_fields(fields);
+            }
+            BlindOperation::DeleteEdges { components } => writer.write_edge_deletion(*components),
         }
+        writer.finish_operation();
     }
     writer.compute_digest()
 }
@@ -136,6 +154,19 @@ struct CanonicalWriter<F, R> {
 }
 
 impl<F: Fn(&str) -> bool, R: Fn(&str, &Value) -> Option<Value>> CanonicalWriter<F, R> {
+    fn new(is_vector_field: F, replace_value: R) -> Self {
+        Self { output: Vec::with_capacity(8192), is_vector_field, replace_value }
+    }
+
+    /// Chaining the digests keeps the buffer of a large request within the CPU cache.
+    fn finish_operation(&mut self) {
+        if self.output.len() > 65_536 {
+            let digest = self.compute_digest();
+            self.output.clear();
+            self.output.extend_from_slice(&digest);
+        }
+    }
+
     fn compute_digest(&self) -> Fingerprint {
         XxHash3_128::oneshot(&self.output).to_le_bytes()
     }
@@ -164,10 +195,7 @@ impl<F: Fn(&str) -> bool, R: Fn(&str, &Value) -> Option<Value>> CanonicalWriter<
                 self.write_patch(&patch.set, &patch.unset);
                 self.output.push(patch.create.into());
             }
-            Operation::Delete(delete) => {
-                self.write_head(2, &delete.id);
-                self.output.push(delete.edges as u8);
-            }
+            Operation::Delete(delete) => self.write_deletion(&delete.id, delete.edges),
             Operation::PatchWhere(patch) => {
                 self.write_selection(3, &patch.filter, patch.max_rows);
                 self.write_patch(&patch.set, &patch.unset);
@@ -177,18 +205,55 @@ impl<F: Fn(&str) -> bool, R: Fn(&str, &Value) -> Option<Value>> CanonicalWriter<
                 self.output.push(delete.edges as u8);
             }
             Operation::UpsertEdge(edge) => {
-                for component in [&edge.source, &edge.label, &edge.target] {
-                    self.write_head(5, component);
-                }
+                self.write_edge_key([&edge.source, &edge.label, &edge.target]);
                 self.write_object(&edge.fields);
             }
-            Operation::DeleteEdges(edges) => {
-                for component in [&edges.source, &edges.label, &edges.target] {
-                    let tag = if component.is_some() { 6 } else { 7 };
-                    self.write_head(tag, component.as_deref().unwrap_or_default());
+            Operation::DeleteEdges(edges) => self.write_edge_deletion(
+                [&edges.source, &edges.label, &edges.target].map(Option::as_deref),
+            ),
+        }
+    }
+
+    fn write_deletion(&mut self, id: &str, edges: EdgeDeletion) {
+        self.write_head(2, id);
+        self.output.push(edges as u8);
+    }
+
+    fn write_edge_key(&mut self, components: [&str; 3]) {
+        components.iter().for_each(|component| self.write_head(5, component));
+    }
+
+    fn write_edge_deletion(&mut self, components: [Option<&str>; 3]) {
+        for component in components {
+            self.write_head(if component.is_some() { 6 } else { 7 }, component.unwrap_or_default());
+        }
+    }
+
+    fn write_borrowed_fields(&mut self, fields: &BorrowedFields) {
+        self.write_count(fields.len());
+        for (name, value) in fields {
+            self.write_head(0, name);
+            match value {
+                FieldValue::Text(text) => self.write_head(b'"', text),
+                FieldValue::TextList(texts) => {
+                    self.output.push(b'[');
+                    self.write_count(texts.len());
+                    texts.iter().for_each(|text| self.write_head(b'"', text));
                 }
+                FieldValue::Integer(integer, _) => self.write_integer((*integer).into()),
+                FieldValue::Vector(vector) => {
+                    self.output.push(b'v');
+                    self.output.extend_from_slice(&((vector.len() / 4) as u16).to_le_bytes());
+                    self.output.extend_from_slice(vector);
+                }
+                FieldValue::Parsed(value) => self.write_value(value),
             }
         }
+    }
+
+    fn write_integer(&mut self, integer: i128) {
+        self.output.push(b'i');
+        self.output.extend_from_slice(&integer.to_le_bytes());
     }
 
     fn write_selection(&mut self, tag: u8, filter: &Filter, max_rows: usize) {
@@ -251,10 +316,7 @@ impl<F: Fn(&str) -> bool, R: Fn(&str, &Value) -> Option<Value>> CanonicalWriter<
         let float = number.as_f64().unwrap_or_default();
         let is_integral = float.fract() == 0.0 && float.abs() < 1e30;
         match number.as_i128().or(is_integral.then_some(float as i128)) {
-            Some(integer) => {
-                self.output.push(b'i');
-                self.output.extend_from_slice(&integer.to_le_bytes());
-            }
+            Some(integer) => self.write_integer(integer),
             None => {
                 self.output.push(b'd');
                 self.output.extend_from_slice(&float.to_le_bytes());

@@ -122,7 +122,7 @@ impl RequestOutcome {
     }
 }
 
-fn write_json(output: &mut Vec<u8>, value: &impl Serialize) {
+pub(crate) fn write_json(output: &mut Vec<u8>, value: &impl Serialize) {
     serde_json::to_writer(output, value).expect("all keys are strings and a Vec accepts any write");
 }
 
@@ -218,16 +218,10 @@ impl RecordWriter {
         result.map(|()| size)
     }
 
-    /// Ends a row with its other fields, and returns their size.
-    pub fn finish_row(&mut self, fields: &impl Serialize) -> usize {
+    /// Ends a row with the JSON object of its other fields, which `append` writes, and returns its size.
+    pub fn finish_row(&mut self, append: impl FnOnce(&mut Vec<u8>)) -> usize {
         self.output.push(END_OF_LIST);
-        self.write_blob(|output| write_json(output, fields))
-    }
-
-    /// The same for `fields` that are already JSON.
-    pub fn finish_row_with_json(&mut self, fields: &[u8]) -> usize {
-        self.output.push(END_OF_LIST);
-        self.write_blob(|output| output.extend_from_slice(fields))
+        self.write_blob(append)
     }
 
     /// `expanded_bytes` bounds the memory and the stored data that applying the patch adds.
@@ -245,11 +239,16 @@ impl RecordWriter {
         write_bytes(&mut self.output, id.as_bytes());
     }
 
-    /// Adds the edge with this source, label and target, and returns the size of its fields.
-    pub fn write_edge(&mut self, components: [&str; 3], fields: &impl Serialize) -> usize {
+    /// Adds the edge with this source, label and target, and returns the size of the JSON object of its
+    /// fields, which `append` writes.
+    pub fn write_edge(
+        &mut self,
+        components: [&str; 3],
+        append: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
         self.start_effect(PUT_EDGE, 1);
         components.iter().for_each(|text| write_bytes(&mut self.output, text.as_bytes()));
-        self.write_blob(|output| write_json(output, fields))
+        self.write_blob(append)
     }
 
     /// Adds the deletion of the edges with this source, label and target; `None` matches any.
@@ -596,9 +595,9 @@ mod tests {
         writer.start_row(id);
         let append = |output: &mut Vec<u8>| std::io::Write::write_all(output, vector);
         writer.write_vector(FieldId(0), append).unwrap();
-        writer.finish_row(&json!({"n": 1}));
+        writer.finish_row(|output| write_json(output, &json!({"n": 1})));
         writer.write_row_deletion(id);
-        writer.write_edge([id, "", "target"], &json!({}));
+        writer.write_edge([id, "", "target"], |output| output.extend(b"{}"));
         writer.write_edge_deletion([None, Some(""), Some(id)]);
         writer.finish(outcome)
     }

@@ -11,7 +11,9 @@ use crate::{count_bytes, limits::MAX_JSON_DEPTH};
 pub const MAX_FIELDS_DEPTH: usize = MAX_JSON_DEPTH - 3;
 
 /// Parses the value at the start of `text`, and returns it with its text and the rest.
-fn split_first_value<'a, T: Deserialize<'a>>(text: &'a str) -> Option<(T, &'a str, &'a str)> {
+pub(crate) fn split_first_value<'a, T: Deserialize<'a>>(
+    text: &'a str,
+) -> Option<(T, &'a str, &'a str)> {
     let text = text.trim_ascii_start();
     let mut values = serde_json::Deserializer::from_str(text).into_iter();
     let value = values.next()?.ok()?;

@@ -1,9 +1,6 @@
 //! Makes a request leave this node with its tenant, whatever the request is waiting for.
 
-use std::{
-    pin::{Pin, pin},
-    time::Duration,
-};
+use std::{pin::Pin, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, Outcome, TenantOperation};
@@ -27,16 +24,8 @@ impl Executor {
         open: &OpenTenant,
         operation: &TenantOperation,
         deadline: Option<Duration>,
-        staleness: &Staleness<'_>,
-        execution: Pin<&mut (dyn Future<Output = Result<Bytes, TenantError>> + Send + '_)>,
+        mut execution: Pin<&mut (dyn Future<Output = Result<Bytes, TenantError>> + Send + '_)>,
     ) -> Option<Result<Bytes, TenantError>> {
-        let had_lease = self.context.cluster.holds_lease();
-        let mut execution = pin!(async {
-            match execution.await {
-                result if had_lease => result,
-                result => Box::pin(self.confirm_membership(open, result, staleness)).await,
-            }
-        });
         let max_wait = deadline
             .map_or(Duration::MAX, |deadline| deadline.saturating_sub(self.context.runtime.now()));
         if let Ok(result) = timeout(GRACE_PERIOD.min(max_wait), execution.as_mut()).await {
@@ -44,7 +33,7 @@ impl Executor {
         }
         let result = tokio::select! {
             biased;
-            result = timeout(max_wait.saturating_sub(GRACE_PERIOD), execution) => result,
+            result = Box::pin(timeout(max_wait.saturating_sub(GRACE_PERIOD), execution)) => result,
             () = Box::pin(self.wait_for_departure(open, operation)) => return None,
         };
         Some(result.unwrap_or_else(|_elapsed| {
@@ -58,7 +47,7 @@ impl Executor {
 
     /// Returns a final `result` only once this node knows that it has not been evicted. The tenant
     /// may otherwise have been erased without a seal.
-    async fn confirm_membership(
+    pub(super) async fn confirm_membership(
         &self,
         open: &OpenTenant,
         result: Result<Bytes, TenantError>,

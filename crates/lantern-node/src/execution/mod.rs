@@ -1,6 +1,7 @@
 //! Executes a request on a tenant that is open here.
 
 mod clock_echo;
+mod commit;
 mod conditions;
 mod departure;
 mod history;
@@ -11,12 +12,12 @@ use std::{num::NonZeroU64, pin::pin, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::FutureExt;
 use lantern_api::{
-    ApiError, CommitRequest, DEFAULT_TIMEOUT_MS, ErrorCode, Outcome, PinRequest, Position,
+    ApiError, ClockSample, DEFAULT_TIMEOUT_MS, ErrorCode, Outcome, PinRequest, Position,
     PositionResponse, QueryRequest, ResolveRequest, Schema, TenantOperation, check_request_id,
 };
 use lantern_runtime::AbortOnDrop;
-use lantern_scheduler::{Class, MemoryAccount, Reservation, TaskSize, TenantKey, WorkContext};
-use lantern_tenant::{SequencedCommit, Tenant, TenantError};
+use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
+use lantern_tenant::TenantError;
 use serde::Deserialize;
 
 pub(crate) use self::history::{get_erasure_scope, is_purge};
@@ -85,30 +86,24 @@ impl Executor {
             tenant: TenantKey::from_name(open.name.as_str()),
             deadline: reply_deadline.map(|time| time.min(write_deadline.unwrap_or(time))),
         };
-        let (mut clock, staleness) = (None, Staleness::new(&self.context));
-        let execution = self.run_conditionally(open, request, &mut clock, &staleness, || {
-            context.attach_to(self.dispatch_request(open, request, arrival_time, &staleness))
-        });
-        let execution = match request.operation {
-            TenantOperation::Query => (open.query_cancellation.run_until_cancelled(execution))
-                .map(|result| result.unwrap_or(Err(TenantError::NotOwner)))
-                .left_future(),
-            _ => execution.right_future(),
+        let mut clock = None;
+        let result = match context.enter(|| self.sequence_directly(open, request)) {
+            Some(Ok((commit, _reservation))) => {
+                let confirmation = pin!(self.acknowledge_commit(open, commit));
+                self.run_until_departure(open, &request.operation, reply_deadline, confirmation)
+                    .await
+            }
+            Some(Err(error)) => Some(Err(error)),
+            None => {
+                let times = (arrival_time, reply_deadline);
+                self.execute_in_stages(open, request, context, times, &mut clock).boxed().await
+            }
         };
-        let Some(result) = self
-            .run_until_departure(
-                open,
-                &request.operation,
-                reply_deadline,
-                &staleness,
-                pin!(execution),
-            )
-            .await
-        else {
+        let Some(result) = result else {
             self.ownership.remove_deposed_tenant(open);
             return Some(AttemptResult::Interrupted { reason: "its owner changed".to_owned() });
         };
-        let reply = match result.and_then(|body| Ok(staleness.mark_response(body)?)) {
+        let reply = match result {
             Ok(body) => NodeReply { status: 200, body, owner: None, clock },
             Err(TenantError::NotOwner) => {
                 self.ownership.remove_deposed_tenant(open);
@@ -130,6 +125,38 @@ impl Executor {
             owner: Some(self.context.get_local().address.clone()),
             ..reply
         }))
+    }
+
+    /// Executes any request, with the waits for its conditions, its turn and its proofs. `None` means
+    /// that it has outlasted its tenant's stay on this node. `clock` gets the reply's header.
+    async fn execute_in_stages(
+        self: &Arc<Self>,
+        open: &Arc<OpenTenant>,
+        request: &NodeRequest,
+        context: WorkContext,
+        (arrival_time, reply_deadline): (Duration, Option<Duration>),
+        clock: &mut Option<ClockSample>,
+    ) -> Option<Result<Bytes, TenantError>> {
+        let staleness = Staleness::new(&self.context);
+        let had_lease = self.context.cluster.holds_lease();
+        let execution = pin!(async {
+            let execution = self.run_conditionally(open, request, clock, &staleness, || {
+                context.attach_to(self.dispatch_request(open, request, arrival_time, &staleness))
+            });
+            let execution = match request.operation {
+                TenantOperation::Query => (open.query_cancellation.run_until_cancelled(execution))
+                    .map(|result| result.unwrap_or(Err(TenantError::NotOwner)))
+                    .left_future(),
+                _ => execution.right_future(),
+            };
+            match execution.await {
+                result if had_lease => result,
+                result => Box::pin(self.confirm_membership(open, result, &staleness)).await,
+            }
+        });
+        let result =
+            self.run_until_departure(open, &request.operation, reply_deadline, execution).await?;
+        Some(result.and_then(|body| Ok(staleness.mark_response(body)?)))
     }
 
     async fn dispatch_request(
@@ -155,50 +182,6 @@ impl Executor {
                 self.spawn_request_task(size, execution).await
             }
         }
-    }
-
-    async fn execute_commit(
-        self: &Arc<Self>,
-        open: &OpenTenant,
-        request: &NodeRequest,
-    ) -> Result<Bytes, TenantError> {
-        let (admission, tenant) = (&self.admission, &open.tenant);
-        if let Some(delay) = tenant.get_commit_delay() {
-            tokio::time::sleep(delay).boxed().await;
-        }
-        admission.check_log_space(tenant, request.body.len())?;
-        let (commit, _reservation) =
-            match admission.admit_body(tenant, Class::Commit, &request.body)? {
-                None => self.sequence_commit(tenant, request).await?,
-                // Its turn then waits behind the arriving requests on the I/O threads. On another
-                // pool, the queue would drain while the backlog stayed in the sockets.
-                Some(size @ TaskSize::Short) => {
-                    let cpu = self.context.tenant_context.get_cpu_scheduler();
-                    let sequence = self.sequence_commit(tenant, request).boxed();
-                    cpu.schedule_future(WorkContext::get_current(), size, sequence).boxed().await?
-                }
-                Some(size) => {
-                    let (executor, task_tenant, request) =
-                        (self.clone(), tenant.clone(), request.clone());
-                    let sequence =
-                        async move { executor.sequence_commit(&task_tenant, &request).await };
-                    self.spawn_request_task(size, sequence).await?
-                }
-            };
-        let response = tenant.confirm_commit(commit).await?;
-        self.context.counters.commits.increment();
-        open.activity.lock().acknowledged_commit_count += 1;
-        encode_response(&response)
-    }
-
-    async fn sequence_commit(
-        &self,
-        tenant: &Tenant,
-        request: &NodeRequest,
-    ) -> Result<(SequencedCommit, Reservation), TenantError> {
-        let (commit, reservation) = self.admission.parse_body::<CommitRequest>(request)?;
-        let drop_generation = request.conditions.drop_generation.unwrap_or(u64::MAX);
-        Ok((tenant.sequence_commit(commit, drop_generation, &request.body).await?, reservation))
     }
 
     async fn execute_query(

@@ -59,6 +59,11 @@ impl AppendGate {
         (CriticalSection::enter(), self.lock.read().await)
     }
 
+    /// The caller must drop the guard before its next await, since it includes no critical section.
+    pub fn try_lock_shared(&self) -> Option<RwLockReadGuard<'_, ()>> {
+        self.lock.try_read().ok()
+    }
+
     pub async fn lock_exclusive(&self) -> ExclusiveGuard<'_> {
         self.backlog.lock().add_waiter(self.runtime.now());
         let (_waiter, section) = (Waiter(self), CriticalSection::enter());

@@ -93,7 +93,7 @@ impl Sequencer {
     }
 
     /// Returns an upper bound on the logical size after the head and `record`.
-    fn compute_max_size(&self, state: &HeadState, record: &[u8]) -> u64 {
+    pub(super) fn compute_max_size(&self, state: &HeadState, record: &[u8]) -> u64 {
         let view = self.replica.get_view();
         self.record_size_bound(&view, view.snapshot.get_max_logical_bytes());
         let (bound, schema) = (*self.size_bound.lock(), state.get_schema());

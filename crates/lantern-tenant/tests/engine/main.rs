@@ -3,6 +3,7 @@
 #![recursion_limit = "256"]
 
 mod append_gate;
+mod blind_writes;
 mod bulk_patches;
 mod cases;
 mod corruption;

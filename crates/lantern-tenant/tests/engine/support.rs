@@ -13,7 +13,7 @@ use lantern_run::TenantSchema;
 use lantern_runtime::{Runtime, SimulatedProcess};
 use lantern_snapshot::encode_empty_state;
 use lantern_tenant::{
-    Recovery, Tenant, TenantContext, TenantError, TenantOptions, encode_initial_state,
+    RateQuota, Recovery, Tenant, TenantContext, TenantError, TenantOptions, encode_initial_state,
 };
 use serde_json::{Value, json};
 
@@ -213,7 +213,12 @@ impl Owner {
         if request.get("request_id").is_none() {
             request["request_id"] = self.create_request_id().into();
         }
-        self.tenant.commit(parse(request)).await
+        // A node tries the two paths in this order.
+        let body = request.to_string();
+        match self.tenant.sequence_blind_write(body.as_bytes(), u64::MAX, RateQuota::Charged) {
+            Some(commit) => self.tenant.confirm_commit(commit?).await,
+            None => self.tenant.commit(parse(request)).await,
+        }
     }
 
     pub async fn commit(&self, operations: Value) -> CommitResponse {

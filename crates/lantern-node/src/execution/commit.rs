@@ -1,0 +1,110 @@
+//! Admits, sequences and acknowledges a commit.
+//!
+//! Most commits are small, read nothing, and find a node with no backlog. [`Executor::sequence_directly`]
+//! gives those a position within the poll that has read them, so their only await is for the segment.
+//! Every other commit goes through [`Executor::execute_commit`], which can wait at each step.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use lantern_api::{CommitRequest, TenantOperation};
+use lantern_scheduler::{Class, MemoryAccount, Reservation, TaskSize, WorkContext};
+use lantern_tenant::{RateQuota, SequencedCommit, Tenant, TenantError};
+
+use super::Executor;
+use crate::{
+    NodeRequest, admission::MAX_INLINE_BODY_BYTES, encoding::encode_response, ownership::OpenTenant,
+};
+
+/// The reservation covers the parsed request or its record until the acknowledgement.
+type SequencingResult = Result<(SequencedCommit, Reservation), TenantError>;
+
+impl Executor {
+    /// Sequences `request` if it is a blind write that has nothing to wait for. After `None`, it has had
+    /// no effect.
+    pub(super) fn sequence_directly(
+        &self,
+        open: &OpenTenant,
+        request: &NodeRequest,
+    ) -> Option<SequencingResult> {
+        let (tenant, body_bytes) = (&open.tenant, request.body.len());
+        let expected_incarnation = request.conditions.incarnation;
+        let is_direct = matches!(request.operation, TenantOperation::Commit)
+            && self.admission.find_task_size(body_bytes).is_none()
+            && expected_incarnation.is_none_or(|value| value == tenant.get_log().get_incarnation())
+            && self.context.cluster.holds_lease()
+            && tenant.get_commit_delay().is_none()
+            && self.admission.check_log_space(tenant, body_bytes).is_ok();
+        is_direct.then(|| sequence_blind_write(tenant, request, RateQuota::Uncharged))?
+    }
+
+    pub(super) async fn execute_commit(
+        self: &Arc<Self>,
+        open: &OpenTenant,
+        request: &NodeRequest,
+    ) -> Result<Bytes, TenantError> {
+        let (admission, tenant) = (&self.admission, &open.tenant);
+        if let Some(delay) = tenant.get_commit_delay() {
+            tokio::time::sleep(delay).boxed().await;
+        }
+        admission.check_log_space(tenant, request.body.len())?;
+        let (commit, _reservation) =
+            match admission.admit_body(tenant, Class::Commit, &request.body)? {
+                None => self.sequence_commit(tenant, request).await?,
+                // Its turn then waits behind the arriving requests on the I/O threads. On another
+                // pool, the queue would drain while the backlog stayed in the sockets.
+                Some(size @ TaskSize::Short) => {
+                    let cpu = self.context.tenant_context.get_cpu_scheduler();
+                    let sequence = async {
+                        match sequence_blind_write(tenant, request, RateQuota::Charged) {
+                            Some(result) => result,
+                            None => self.sequence_commit(tenant, request).boxed().await,
+                        }
+                    };
+                    cpu.schedule_future(WorkContext::get_current(), size, sequence).boxed().await?
+                }
+                Some(size) => {
+                    let (executor, task_tenant, request) =
+                        (self.clone(), tenant.clone(), request.clone());
+                    let sequence =
+                        async move { executor.sequence_commit(&task_tenant, &request).await };
+                    self.spawn_request_task(size, sequence).await?
+                }
+            };
+        self.acknowledge_commit(open, commit).await
+    }
+
+    /// Waits until the record of `commit` is confirmed, and returns the body of the reply.
+    pub(super) async fn acknowledge_commit(
+        &self,
+        open: &OpenTenant,
+        commit: SequencedCommit,
+    ) -> Result<Bytes, TenantError> {
+        let response = open.tenant.confirm_commit(commit).await?;
+        self.context.counters.commits.increment();
+        open.activity.lock().acknowledged_commit_count += 1;
+        encode_response(&response)
+    }
+
+    async fn sequence_commit(&self, tenant: &Tenant, request: &NodeRequest) -> SequencingResult {
+        let (commit, reservation) = self.admission.parse_body::<CommitRequest>(request)?;
+        let drop_generation = get_drop_generation(request);
+        Ok((tenant.sequence_commit(commit, drop_generation, &request.body).await?, reservation))
+    }
+}
+
+fn sequence_blind_write(
+    tenant: &Tenant,
+    request: &NodeRequest,
+    rate_quota: RateQuota,
+) -> Option<SequencingResult> {
+    let body = Some(&request.body).filter(|body| body.len() <= MAX_INLINE_BODY_BYTES)?;
+    let reservation = MemoryAccount::get_current().reserve_bytes(2 * body.len()).ok()?;
+    let result = tenant.sequence_blind_write(body, get_drop_generation(request), rate_quota)?;
+    Some(result.map(|commit| (commit, reservation)))
+}
+
+fn get_drop_generation(request: &NodeRequest) -> u64 {
+    request.conditions.drop_generation.unwrap_or(u64::MAX)
+}
