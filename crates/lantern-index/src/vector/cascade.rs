@@ -16,14 +16,18 @@
 //! - The matches of the sign codes wait in one queue for all lists and parts, and those with the least
 //!   bounds are refined first.
 //!
+//! A long shortlist, such as the 100 candidates of a hybrid search, has a second, lower threshold that its
+//! *leading rows* reach. Only that one is compared with the full bound. The threshold of all rows is
+//! compared with a bound of fewer standard errors, which on text embeddings passes a fifth of the records and
+//! half of the fine codes. A row that belongs well within the shortlist still has its distance from the threshold as a margin.
+//!
 //! The cascade reads nothing by itself. Its caller adds lists, and fetches the fine codes of the
 //! matches that it gets. The outcome depends only on the order of those calls.
 
 use lantern_threshold::Threshold;
 
-use super::kernels::find_lanes_within;
 use super::list_scan::{FilterBuffer, GroupBounds, PendingRecord, SignMatch};
-use super::query::{BoundFormula, PREFETCH_DISTANCE};
+use super::query::{BoundFormula, BoundLimits, PREFETCH_DISTANCE};
 use super::simd::{InstructionSet, dispatch};
 use super::{Candidate, ListQuery, ListScan, RunQuery, Selection, Shortlist};
 use crate::prefetch::prefetch;
@@ -42,6 +46,9 @@ const QUEUE_LENGTH_FACTOR: Threshold = Threshold::new(16, 1..=2);
 const DEFERRED_MATCH_FACTOR: usize = 6;
 /// Records are read once there are this many, so that their loads overlap.
 const RECORD_BATCH_SIZE: usize = 128;
+/// An exhaustive scan may refine a quarter of all vectors, whatever its threshold is. So it sizes its queue
+/// and its batches as for a shortlist of at least this many rows.
+const MIN_EXHAUSTIVE_BATCH_SIZE: usize = 128;
 
 /// A vector whose fine code the cascade needs.
 #[derive(Clone, Copy)]
@@ -56,6 +63,7 @@ pub struct FineMatch {
 
 struct ListState<'q> {
     scan: ListScan<'q>,
+    head_formula: BoundFormula,
     sign_formula: BoundFormula,
     /// Prepared for the first fine code of the list.
     fine_query: Option<Box<ListQuery>>,
@@ -77,6 +85,8 @@ pub struct Cascade<'q> {
     key_unit: f64,
     /// The capacity of the shortlist.
     limit: usize,
+    /// The number of matches that are refined first after a list has been added.
+    batch_size: usize,
     lists: Vec<ListState<'q>>,
     has_taken_seeds: bool,
     stored_groups: Vec<StoredGroup>,
@@ -90,7 +100,12 @@ impl<'q> Cascade<'q> {
     /// Every list must belong to one of `queries`, the first of which should be that of the largest part.
     pub fn new(queries: &[RunQuery], shortlist: &Shortlist) -> Self {
         let limit = shortlist.get_capacity();
+        let batch_size = match queries.iter().any(RunQuery::is_exhaustive) {
+            true => limit.max(MIN_EXHAUSTIVE_BATCH_SIZE),
+            false => limit,
+        };
         Self {
+            batch_size,
             key_base: queries.first().map_or(0.0, |query| query.key_base),
             key_unit: queries.iter().map(|query| query.key_unit).fold(0.0, f64::max),
             limit,
@@ -103,8 +118,10 @@ impl<'q> Cascade<'q> {
         }
     }
 
-    fn convert_threshold(&self, shortlist: &Shortlist) -> f32 {
-        (((shortlist.get_threshold() - self.key_base) / self.key_unit) as f32).next_up()
+    fn convert_thresholds(&self, shortlist: &Shortlist) -> BoundLimits {
+        let [leading, trailing] = [shortlist.get_leading_threshold(), shortlist.get_threshold()]
+            .map(|key| (((key - self.key_base) / self.key_unit) as f32).next_up());
+        BoundLimits { leading, trailing }
     }
 
     /// Scans a list for the vectors that may belong in `shortlist`, and starts loading `next_list`.
@@ -114,7 +131,7 @@ impl<'q> Cascade<'q> {
         next_list: Option<&ListScan<'q>>,
         shortlist: &Shortlist,
     ) {
-        let (threshold, scan_index) = (self.convert_threshold(shortlist), self.lists.len() as u32);
+        let (limits, scan_index) = (self.convert_thresholds(shortlist), self.lists.len() as u32);
         let [head_formula, sign_formula] =
             scan.query.create_list_formulas(&scan.geometry, self.key_base, self.key_unit);
         if !matches!(scan.selection, Selection::Heads) {
@@ -122,7 +139,7 @@ impl<'q> Cascade<'q> {
         } else if self.has_taken_seeds {
             scan.scan_heads(
                 head_formula,
-                threshold,
+                limits,
                 next_list,
                 #[inline(always)]
                 |group_index, _, lanes| {
@@ -138,7 +155,7 @@ impl<'q> Cascade<'q> {
             self.stored_groups.reserve(scan.codes.get_ordinals().len());
             scan.scan_heads(
                 head_formula,
-                threshold,
+                limits,
                 next_list,
                 #[inline(always)]
                 |group_index, &bounds, lanes| {
@@ -152,21 +169,21 @@ impl<'q> Cascade<'q> {
                 },
             );
         }
-        self.lists.push(ListState { scan, sign_formula, fine_query: None });
+        self.lists.push(ListState { scan, head_formula, sign_formula, fine_query: None });
         if self.pending_records.length >= RECORD_BATCH_SIZE {
-            self.scan_pending_records(threshold);
+            self.scan_pending_records(limits);
         }
-        self.take_count = self.limit;
+        self.take_count = if self.has_taken_seeds { self.batch_size } else { self.limit };
     }
 
     /// Whether the caller should refine matches before it adds another list.
     pub fn is_full(&self) -> bool {
         let stored_count = self.stored_groups.len() * size_of::<GroupBounds>() / size_of::<f32>();
         SEED_POOL_FACTOR.is_reached_by(stored_count / self.limit)
-            || QUEUE_LENGTH_FACTOR.is_reached_by(self.queue.length / self.limit)
+            || QUEUE_LENGTH_FACTOR.is_reached_by(self.queue.length / self.batch_size)
     }
 
-    fn scan_pending_records(&mut self, threshold: f32) {
+    fn scan_pending_records(&mut self, limits: BoundLimits) {
         let mut records = &*self.pending_records.get_elements();
         if let Some(list) = self.lists.first() {
             list.scan.prefetch_first_records(records);
@@ -175,7 +192,7 @@ impl<'q> Cascade<'q> {
             let count =
                 records.iter().take_while(|record| record.scan_index == first.scan_index).count();
             let list = &self.lists[first.scan_index as usize];
-            list.scan.scan_records(list.sign_formula, threshold, records, count, &mut self.queue);
+            list.scan.scan_records(list.sign_formula, limits, records, count, &mut self.queue);
             records = &records[count..];
         }
         self.pending_records.length = 0;
@@ -208,20 +225,31 @@ impl<'q> Cascade<'q> {
         *minimums.as_flattened_mut().select_nth_unstable_by(seed_count, f32::total_cmp).1
     }
 
-    /// Moves the stored vectors with a bound of at most `max_bound` to the pending records.
-    fn release_stored_vectors(&mut self, max_bound: f32) {
+    /// Moves the stored vectors whose bounds `limits` admit to the pending records.
+    fn release_stored_vectors(&mut self, limits: BoundLimits) {
         let instruction_set = InstructionSet::select();
         dispatch(
             #[inline(always)]
             || {
                 for group in &mut self.stored_groups {
-                    let lanes =
-                        group.lanes & find_lanes_within(instruction_set, &group.bounds, max_bound);
+                    let ListState { scan, head_formula, .. } =
+                        &self.lists[group.scan_index as usize];
+                    let group_index = group.group_index as usize;
+                    let lanes = group.lanes
+                        & scan.find_admitted_lanes(
+                            instruction_set,
+                            *head_formula,
+                            limits,
+                            group_index,
+                            &group.bounds,
+                        );
+                    if lanes == 0 {
+                        continue;
+                    }
                     group.lanes &= !lanes;
-                    let scan = &self.lists[group.scan_index as usize].scan;
                     scan.push_lanes::<false>(
                         group.scan_index,
-                        group.group_index as usize,
+                        group_index,
                         lanes,
                         &mut self.pending_records,
                     );
@@ -240,18 +268,19 @@ impl<'q> Cascade<'q> {
         is_last: bool,
     ) -> Option<Vec<FineMatch>> {
         shortlist.lower_threshold();
-        let threshold = self.convert_threshold(shortlist);
+        let limits = self.convert_thresholds(shortlist);
         let takes_seeds = !std::mem::replace(&mut self.has_taken_seeds, true);
         if takes_seeds {
-            self.release_stored_vectors(self.select_seed_bound().min(threshold));
+            let seed_bound = self.select_seed_bound().min(limits.trailing);
+            self.release_stored_vectors(BoundLimits { leading: seed_bound, trailing: seed_bound });
         } else if !self.stored_groups.is_empty() {
-            self.release_stored_vectors(threshold);
+            self.release_stored_vectors(limits);
             self.stored_groups.clear();
         }
-        self.scan_pending_records(threshold);
+        self.scan_pending_records(limits);
 
-        let start = select_best_matches(&mut self.queue, threshold, self.take_count);
-        let deferred_count = if is_last { 0 } else { DEFERRED_MATCH_FACTOR * self.limit };
+        let start = select_best_matches(&mut self.queue, limits, self.take_count);
+        let deferred_count = if is_last { 0 } else { DEFERRED_MATCH_FACTOR * self.batch_size };
         if !takes_seeds {
             if self.queue.length <= deferred_count {
                 if is_last {
@@ -315,14 +344,18 @@ impl<'q> Cascade<'q> {
     }
 }
 
-/// Drops the matches above `threshold`, moves the best `count` of the others to the end of `queue`, and
+/// Drops the matches that `limits` do not admit, moves the best `count` of the others to the end of `queue`, and
 /// returns the index at which those start. It takes all if there are at most half as many more.
-fn select_best_matches(queue: &mut FilterBuffer<SignMatch>, threshold: f32, count: usize) -> usize {
+fn select_best_matches(
+    queue: &mut FilterBuffer<SignMatch>,
+    limits: BoundLimits,
+    count: usize,
+) -> usize {
     let (matches, mut length) = (queue.get_elements(), 0);
     for index in 0..matches.len() {
         let vector = matches[index];
         matches[length] = vector;
-        length += usize::from(vector.lower_bound <= threshold);
+        length += usize::from(limits.admits_bound(vector.lower_bound, vector.leading_slack));
     }
     queue.length = length;
     if length <= count.saturating_add(count / 2) {

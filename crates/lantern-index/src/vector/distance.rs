@@ -46,7 +46,8 @@ pub struct QueryVector {
     bytes: Vec<u8>,
     squared_norm: f64,
     rotated_values: OnceLock<Vec<f64>>,
-    /// Multiplies the deviation of every estimate, so that codes reject fewer rows.
+    /// Multiplies the deviation of every estimate, so that codes reject fewer rows. Above 1, the scan is
+    /// exhaustive, and as careful about the last row of its shortlist as about the first.
     pub deviation_factor: f32,
 }
 

@@ -14,6 +14,7 @@ mod codes;
 mod distance;
 mod extent;
 mod kernels;
+mod list_order;
 mod list_scan;
 mod packing;
 mod positions;

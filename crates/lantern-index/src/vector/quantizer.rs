@@ -19,6 +19,8 @@ pub struct Quantizer {
     pub(super) rotated_origin: Vec<f64>,
     /// The same, scaled. Empty unless the metric is the dot product, which translation changes.
     scaled_origin: Vec<f32>,
+    /// A hash of the stored form.
+    fingerprint: u128,
 }
 
 impl Quantizer {
@@ -40,7 +42,16 @@ impl Quantizer {
                 &encode_centroid_blocks(&centroids, length),
             ),
         };
-        Self { transform, centroids, centroid_codes, rotated_origin, scaled_origin }
+        let mut bytes = Vec::new();
+        transform.encode(&mut bytes);
+        centroids.encode(&mut bytes);
+        let fingerprint = twox_hash::XxHash3_128::oneshot(&bytes);
+        Self { transform, centroids, centroid_codes, rotated_origin, scaled_origin, fingerprint }
+    }
+
+    /// Returns a number that only equal quantizers share.
+    pub fn get_fingerprint(&self) -> u128 {
+        self.fingerprint
     }
 
     /// Returns the quantizer that only rotates. Its single list interprets [`super::RowCode`]s.

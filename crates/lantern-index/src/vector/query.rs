@@ -11,11 +11,14 @@
 //! of a list, the second comes from the stored *offset* of a vector, and codes estimate the third.
 //! The error of that estimate is proportional to `|w - c|` and to the code's scale.
 
+use std::sync::{Mutex, MutexGuard, OnceLock};
+
 use lantern_api::Metric;
 
 use super::coarse_list::get_head_length;
 use super::codes::{LEVEL_CENTER, RowCode};
 use super::kernels::{MAX_SIGN_LEVEL, SignQuery, multiply_fine_code};
+use super::list_order::ListOrder;
 use super::simd::{InstructionSet, compute_dot, dispatch, fold_lanes, quantize_symmetrically};
 use super::{Candidate, Quantizer, QueryVector, Shortlist};
 use crate::prefetch::prefetch;
@@ -28,6 +31,10 @@ const FINE_DEVIATION: f32 = 0.33;
 const SIGN_CONFIDENCE: f32 = 2.0;
 /// The same for the estimate from its head. Each step can lose a row, and this one is the cheapest to pass.
 const HEAD_CONFIDENCE: f32 = 2.5;
+/// The confidences for the rows of a shortlist that follow its leading rows. A miss among those moves
+/// the later rows up by one rank, and only the last few ranks are near enough to the threshold for one.
+const TRAILING_SIGN_CONFIDENCE: f32 = 0.8;
+const TRAILING_HEAD_CONFIDENCE: f32 = 1.6;
 /// A bound also allows this many deviations of the error from the query's rounding. That error dominates
 /// only near a centroid, where it exceeds the distances of all near rows. Rows with similar sign codes
 /// share it, so one excess would reject all nearest rows at once.
@@ -47,11 +54,13 @@ pub(super) fn get_dot_weight(metric: Metric) -> f32 {
     if metric == Metric::Dot { 1.0 } else { 2.0 }
 }
 
-/// A query in the space of one run.
+/// A query in the space of one quantizer, for all runs that have it.
 pub struct RunQuery<'a> {
     pub(super) quantizer: &'a Quantizer,
     /// The vector `w`.
     pub(super) centred: Vec<f32>,
+    /// The value of `|w|`.
+    pub(super) norm: f32,
     /// The vector `q`. Empty unless the metric is the dot product.
     pub(super) unit_query: Vec<f32>,
     /// `w` is about `sign_step` times this.
@@ -61,6 +70,7 @@ pub struct RunQuery<'a> {
     pub(super) key_base: f64,
     pub(super) key_unit: f64,
     deviation_factor: f32,
+    list_order: OnceLock<Mutex<ListOrder>>,
 }
 
 /// Turns the integer product of [`RunQuery::signs`] and a sign code, or a head, into a lower bound on
@@ -71,6 +81,8 @@ pub(super) struct BoundFormula {
     step: f32,
     /// The allowed error, for a scale of 1.
     slack: f32,
+    /// The part of `slack` that only the leading rows of a shortlist get, in the shared unit.
+    leading_slack: f32,
     /// These convert a distance in the space of the run to the unit that all parts share.
     factor: f32,
     shift: f32,
@@ -84,6 +96,29 @@ impl BoundFormula {
         let bound = distance * self.factor + self.shift;
         // A bound that has overflowed to NaN must reject nothing.
         if bound > f32::NEG_INFINITY { bound } else { f32::NEG_INFINITY }
+    }
+
+    /// Returns what the lower confidence of the trailing rows adds to a bound.
+    #[inline(always)]
+    pub fn compute_leading_slack(&self, scale: f32) -> f32 {
+        scale * self.leading_slack
+    }
+}
+
+/// The thresholds of a [`Shortlist`], in the unit of the bounds.
+#[derive(Clone, Copy)]
+pub(super) struct BoundLimits {
+    pub leading: f32,
+    pub trailing: f32,
+}
+
+impl BoundLimits {
+    /// Returns whether a vector with `bound` may be a leading row, or is likely enough to be a later one.
+    #[inline(always)]
+    pub fn admits_bound(self, bound: f32, leading_slack: f32) -> bool {
+        // A NaN, which follows an overflow, rejects nothing.
+        let is_trailing_rejected = bound + leading_slack > self.trailing;
+        (bound <= self.leading) | ((bound <= self.trailing) & !is_trailing_rejected)
     }
 }
 
@@ -127,7 +162,9 @@ impl<'a> RunQuery<'a> {
                 Self {
                     quantizer,
                     signs: SignQuery::new(&levels, get_head_length(levels.len())),
+                    norm: compute_dot(&centred, &centred).sqrt(),
                     centred,
+                    list_order: OnceLock::new(),
                     unit_query,
                     sign_step,
                     key_base,
@@ -140,6 +177,16 @@ impl<'a> RunQuery<'a> {
 
     pub fn get_quantizer(&self) -> &'a Quantizer {
         self.quantizer
+    }
+
+    /// Whether the scan must miss no row: see [`QueryVector::deviation_factor`].
+    pub(super) fn is_exhaustive(&self) -> bool {
+        self.deviation_factor > 1.0
+    }
+
+    pub(super) fn lock_list_order(&self) -> MutexGuard<'_, ListOrder> {
+        let order = self.list_order.get_or_init(|| ListOrder::new(self).into());
+        order.lock().expect("no holder of the lock panics")
     }
 
     /// Measures the query against the centroid of the list `list_index`.
@@ -185,22 +232,39 @@ impl<'a> RunQuery<'a> {
         let rounding_error = ROUNDING_ERROR * self.deviation_factor;
         let constant = geometry.constant - rounding_error * geometry.constant.abs();
         let sign_confidence = SIGN_CONFIDENCE * self.deviation_factor;
-        [(get_head_length(length), sign_confidence.max(HEAD_CONFIDENCE)), (length, sign_confidence)]
-            .map(|(bit_count, confidence)| BoundFormula {
+        let steps = [
+            (
+                get_head_length(length),
+                sign_confidence.max(HEAD_CONFIDENCE),
+                TRAILING_HEAD_CONFIDENCE,
+            ),
+            (length, sign_confidence, TRAILING_SIGN_CONFIDENCE),
+        ];
+        steps.map(|(bit_count, confidence, trailing_confidence)| {
+            let compute_slack = |confidence| {
+                dot_weight
+                    * self.compute_sign_error(geometry.squared_distance, bit_count, confidence)
+            };
+            let slack = compute_slack(confidence);
+            let trailing_slack =
+                if self.is_exhaustive() { slack } else { compute_slack(trailing_confidence) };
+            BoundFormula {
                 constant,
                 factor,
                 shift,
                 step: dot_weight * self.sign_step * length as f32 / bit_count as f32,
-                slack: dot_weight
-                    * self.compute_sign_error(geometry.squared_distance, bit_count, confidence),
-            })
+                slack,
+                leading_slack: (slack - trailing_slack) * factor,
+            }
+        })
     }
 
     /// Returns the formula that bounds `|w - c|^2` from the sign code of a centroid `c`.
     pub(super) fn create_centroid_formula(&self) -> BoundFormula {
         let constant = compute_dot(&self.centred, &self.centred);
         let slack = 2.0 * self.compute_sign_error(constant, self.centred.len(), SIGN_CONFIDENCE);
-        BoundFormula { constant, step: 2.0 * self.sign_step, slack, factor: 1.0, shift: 0.0 }
+        let step = 2.0 * self.sign_step;
+        BoundFormula { constant, step, slack, leading_slack: 0.0, factor: 1.0, shift: 0.0 }
     }
 
     /// Returns the allowed error, for a scale of 1, of a product that is estimated from the first `bit_count`

@@ -1,37 +1,19 @@
 //! Orders the lists of a run for one query, and tells which of them are too far to matter.
 
-use std::cmp::Reverse;
-use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::ops::Range;
 
 use lantern_api::Metric;
 
-use super::probe::{Neighborhood, SPACING_LIST_COUNT};
+use super::probe::Neighborhood;
 use super::query::ROUNDING_ERROR;
-use super::simd::{compute_dot, dispatch};
+use super::simd::dispatch;
 use super::{ListGeometry, RunQuery, RunStatistics};
-use crate::prefetch::prefetch;
 
-/// The centroids that are loaded from memory at once.
-const CENTROID_BATCH_SIZE: usize = 8;
-/// Set in a queue key whose cost comes from the centroid and not from its sign code. The other bits of
-/// its entry are then an index of [`ListRanking::measured_lists`] instead of a list index.
-const EXACT_FLAG: u32 = 1 << 31;
 /// Rows are rounded to 8 bits before they are assigned to lists. That moves a row in any one direction
 /// by much less than this share of its norm.
 const ASSIGNMENT_ERROR: f32 = 1.0 / 127.0;
 
-/// Returns an integer that is ordered like `cost`, with `entry` in its low half.
-#[inline(always)]
-fn create_key(cost: f32, entry: u32) -> Reverse<u64> {
-    let bits = cost.to_bits();
-    Reverse(u64::from(bits ^ ((bits as i32 >> 31) as u32 | 1 << 31)) << 32 | u64::from(entry))
-}
-
-/// The lists of a run by ascending *cost*, which is the squared distance of the centroid from the query.
-///
-/// The sign codes of the centroids, a seventh of their size, give a lower bound on each cost. A
-/// centroid is read only once its bound is the least in the queue.
+/// The lists of a run in the [order](super::list_order) of their centroids' distances from the query.
 ///
 /// Rows are assigned to lists by distance under every metric. For the dot product, the query is
 /// therefore scaled to the run's typical norm, and [`Self::convert_to_radius`] bounds the distance of
@@ -39,40 +21,13 @@ fn create_key(cost: f32, entry: u32) -> Reverse<u64> {
 pub struct ListRanking<'a> {
     query: &'a RunQuery<'a>,
     pub(super) statistics: RunStatistics,
-    query_norm: f32,
     /// The lists that have been ranked.
     lists: Vec<ListGeometry>,
-    /// The lists whose centroids have been read, in no particular order.
-    measured_lists: Vec<ListGeometry>,
-    queue: BinaryHeap<Reverse<u64>>,
-    /// See [`Neighborhood::spacing`].
-    spacing: Option<f32>,
 }
 
 impl<'a> ListRanking<'a> {
     pub fn new(query: &'a RunQuery<'a>, statistics: RunStatistics) -> Self {
-        let codes = &query.quantizer.centroid_codes;
-        let (mut keys, mut lists) = (vec![Reverse(0); codes.get_vector_count()], Vec::new());
-        let mut query_norm = 0.0;
-        if keys.is_empty() {
-            lists.push(query.measure_list(0));
-        } else {
-            let formula = query.create_centroid_formula();
-            dispatch(
-                #[inline(always)]
-                || {
-                    query_norm = compute_dot(&query.centred, &query.centred).sqrt();
-                    for (index, key) in keys.iter_mut().enumerate() {
-                        prefetch(codes.get_record((index + 16).min(codes.get_vector_count() - 1)));
-                        let (dot, fields) = codes.multiply_record(index, &query.signs);
-                        let bound = formula.compute_bound(fields.folded_offset, fields.scale, dot);
-                        *key = create_key(bound, index as u32);
-                    }
-                },
-            );
-        }
-        let (measured_lists, queue) = (Vec::new(), keys.into());
-        Self { query, statistics, query_norm, lists, measured_lists, queue, spacing: None }
+        Self { query, statistics, lists: Vec::new() }
     }
 
     /// Returns the lists that have been ranked, the most promising first.
@@ -82,28 +37,19 @@ impl<'a> ListRanking<'a> {
 
     /// Ranks lists until there are `list_count`, or all.
     pub fn rank_lists(&mut self, list_count: usize) {
-        while self.lists.len() < list_count && !self.queue.is_empty() {
-            let (mut indexes, mut count) = ([0; CENTROID_BATCH_SIZE], 0);
-            while count < CENTROID_BATCH_SIZE
-                && let Some(key) = self.queue.peek_mut()
-                && key.0 as u32 & EXACT_FLAG == 0
-            {
-                indexes[count] = PeekMut::pop(key).0 as u32;
-                self.query.quantizer.centroids.prefetch_centroid(indexes[count] as usize);
-                count += 1;
-            }
-            if count == 0
-                && let Some(Reverse(key)) = self.queue.pop()
-            {
-                self.lists.push(self.measured_lists[(key as u32 & !EXACT_FLAG) as usize]);
-            }
-            for &index in &indexes[..count] {
-                let geometry = self.query.measure_list(index);
-                let entry = self.measured_lists.len() as u32 | EXACT_FLAG;
-                self.queue.push(create_key(geometry.squared_distance, entry));
-                self.measured_lists.push(geometry);
-            }
+        if self.lists.len() < list_count.min(self.query.quantizer.get_list_count()) {
+            let mut order = self.query.lock_list_order();
+            self.lists.extend(&order.rank_lists(self.query, list_count)[self.lists.len()..]);
         }
+    }
+
+    /// Appends all lists that have not been ranked, by index. Their ranks then say nothing about their
+    /// margins, so the caller must scan them all.
+    pub fn append_unranked_lists(&mut self) {
+        let mut is_ranked = vec![false; self.query.quantizer.get_list_count()];
+        self.lists.iter().for_each(|list| is_ranked[list.list_index as usize] = true);
+        let indexes = (0..is_ranked.len()).filter(|&index| !is_ranked[index]);
+        self.lists.extend(indexes.map(|index| self.query.measure_list(index as u32)));
     }
 
     /// Returns the first of `ranks` whose margin exceeds `max_margin`, or else their end or the list count.
@@ -124,19 +70,11 @@ impl<'a> ListRanking<'a> {
 
     /// The run must have several lists.
     pub(super) fn measure_neighborhood(&mut self, row_squared_residual: f32) -> Neighborhood {
-        self.rank_lists(1 + SPACING_LIST_COUNT);
-        let compute_spacing = || {
-            let lists = self.lists.iter().take(1 + SPACING_LIST_COUNT);
-            let indexes = Vec::from_iter(lists.map(|list| list.list_index));
-            dispatch(
-                #[inline(always)]
-                || self.query.quantizer.centroids.compute_spacing(&indexes),
-            )
-        };
+        self.rank_lists(1);
         Neighborhood {
             query_squared_residual: self.lists[0].squared_distance,
             row_squared_residual,
-            spacing: *self.spacing.get_or_insert_with(compute_spacing),
+            spacing: self.query.lock_list_order().measure_spacing(self.query),
         }
     }
 
@@ -156,7 +94,7 @@ impl<'a> ListRanking<'a> {
     /// the typical rounding of its assignment.
     pub(super) fn convert_to_radius(&self, key: f64) -> f32 {
         let (base, slope) = self.get_radius_terms();
-        let typical_value = self.query_norm / (self.query.centred.len() as f32).sqrt();
+        let typical_value = self.query.norm / (self.query.centred.len() as f32).sqrt();
         (base + slope * key).max(0.0).sqrt() as f32 + 3.0 * ASSIGNMENT_ERROR * typical_value
     }
 
@@ -173,8 +111,8 @@ impl<'a> ListRanking<'a> {
                 let centroid_distance =
                     self.query.quantizer.centroids.compute_distance(index, first_index);
                 let plane_distance = self.get_margin(rank)
-                    / (2.0 * centroid_distance + ASSIGNMENT_ERROR * self.query_norm);
-                let radius = (plane_distance - ASSIGNMENT_ERROR * self.query_norm)
+                    / (2.0 * centroid_distance + ASSIGNMENT_ERROR * self.query.norm);
+                let radius = (plane_distance - ASSIGNMENT_ERROR * self.query.norm)
                     / (1.0 + ASSIGNMENT_ERROR);
                 let (base, slope) = self.get_radius_terms();
                 let min_key = match radius > 0.0 && radius.is_finite() {

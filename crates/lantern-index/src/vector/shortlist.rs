@@ -5,6 +5,9 @@
 const UPPER_CONFIDENCE: f64 = 4.0;
 /// Deviations by which a key may fall short of its estimate.
 const LOWER_CONFIDENCE: f64 = 2.5;
+/// The leading rows of a shortlist are this share of its capacity, and at least the second number.
+const LEADING_ROW_DIVISOR: usize = 5;
+const MIN_LEADING_ROW_COUNT: usize = 20;
 
 /// A row with its exact or estimated sort key.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -35,6 +38,8 @@ pub struct Shortlist {
     /// The least upper bounds of keys, unordered. Selecting in batches beats a heap.
     upper_bounds: Vec<f64>,
     threshold: f64,
+    /// The same for the leading rows. It is at most `threshold`.
+    leading_threshold: f64,
 }
 
 impl Shortlist {
@@ -45,6 +50,7 @@ impl Shortlist {
             candidates: Vec::new(),
             upper_bounds: Vec::new(),
             threshold: f64::INFINITY,
+            leading_threshold: f64::INFINITY,
         }
     }
 
@@ -61,6 +67,12 @@ impl Shortlist {
     #[inline]
     pub fn get_threshold(&self) -> f64 {
         self.threshold
+    }
+
+    /// Returns a key that the *leading rows* are known to reach. Those are the nearest 20, or the nearest
+    /// fifth of a capacity above 100, and a scan is more careful not to miss them.
+    pub(super) fn get_leading_threshold(&self) -> f64 {
+        self.leading_threshold
     }
 
     /// Adds `candidate` unless it is too far. Returns whether the threshold may have fallen.
@@ -83,11 +95,6 @@ impl Shortlist {
         is_full
     }
 
-    /// Adopts the threshold of a shortlist of other rows, whose capacity must not be smaller.
-    pub fn share_threshold(&mut self, other: &Self) {
-        self.threshold = self.threshold.min(other.threshold);
-    }
-
     /// Brings the threshold up to date with all candidates.
     pub(super) fn lower_threshold(&mut self) {
         if self.upper_bounds.len() >= self.capacity {
@@ -95,6 +102,10 @@ impl Shortlist {
                 self.upper_bounds.select_nth_unstable_by(self.capacity - 1, f64::total_cmp);
             self.threshold = self.threshold.min(*last);
             self.upper_bounds.truncate(self.capacity);
+            let leading_count =
+                (self.capacity / LEADING_ROW_DIVISOR).max(MIN_LEADING_ROW_COUNT).min(self.capacity);
+            self.leading_threshold =
+                *self.upper_bounds.select_nth_unstable_by(leading_count - 1, f64::total_cmp).1;
         }
     }
 

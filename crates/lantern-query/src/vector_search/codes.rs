@@ -79,9 +79,17 @@ pub(super) async fn scan_codes(
     let field = search.field;
     let row_quantizer = (!memory_parts.is_empty())
         .then(|| Quantizer::for_row_codes(field.metric, field.dimensions));
-    let quantizers = indexes.iter().map(|(_, index)| index.get_quantizer()).chain(&row_quantizer);
-    let queries =
-        Vec::from_iter(quantizers.map(|quantizer| RunQuery::new(quantizer, &search.query)));
+    let mut queries: Vec<RunQuery> = Vec::new();
+    let mut query_indexes = Vec::with_capacity(indexes.len() + 1);
+    for quantizer in indexes.iter().map(|(_, index)| index.get_quantizer()).chain(&row_quantizer) {
+        let has_quantizer = |query: &RunQuery| {
+            query.get_quantizer().get_fingerprint() == quantizer.get_fingerprint()
+        };
+        query_indexes.push(queries.iter().position(has_quantizer).unwrap_or_else(|| {
+            queries.push(RunQuery::new(quantizer, &search.query));
+            queries.len() - 1
+        }));
+    }
 
     let shortlist = Shortlist::new(limit);
     let cascade = Cascade::new(&queries, &shortlist);
@@ -92,15 +100,19 @@ pub(super) async fn scan_codes(
         shortlist,
     };
     let run_row_count: usize = run_parts.iter().map(|part| part.count).sum();
-    for ((&allowed, &(run, index)), query) in run_parts.iter().zip(&indexes).zip(&queries) {
+    for ((&allowed, &(run, index)), &query_index) in
+        run_parts.iter().zip(&indexes).zip(&query_indexes)
+    {
         let statistics = index.load_statistics(run, field, QUERY_READ_OPTIONS).await?;
-        let mut run_scan = RunScan::new(run, index, allowed, query, statistics, mode);
+        let mut run_scan =
+            RunScan::new(run, index, allowed, &queries[query_index], statistics, mode);
         run_scan.plan_first_round(limit, allowed.count as f64 / run_row_count as f64);
         scan.runs.push(run_scan);
     }
     for &allowed in memory_parts {
         if let PartData::Memory(part) = search.get_part_data(allowed.part_index as usize) {
-            let (schema, query) = (search.snapshot.get_schema(), &queries[indexes.len()]);
+            let (schema, query) =
+                (search.snapshot.get_schema(), &queries[query_indexes[indexes.len()]]);
             scan.memory_parts.push(MemoryScan { part, schema, field, allowed, query });
         }
     }

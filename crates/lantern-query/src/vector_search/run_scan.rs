@@ -26,6 +26,12 @@ const PREFETCH_FACTOR: usize = 8;
 /// Converting one allowed row to its run position costs as much as testing this many ordinals.
 const CONVERSION_COST_RATIO: usize = 3;
 
+/// With fewer allowed rows in a list than this, ranking and bounding the list costs more than scoring them.
+const MIN_RANKED_LIST_ROW_COUNT: Threshold = Threshold::new(16, 1..=4);
+/// Such a scan takes all other lists without ranking them once it goes beyond one in this many. Those cost
+/// about as much as the ranked ones so far.
+const MAX_RANKED_LIST_DIVISOR: usize = 6;
+
 pub(super) struct RunScan<'a> {
     run: &'a Run,
     index: &'a VectorIndex,
@@ -39,6 +45,10 @@ pub(super) struct RunScan<'a> {
     max_margin: f32,
     /// The ranks that the current round has yet to scan.
     pending_ranks: Range<usize>,
+    /// See [`MIN_RANKED_LIST_ROW_COUNT`].
+    has_sparse_lists: bool,
+    /// Whether the pending ranks are in no particular order.
+    is_unranked: bool,
     step: Step,
     /// These three serve only a sparse scan: see [`Self::convert_filter`].
     scanned_vector_count: usize,
@@ -101,6 +111,9 @@ impl<'a> RunScan<'a> {
             row_squared_residual: 0.0,
             max_margin: f32::NEG_INFINITY,
             pending_ranks: 0..0,
+            has_sparse_lists: !MIN_RANKED_LIST_ROW_COUNT
+                .is_reached_by(allowed.count / index.get_quantizer().get_list_count()),
+            is_unranked: false,
             step: Step::default(),
             scanned_vector_count: 0,
             row_positions: None,
@@ -141,6 +154,14 @@ impl<'a> RunScan<'a> {
                 )
             });
             self.pending_ranks.end = self.ranking.find_end_rank(start..2 * start, self.max_margin);
+            let list_count = self.get_list_count();
+            if self.pending_ranks.end == 2 * start
+                && self.pending_ranks.end * MAX_RANKED_LIST_DIVISOR > list_count
+                && self.has_sparse_lists
+            {
+                self.ranking.append_unranked_lists();
+                (self.pending_ranks.end, self.is_unranked) = (list_count, true);
+            }
         }
     }
 
@@ -153,7 +174,11 @@ impl<'a> RunScan<'a> {
             && let Some(rank) = self.pending_ranks.next()
         {
             self.ranking.rank_lists(rank + 1);
-            let min_key = self.ranking.compute_min_key(rank);
+            let min_key = if self.is_unranked {
+                f64::NEG_INFINITY
+            } else {
+                self.ranking.compute_min_key(rank)
+            };
             // A NaN proves nothing.
             if min_key > threshold {
                 continue;

@@ -19,7 +19,9 @@ impl Row {
     #[inline]
     pub fn get_vector_code(&self, schema: &TenantSchema, field_id: FieldId) -> Option<&RowCode> {
         let encode_field = |field: &VectorField| {
-            Some((field.id, RowCode::new(field.metric, self.get_vector(field.id)?)))
+            let vector = self.get_vector(field.id)?;
+            prefetch::<[u8]>(vector);
+            Some((field.id, RowCode::new(field.metric, vector)))
         };
         let codes = self
             .vector_cache
