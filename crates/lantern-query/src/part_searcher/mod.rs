@@ -24,6 +24,7 @@ mod filter;
 mod messages;
 mod pattern_phrases;
 mod pattern_search;
+mod recent_rows;
 mod selection;
 mod text_match;
 mod text_search;
@@ -44,6 +45,7 @@ pub(crate) use self::element_match::create_candidate_filter;
 pub(crate) use self::filter::compile_condition;
 pub(crate) use self::messages::*;
 use self::pattern_search::PatternSearch;
+use self::recent_rows::RecentRows;
 use self::selection::SelectionCache;
 pub(crate) use self::text_search::get_text_field;
 use self::text_search::{TermSearch, prefetch_postings};
@@ -64,6 +66,7 @@ pub(crate) struct PartSearcher<'a> {
     budget: &'a MemoryBudget,
     /// The rows that pass the top-level filter, evaluated by the first query that needs them.
     visible_rows: OnceCell<Vec<FixedBitSet>>,
+    recent_rows: RecentRows,
 }
 
 /// What one searcher keeps between the phases of one search.
@@ -89,7 +92,8 @@ enum TextSearch<'a> {
 impl<'a> PartSearcher<'a> {
     pub async fn open(snapshot: &'a Snapshot, budget: &'a MemoryBudget) -> Result<Self, ApiError> {
         let parts = snapshot.load_parts().await?;
-        Ok(Self { snapshot, parts, budget, visible_rows: OnceCell::new() })
+        let (visible_rows, recent_rows) = Default::default();
+        Ok(Self { snapshot, parts, budget, visible_rows, recent_rows })
     }
 
     /// Evaluates `selection`, and returns what `request` selects.
@@ -160,8 +164,17 @@ impl<'a> PartSearcher<'a> {
         if !request.vector_rows.is_empty() {
             let _timer = StageTimer::start("vector");
             let search = self.open_vector(cache).await?;
-            reply.vector_keys =
-                search.compute_keys(request.vector_rows, request.caches_fields).await?;
+            let locations = request.vector_rows;
+            reply.vector_keys = if request.caches_fields
+                && RecentRows::can_keep_rows(locations.len(), self.estimate_row_bytes())
+            {
+                let fields = std::slice::from_ref(search.field);
+                search.compute_row_keys(
+                    &self.recent_rows.read_rows(self.snapshot, locations, fields).await?,
+                )?
+            } else {
+                search.compute_keys(locations, request.caches_fields).await?
+            };
         }
         Ok(reply)
     }
@@ -176,7 +189,8 @@ impl<'a> PartSearcher<'a> {
         match columns {
             FetchedColumns::Ids => reply.ids = self.read_ids(locations).await?,
             FetchedColumns::Rows(vector_fields) => {
-                reply.rows = self.snapshot.read_rows(locations, vector_fields).await?;
+                reply.rows =
+                    self.recent_rows.read_rows(self.snapshot, locations, vector_fields).await?;
             }
         }
         Ok(reply)
@@ -237,12 +251,17 @@ impl<'a> PartSearcher<'a> {
 
     /// Returns the number of rows to read at once: many, to save round trips, but about 16 MiB at most.
     pub fn get_row_batch_size(&self) -> usize {
+        let max_size = MAX_ROW_BATCH_SIZE.get_limit_for(self.snapshot.get_row_count() as usize);
+        ((16 << 20) / self.estimate_row_bytes().max(1)).max(32).min(max_size)
+    }
+
+    /// Returns the largest mean row size of any part.
+    fn estimate_row_bytes(&self) -> usize {
         let summaries = self.parts.iter().map(|part| part.get_data().get_summary());
         let row_sizes = summaries.filter_map(|summary| {
             summary.logical_size.row_bytes.checked_div(summary.row_count.into())
         });
-        let max_size = MAX_ROW_BATCH_SIZE.get_limit_for(self.snapshot.get_row_count() as usize);
-        ((16 << 20) / row_sizes.max().unwrap_or(0).max(1) as usize).max(32).min(max_size)
+        row_sizes.max().unwrap_or(0) as usize
     }
 }
 

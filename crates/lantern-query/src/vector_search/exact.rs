@@ -7,13 +7,15 @@ use futures::future::try_join_all;
 use lantern_api::{ApiError, VectorQuery};
 use lantern_index::vector::{Candidate, QueryVector, Shortlist};
 use lantern_run::vector::VectorIndex;
-use lantern_run::{PartData, QUERY_READ_OPTIONS, ReadOptions, Run, RunError, VectorField};
+use lantern_run::{PartData, QUERY_READ_OPTIONS, ReadOptions, Row, Run, RunError, VectorField};
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Part, RowLocation, Snapshot};
 use lantern_threshold::Threshold;
 
 /// The vectors that are read at once, and compared before the task yields.
 const BATCH_BYTES: Threshold = Threshold::new(4 << 20, 256..=4096);
+
+const MISSING_VECTOR: RunError = RunError::InvalidArgument("a row with a code has no vector");
 
 /// One query vector and one field of a snapshot.
 pub(crate) struct VectorSearch<'a> {
@@ -151,11 +153,17 @@ impl<'a> VectorSearch<'a> {
             for (&index, key) in
                 indexes.iter().zip(self.find_keys(&batch, caches_fields, QUERY_READ_OPTIONS).await?)
             {
-                keys[index] =
-                    key.ok_or(RunError::InvalidArgument("a row with a code has no vector"))?;
+                keys[index] = key.ok_or(MISSING_VECTOR)?;
             }
         }
         Ok(keys)
+    }
+
+    /// Returns the exact key of each of `rows`, which were read with their vectors.
+    pub fn compute_row_keys(&self, rows: &[Arc<Row>]) -> Result<Vec<f64>, RunError> {
+        let vectors = Vec::from_iter(rows.iter().map(|row| row.get_vector(self.field.id)));
+        let keys: Option<_> = self.query.compute_keys(&vectors).into_iter().collect();
+        keys.ok_or(MISSING_VECTOR)
     }
 
     /// Reads the vectors of the sorted `locations` from all their parts at once.
