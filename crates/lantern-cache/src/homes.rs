@@ -153,10 +153,15 @@ impl Cache {
         ranges: &[BlockRange],
         may_block: bool,
     ) -> io::Result<Option<Vec<Bytes>>> {
-        let mut chunks = Vec::new();
-        for span in ranges.chunk_by(|left, right| left.to_byte_range().end == right.offset) {
+        let spans = || ranges.chunk_by(|left, right| left.to_byte_range().end == right.offset);
+        let read_span = |span: &[BlockRange]| {
             let range = span[0].offset..span[0].offset + BlockRange::sum_lengths(span);
-            let Some(chunk) = self.read_local_range(object, range, may_block)? else {
+            self.read_local_range(object, range, may_block)
+        };
+        // A read that would block starts its I/O, so trying all spans lets the device read them in parallel.
+        let (results, mut chunks) = (Vec::from_iter(spans().map(read_span)), Vec::new());
+        for (span, result) in spans().zip(results) {
+            let Some(chunk) = result? else {
                 return Ok(None);
             };
             (object.verify_blocks(span, chunk.clone()))

@@ -1,8 +1,12 @@
 //! The memory tier: verified block payloads, and whole small objects when there is no disk tier.
 //! They get the part of the memory limit that the [resident tables](crate::resident) do not use.
+//!
+//! Most rows that a query reads are not read again for a long time, and the kernel's page cache has them
+//! anyway. Inserting and later evicting such a block costs as much as reading it. So a payload block from the
+//! page cache enters the tier only on its second read, which a small table of recent hashes detects.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -14,33 +18,54 @@ use crate::{BlockRange, Cache, ObjectHandle};
 /// An entry must fit into one shard, so a shard has at least this share of the whole limit.
 const MIN_SHARD_SIZE: u64 = 32 << 20;
 
+/// The table of recent reads has a slot for every this many bytes of the limit. So it remembers a block for
+/// about as long as the tier would have kept it unread.
+const BYTES_PER_RECENT_READ: u64 = 64 << 10;
+const MIN_RECENT_READ_COUNT: u64 = 1 << 10;
+const MAX_RECENT_READ_COUNT: u64 = 1 << 20;
+
 /// The range under which a whole, unverified object is stored.
 const WHOLE_OBJECT: BlockRange = BlockRange { offset: u64::MAX, length: 0 };
 
-/// The shard count depends only on the limit, so that evictions repeat in a simulation.
+/// The shard count depends only on the first limit, so that evictions repeat in a simulation.
 pub(crate) struct MemoryTier {
     /// Their number is a power of two.
     shards: Vec<RwLock<Shard>>,
-    limit: u64,
+    /// The limit at creation, on which the cache's user can rely.
+    min_limit: u64,
+    limit: AtomicU64,
     pub(crate) resident: ResidentPool,
     /// The part of `limit` that the shards leave to `resident`.
     reserved_size: Mutex<u64>,
     pub(crate) hit_count: AtomicU64,
     next_derived_namespace: AtomicU64,
+    /// Half of the hash of each block that [`Self::record_read`] has seen last, indexed by the other half.
+    recent_reads: Box<[AtomicU32]>,
 }
 
 impl MemoryTier {
     pub(crate) fn new(limit: u64) -> Self {
         let shard_count = 1 << (limit / MIN_SHARD_SIZE).clamp(1, 64).ilog2();
         let shards = (0..shard_count).map(|_| Shard::new(limit / shard_count).into()).collect();
+        let recent_read_count =
+            (limit / BYTES_PER_RECENT_READ).clamp(MIN_RECENT_READ_COUNT, MAX_RECENT_READ_COUNT);
         Self {
             shards,
-            limit,
+            min_limit: limit,
+            limit: limit.into(),
             resident: ResidentPool::new(limit),
             reserved_size: Mutex::new(0),
             hit_count: AtomicU64::new(0),
             next_derived_namespace: AtomicU64::new(0),
+            recent_reads: (0..recent_read_count).map(|_| AtomicU32::new(0)).collect(),
         }
+    }
+
+    /// Records a read of a block, and returns whether an earlier one is probably on record.
+    pub(crate) fn record_read(&self, object: &ObjectHandle, range: BlockRange) -> bool {
+        let hash = BlockId::new(object.id, range).compute_hash();
+        let slot = &self.recent_reads[(hash >> 32) as usize % self.recent_reads.len()];
+        slot.swap(hash as u32, Ordering::Relaxed) == hash as u32
     }
 
     /// Divides what the resident tables leave of the limit among the shards. A margin of up to two
@@ -52,7 +77,13 @@ impl MemoryTier {
             return;
         }
         *reserved_size = size + step_size;
-        let shard_limit = self.limit.saturating_sub(*reserved_size) / self.shards.len() as u64;
+        self.limit_shards(*reserved_size);
+    }
+
+    /// The caller holds the lock of `reserved_size`.
+    fn limit_shards(&self, reserved_size: u64) {
+        let limit = self.limit.load(Ordering::Relaxed);
+        let shard_limit = limit.saturating_sub(reserved_size) / self.shards.len() as u64;
         for shard in &self.shards {
             let evicted_blocks = shard.write().set_limit(shard_limit);
             drop(evicted_blocks);
@@ -124,7 +155,7 @@ impl MemoryTier {
     }
 
     pub(crate) fn get_capacity(&self) -> u64 {
-        self.limit
+        self.min_limit
     }
 
     pub(crate) fn get_size(&self) -> u64 {
@@ -134,6 +165,18 @@ impl MemoryTier {
 }
 
 impl Cache {
+    /// Lets the memory tier use `extra_bytes` beyond [`crate::CacheOptions::memory_limit`]. After a decrease
+    /// it evicts the excess before it returns, which takes about 0.1 s for each GiB.
+    pub fn set_extra_memory(&self, extra_bytes: u64) {
+        let memory = &self.0.memory;
+        let limit = memory.min_limit + extra_bytes;
+        memory.limit.store(limit, Ordering::Relaxed);
+        memory.resident.set_memory_limit(limit);
+        let mut reserved_size = memory.reserved_size.lock();
+        *reserved_size = memory.resident.get_size() + memory.resident.get_step_size();
+        memory.limit_shards(*reserved_size);
+    }
+
     /// Returns the address that [`Self::get_resident_block`] will read first. It is valid only as a
     /// prefetch hint.
     pub fn get_slot_address(&self, object: &ObjectHandle, range: BlockRange) -> *const i8 {

@@ -22,6 +22,13 @@ struct Span {
     blocks: Range<usize>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum BlockSource {
+    /// A local copy that was read without waiting.
+    PageCache,
+    Other,
+}
+
 /// The progress of one call of [`Cache::read_blocks`].
 struct BlockRead<'a> {
     cache: &'a Cache,
@@ -143,7 +150,7 @@ impl BlockRead<'_> {
             start = span.blocks.end;
             match self.cache.read_local_range(self.object, span.bytes.clone(), false) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => blocked_spans.push(span),
-                result => self.accept_span(&span, result),
+                result => self.accept_span(&span, result, BlockSource::PageCache),
             }
         }
         blocked_spans
@@ -179,7 +186,9 @@ impl BlockRead<'_> {
         };
         match self.cache.0.disk_reads.try_operation(read_spans).await {
             Ok(reads) => {
-                reads.into_iter().for_each(|(result, span)| self.accept_span(&span, result))
+                for (result, span) in reads {
+                    self.accept_span(&span, result, BlockSource::Other);
+                }
             }
             Err(error) => {
                 self.cache.report_disk_error(self.object, &error);
@@ -190,9 +199,10 @@ impl BlockRead<'_> {
     }
 
     /// Delivers the blocks of a span, or marks them as missing and discards a bad local copy.
-    fn accept_span(&mut self, span: &Span, result: io::Result<Option<Bytes>>) {
-        let result =
-            result.and_then(|bytes| bytes.map(|bytes| self.deliver_span(span, bytes)).transpose());
+    fn accept_span(&mut self, span: &Span, result: io::Result<Option<Bytes>>, source: BlockSource) {
+        let result = result.and_then(|bytes| {
+            bytes.map(|bytes| self.deliver_span(span, bytes, source)).transpose()
+        });
         let state = &self.cache.0;
         match result {
             Ok(Some(())) => {
@@ -205,7 +215,12 @@ impl BlockRead<'_> {
         self.missing_indexes.extend(&self.absent_indexes[span.blocks.clone()]);
     }
 
-    fn deliver_span(&mut self, span: &Span, mut bytes: Bytes) -> io::Result<()> {
+    fn deliver_span(
+        &mut self,
+        span: &Span,
+        mut bytes: Bytes,
+        source: BlockSource,
+    ) -> io::Result<()> {
         for position in span.blocks.clone() {
             let index = self.absent_indexes[position];
             let start = (self.ranges[index].offset - span.bytes.start) as usize;
@@ -217,7 +232,7 @@ impl BlockRead<'_> {
                 .object
                 .verify_block(self.ranges[index].offset, block)
                 .ok_or_else(|| io::Error::other("checksum mismatch"))?;
-            self.deliver_block(index, payload);
+            self.deliver_block(index, payload, source);
         }
         Ok(())
     }
@@ -229,18 +244,23 @@ impl BlockRead<'_> {
         let payloads = self.cache.fetch_blocks(self.object, &ranges, self.options.priority).await?;
         for (index, payload) in indexes.into_iter().zip(&payloads) {
             // A clone is never unique, so the memory tier gets a copy and not the whole reply.
-            self.deliver_block(index, payload.clone());
+            self.deliver_block(index, payload.clone(), BlockSource::Other);
         }
         Ok(())
     }
 
-    fn deliver_block(&mut self, index: usize, mut payload: Bytes) {
-        if self.options.retain_in_memory {
+    fn deliver_block(&mut self, index: usize, mut payload: Bytes, source: BlockSource) {
+        let (object, range) = (self.object, self.ranges[index]);
+        let needs_second_read = source == BlockSource::PageCache
+            && object.payload_offset.is_some_and(|offset| range.offset >= offset);
+        if self.options.retain_in_memory
+            && (!needs_second_read || self.cache.0.memory.record_read(object, range))
+        {
             // A slice would keep its whole buffer alive without being charged for it.
             if !payload.is_unique() {
                 payload = Bytes::copy_from_slice(&payload);
             }
-            self.cache.0.memory.insert_block(self.object, self.ranges[index], payload.clone());
+            self.cache.0.memory.insert_block(object, range, payload.clone());
         }
         self.payloads[index] = payload;
     }

@@ -8,7 +8,7 @@
 //! A table is filled slot by slot, and allocates nothing before its first value. It is freed with
 //! its owner, so a replaced or erased run leaves nothing behind.
 //!
-//! All tables of a cache share its memory limit with the blocks, and may take two thirds of it.
+//! All tables of a cache share its memory limit with the blocks, and may take five sixths of it.
 //! Beyond that they are evicted slot by slot with the CLOCK algorithm: a hand visits the slots of all
 //! tables in turn, and frees a value once it has passed it [`Retention`] times without a read.
 
@@ -122,7 +122,7 @@ impl<T: Send + Sync + 'static> ResidentTable<T> {
         let memory = self.0.memory.get_or_init(|| cache.0.memory.clone());
         let byte_count = byte_count + byte_count / ALLOCATOR_OVERHEAD_DIVISOR;
         let slot_bytes = self.0.slot_count * size_of::<Slot<T>>();
-        if (byte_count + slot_bytes) as u64 > memory.resident.limit.min(u32::MAX.into()) {
+        if (byte_count + slot_bytes) as u64 > memory.resident.get_limit().min(u32::MAX.into()) {
             return;
         }
         let mut slots = self.0.slots.read();
@@ -225,14 +225,26 @@ impl Clock {
 
 /// The memory of all tables of one cache.
 pub(crate) struct ResidentPool {
-    limit: u64,
+    limit: AtomicU64,
     size: AtomicU64,
     clock: Mutex<Clock>,
 }
 
 impl ResidentPool {
     pub fn new(memory_limit: u64) -> Self {
-        Self { limit: memory_limit / 3 * 2, size: 0.into(), clock: Mutex::default() }
+        let pool = Self { limit: 0.into(), size: 0.into(), clock: Mutex::default() };
+        pool.set_memory_limit(memory_limit);
+        pool
+    }
+
+    /// Gives the tables their share of `memory_limit`, and evicts what exceeds that.
+    pub fn set_memory_limit(&self, memory_limit: u64) {
+        self.limit.store(memory_limit / 6 * 5, Relaxed);
+        self.evict_values();
+    }
+
+    fn get_limit(&self) -> u64 {
+        self.limit.load(Relaxed)
     }
 
     pub fn get_size(&self) -> u64 {
@@ -240,15 +252,16 @@ impl ResidentPool {
     }
 
     pub fn get_step_size(&self) -> u64 {
-        self.limit.div_ceil(STEP_COUNT).max(1)
+        self.get_limit().div_ceil(STEP_COUNT).max(1)
     }
 
     /// Evicts values until the tables are within the limit.
     fn evict_values(&self) {
-        if self.get_size() <= self.limit {
+        let limit = self.get_limit();
+        if self.get_size() <= limit {
             return;
         }
-        let target_size = self.limit.saturating_sub(self.get_step_size());
+        let target_size = limit.saturating_sub(self.get_step_size());
         let Clock { tables, slot_index, .. } = &mut *self.clock.lock();
         while self.get_size() > target_size
             && let Some(table) = tables.front().map(Weak::upgrade)

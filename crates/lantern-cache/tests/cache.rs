@@ -383,3 +383,17 @@ async fn small_index_is_downloaded_in_one_request_without_its_payload() {
     assert_eq!(fixture.count_downloads(), 1);
     assert!(!cache.is_block_cached(&run.handle, run.ranges[90]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn payload_from_the_page_cache_enters_memory_on_its_second_read() {
+    let fixture = Fixture::new();
+    let (cache, mut object) = (fixture.open_cache(1 << 30), fixture.store_object("run", 4));
+    object.handle = object.handle.with_payload_offset(object.ranges[2].offset);
+    cache.prefetch_object(&object.handle, Priority::Query).await.unwrap();
+    let is_resident =
+        |index| cache.get_resident_block(&object.handle, object.ranges[index]).is_some();
+    object.assert_blocks(&cache, &[1, 2], RETAINED).await;
+    assert_eq!([1, 2].map(is_resident), [true, false]);
+    object.assert_blocks(&cache, &[2, 3], RETAINED).await;
+    assert_eq!([2, 3].map(is_resident), [true, false]);
+}

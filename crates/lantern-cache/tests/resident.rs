@@ -8,7 +8,7 @@ use lantern_cache::{Cache, CacheOptions, ResidentTable, Retention};
 use lantern_runtime::Runtime;
 
 const MEMORY_LIMIT: u64 = 3 << 20;
-/// The tables hold about 190 such values.
+/// The tables hold about 240 such values.
 const VALUE_BYTES: usize = 10_000;
 
 fn create_cache() -> Cache {
@@ -47,8 +47,8 @@ async fn tables_and_blocks_share_the_limit_and_a_dropped_table_returns_its_share
         assert_eq!(load_values(&cache, &table, index..index + 1), 0);
         assert!(cache.get_metrics().memory_bytes <= MEMORY_LIMIT);
     }
-    assert!((180..200).contains(&(0..1000).filter(|&index| table.read().contains(index)).count()));
-    assert!((95..110).contains(&insert_blocks()));
+    assert!((230..250).contains(&(0..1000).filter(|&index| table.read().contains(index)).count()));
+    assert!((45..60).contains(&insert_blocks()));
     drop(table);
     assert!(insert_blocks() >= 300);
 }
@@ -64,6 +64,23 @@ async fn values_with_long_retention_outlast_others_and_yield_once_they_are_unuse
     }
     let hit_counts = Vec::from_iter((0..20).map(|_| load_values(&cache, &short, 0..170)));
     assert_eq!(hit_counts[19], 170, "{hit_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn extra_memory_holds_more_values_and_blocks_until_it_is_taken_back() {
+    let cache = create_cache();
+    cache.set_extra_memory(MEMORY_LIMIT);
+    let table = ResidentTable::new(400, Retention::Long);
+    assert_eq!([(); 2].map(|()| load_values(&cache, &table, 0..400)), [0, 400]);
+    for index in 0..400 {
+        cache.insert_derived_block(0, index, vec![0; VALUE_BYTES].into());
+    }
+    let byte_count = cache.get_metrics().memory_bytes;
+    assert!((MEMORY_LIMIT / 10 * 19..=2 * MEMORY_LIMIT).contains(&byte_count), "{byte_count}");
+    assert_eq!(cache.get_capacity(), MEMORY_LIMIT);
+    cache.set_extra_memory(0);
+    let byte_count = cache.get_metrics().memory_bytes;
+    assert!((MEMORY_LIMIT / 10 * 9..=MEMORY_LIMIT).contains(&byte_count), "{byte_count}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,10 @@
 //! How the memory limit is divided, and the ledger account of each request.
 
+use std::time::Duration;
+
+use lantern_cache::Cache;
+use lantern_runtime::Runtime;
+use lantern_scheduler::MemoryLedger;
 use lantern_tenant::{OPEN_TENANT_BYTES, TenantOptions};
 
 /// The task, the headers and the stream state of a request in progress.
@@ -8,8 +13,11 @@ pub(crate) const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
 /// The guarantee also overrides the bound on the tail, so it must be quick to upload and replay.
 const MAX_GUARANTEED_MEMTABLE_BYTES: u64 = 1 << 20;
 
+/// The cache returns borrowed memory at most this long after the ledger has grown.
+const CACHE_RESIZE_INTERVAL: Duration = Duration::from_millis(100);
+
 /// The node's memory limit in bytes. The cache has 30% of it and the ledger 60%. The rest is for
-/// code, stacks and the allocator.
+/// code, stacks and the allocator. The ledger is mostly empty, so the cache borrows up to 20% more.
 ///
 /// Every use can take what the others leave of the ledger. The other percentages say when memory
 /// that can be reclaimed is, so that requests are rarely refused because of it.
@@ -23,6 +31,26 @@ impl MemoryLimit {
 
     pub fn get_cache_limit(self) -> u64 {
         self.get_share(30)
+    }
+
+    /// Returns what the cache may borrow while the ledger holds `ledger_bytes`. Another 20% of the limit
+    /// stays free in the ledger, for what it gains before the cache has shrunk.
+    fn compute_borrowed_bytes(self, ledger_bytes: u64) -> u64 {
+        let ledger_percent = ledger_bytes.div_ceil(self.get_share(1).max(1));
+        self.get_share(40u64.saturating_sub(ledger_percent).min(20))
+    }
+
+    /// Keeps the size of `cache` in line with [`Self::compute_borrowed_bytes`].
+    pub async fn run_cache_resizing(self, runtime: Runtime, ledger: MemoryLedger, cache: Cache) {
+        let mut borrowed_bytes = 0;
+        loop {
+            let byte_count = self.compute_borrowed_bytes(ledger.get_total_bytes());
+            if std::mem::replace(&mut borrowed_bytes, byte_count) != byte_count {
+                let cache = cache.clone();
+                runtime.run_blocking(move || cache.set_extra_memory(byte_count)).await;
+            }
+            tokio::time::sleep(CACHE_RESIZE_INTERVAL).await;
+        }
     }
 
     /// Returns the bytes of decoded run headers and dead marks above which headers are freed.
@@ -63,6 +91,36 @@ impl MemoryLimit {
             max_memtable_bytes: options.max_memtable_bytes.min(self.get_share(9)),
             max_cursor_memory_bytes: options.max_cursor_memory_bytes.min(self.get_share(3)),
             ..options
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lantern_bucket::{FaultProfile, MemoryBucket};
+    use lantern_cache::CacheOptions;
+    use lantern_scheduler::{MemoryUse, TenantKey};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn cache_borrows_from_an_empty_ledger_and_shrinks_as_it_fills() {
+        let (limit, runtime) = (MemoryLimit(10_000_000), Runtime::new_simulated(1));
+        let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1).open_bucket(&runtime);
+        let options = CacheOptions { memory_limit: limit.get_cache_limit(), ..Default::default() };
+        let cache = Cache::new(bucket, runtime.clone(), options);
+        let ledger = MemoryLedger::new(limit.get_share(60));
+        runtime.spawn(limit.run_cache_resizing(runtime.clone(), ledger.clone(), cache.clone()));
+        let mut memtable =
+            ledger.open_account(TenantKey::NODE, MemoryUse::Memtable).record_bytes(0);
+        for (ledger_percent, expected_percent) in [(0, 50), (20, 50), (30, 40), (60, 30), (5, 50)] {
+            memtable.set_bytes(limit.get_share(ledger_percent));
+            tokio::time::sleep(2 * CACHE_RESIZE_INTERVAL).await;
+            assert!(cache.get_metrics().memory_bytes <= limit.get_share(expected_percent));
+            (0..1000)
+                .for_each(|index| cache.insert_derived_block(0, index, vec![0; 10_000].into()));
+            let percent = cache.get_metrics().memory_bytes.div_ceil(limit.get_share(1));
+            assert_eq!(percent, expected_percent, "ledger_percent is {ledger_percent}");
         }
     }
 }

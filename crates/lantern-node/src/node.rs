@@ -109,6 +109,8 @@ impl Node {
         );
         runtime.spawn_critical(Pool::Io, run_failure_store(context.clone()));
         let admission = Arc::new(Admission::new(context.clone()));
+        let (ledger, cache) = (admission.get_ledger().clone(), context.cache.clone());
+        runtime.spawn_critical(Pool::Io, memory.run_cache_resizing(runtime.clone(), ledger, cache));
         let ownership = Ownership::start(context.clone(), admission.clone());
         let router = Router::start(context.clone(), admission.clone(), ownership.clone());
         Collector::start(context.clone(), ownership.clone(), router.clone());
