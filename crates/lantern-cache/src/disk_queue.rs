@@ -1,10 +1,14 @@
 //! Runs blocking disk operations with a timeout, so that a hung disk blocks no caller for long.
+//!
+//! The caller awaits the blocking thread itself, since a task in between would cost two more wake-ups for each
+//! read of the device. Only an operation that its caller has stopped waiting for gets a task.
 
 use std::{io, sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use lantern_runtime::Runtime;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use tokio::time::{Instant, timeout_at};
 use tokio::{sync::Semaphore, task::coop::unconstrained};
 
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,29 +50,51 @@ impl DiskQueue {
         self: &Arc<Self>,
         operation: impl FnOnce() -> T + Send + 'static,
     ) -> impl Future<Output = Option<T>> {
-        let (queue, (sender, receiver)) = (self.clone(), futures::channel::oneshot::channel());
+        let queue = self.clone();
         let mut execution = Box::pin(async move {
             let _permit = unconstrained(queue.thread_permits.acquire()).await;
             queue.runtime.run_blocking(operation).await
         });
-        // A simulated runtime has finished by now, and needs no task.
-        if let Some(output) = execution.as_mut().now_or_never() {
-            let _ = sender.send(output);
-        } else {
-            let queue = self.clone();
-            let sender = (self.overdue_count.load(Relaxed) == 0).then_some(sender);
-            self.runtime.spawn(async move {
-                match tokio::time::timeout(OPERATION_TIMEOUT, &mut execution).await {
-                    Ok(output) => drop(sender.map(|sender| sender.send(output))),
-                    Err(_) => {
-                        queue.overdue_count.fetch_add(1, Relaxed);
-                        drop(sender);
-                        execution.await;
-                        queue.overdue_count.fetch_sub(1, Relaxed);
-                    }
-                }
-            });
+        // A simulated runtime has finished by now.
+        let output = execution.as_mut().now_or_never();
+        let pending = output.is_none().then(|| PendingOperation {
+            queue: self.clone(),
+            execution: Some(execution),
+            deadline: Instant::now() + OPERATION_TIMEOUT,
+        });
+        let pending = pending.filter(|_| self.overdue_count.load(Relaxed) == 0);
+        async move {
+            let Some(mut pending) = pending else { return output };
+            let output = timeout_at(pending.deadline, pending.execution.as_mut()?).await.ok()?;
+            pending.execution = None;
+            Some(output)
         }
-        receiver.map(Result::ok)
+    }
+}
+
+/// If it is dropped with its `execution`, a task finishes that, and counts it as overdue from `deadline` on.
+struct PendingOperation<T: Send + 'static> {
+    queue: Arc<DiskQueue>,
+    execution: Option<BoxFuture<'static, T>>,
+    deadline: Instant,
+}
+
+impl<T: Send + 'static> Drop for PendingOperation<T> {
+    fn drop(&mut self) {
+        let Some(mut execution) = self.execution.take() else { return };
+        let (queue, deadline) = (self.queue.clone(), self.deadline);
+        // The caller's next operation must already see that this one is overdue.
+        let is_overdue = Instant::now() >= deadline;
+        queue.overdue_count.fetch_add(is_overdue.into(), Relaxed);
+        self.queue.runtime.spawn(async move {
+            if !is_overdue {
+                if timeout_at(deadline, &mut execution).await.is_ok() {
+                    return;
+                }
+                queue.overdue_count.fetch_add(1, Relaxed);
+            }
+            execution.await;
+            queue.overdue_count.fetch_sub(1, Relaxed);
+        });
     }
 }
