@@ -165,6 +165,11 @@ impl MemoryTier {
 }
 
 impl Cache {
+    /// Returns how many bytes the memory tier may hold at present.
+    pub fn get_memory_limit(&self) -> u64 {
+        self.0.memory.limit.load(Ordering::Relaxed)
+    }
+
     /// Lets the memory tier use `extra_bytes` beyond [`crate::CacheOptions::memory_limit`]. After a decrease
     /// it evicts the excess before it returns, which takes about 0.1 s for each GiB.
     pub fn set_extra_memory(&self, extra_bytes: u64) {

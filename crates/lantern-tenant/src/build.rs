@@ -50,8 +50,15 @@ pub(crate) async fn merge_parts(
         max_dead_file_fraction,
         write_version: scope.get_context().get_write_version(),
     };
-    let view = view.clone();
-    let build = async move { Ok(view.snapshot.merge_parts(&part_ids, &options).await?) };
+    let (view, prepares_runs) = (view.clone(), scope.is_recently_searched());
+    let build = async move {
+        let merge = view.snapshot.merge_parts(&part_ids, &options).await?;
+        for run in merge.list_runs().filter(|_| prepares_runs) {
+            // A search repeats a read that has failed, and reports its own error.
+            let _ = run.prepare_for_search(view.snapshot.get_schema()).await;
+        }
+        Ok(merge)
+    };
     let context = WorkContext { class, tenant: scope.get_tenant_key(), deadline };
     scope.spawn_with_context(context, size, build).abort_on_drop().await
 }

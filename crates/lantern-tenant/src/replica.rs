@@ -6,7 +6,6 @@
 //! of the [`RecordSource`]. A task that can be queued takes `view_lock` within a `CriticalSection`.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_api::{Position, Query, QueryRequest, QueryResponse};
@@ -28,8 +27,6 @@ use crate::{
 /// A request that only gets at most this many rows takes about one time slice.
 const MAX_POINT_READ_ROW_COUNT: usize = 100;
 
-/// A tenant's new rows are prepared in the background for this long after its last search.
-const PREPARATION_PERIOD: Duration = Duration::from_secs(10);
 /// Applying and analyzing this many records, or one of this size, takes about 2 ms. For less, a
 /// background task would cost more than the search that does this work itself.
 const MIN_PREPARED_RECORD_COUNT: u64 = 64;
@@ -80,7 +77,6 @@ pub(crate) struct Replica {
     freeze_job: Job,
     edge_deletion_job: Job,
     preparation_job: Job,
-    last_search_time: Mutex<Option<Duration>>,
     /// Held while memory parts are being frozen, because a checkpoint needs all of them.
     freeze_lock: tokio::sync::Mutex<()>,
     /// Held from reading the view until replacing it.
@@ -97,7 +93,6 @@ impl Replica {
             freeze_job: Job::new("Freeze", scope),
             edge_deletion_job: Job::new("EdgeDeletion", scope),
             preparation_job: Job::new("Preparation", scope),
-            last_search_time: Mutex::default(),
             freeze_lock: Default::default(),
             view_lock: Default::default(),
             state: Mutex::new(AppliedState { view, indexes, provisional_view: None }),
@@ -228,7 +223,7 @@ impl Replica {
         request: &QueryRequest,
     ) -> Result<QueryResponse> {
         if request.queries.iter().any(|query| matches!(query, Query::Search(_))) {
-            *self.last_search_time.lock() = Some(self.scope.get_runtime().now());
+            self.scope.record_search();
         }
         let tenant = self.scope.get_tenant();
         let shards = match self.scope.get_context().shard_router.get() {
@@ -247,17 +242,12 @@ impl Replica {
         let delays_searches = unapplied_count >= MIN_PREPARED_RECORD_COUNT
             || record_bytes >= MIN_PREPARED_RECORD_BYTES;
         unapplied_count >= self.scope.get_options().apply_record_count as u64
-            || delays_searches && self.is_recently_searched()
-    }
-
-    fn is_recently_searched(&self) -> bool {
-        let last_time = *self.last_search_time.lock();
-        last_time.is_some_and(|time| self.scope.get_runtime().now() < time + PREPARATION_PERIOD)
+            || delays_searches && self.scope.is_recently_searched()
     }
 
     /// If the tenant is being searched, analyzes its applied rows in the background.
     pub fn start_row_preparation(self: &Arc<Self>) {
-        if self.is_recently_searched() {
+        if self.scope.is_recently_searched() {
             self.preparation_job.start_or_repeat(self, Self::prepare_rows);
         }
     }

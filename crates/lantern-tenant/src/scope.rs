@@ -6,18 +6,23 @@
 use std::{
     panic::AssertUnwindSafe,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 use futures::FutureExt;
 use lantern_api::{ApiError, Epoch, ErrorCode, Gate, TenantName};
 use lantern_runtime::{AbortOnDrop, Pool, Runtime, Task};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
+use parking_lot::Mutex;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     TenantContext, TenantError, TenantOptions, error::Result, history::TimestampOffset,
     objects::ObjectRegistry, word_paths::WordPaths,
 };
+
+/// A tenant's new rows and runs are prepared for searches for this long after its last search.
+const PREPARATION_PERIOD: Duration = Duration::from_secs(10);
 
 /// One epoch of one tenant on this node. Its tasks end when it is cancelled.
 pub(crate) struct TenantScope {
@@ -29,6 +34,7 @@ pub(crate) struct TenantScope {
     cancellation: CancellationToken,
     word_paths: WordPaths,
     timestamp_offset: TimestampOffset,
+    last_search_time: Mutex<Option<Duration>>,
 }
 
 impl TenantScope {
@@ -52,6 +58,7 @@ impl TenantScope {
                 cancellation,
                 word_paths: WordPaths::default(),
                 timestamp_offset: TimestampOffset::default(),
+                last_search_time: Mutex::default(),
             }),
             guard,
         )
@@ -67,6 +74,16 @@ impl TenantScope {
 
     pub fn get_runtime(&self) -> &Runtime {
         &self.context.store.runtime
+    }
+
+    pub fn record_search(&self) {
+        *self.last_search_time.lock() = Some(self.get_runtime().now());
+    }
+
+    /// Returns whether new rows and runs should be prepared before a search needs them.
+    pub fn is_recently_searched(&self) -> bool {
+        let last_time = *self.last_search_time.lock();
+        last_time.is_some_and(|time| self.get_runtime().now() < time + PREPARATION_PERIOD)
     }
 
     /// Returns the latest possible Unix time, which timestamps have and from which deadlines count.

@@ -218,6 +218,16 @@ impl Run {
         }
     }
 
+    /// Returns whether all index blocks can probably be read without the bucket.
+    pub fn is_index_cached(&self) -> bool {
+        let Objects::Bucket { cache, handles } = &self.0.objects else { return true };
+        self.0.reference.objects.iter().zip(handles).all(|(object, handle)| {
+            let range =
+                BlockRange { offset: OBJECT_PREFIX.len() as u64, length: object.index_bytes };
+            range.length == 0 || cache.is_block_cached(handle, range)
+        })
+    }
+
     /// See [`Cache::has_download_backlog`].
     pub fn has_download_backlog(&self) -> bool {
         matches!(&self.0.objects, Objects::Bucket { cache, .. } if cache.has_download_backlog())

@@ -42,9 +42,9 @@ impl RowEntry {
     }
 }
 
-pub(super) struct RowDirectory {
+pub(crate) struct RowDirectory {
     /// By file number.
-    pub files: Vec<GroupList>,
+    pub(super) files: Vec<GroupList>,
     /// The rows of all files are numbered consecutively by *slot*. This has the first slot of each file.
     first_slots: Vec<u32>,
     /// The slot of each ordinal, or nothing if they are equal.
@@ -54,13 +54,13 @@ pub(super) struct RowDirectory {
 
 impl RowDirectory {
     /// `ordinal` must be below the row count.
-    pub fn find_file_row(&self, ordinal: u32) -> FileRow {
+    pub(super) fn find_file_row(&self, ordinal: u32) -> FileRow {
         let slot = self.slots.get(ordinal as usize).copied().unwrap_or(ordinal);
         let file_number = self.first_slots.partition_point(|&first_slot| first_slot <= slot) - 1;
         FileRow { file_number, row_index: slot - self.first_slots[file_number] }
     }
 
-    pub fn create_cursor(&self) -> EntryCursor<'_> {
+    pub(super) fn create_cursor(&self) -> EntryCursor<'_> {
         EntryCursor { directory: self, file_number: 0, groups: self.files[0].create_cursor() }
     }
 

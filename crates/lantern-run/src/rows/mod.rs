@@ -18,4 +18,4 @@ mod version_1;
 pub(crate) use build::build_section;
 pub use build::estimate_extra_batch_bytes;
 pub(crate) use encoding::StoredRow;
-pub(crate) use read::{read_stored_rows, read_vectors};
+pub(crate) use read::{load_directory, read_stored_rows, read_vectors};

@@ -165,7 +165,7 @@ pub(crate) async fn read_vectors(
     Ok(vectors)
 }
 
-pub(super) async fn load_directory(
+pub(crate) async fn load_directory(
     run: &Run,
     options: ReadOptions,
 ) -> Result<Arc<RowDirectory>, RunError> {

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -23,11 +24,16 @@ use crate::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
 /// The tables keep what is read, so the block cache need not.
 const READ_OPTIONS: ReadOptions = ReadOptions { retain_in_memory: false, ..QUERY_READ_OPTIONS };
 
+/// [`VectorIndex::load_all_lists`] reads this many lists at once.
+const LOADED_LIST_BATCH_SIZE: usize = 8;
+
 pub(super) struct ResidentCodes {
     lists: ResidentTable<Arc<CoarseList>>,
     pages: ResidentTable<Bytes>,
     /// It has one slot, which the first selective filter fills.
     positions: ResidentTable<Arc<RowPositions>>,
+    /// Whether [`VectorIndex::load_all_lists`] has started.
+    has_loaded_all_lists: AtomicBool,
 }
 
 impl ResidentCodes {
@@ -36,6 +42,7 @@ impl ResidentCodes {
             lists: ResidentTable::new(list_count, Retention::Long),
             pages: ResidentTable::new(page_count, Retention::Short),
             positions: ResidentTable::new(1, Retention::Long),
+            has_loaded_all_lists: false.into(),
         }
     }
 }
@@ -104,6 +111,25 @@ impl VectorIndex {
             yield_if_due().await;
         }
         Ok(lists)
+    }
+
+    /// Makes the coarse codes of all lists resident, once. It does nothing if the run's codes exceed the
+    /// memory cache, in which case the coarse ones would take a third of it.
+    pub(crate) async fn load_all_lists(&self, run: &Run) -> Result<(), RunError> {
+        let list_indexes = Vec::from_iter(0..self.quantizer.get_list_count() as u32);
+        if self.resident.has_loaded_all_lists.swap(true, Relaxed)
+            || list_indexes.iter().map(|&index| self.get_list_bytes(index) as u64).sum::<u64>()
+                > run.get_cache().get_memory_limit()
+        {
+            return Ok(());
+        }
+        for batch in list_indexes.chunks(LOADED_LIST_BATCH_SIZE) {
+            let mut batch = batch.to_vec();
+            batch.retain(|&index| !self.resident.lists.read().contains(index as usize));
+            let blocks = self.read_coarse_blocks(run, &batch, &mut LoadedPages::default()).await?;
+            self.decode_lists(run, &batch, &blocks).await?;
+        }
+        Ok(())
     }
 
     /// Returns the run positions of the rows, as far as queries have added their lists.

@@ -99,7 +99,14 @@ impl Generation {
         let snapshot = self.replica.get_view().snapshot;
         let schema = snapshot.get_schema();
         for part in snapshot.load_parts().await? {
-            let PartData::Memory(rows) = part.get_data() else { continue };
+            let rows = match part.get_data() {
+                PartData::Memory(rows) => rows,
+                PartData::Run(_) if part.get_live_row_count() == 0 => continue,
+                PartData::Run(run) => {
+                    run.prepare_for_search(schema).await?;
+                    continue;
+                }
+            };
             for field in schema.text.values() {
                 rows.load_text_columns(schema, field.id).await?;
             }

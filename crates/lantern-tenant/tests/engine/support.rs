@@ -25,6 +25,7 @@ pub const DELAYED: FaultProfile =
 pub struct Owner {
     pub tenant: Tenant,
     pub context: TenantContext,
+    pub cache: Cache,
     pub process: SimulatedProcess,
     pub client: MemoryBucket,
     pub options: TenantOptions,
@@ -143,7 +144,7 @@ impl Owner {
         let bucket = client.open_bucket(&runtime);
         let cache_options = CacheOptions { memory_limit: cache_bytes, ..CacheOptions::default() };
         let cache = Cache::new(bucket.clone(), runtime.clone(), cache_options);
-        let context = TenantContext::new(runtime.clone(), cache, options.clone())
+        let context = TenantContext::new(runtime.clone(), cache.clone(), options.clone())
             .with_write_version(|| u8::MAX);
         let identity = NodeIdentity { address, instance_id: index };
         let log = Log::new(bucket, runtime, identity, LogOptions::default());
@@ -185,7 +186,16 @@ impl Owner {
                 Tenant::start(log, recovery.unwrap())
             }
         };
-        Self { tenant: tenant.unwrap(), context, process, client, options, cache_bytes, index }
+        Self {
+            tenant: tenant.unwrap(),
+            context,
+            cache,
+            process,
+            client,
+            options,
+            cache_bytes,
+            index,
+        }
     }
 
     pub fn get_runtime(&self) -> Runtime {

@@ -52,3 +52,22 @@ async fn results_do_not_depend_on_the_size_or_the_content_of_the_cache() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_run_is_decoded_before_its_first_search_only_if_the_tenant_is_being_searched() {
+    let rows = sample_centers(&mut StdRng::seed_from_u64(1), 9000, 64);
+    let mut measurements = Vec::new();
+    for is_searched in [false, true] {
+        let owner = create_vector_owner(64, "cosine").await;
+        write_vectors(&owner, "", &rows).await;
+        if is_searched {
+            find_ids(&owner, &create_vector_search(&rows[0], 1)).await;
+        }
+        owner.tenant.checkpoint().await.unwrap();
+        let metrics = owner.cache.get_metrics();
+        measurements.push((metrics.memory_bytes, metrics.miss_count));
+    }
+    // A resident coarse code of 64 dimensions takes 44 bytes.
+    assert!(measurements[1].0 >= measurements[0].0 + 9000 * 44, "{measurements:?}");
+    assert_eq!(measurements[1].1, measurements[0].1);
+}
