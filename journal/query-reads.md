@@ -1,0 +1,35 @@
+# What a query reads from the disk cache
+
+## Problem
+
+At full size, `customer` had no failed query, but its p99 was 79 to 199 ms against an aim of 30. Queries took 42% of the nodes' CPU time. Of the slow ones, most waited in the stages `vector` and
+`traverse` of the three largest tenants, without a bucket read. The profile of all fifteen nodes showed why:
+
+| Share of the nodes' CPU time | |
+|---|---|
+| Loading pages of fine codes that were not resident, and evicting others | 4.5% |
+| Reading rows and exact vectors, with their decompression | 6.5% |
+| Term blocks that were not resident | 1.5% |
+| Handing reads of the device to other threads | 1.6% |
+| For comparison: scanning vector codes; BM25 with its document frequencies | 5.5%; 5.7% |
+
+A query made 120 reads of the disk cache. Each batch of fine codes with one page outside the kernel's page cache waited for the device, and a query has ten or more batches in sequence.
+
+## Roofline
+
+A query has to read only its 10 to 15 result rows from the disk cache, in one round. Everything else fits into memory: the largest tenant's 6.5 million stored rows have 1.0 GB of coarse codes and 2.5 GB of fine ones.
+But resident tables had two thirds of 30% of the memory limit, which is 2.4 GB. The last third held mostly rows that nobody read again. Meanwhile the ledger, with 7.1 GB, held 0.1 to 0.7 GB at the median and at most 1.3.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Where does more memory come from? | A larger fixed share, and a smaller ledger; the ledger evicts cached values before it refuses; the cache follows the ledger's size | The last. A smaller ledger would lower the documented limits of a request. Eviction inside a reservation would put up to 0.1 s on the commit path, and would not act on confirmed data, which is never refused |
+| How much may the cache borrow? | All that is free; 20% of the limit | 20%, while the ledger holds at most 20%. The nodes' resident memory was 3 GB above their live memory, so more would reach the limit. The ledger can gain another 20% within the 100 ms between two checks |
+| Which rows enter the memory cache? | All; none; those that are read twice | The last, for blocks from the page cache. A row from the device, a home or the bucket still enters at once. Resident tables may now take five sixths of the cache |
+| How does a result row get from the rerank to the reply? | Through the block cache; read only its vector first; keep the row in the request | The last. I first built the second. It saves the insertion, but the device reads only the pages that are asked for, so a fifth of the rows would have waited for it twice |
+| Who decodes a new run? | Its first searches; a background job after it is installed; its build | The build, if the tenant was searched in the last 10 s, and a reader before it switches to a checkpoint. A job of the query class would wait behind an overload of queries, and would race with the first searches |
+
+Two smaller changes concern the device. A caller now awaits the blocking thread itself, where a task on an I/O thread used to watch the timeout. And a cache home tried no further block after the first one that was
+not in the page cache, so it read the others one after another. A refused `preadv2` with `RWF_NOWAIT` starts the I/O, so trying all blocks first makes those reads parallel.
+
