@@ -63,6 +63,8 @@ SCENARIOS = {
     ),
     "hot-tenant": "peak --hot-tenant-rate 20000 --rate 5000 --node-flags '--cores 8'",
     "churn": "churn --settle 120",
+    "corpus": "corpus",
+    "corpus-kill": "corpus --fault kill --fault-at 30",
     **{name: f"customer --skip-audit --warm-up 20 {flags}" for name, flags in OVERLOAD_SCENARIOS.items()},
 }
 

@@ -231,7 +231,8 @@ impl Cache {
         priority: Priority,
     ) -> Result<(), CacheError> {
         let end = self.find_remote_offset(object).unwrap_or(object.size);
-        self.prefetch_range(object, 0..end, priority).await
+        let start = object.payload_offset.filter(|_| self.has_remote_index(object)).unwrap_or(0);
+        self.prefetch_range(object, start.min(end)..end, priority).await
     }
 
     /// Without a writable disk tier, only an object that is small enough to be kept whole in memory

@@ -1,4 +1,4 @@
-//! Payload blocks that another node caches: reading them from that *home*, and serving them as one.
+//! Blocks that another node caches: reading them from that *home*, and serving them as one.
 //!
 //! A home is trusted no more than the local disk. It sends blocks as they are stored, and the
 //! requester verifies each against its object and offset. An object without a checksum seed
@@ -37,6 +37,9 @@ pub trait CacheHomes: Send + Sync {
     /// Returns whether the object with `key` has an available home on another node.
     fn has_remote_home(&self, key: &str) -> bool;
 
+    /// Returns whether another node caches the index of the object with `key`, and is its home.
+    fn has_remote_index(&self, key: &str) -> bool;
+
     /// Asks the home of `object` for the concatenation of the stored blocks at `ranges`. The sender
     /// is dropped if there is no home, or if it fails or lacks one of them.
     fn request_blocks(
@@ -48,7 +51,7 @@ pub trait CacheHomes: Send + Sync {
 }
 
 impl Cache {
-    /// Makes payload misses ask `homes` before the bucket. Only the first call has an effect.
+    /// Makes misses ask `homes` before the bucket. Only the first call has an effect.
     pub fn set_homes(&self, homes: Arc<dyn CacheHomes>) {
         self.0.homes.get_or_init(|| homes);
     }
@@ -57,6 +60,10 @@ impl Cache {
     pub(crate) fn find_remote_offset(&self, object: &ObjectHandle) -> Option<u64> {
         let offset = object.find_verifiable_payload()?;
         self.0.homes.get()?.has_remote_home(&object.key).then_some(offset)
+    }
+
+    pub(crate) fn has_remote_index(&self, object: &ObjectHandle) -> bool {
+        self.0.homes.get().is_some_and(|homes| homes.has_remote_index(&object.key))
     }
 
     /// Frees space for the new `object`, if its payload has a home on another node.
@@ -110,9 +117,7 @@ impl Cache {
         ranges: &[BlockRange],
         priority: Priority,
     ) -> Option<Vec<Bytes>> {
-        if ranges.first()?.offset < object.find_verifiable_payload()? {
-            return None;
-        }
+        object.checksum_seed?;
         let blocks = self.0.homes.get()?.request_blocks(object, ranges, priority).await.ok()?;
         let Some(payloads) = object.verify_blocks(ranges, blocks) else {
             let error_count = self.0.home_error_count.fetch_add(1, Relaxed) + 1;
@@ -174,6 +179,11 @@ impl Cache {
 }
 
 impl ObjectHandle {
+    /// Returns whether the byte at `offset` is payload, and not part of an index.
+    pub fn is_payload(&self, offset: u64) -> bool {
+        self.payload_offset.is_some_and(|start| offset >= start)
+    }
+
     /// Returns the offset of the payload, if there is one whose checksums prove object and offset.
     fn find_verifiable_payload(&self) -> Option<u64> {
         self.checksum_seed.and(self.payload_offset).filter(|offset| *offset < self.size)

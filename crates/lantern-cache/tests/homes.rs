@@ -24,6 +24,10 @@ impl CacheHomes for FixedReplyHome {
         true
     }
 
+    fn has_remote_index(&self, _: &str) -> bool {
+        false
+    }
+
     fn request_blocks(
         &self,
         _: &ObjectHandle,

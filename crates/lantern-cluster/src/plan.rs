@@ -2,7 +2,7 @@
 
 use std::{
     borrow::Cow,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, BuildHasherDefault},
     sync::OnceLock,
 };
@@ -33,6 +33,14 @@ impl From<&Peer> for HostId {
     }
 }
 
+/// Runs of a large tenant that other nodes search for its owner.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ShardAssignment {
+    /// One or two hosts that cache the index of the runs. The first has had the role for longer.
+    pub holders: Vec<HostId>,
+    pub run_keys: BTreeSet<String>,
+}
+
 /// The hosts that serve or cache one tenant.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Assignment {
@@ -53,6 +61,9 @@ pub struct Assignment {
     /// The homes of its large objects, by key. Hashing would divide those few objects unevenly.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub object_homes: BTreeMap<String, HostId>,
+    /// The owner and the standby cache only the index of the runs that are in none of these.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub shards: Vec<ShardAssignment>,
     /// The assignment before one of its hosts was lost. It applies again if that host returns, since
     /// its disk may still have what those roles need.
     #[serde(default, with = "lantern_api::tagged_only")]
@@ -60,9 +71,21 @@ pub struct Assignment {
 }
 
 impl Assignment {
-    /// Iterates over the standby, the readers and the cache homes.
+    /// Iterates over the standby, the readers, the cache homes and the holders of shards.
     pub fn iterate_caches(&self) -> impl Iterator<Item = HostId> {
-        self.standby.iter().chain(&self.readers).chain(&self.cache_homes).copied()
+        let hosts = self.standby.iter().chain(&self.readers).chain(&self.cache_homes).copied();
+        hosts.chain(self.iterate_holders())
+    }
+
+    /// Iterates over the holders of each shard.
+    pub fn iterate_holders(&self) -> impl Iterator<Item = HostId> {
+        self.shards.iter().flat_map(|shard| &shard.holders).copied()
+    }
+
+    /// Returns the holders of the run `run_key`, or `None` if it is in no shard.
+    pub fn find_holders(&self, run_key: &str) -> Option<&[HostId]> {
+        let shard = self.shards.iter().find(|shard| shard.run_keys.contains(run_key))?;
+        Some(&shard.holders)
     }
 
     /// Iterates over [`Self::iterate_caches`] and the planned owner.
@@ -100,6 +123,7 @@ impl Assignment {
             readers: Vec::new(),
             cache_homes: Vec::new(),
             object_homes: BTreeMap::new(),
+            shards: Vec::new(),
             former_roles: None,
         }
     }
@@ -176,6 +200,15 @@ impl Plan {
 
     pub fn find_assignment(&self, tenant: &TenantName) -> Option<&Assignment> {
         self.assignments.get(tenant)
+    }
+
+    pub fn get_shards(&self, tenant: &TenantName) -> &[ShardAssignment] {
+        self.find_assignment(tenant).map_or(&[], |assignment| &assignment.shards)
+    }
+
+    pub fn is_run_holder(&self, tenant: &TenantName, run_key: &str, host: HostId) -> bool {
+        let holders = self.find_assignment(tenant).and_then(|roles| roles.find_holders(run_key));
+        holders.is_some_and(|holders| holders.contains(&host))
     }
 
     pub fn iterate_assignments(&self) -> impl Iterator<Item = (&TenantName, &Assignment)> {

@@ -288,6 +288,12 @@ impl ClusterView {
         self.members.iter().find(|member| member.host == host)
     }
 
+    /// Returns the member on `host` if it answers, also if it is draining.
+    pub fn find_healthy(&self, host: HostId) -> Option<&Peer> {
+        let member = self.find_host(host).filter(|member| member.health == Health::Healthy);
+        member.map(|member| &member.peer)
+    }
+
     /// Returns the member on `host` if it may be given tenants.
     pub fn find_available(&self, host: HostId) -> Option<&Peer> {
         self.find_host(host).filter(|member| member.is_available()).map(|member| &member.peer)

@@ -43,9 +43,10 @@ pub(crate) fn encode_request(envelope: Envelope, message: &Message, body: &[u8])
         }
         Message::GetLoad => envelope.encode_message(&12u8, body),
         Message::UpdatePlan { planner } => envelope.encode_message(&(13u8, planner), body),
-        Message::GetMergeOutputs { .. } | Message::SealStream(_) => {
-            envelope.encode_message(&u8::MAX, body)
-        }
+        Message::GetMergeOutputs { .. }
+        | Message::SearchShard(_)
+        | Message::GetMissingIndexBytes { .. }
+        | Message::SealStream(_) => envelope.encode_message(&u8::MAX, body),
     }
 }
 

@@ -40,6 +40,7 @@ mod readers;
 mod replica_server;
 mod request;
 mod router;
+mod shards;
 mod status;
 mod traffic;
 

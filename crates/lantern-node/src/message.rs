@@ -12,7 +12,7 @@ use lantern_log::SealRequest;
 use lantern_tenant::{FeedUpdate, ReadPosition};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeReply, homes::BlockRequest, legacy};
+use crate::{NodeReply, homes::BlockRequest, legacy, shards::ShardRequest};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -46,6 +46,11 @@ pub(crate) enum Message {
     SealStream(SealRequest),
     /// The reply lists the objects that the tenant's running merges have uploaded.
     GetMergeOutputs { tenant: TenantName },
+    /// Run the phase of a search in the body. The reply is `Ok(())` and the phase's reply, or a
+    /// [`ShardRefusal`](crate::shards::ShardRefusal).
+    SearchShard(ShardRequest),
+    /// The reply has, for each run in the receiver's shards, the bytes of its index that are not cached.
+    GetMissingIndexBytes { tenant: TenantName },
 }
 
 impl PeerMessage for Message {

@@ -23,6 +23,12 @@ pub struct NodeMetrics {
     pub reader_queries_total: u64,
     /// Queries repeated on another node because a reader refused them or was slow.
     pub reader_fallbacks_total: u64,
+    /// Phases of searches answered as the holder of a shard.
+    pub shard_requests_total: u64,
+    /// Phases sent to a second holder because the first refused them or was slow.
+    pub shard_retries_total: u64,
+    /// Phases that the owner ran itself because no holder answered them.
+    pub shard_fallbacks_total: u64,
     /// The tenants that this node reads for other nodes.
     pub replica_count: u64,
     /// Attempts sent to another node.
@@ -120,6 +126,9 @@ impl Node {
             queries_total: counters.queries.get_value(),
             reader_queries_total: counters.reader_queries.get_value(),
             reader_fallbacks_total: counters.reader_fallbacks.get_value(),
+            shard_requests_total: counters.shard_requests.get_value(),
+            shard_retries_total: counters.shard_retries.get_value(),
+            shard_fallbacks_total: counters.shard_fallbacks.get_value(),
             replica_count: self.0.replica_server.get_replicas().count_tenants() as u64,
             forwards_total: counters.forwards.get_value(),
             refusals_total: counters.refusals.each_ref().map(Counter::get_value),

@@ -27,6 +27,7 @@ use crate::{
     placement::Placement,
     replica_server::ReplicaServer,
     router::Router,
+    shards::{ShardClient, ShardServer},
     traffic::TrafficMeter,
 };
 
@@ -42,6 +43,7 @@ pub(crate) struct NodeParts {
     pub replica_server: ReplicaServer,
     pub traffic: TrafficMeter,
     home_server: HomeServer,
+    shard_client: Arc<ShardClient>,
     pub router: Arc<Router>,
 }
 
@@ -111,6 +113,8 @@ impl Node {
         let admission = Arc::new(Admission::new(context.clone()));
         let (ledger, cache) = (admission.get_ledger().clone(), context.cache.clone());
         runtime.spawn_critical(Pool::Io, memory.run_cache_resizing(runtime.clone(), ledger, cache));
+        let shard_server = ShardServer::new(context.clone(), admission.clone());
+        let shard_client = ShardClient::start(context.clone(), shard_server);
         let ownership = Ownership::start(context.clone(), admission.clone());
         let router = Router::start(context.clone(), admission.clone(), ownership.clone());
         Collector::start(context.clone(), ownership.clone(), router.clone());
@@ -119,6 +123,7 @@ impl Node {
         let traffic = TrafficMeter::new(runtime.clone());
         let node = Self(Arc::new(NodeParts {
             replica_server,
+            shard_client,
             home_server: HomeServer::new(context.clone(), admission.clone()),
             context,
             admission,
@@ -283,6 +288,19 @@ impl Node {
                     &result.as_ref().map(|_| ()),
                     result.as_deref().unwrap_or_default(),
                 )
+            }
+            Message::SearchShard(request) => {
+                let result = self.0.shard_client.server.clone().answer_request(request, body).await;
+                envelope.encode_message(
+                    &result.as_ref().map(|_| ()),
+                    result.as_deref().unwrap_or_default(),
+                )
+            }
+            Message::GetMissingIndexBytes { tenant } => {
+                self.call_placement(envelope, move |placement| {
+                    placement.count_missing_index_bytes(&tenant)
+                })
+                .await
             }
             Message::ReadBlocks { tenant, requests } => {
                 Box::pin(self.0.home_server.read_blocks(envelope, tenant, requests)).await

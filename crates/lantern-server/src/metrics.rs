@@ -164,6 +164,9 @@ fn register_node_metrics(registry: &mut Registry, node: &NodeMetrics) {
             "Queries repeated after a reader refused or was slow",
             node.reader_fallbacks_total,
         ),
+        ("shard_requests", "Search phases answered as a holder", node.shard_requests_total),
+        ("shard_retries", "Search phases sent to a second holder", node.shard_retries_total),
+        ("shard_fallbacks", "Search phases that no holder answered", node.shard_fallbacks_total),
         ("forwards", "Attempts sent to another node", node.forwards_total),
         (
             "overloaded",

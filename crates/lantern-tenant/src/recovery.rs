@@ -108,10 +108,12 @@ impl Recovery {
     /// result. The same request then finds its blocks in the cache, or joins their downloads.
     pub fn prefetch_query(&self, tenant: TenantName, request: QueryRequest) -> AbortOnDrop<()> {
         let snapshot = self.restored.checkpoint.get_view().snapshot.clone();
+        let router = self.restored.context.shard_router.get();
+        let is_sharded = router.is_some_and(|router| router.is_sharded(&tenant));
         let prefetch = async move {
             let is_at_head = !request.has_fixed_position()
                 && matches!(get_cursor_position(&tenant, &request), Ok(None));
-            if is_at_head && !snapshot.get_store().cache.has_download_backlog() {
+            if is_at_head && !is_sharded && !snapshot.get_store().cache.has_download_backlog() {
                 let context = QueryContext {
                     tenant: &tenant,
                     memory_limit: DEFAULT_MEMORY_LIMIT,

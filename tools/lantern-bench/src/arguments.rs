@@ -9,9 +9,7 @@ use serde_json::{Map, Value};
 
 use crate::faults::{FaultKind, Victim};
 use crate::load::{Traffic, TrafficPattern};
-use crate::workload::{
-    FULL_NODE_COUNT, FULL_QUERY_RATE, FULL_TENANT_COUNT, ScaledLimits, WorkloadName,
-};
+use crate::workload::{FULL_NODE_COUNT, ScaledLimits, WorkloadName};
 
 /// The size of the bulk-loaded tenant, in caches of one node.
 const BULK_CACHE_COUNT: u32 = 3;
@@ -256,6 +254,7 @@ impl BenchArguments {
         let row_counts = traffic.divide_rows(settings.preload_row_count);
         let cache_row_count = row_counts[0].max(settings.bulk_row_count / BULK_CACHE_COUNT);
         Ok(Some(ScaledLimits::new(
+            self.workload,
             cache_row_count,
             settings.commit_rate / defaults.full_commit_rate,
         )))
@@ -300,7 +299,8 @@ impl BenchArguments {
     pub(crate) fn resolve_settings(&self) -> Result<Settings> {
         let Self { workload, load, local, remote, .. } = self;
         let defaults = workload.get_defaults(remote.url.is_empty());
-        let fitting_count = (get_core_count() / CORES_PER_NODE).clamp(1, defaults.max_node_count);
+        let (min_count, max_count) = defaults.node_counts.clone().into_inner();
+        let fitting_count = (get_core_count() / CORES_PER_NODE).clamp(min_count, max_count);
         let node_count = match remote.url.len() {
             0 => local.nodes.unwrap_or(fitting_count),
             url_count => url_count,
@@ -315,9 +315,11 @@ impl BenchArguments {
             commit_rate,
             query_rate: load
                 .query_rate
-                .unwrap_or(commit_rate * FULL_QUERY_RATE / defaults.full_commit_rate),
+                .unwrap_or(commit_rate * defaults.full_query_rate / defaults.full_commit_rate),
             hot_tenant_rate: load.hot_tenant_rate,
-            tenant_count: load.tenants.unwrap_or((FULL_TENANT_COUNT * share).round() as usize),
+            tenant_count: load
+                .tenants
+                .unwrap_or((defaults.full_tenant_count * share).round().max(1.0) as usize),
             preload_row_count: load
                 .preload
                 .unwrap_or((defaults.full_row_count * share).round() as u64),
@@ -396,5 +398,14 @@ mod tests {
         );
         let remote = parse_settings("customer --url a,b,c");
         assert_eq!((remote.preload_row_count, remote.skew), (8_000_000, 1.0));
+    }
+
+    #[test]
+    fn corpus_has_one_tenant_and_its_model_keeps_the_ratio_of_index_to_cache() {
+        let model = parse_settings("corpus");
+        assert_eq!((model.node_count, model.tenant_count, model.query_rate), (15, 1, 300.0));
+        assert!(model.cluster.ends_with("--cache-limit 471MiB --memory-limit 512MiB"));
+        let remote = parse_settings(&format!("corpus --url {}", ["a"; 15].join(",")));
+        assert_eq!((remote.preload_row_count, remote.commit_rate), (50_000_000, 2_000.0));
     }
 }

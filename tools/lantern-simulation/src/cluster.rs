@@ -201,6 +201,7 @@ impl SimulatedCluster {
     /// Kills the node program on a host, and reports any panic that occurred in it.
     pub fn kill_node(&self, node: usize) {
         self.recorder.add_count("queries answered by readers", self.count_reader_queries(node));
+        self.recorder.add_count("phases answered by holders", self.count_shard_requests(node));
         let Some(instance) = self.hosts.lock()[node].instance.take() else { return };
         self.recorder.record_event(format_args!("node{node} exits"));
         instance.process.kill();
@@ -240,6 +241,12 @@ impl SimulatedCluster {
             self.get_instance(node).is_some_and(|instance| !instance.process.is_paused())
         };
         (0..self.count_hosts()).filter(is_running).collect()
+    }
+
+    /// Returns the number of phases that the running program of `node` has answered as a holder.
+    pub fn count_shard_requests(&self, node: usize) -> u64 {
+        let node = self.get_instance(node).and_then(|instance| instance.get_node());
+        node.map_or(0, |node| node.get_metrics().shard_requests_total)
     }
 
     /// Returns the number of queries that the running program of `node` has answered as a reader.

@@ -107,6 +107,9 @@ pub struct TenantLoad {
     /// The payload bytes of its objects above [`LARGE_OBJECT_DIVISOR`], by key, if it has cache homes.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub large_objects: BTreeMap<String, u64>,
+    /// The index bytes of each run that should be in a shard, by key. They are part of `index_bytes`.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub sharded_runs: BTreeMap<String, u64>,
     /// Whether it is queried often enough to be worth caching.
     pub has_queries: bool,
     /// Whether its traffic has not been measured for a whole averaging period on this node.

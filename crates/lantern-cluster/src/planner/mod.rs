@@ -14,7 +14,8 @@
 //! - A standby and a second reader are in another **zone** than the owner, if such a node exists.
 //!
 //! A round builds a `model` of the nodes and of each `tenant` with its previous roles. Then `roles`
-//! revises readers and cache homes, `standbys` the other tenants' standbys, and `moves` the owners.
+//! revises readers and cache homes, `shards` the holders of the largest indexes, `standbys` the other
+//! tenants' standbys, and `moves` the owners.
 //! journal/planner.md and journal/steady-plan.md have the measurements.
 
 mod history;
@@ -22,6 +23,7 @@ mod load;
 mod model;
 mod moves;
 mod roles;
+mod shards;
 mod standbys;
 mod tenant;
 #[cfg(test)]
@@ -36,6 +38,7 @@ pub use history::MovingAverage;
 use lantern_api::TenantName;
 pub use load::{CpuBacklog, CpuUsage, LARGE_OBJECT_DIVISOR, NodeLoad, TenantLoad};
 pub use moves::MAX_PLANNED_UTILIZATION;
+pub use shards::select_sharded_runs;
 
 use self::{history::History, model::ClusterModel, tenant::TenantModel};
 use crate::{Assignment, HostId, Plan};
@@ -65,9 +68,9 @@ pub enum ChangeReason {
     CacheFull,
     /// The number of its standbys or readers follows its queries.
     Queries,
-    /// The number of its cache homes follows its size.
+    /// The number of its cache homes or shards follows its size.
     Size,
-    /// A standby, a reader or a cache home goes to a node with much less load.
+    /// A standby, a reader, a cache home or a holder goes to a node with much less load.
     RoleImbalance,
     /// A host has been absent for too long, and loses its role.
     HostLost,
@@ -167,6 +170,10 @@ impl Planner {
 
     /// Returns the number of readers that `tenant` needs, unless that change has to wait.
     fn choose_reader_count(&mut self, tenant: &TenantModel, is_cluster_busy: bool) -> usize {
+        // A reader would need the whole index.
+        if tenant.is_sharded {
+            return 0;
+        }
         let (name, present_count) = (&tenant.load.name, tenant.previous.readers.len());
         let (min_count, round) = (roles::count_min_readers(tenant), self.history.round);
         let count = roles::count_readers(tenant).max(min_count);

@@ -301,8 +301,8 @@ impl MovePlanner<'_> {
     /// Moves `tenant` to the least loaded of the `targets` that accept it, if the source needs that.
     fn try_move(&mut self, tenant: &mut TenantModel, targets: &[usize]) -> bool {
         let (nodes, demand) = (&self.cluster.nodes, tenant.get_owner_demand());
-        // A tenant with readers fits no full node, so it ignores the small tenants, which then leave.
-        let get_load = |node: usize| match tenant.readers.is_empty() {
+        // A tenant with readers or shards fits no full node, so it ignores the small tenants, which leave.
+        let get_load = |node: usize| match tenant.readers.is_empty() && !tenant.is_sharded {
             true => nodes[node].used,
             false => nodes[node].fixed,
         };

@@ -7,6 +7,7 @@
 use super::{
     ChangeReason,
     model::{ClusterModel, MAX_MEAN_FILL, MAX_PLANNED_FILL, NodeModel, Resources},
+    shards::assign_shards,
     standbys::StandbyPlanner,
     tenant::{CpuDemand, LargeObject, TenantModel},
 };
@@ -19,7 +20,7 @@ const ROLE_CHANGE_PRICE: f64 = 0.5;
 const REQUIRED_NODE_PRICE: f64 = f64::NEG_INFINITY;
 
 /// A tenant loses a reader or a cache home only if it could grow by this factor without it.
-const ROLE_COUNT_HYSTERESIS: f64 = 1.6;
+pub(super) const ROLE_COUNT_HYSTERESIS: f64 = 1.6;
 
 /// A tenant gets further cache homes only after their shares have grown by this factor.
 const MAX_SHARE_GROWTH: f64 = 1.5;
@@ -66,6 +67,7 @@ pub(super) fn assign_roles(tenants: &mut [TenantModel], cluster: &mut ClusterMod
         } else {
             standbys.assign_standby(tenant, cluster);
         }
+        assign_shards(tenant, cluster);
         assign_cache_homes(tenant, cluster);
         assign_readers(tenant, cluster);
         tenant.charge_nodes(&mut cluster.nodes, 1.0);
@@ -225,8 +227,9 @@ fn assign_readers(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
     {
         count -= 1;
     }
-    // The standby of a divided tenant is a reader in any case.
-    let count = count.max(usize::from(tenant.is_divided() && tenant.standby.is_some()));
+    // The standby of a divided tenant is a reader in any case, unless the tenant has shards.
+    let has_standby_reader = tenant.is_divided() && tenant.standby.is_some() && !tenant.is_sharded;
+    let count = count.max(usize::from(has_standby_reader));
     let find_price = |node: usize, model: &NodeModel| match node {
         _ if node == tenant.planned_owner => None,
         _ if tenant.standby == Some(node) => Some(REQUIRED_NODE_PRICE),
@@ -267,7 +270,7 @@ fn count_nodes(demand: f64, present_count: usize) -> usize {
 ///
 /// If the role is a replica of `owner`, zones count before prices for the first
 /// [`ESSENTIAL_READER_COUNT`] nodes: each avoids the zone of `owner`, and then that of the other one.
-fn choose_nodes(
+pub(super) fn choose_nodes(
     cluster: &mut ClusterModel,
     count: usize,
     incumbents: &[usize],

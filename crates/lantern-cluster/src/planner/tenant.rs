@@ -9,6 +9,7 @@ use super::{
     history::History,
     load::{NodeLoad, REQUEST_CPU_SECONDS, TenantLoad},
     model::{ClusterModel, NodeModel, Resources},
+    shards::ShardModel,
 };
 use crate::{Assignment, HostId, Plan};
 
@@ -73,10 +74,14 @@ pub(super) struct TenantModel<'a> {
     pub reader_count: usize,
     pub cache_homes: Vec<usize>,
     pub large_objects: Vec<LargeObject<'a>>,
+    /// Whether it should have shards, which takes two nodes.
+    pub is_sharded: bool,
+    pub shards: Vec<ShardModel<'a>>,
     /// The average over seconds.
     pub recent_cpu: CpuDemand,
     /// The average over minutes. Its queries include the nominal load of a quiet cluster.
     pub mean_cpu: CpuDemand,
+    /// It excludes the runs in shards.
     pub index_cache: f64,
     pub payload_cache: f64,
 }
@@ -127,7 +132,7 @@ impl<'a> TenantModel<'a> {
     pub fn charge_nodes(&self, nodes: &mut [NodeModel], factor: f64) {
         let mut charge_node = |node: usize, demand: Resources| {
             nodes[node].used = nodes[node].used + demand * factor;
-            if !self.readers.is_empty() {
+            if !self.readers.is_empty() || self.is_sharded {
                 nodes[node].fixed = nodes[node].fixed + demand * factor;
             }
         };
@@ -137,6 +142,10 @@ impl<'a> TenantModel<'a> {
         self.cache_homes.iter().for_each(|node| charge_node(*node, share));
         for object in &self.large_objects {
             charge_node(object.home, Resources::from_cache(object.cache));
+        }
+        for shard in &self.shards {
+            let demand = Resources::from_cache(shard.get_cache());
+            shard.holders.iter().for_each(|node| charge_node(*node, demand));
         }
         if let Some(standby) = self.standby.filter(|node| !self.readers.contains(node)) {
             nodes[standby].standby_cache += self.index_cache * factor;
@@ -168,7 +177,16 @@ impl<'a> TenantModel<'a> {
         let Some(former) = self.previous.former_roles.take() else { return };
         let round = history.round;
         if former.iterate_hosts().all(is_present) {
-            self.previous = Assignment { is_moving: false, ..*former };
+            // The runs that were assigned meanwhile are cached on the holders that remained.
+            let mut shards = std::mem::take(&mut self.previous.shards);
+            for (shard, former_shard) in shards.iter_mut().zip(&former.shards) {
+                if former_shard.holders.contains(&shard.holders[0]) {
+                    let first = shard.holders[0];
+                    shard.holders.clone_from(&former_shard.holders);
+                    shard.holders.sort_by_key(|host| *host != first);
+                }
+            }
+            self.previous = Assignment { is_moving: false, shards, ..*former };
             self.reasons.push(ChangeReason::HostReturned);
         } else if history.get_tenant(&self.load.name).host_loss.count_round(round)
             <= FORMER_ROLES_ROUND_COUNT
@@ -178,12 +196,16 @@ impl<'a> TenantModel<'a> {
     }
 
     /// Adopts the roles of `self.previous` whose hosts are in `indexes`.
-    fn restore_roles(&mut self, indexes: &BTreeMap<HostId, usize>, nodes: &[NodeModel]) {
+    fn restore_roles(&mut self, indexes: &BTreeMap<HostId, usize>, cluster: &ClusterModel) {
+        let (nodes, cache_bytes) = (&cluster.nodes, cluster.mean_cache_bytes);
         let (previous, find_node) = (&self.previous, |host: &HostId| indexes.get(host).copied());
         self.standby = previous.standby.as_ref().and_then(find_node);
         self.readers = previous.readers.iter().filter_map(find_node).collect();
         self.cache_homes = previous.cache_homes.iter().filter_map(find_node).collect();
         let load = self.load;
+        let restore_shard =
+            |shard| ShardModel::restore(shard, indexes, &load.sharded_runs, cache_bytes);
+        self.shards = previous.shards.iter().map(restore_shard).collect();
         let create_object = |(key, byte_count): (&'a String, &u64)| {
             let home = previous.choose_cache_home(key, |host| indexes.contains_key(&host))?;
             let cache = self.payload_cache * *byte_count as f64 / load.payload_bytes as f64;
@@ -226,6 +248,7 @@ impl<'a> TenantModel<'a> {
             object_homes: (self.large_objects.iter())
                 .map(|object| (object.key.to_owned(), nodes[object.home].host))
                 .collect(),
+            shards: self.shards.iter().map(|shard| shard.create_assignment(nodes)).collect(),
             former_roles: self.previous.former_roles.clone(),
         }
     }
@@ -269,6 +292,8 @@ pub(super) fn create_tenant_models<'a>(
             history.get_tenant(&load.name).average_cpu(recent_cpu, !load.is_recently_opened);
         let [recent_cpu, mean_cpu] =
             [recent_cpu, mean_cpu].map(|[write, query]| CpuDemand { write, query });
+        let is_sharded = !load.sharded_runs.is_empty() && nodes.len() > 1;
+        let sharded_bytes = if is_sharded { load.sharded_runs.values().sum() } else { 0 };
         let mut tenant = TenantModel {
             load,
             previous: previous.unwrap_or(Assignment::new(nodes[owner].host)),
@@ -281,14 +306,17 @@ pub(super) fn create_tenant_models<'a>(
             reader_count: 0,
             cache_homes: Vec::new(),
             large_objects: Vec::new(),
+            is_sharded,
+            shards: Vec::new(),
             recent_cpu,
             mean_cpu,
-            index_cache: load.index_bytes as f64 / cluster.mean_cache_bytes,
+            index_cache: load.index_bytes.saturating_sub(sharded_bytes) as f64
+                / cluster.mean_cache_bytes,
             payload_cache: load.payload_bytes as f64 / cluster.mean_cache_bytes,
         };
         let is_present = |host| indexes.get(&host).is_some_and(|node| nodes[*node].accepts_roles);
         tenant.resume_former_roles(is_present, history);
-        tenant.restore_roles(&indexes, nodes);
+        tenant.restore_roles(&indexes, cluster);
         tenant
     };
     reports.into_iter().map(create_model).collect()

@@ -2,6 +2,7 @@
 
 mod cache_space;
 mod overload;
+mod shards;
 mod steady_load;
 mod zones;
 
@@ -65,6 +66,7 @@ impl ModelCluster {
                 index_bytes: (share * 40e6 * 1200.0) as u64,
                 payload_bytes: (share * 40e6 * 4000.0) as u64,
                 large_objects: BTreeMap::new(),
+                sharded_runs: BTreeMap::new(),
                 has_queries: true,
                 is_recently_opened: false,
                 is_movable: true,

@@ -14,7 +14,7 @@ use lantern_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
 
-use super::{BlockRequest, parse_run_tenant};
+use super::{BlockRequest, parse_run_key, parse_run_tenant};
 use crate::message::Message;
 
 /// Bounds the messages in flight to a home that has stopped. Reads use the bucket much sooner.
@@ -52,12 +52,22 @@ impl HomeClient {
         (peer != self.cluster.get_local()).then(|| Home { tenant, address: peer.address.clone() })
     }
 
-    /// Returns the owner of `tenant`, if this node is one of its readers.
+    /// Returns the first healthy holder of the run of object `key`, apart from this node.
+    fn find_remote_holder(&self, key: &str) -> Option<Home> {
+        let (tenant, view) = (parse_run_tenant(key)?, self.cluster.get_view());
+        let holders = view.plan.find_assignment(&tenant)?.find_holders(parse_run_key(key))?;
+        let mut peers = holders.iter().filter_map(|host| view.find_healthy(*host));
+        let peer = peers.find(|peer| *peer != self.cluster.get_local())?;
+        Some(Home { tenant, address: peer.address.clone() })
+    }
+
+    /// Returns the owner of `tenant`, if this node is one of its readers or holders.
     fn find_remote_owner(&self, tenant: &TenantName) -> Option<Home> {
         let (view, local) = (self.cluster.get_view(), self.cluster.get_local());
         let assignment = view.plan.find_assignment(tenant)?;
         let owner = view.find_available(assignment.owner)?;
-        (owner != local && assignment.readers.contains(&local.into()))
+        let mut hosts = assignment.iterate_holders().chain(assignment.readers.iter().copied());
+        (owner != local && hosts.any(|host| host == local.into()))
             .then(|| Home { tenant: tenant.clone(), address: owner.address.clone() })
     }
 
@@ -98,6 +108,10 @@ impl CacheHomes for HomeClient {
         self.find_remote_home(key).is_some()
     }
 
+    fn has_remote_index(&self, key: &str) -> bool {
+        self.find_remote_holder(key).is_some()
+    }
+
     fn request_blocks(
         &self,
         object: &ObjectHandle,
@@ -106,9 +120,11 @@ impl CacheHomes for HomeClient {
     ) -> oneshot::Receiver<Bytes> {
         let (sender, receiver) = oneshot::channel();
         let find_owner = || self.find_remote_owner(&parse_run_tenant(object.get_key())?);
-        let Some(home) = self.find_remote_home(object.get_key()).or_else(find_owner) else {
-            return receiver;
+        let home = match ranges.first().is_some_and(|range| object.is_payload(range.offset)) {
+            true => self.find_remote_home(object.get_key()).or_else(find_owner),
+            false => self.find_remote_holder(object.get_key()),
         };
+        let Some(home) = home else { return receiver };
         let request = BlockRequest::new(object, ranges);
         if priority > Priority::Query || request.count_bytes() > MAX_QUERY_READ_BYTES {
             self.spawn_batch(home, Channel::BulkBlocks, vec![(request, sender)]);

@@ -1,4 +1,5 @@
 //! Carries payload blocks between the nodes that execute a large tenant's reads and its cache homes.
+//! If the tenant has shards, their holders are the homes of its index blocks.
 //! The cache decides when to ask and verifies the reply, and `placement` keeps the homes warm.
 
 mod client;
@@ -13,6 +14,12 @@ pub(crate) use self::{client::HomeClient, server::HomeServer};
 /// Returns the tenant that the key of a run's object belongs to.
 pub(crate) fn parse_run_tenant(key: &str) -> Option<TenantName> {
     key.strip_prefix("runs/")?.split_once('/')?.0.parse().ok()
+}
+
+/// Returns the key of the run or row file that the object `key` belongs to.
+pub(crate) fn parse_run_key(key: &str) -> &str {
+    let suffix = key.rsplit_once('.').filter(|(_, index)| index.parse::<u32>().is_ok());
+    suffix.map_or(key, |(run_key, _)| run_key)
 }
 
 /// Names some blocks of one object.

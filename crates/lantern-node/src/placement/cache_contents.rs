@@ -10,6 +10,7 @@ use lantern_cache::{ObjectHandle, StoredObject};
 use lantern_cluster::ClusterView;
 
 use super::{Placement, checkpoints::Checkpoint};
+use crate::homes::parse_run_key;
 
 /// A standby may lack this fraction of a tenant's index, up to this size. The smallest runs are merged
 /// soonest, so most of them are never downloaded, and each costs one GET after a takeover.
@@ -21,6 +22,9 @@ const MAX_STANDBY_LAG_BYTES: u64 = 32 << 20;
 pub(super) enum CacheUse {
     /// Queries rank with it now. Without it, each takes tens of GETs.
     QueriedIndex,
+    /// Of the second holder of a shard. If the caches are too small for two copies, each node keeps
+    /// the shards whose first holder it is.
+    SecondShardIndex,
     /// Of a reader or a cache home. Each query reads many such objects, so one that is missing
     /// delays a large share of the tenant's queries.
     SharedPayload,
@@ -129,6 +133,13 @@ impl Placement {
                 (true, CacheUse::Announced) => CacheUse::AnnouncedTemporaryPayload,
                 (true, _) => CacheUse::TemporaryPayload,
             });
+            let holders = assignment
+                .and_then(|assignment| assignment.find_holders(parse_run_key(handle.get_key())));
+            let index_use = match holders {
+                None => index_use,
+                Some([first, ..]) if *first == host => Some(CacheUse::QueriedIndex),
+                Some(holders) => holders.contains(&host).then_some(CacheUse::SecondShardIndex),
+            };
             for (range, cache_use) in
                 [(index_range.clone(), index_use), (payload_range, payload_use)]
             {

@@ -19,6 +19,7 @@ use twox_hash::XxHash3_64;
 
 use crate::{
     context::NodeContext,
+    homes::parse_run_key,
     message::{CheckpointStates, Message},
     ownership::OpenTenant,
 };
@@ -55,6 +56,22 @@ impl Checkpoint {
             let length = object.index_range.end - object.index_range.start;
             [index_bytes + length, payload_bytes + object.handle.get_size() - length]
         })
+    }
+
+    /// Returns the sum of `measure_object` over the index of each run, by the run's key. It omits the
+    /// dead marks and the runs of format 1, whose blocks no other node can serve.
+    pub fn measure_indexes(
+        &self,
+        measure_object: impl Fn(&StoredObject) -> u64,
+    ) -> BTreeMap<String, u64> {
+        let mut sums = BTreeMap::<String, u64>::new();
+        for object in self.objects.iter() {
+            if object.handle.get_checksum_seed().is_some() && !object.index_range.is_empty() {
+                let run_key = parse_run_key(object.handle.get_key());
+                *sums.entry(run_key.to_owned()).or_default() += measure_object(object);
+            }
+        }
+        sums
     }
 
     /// Returns the payload bytes of each object that has more than `min_bytes` of them, by key.
@@ -107,7 +124,7 @@ impl Checkpoints {
         checkpoint
     }
 
-    /// Polls the owners of the tenants for which this node is a standby, a reader or a cache home.
+    /// Polls the owners of the tenants for which this node has a role.
     pub async fn run_polling(self: Arc<Self>) {
         loop {
             let (view, host) = (self.context.cluster.get_view(), self.context.get_host());

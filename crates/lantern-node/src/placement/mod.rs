@@ -145,13 +145,28 @@ impl Placement {
         checksums.into_iter().filter_map(find_state).collect()
     }
 
+    /// Answers [`Message::GetMissingIndexBytes`](crate::message::Message::GetMissingIndexBytes).
+    pub fn count_missing_index_bytes(&self, tenant: &TenantName) -> BTreeMap<String, u64> {
+        let (view, host) = (self.context.cluster.get_view(), self.context.get_host());
+        let checkpoint = self.checkpoints.find_checkpoint(tenant);
+        let mut missing_bytes = checkpoint.map_or(BTreeMap::new(), |checkpoint| {
+            checkpoint.measure_indexes(|object| {
+                self.context.cache.count_missing_bytes(&object.handle, object.index_range.clone())
+            })
+        });
+        missing_bytes.retain(|run_key, _| view.plan.is_run_holder(tenant, run_key, host));
+        missing_bytes
+    }
+
     /// Returns whether `open` is queried, or was on the node that it has just come from. A tenant
-    /// with cache homes takes minutes to warm, so it is cached before its queries come.
+    /// with cache homes or shards takes minutes to warm, so it is cached before its queries come.
     fn needs_cache(&self, open: &OpenTenant, view: &ClusterView) -> bool {
         open.activity.lock().has_queries
             || view.plan.find_assignment(&open.name).is_some_and(|assignment| {
                 let is_recent = self.context.runtime.now() < open.open_time + QUERY_RETENTION;
-                (assignment.has_queries && is_recent) || !assignment.cache_homes.is_empty()
+                (assignment.has_queries && is_recent)
+                    || !assignment.cache_homes.is_empty()
+                    || !assignment.shards.is_empty()
             })
     }
 

@@ -7,9 +7,10 @@ use std::{
 };
 
 use futures::future::join_all;
+use lantern_api::RELEASE_0_4_WRITE_VERSION;
 use lantern_cluster::{
     ChangeReason, ClusterView, CpuUsage, Health, LARGE_OBJECT_DIVISOR, NodeId, NodeLoad, Peer,
-    Plan, PlanUpdate, Planner, RoleChange, TenantLoad,
+    Plan, PlanUpdate, Planner, RoleChange, TenantLoad, select_sharded_runs,
 };
 use lantern_encoding::Encoding;
 use lantern_runtime::Pool;
@@ -173,6 +174,16 @@ impl Placement {
                 .list_large_objects(self.context.cache.get_capacity() / LARGE_OBJECT_DIVISOR),
             false => BTreeMap::new(),
         };
+        let has_queries = self.needs_cache(open, view);
+        let sharded_runs = match has_queries && view.write_version >= RELEASE_0_4_WRITE_VERSION {
+            true => select_sharded_runs(
+                index_bytes,
+                self.context.cache.get_capacity(),
+                assignment.is_some_and(|roles| !roles.shards.is_empty()),
+                || checkpoint.measure_indexes(|object| object.index_range.end),
+            ),
+            false => BTreeMap::new(),
+        };
         let [write_cores, query_cores, request_rate] = self.load_meter.get_tenant_load(&open.name);
         TenantLoad {
             name: open.name.clone(),
@@ -183,7 +194,8 @@ impl Placement {
             index_bytes,
             payload_bytes,
             large_objects,
-            has_queries: self.needs_cache(open, view),
+            sharded_runs,
+            has_queries,
             is_recently_opened: self.is_recently_opened(open),
             is_movable: self.is_movable(open),
         }

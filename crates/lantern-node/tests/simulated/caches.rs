@@ -1,6 +1,7 @@
 //! Placement and warming when the tenants' data is large for the caches.
 
 mod homes;
+mod shards;
 mod standbys;
 
 use std::time::Duration;

@@ -6,6 +6,7 @@ mod readers;
 mod regressions;
 mod resending;
 mod scenarios;
+mod shards;
 mod standbys;
 mod thresholds;
 
