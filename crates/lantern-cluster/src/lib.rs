@@ -51,7 +51,7 @@ pub use member_list::{
     encode_initial_member_list, is_initial_member_list,
 };
 pub use memory_network::{MemoryNetwork, NetworkConditions};
-pub use plan::{Assignment, HostId, PLAN_KEY, Plan, PlanUpdate, ShardAssignment};
+pub use plan::{Assignment, HostId, PLAN_KEY, Plan, PlanUpdate, ShardAssignment, parse_run_key};
 pub use planner::{
     ChangeReason, CpuBacklog, CpuUsage, LARGE_OBJECT_DIVISOR, MAX_PLANNED_UTILIZATION,
     MovingAverage, NodeLoad, Planner, RoleChange, TenantLoad, select_sharded_runs,

@@ -38,7 +38,15 @@ impl From<&Peer> for HostId {
 pub struct ShardAssignment {
     /// One or two hosts that cache the index of the runs. The first has had the role for longer.
     pub holders: Vec<HostId>,
+    /// The key of a run is that of its first object. It stands for all objects of the run that no
+    /// shard lists by their own keys.
     pub run_keys: BTreeSet<String>,
+}
+
+/// Returns the key of the run or row file that the object `key` belongs to.
+pub fn parse_run_key(key: &str) -> &str {
+    let suffix = key.rsplit_once('.').filter(|(_, index)| index.parse::<u32>().is_ok());
+    suffix.map_or(key, |(run_key, _)| run_key)
 }
 
 /// The hosts that serve or cache one tenant.
@@ -82,10 +90,11 @@ impl Assignment {
         self.shards.iter().flat_map(|shard| &shard.holders).copied()
     }
 
-    /// Returns the holders of the run `run_key`, or `None` if it is in no shard.
-    pub fn find_holders(&self, run_key: &str) -> Option<&[HostId]> {
-        let shard = self.shards.iter().find(|shard| shard.run_keys.contains(run_key))?;
-        Some(&shard.holders)
+    /// Returns the hosts that cache the index in the object `key`, or `None` if it is in no shard.
+    /// Those of a run's first object search the run.
+    pub fn find_holders(&self, key: &str) -> Option<&[HostId]> {
+        let find_shard = |key| self.shards.iter().find(|shard| shard.run_keys.contains(key));
+        Some(&find_shard(key).or_else(|| find_shard(parse_run_key(key)))?.holders)
     }
 
     /// Iterates over [`Self::iterate_caches`] and the planned owner.
@@ -206,8 +215,9 @@ impl Plan {
         self.find_assignment(tenant).map_or(&[], |assignment| &assignment.shards)
     }
 
-    pub fn is_run_holder(&self, tenant: &TenantName, run_key: &str, host: HostId) -> bool {
-        let holders = self.find_assignment(tenant).and_then(|roles| roles.find_holders(run_key));
+    /// Returns whether `host` is among the result of [`Assignment::find_holders`] for `key`.
+    pub fn is_holder(&self, tenant: &TenantName, key: &str, host: HostId) -> bool {
+        let holders = self.find_assignment(tenant).and_then(|roles| roles.find_holders(key));
         holders.is_some_and(|holders| holders.contains(&host))
     }
 

@@ -1,4 +1,4 @@
-//! The dead fraction above which a tenant is cleaned.
+//! The dead fraction above which a tenant is cleaned, and the size of its largest runs.
 //!
 //! A lower threshold saves space and costs rewrites. A tenant gets the low one, unless it is being
 //! written and its rewrites are expensive. journal/merge-policy.md has the figures.
@@ -17,6 +17,14 @@ const LARGE_TENANT_THRESHOLD_FACTOR: f64 = 0.9;
 /// `settled_dead_fraction`: even a full rewrite in each checkpoint uploads only this multiple.
 const MAX_CHEAP_REWRITE_RATIO: u64 = 4;
 
+/// The runs of a tenant above this multiple of one cache stay within one cache, so that the index of
+/// each will fit a shard. Smaller tenants never have shards, and are searched faster with fewer runs.
+const MIN_SHARDABLE_CACHE_RATIO: f64 = 1.25;
+
+/// That limit is at least the tenant's size divided by this number. If the caches are far too small,
+/// each further run only adds GETs to every query.
+const MAX_FULL_RUN_COUNT: u64 = 16;
+
 /// What decides how many dead bytes a tenant may keep.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct TenantConditions {
@@ -26,15 +34,23 @@ pub(crate) struct TenantConditions {
     pub live_bytes: u64,
     /// The size of the records of the checkpoint that is being written, or else of the last one.
     pub checkpoint_record_bytes: u64,
+    /// See [`ShardRouter::find_holder_cache_bytes`](crate::ShardRouter::find_holder_cache_bytes).
+    pub holder_cache_bytes: Option<u64>,
     /// A random value from -1 to 1 that is constant while the tenant is open.
     pub jitter: f64,
 }
 
 impl CompactionPolicy {
-    /// Returns this policy with the `max_dead_fraction` that applies under `conditions`.
+    /// Returns this policy with the `max_dead_fraction` and the `max_run_bytes` that apply under
+    /// `conditions`.
     pub(crate) fn apply_conditions(&self, conditions: TenantConditions) -> Self {
+        let is_exceeded =
+            |bytes: &u64| conditions.live_bytes as f64 > MIN_SHARDABLE_CACHE_RATIO * *bytes as f64;
+        let max_run_bytes = (conditions.holder_cache_bytes.filter(is_exceeded))
+            .map_or(u64::MAX, |bytes| bytes.max(conditions.live_bytes / MAX_FULL_RUN_COUNT))
+            .min(self.max_run_bytes);
         // A tenant above `max_run_bytes` is cleaned run by run, so it causes no burst of merges.
-        let factor = match conditions.live_bytes > self.max_run_bytes {
+        let factor = match conditions.live_bytes > max_run_bytes {
             true => LARGE_TENANT_THRESHOLD_FACTOR,
             false => 1.0 + MAX_THRESHOLD_JITTER * conditions.jitter,
         };
@@ -45,7 +61,7 @@ impl CompactionPolicy {
             true => busy_fraction.min(self.settled_dead_fraction),
             false => busy_fraction,
         };
-        Self { max_dead_fraction, ..self.clone() }
+        Self { max_dead_fraction, max_run_bytes, ..self.clone() }
     }
 }
 
@@ -54,6 +70,20 @@ mod tests {
     use super::*;
 
     const MIB: u64 = 1 << 20;
+
+    #[test]
+    fn runs_of_a_tenant_that_may_get_shards_stay_within_one_cache() {
+        let policy = CompactionPolicy::default();
+        let get_limit = |live_bytes, holder_cache_bytes| {
+            let conditions =
+                TenantConditions { live_bytes, holder_cache_bytes, ..Default::default() };
+            policy.apply_conditions(conditions).max_run_bytes / MIB
+        };
+        let limits = [120, 130, 3200].map(|size| get_limit(size * MIB, Some(100 * MIB)));
+        assert_eq!(limits, [8192, 100, 200]);
+        assert_eq!(get_limit(3200 * MIB, None), 8192);
+        assert_eq!(get_limit(200 << 30, Some(23 << 30)), 8192);
+    }
 
     #[test]
     fn threshold_depends_on_each_condition() {

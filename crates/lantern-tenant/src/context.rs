@@ -56,6 +56,11 @@ pub trait ShardRouter: Send + Sync {
     /// Returns false if [`Self::divide_snapshot`] would return no shard.
     fn is_sharded(&self, tenant: &TenantName) -> bool;
 
+    /// Returns the size of a holder's cache, or `None` if no tenant can have shards.
+    fn find_holder_cache_bytes(&self) -> Option<u64> {
+        None
+    }
+
     /// Returns the shards for one query on `snapshot`, which has `parts`. They have no part without
     /// a live row, since such a run may be damaged.
     fn divide_snapshot(

@@ -332,7 +332,8 @@ impl Maintenance {
         let cutoff_ms = self.scope.get_context().get_request_cutoff_ms();
         let sizes: Vec<RunSize> =
             parts.iter().map(|part| RunSize::estimate(part, cutoff_ms)).collect();
-        let mut groups = self.scope.get_options().compaction.group_for_compaction(&sizes);
+        let policy = checkpoint.get_schedule().get_policy(self.get_record_count());
+        let mut groups = policy.group_for_compaction(&sizes);
         let is_clean = |index: usize| sizes[index].dead_bytes == 0 && !parts[index].has_old_format;
         groups.retain(|indexes| match indexes[..] {
             [index] => !is_clean(index),

@@ -104,8 +104,10 @@ impl MergeSchedule {
 
     /// Returns the compaction policy for the present conditions of the tenant.
     pub fn get_policy(&self, record_count: u64) -> CompactionPolicy {
+        let router = self.context.shard_router.get();
         self.context.options.compaction.apply_conditions(TenantConditions {
             is_idle: self.is_idle(record_count),
+            holder_cache_bytes: router.and_then(|router| router.find_holder_cache_bytes()),
             ..self.conditions
         })
     }

@@ -108,6 +108,7 @@ pub struct TenantLoad {
     #[serde(default, with = "lantern_api::tagged_only")]
     pub large_objects: BTreeMap<String, u64>,
     /// The index bytes of each run that should be in a shard, by key. They are part of `index_bytes`.
+    /// A run that is too large for one shard has an entry for each of its objects.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub sharded_runs: BTreeMap<String, u64>,
     /// Whether it is queried often enough to be worth caching.

@@ -5,6 +5,10 @@
 //! the shards even. A run that changes its shard is cold on both holders, so that happens only if one
 //! shard is much larger than the mean, as after nodes were added.
 //!
+//! Merges keep the runs of a large tenant small enough for a shard. A larger run, as after the caches
+//! were reduced, is reported as its objects, which go to several shards. The holders of its first object
+//! search it, and read the other blocks from the other holders.
+//!
 //! A shard has two holders, in different zones if possible. The first keeps its role until its host is
 //! lost. Only the second is replaced for balance, so one of the two always has the index.
 
@@ -18,11 +22,11 @@ use super::{
     roles::{ROLE_COUNT_HYSTERESIS, choose_nodes},
     tenant::TenantModel,
 };
-use crate::{HostId, ShardAssignment};
+use crate::{HostId, ShardAssignment, parse_run_key};
 
 /// An index above this fraction of its owner's cache is sharded. The rest of that cache is for the
 /// outputs of merges and for other tenants.
-const MAX_UNSHARDED_CACHE: f64 = 0.6;
+const MAX_UNSHARDED_CACHE: f64 = 0.7;
 
 /// A larger index is sharded whatever the cache, since one core would need about 20 ms for a search.
 const MAX_UNSHARDED_INDEX_BYTES: Threshold = Threshold::new(16 << 30, 256..=2048);
@@ -33,6 +37,9 @@ const SHARD_COUNT_AT_LIMIT: f64 = 3.0;
 /// The owner searches the runs whose index is below the limit divided by this number. They are
 /// merged within seconds, and all of them together take less than a fifth of the limit.
 const MIN_RUN_DIVISOR: u64 = 128;
+
+/// A run whose index exceeds the limit divided by this number is divided by object.
+const MAX_RUN_DIVISOR: u64 = 2;
 
 /// A run leaves a shard that exceeds the mean by this factor.
 const MAX_SHARD_RATIO: f64 = 1.5;
@@ -47,19 +54,28 @@ fn get_index_limit(cache_bytes: f64) -> u64 {
 }
 
 /// Returns the [`sharded_runs`](super::TenantLoad::sharded_runs) of a tenant with `index_bytes`, whose
-/// owner has `cache_bytes`. `list_runs` returns the index bytes of all its runs, by key.
-pub fn select_sharded_runs(
+/// owner has `cache_bytes`. `objects` has the key and the index bytes of each object of its runs.
+pub fn select_sharded_runs<'a>(
     index_bytes: u64,
     cache_bytes: u64,
     is_sharded: bool,
-    list_runs: impl FnOnce() -> BTreeMap<String, u64>,
+    objects: impl Iterator<Item = (&'a str, u64)> + Clone,
 ) -> BTreeMap<String, u64> {
     let limit = get_index_limit(cache_bytes as f64);
     let margin = if is_sharded { ROLE_COUNT_HYSTERESIS } else { 1.0 };
     if index_bytes as f64 * margin <= limit as f64 {
         return BTreeMap::new();
     }
-    let mut runs = list_runs();
+    let sum_by_key = |select_key: &dyn Fn(&'a str) -> &'a str| {
+        let mut sums = BTreeMap::<String, u64>::new();
+        for (key, byte_count) in objects.clone() {
+            *sums.entry(select_key(key).to_owned()).or_default() += byte_count;
+        }
+        sums
+    };
+    let run_sizes = sum_by_key(&parse_run_key);
+    let is_divided = |key| run_sizes[parse_run_key(key)] > limit / MAX_RUN_DIVISOR;
+    let mut runs = sum_by_key(&|key| if is_divided(key) { key } else { parse_run_key(key) });
     runs.retain(|_, byte_count| *byte_count >= limit / MIN_RUN_DIVISOR);
     runs
 }

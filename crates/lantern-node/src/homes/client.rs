@@ -14,7 +14,7 @@ use lantern_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
 
-use super::{BlockRequest, parse_run_key, parse_run_tenant};
+use super::{BlockRequest, parse_run_tenant};
 use crate::message::Message;
 
 /// Bounds the messages in flight to a home that has stopped. Reads use the bucket much sooner.
@@ -52,10 +52,10 @@ impl HomeClient {
         (peer != self.cluster.get_local()).then(|| Home { tenant, address: peer.address.clone() })
     }
 
-    /// Returns the first healthy holder of the run of object `key`, apart from this node.
+    /// Returns the first healthy holder of the object `key`, apart from this node.
     fn find_remote_holder(&self, key: &str) -> Option<Home> {
         let (tenant, view) = (parse_run_tenant(key)?, self.cluster.get_view());
-        let holders = view.plan.find_assignment(&tenant)?.find_holders(parse_run_key(key))?;
+        let holders = view.plan.find_assignment(&tenant)?.find_holders(key)?;
         let mut peers = holders.iter().filter_map(|host| view.find_healthy(*host));
         let peer = peers.find(|peer| *peer != self.cluster.get_local())?;
         Some(Home { tenant, address: peer.address.clone() })

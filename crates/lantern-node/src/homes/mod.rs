@@ -16,12 +16,6 @@ pub(crate) fn parse_run_tenant(key: &str) -> Option<TenantName> {
     key.strip_prefix("runs/")?.split_once('/')?.0.parse().ok()
 }
 
-/// Returns the key of the run or row file that the object `key` belongs to.
-pub(crate) fn parse_run_key(key: &str) -> &str {
-    let suffix = key.rsplit_once('.').filter(|(_, index)| index.parse::<u32>().is_ok());
-    suffix.map_or(key, |(run_key, _)| run_key)
-}
-
 /// Names some blocks of one object.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BlockRequest {

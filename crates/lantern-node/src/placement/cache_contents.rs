@@ -10,7 +10,6 @@ use lantern_cache::{ObjectHandle, StoredObject};
 use lantern_cluster::ClusterView;
 
 use super::{Placement, checkpoints::Checkpoint};
-use crate::homes::parse_run_key;
 
 /// A standby may lack this fraction of a tenant's index, up to this size. The smallest runs are merged
 /// soonest, so most of them are never downloaded, and each costs one GET after a takeover.
@@ -133,8 +132,8 @@ impl Placement {
                 (true, CacheUse::Announced) => CacheUse::AnnouncedTemporaryPayload,
                 (true, _) => CacheUse::TemporaryPayload,
             });
-            let holders = assignment
-                .and_then(|assignment| assignment.find_holders(parse_run_key(handle.get_key())));
+            let holders =
+                assignment.and_then(|assignment| assignment.find_holders(handle.get_key()));
             let index_use = match holders {
                 None => index_use,
                 Some([first, ..]) if *first == host => Some(CacheUse::QueriedIndex),

@@ -19,7 +19,6 @@ use twox_hash::XxHash3_64;
 
 use crate::{
     context::NodeContext,
-    homes::parse_run_key,
     message::{CheckpointStates, Message},
     ownership::OpenTenant,
 };
@@ -58,20 +57,12 @@ impl Checkpoint {
         })
     }
 
-    /// Returns the sum of `measure_object` over the index of each run, by the run's key. It omits the
-    /// dead marks and the runs of format 1, whose blocks no other node can serve.
-    pub fn measure_indexes(
-        &self,
-        measure_object: impl Fn(&StoredObject) -> u64,
-    ) -> BTreeMap<String, u64> {
-        let mut sums = BTreeMap::<String, u64>::new();
-        for object in self.objects.iter() {
-            if object.handle.get_checksum_seed().is_some() && !object.index_range.is_empty() {
-                let run_key = parse_run_key(object.handle.get_key());
-                *sums.entry(run_key.to_owned()).or_default() += measure_object(object);
-            }
-        }
-        sums
+    /// Iterates over the objects with a part of an index that other nodes can serve. That omits the
+    /// dead marks and the runs of format 1.
+    pub fn iterate_index_objects(&self) -> impl Iterator<Item = &StoredObject> + Clone {
+        self.objects.iter().filter(|object| {
+            object.handle.get_checksum_seed().is_some() && !object.index_range.is_empty()
+        })
     }
 
     /// Returns the payload bytes of each object that has more than `min_bytes` of them, by key.

@@ -24,7 +24,7 @@ use std::{
 };
 
 use lantern_api::TenantName;
-use lantern_cluster::ClusterView;
+use lantern_cluster::{ClusterView, parse_run_key};
 use lantern_runtime::Pool;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -149,12 +149,14 @@ impl Placement {
     pub fn count_missing_index_bytes(&self, tenant: &TenantName) -> BTreeMap<String, u64> {
         let (view, host) = (self.context.cluster.get_view(), self.context.get_host());
         let checkpoint = self.checkpoints.find_checkpoint(tenant);
-        let mut missing_bytes = checkpoint.map_or(BTreeMap::new(), |checkpoint| {
-            checkpoint.measure_indexes(|object| {
-                self.context.cache.count_missing_bytes(&object.handle, object.index_range.clone())
-            })
-        });
-        missing_bytes.retain(|run_key, _| view.plan.is_run_holder(tenant, run_key, host));
+        let mut missing_bytes = BTreeMap::new();
+        for object in checkpoint.iter().flat_map(Checkpoint::iterate_index_objects) {
+            let (key, range) = (object.handle.get_key(), object.index_range.clone());
+            if view.plan.is_holder(tenant, key, host) {
+                *missing_bytes.entry(parse_run_key(key).to_owned()).or_default() +=
+                    self.context.cache.count_missing_bytes(&object.handle, range);
+            }
+        }
         missing_bytes
     }
 

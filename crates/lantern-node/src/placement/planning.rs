@@ -180,7 +180,8 @@ impl Placement {
                 index_bytes,
                 self.context.cache.get_capacity(),
                 assignment.is_some_and(|roles| !roles.shards.is_empty()),
-                || checkpoint.measure_indexes(|object| object.index_range.end),
+                (checkpoint.iterate_index_objects())
+                    .map(|object| (object.handle.get_key(), object.index_range.end)),
             ),
             false => BTreeMap::new(),
         };

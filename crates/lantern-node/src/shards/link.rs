@@ -119,7 +119,7 @@ impl HolderLink {
             }
             sleep(POLL_INTERVAL).await;
             let view = self.context.cluster.get_view();
-            self.encoder.retain_runs(|key| view.plan.is_run_holder(&self.tenant, key, host));
+            self.encoder.retain_runs(|key| view.plan.is_holder(&self.tenant, key, host));
             let mut shards = view.plan.get_shards(&self.tenant).iter();
             if !shards.any(|shard| shard.holders.contains(&host))
                 || view.find_healthy(host) != Some(&self.peer)

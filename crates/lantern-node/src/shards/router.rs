@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use lantern_api::{ApiError, TenantName};
+use lantern_api::{ApiError, RELEASE_0_4_WRITE_VERSION, TenantName};
 use lantern_cluster::{Cluster, NodeId, Peer};
 use lantern_query::{DEFAULT_MEMORY_LIMIT, RemoteSearcher, Shard, answer_phase};
 use lantern_run::RunReference;
@@ -44,6 +44,12 @@ struct PlanRouter {
 impl ShardRouter for PlanRouter {
     fn is_sharded(&self, tenant: &TenantName) -> bool {
         !self.cluster.get_view().plan.get_shards(tenant).is_empty()
+    }
+
+    fn find_holder_cache_bytes(&self) -> Option<u64> {
+        let (view, client) = (self.cluster.get_view(), self.client.upgrade()?);
+        (view.members.len() > 1 && view.write_version >= RELEASE_0_4_WRITE_VERSION)
+            .then(|| client.context.cache.get_capacity())
     }
 
     fn divide_snapshot(

@@ -95,7 +95,7 @@ impl ShardServer {
         loop {
             sleep(EXPIRY_INTERVAL).await;
             let view = self.context.cluster.get_view();
-            let has_runs = cache.retain_runs(|key| view.plan.is_run_holder(&tenant, key, host));
+            let has_runs = cache.retain_runs(|key| view.plan.is_holder(&tenant, key, host));
             reservation.set_bytes(cache.get_memory_bytes() as u64);
             let mut caches = self.caches.lock();
             if !has_runs || caches[&tenant].1 + MAX_IDLE_TIME < self.context.runtime.now() {

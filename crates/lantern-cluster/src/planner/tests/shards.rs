@@ -53,12 +53,26 @@ impl ModelCluster {
 
 #[test]
 fn index_is_sharded_above_its_limit_and_until_it_is_far_below() {
-    let list_runs = || BTreeMap::from([("large".to_owned(), 9 * GIB), ("small".into(), GIB / 20)]);
+    let objects = [("large", 4 * GIB), ("large.1", 4 * GIB), ("small", GIB / 20)];
     let count_runs = |index_gib, is_sharded| {
-        select_sharded_runs(index_gib * GIB, CACHE_BYTES, is_sharded, list_runs).len()
+        select_sharded_runs(index_gib * GIB, CACHE_BYTES, is_sharded, objects.into_iter()).len()
     };
-    assert_eq!([13, 14].map(|index_gib| count_runs(index_gib, false)), [0, 1]);
-    assert_eq!([8, 9].map(|index_gib| count_runs(index_gib, true)), [0, 1]);
+    assert_eq!([16, 17].map(|index_gib| count_runs(index_gib, false)), [0, 1]);
+    assert_eq!([10, 11].map(|index_gib| count_runs(index_gib, true)), [0, 1]);
+}
+
+#[test]
+fn run_that_exceeds_a_shard_is_divided_by_object() {
+    let objects = [("a.b/huge", 5), ("a.b/huge.1", 5), ("a.b/large", 4), ("a.b/large.1", 4)];
+    let objects = objects.into_iter().map(|(key, index_gib)| (key, index_gib * GIB));
+    let mut cluster = ModelCluster::with_corpus(6, 0);
+    cluster.tenants[0].0.sharded_runs = select_sharded_runs(18 * GIB, CACHE_BYTES, false, objects);
+    cluster.run_rounds(1);
+    assert_eq!(cluster.list_shards().len(), 3);
+    let assignment = cluster.get_assignment(0);
+    let find_holders = |name| assignment.find_holders(&format!("a.b/{name}")).unwrap();
+    assert_ne!(find_holders("huge"), find_holders("huge.1"));
+    assert_eq!(find_holders("large"), find_holders("large.1"));
 }
 
 #[test]
