@@ -19,6 +19,9 @@ const OWNER: usize = 0;
 const RUN_COUNT: u64 = 24;
 /// A row has 830 bytes of index, so the tenant's index is three times one cache.
 const CACHE_BYTES_PER_ROW: u64 = 270;
+/// A test that expects no cache miss needs runs of this size. An object of up to 512 KiB is cached
+/// whole, so with smaller runs the holders' caches would overflow with payload.
+const CACHED_RUN_ROW_COUNT: u64 = 1000;
 
 fn draw_number(seed: u64, index: u64, bound: u64) -> u64 {
     XxHash3_64::oneshot_with_seed(seed, &index.to_le_bytes()) % bound
@@ -109,7 +112,9 @@ impl ShardedTenant {
             if round % 4 == 3 {
                 let acl = ["all", "none"][round as usize / 4 % 2];
                 let (filter, set) = (json!({"team": round % 7}), json!({"acl": acl}));
-                operations = vec![json!({"op": "patch_where", "filter": filter, "set": set})];
+                let patch =
+                    json!({"op": "patch_where", "filter": filter, "set": set, "max_rows": 10_000});
+                operations = vec![patch];
             }
             let commit = json!({"request_id": format!("round{round}"), "operations": operations});
             self.send_to_both(Commit, commit).await;
@@ -153,8 +158,7 @@ impl ShardedTenant {
 
 #[tokio::test(start_paused = true)]
 async fn index_of_three_caches_is_searched_without_the_bucket() {
-    // Objects of up to 512 KiB are cached whole, so smaller runs would fill the caches with payload.
-    let tenant = ShardedTenant::start(1000).await;
+    let tenant = ShardedTenant::start(CACHED_RUN_ROW_COUNT).await;
     let cluster = &tenant.cluster;
     let manifest = cluster.store.inspect_object("tenants/corpus/manifest").unwrap();
     let state = decode_manifest(&TENANT.parse().unwrap(), &manifest).unwrap().checkpoint_state;
@@ -221,7 +225,7 @@ async fn owner_searches_the_shards_whose_holders_have_all_failed() {
 
 #[tokio::test(start_paused = true)]
 async fn successor_and_merged_runs_use_the_holders() {
-    let tenant = ShardedTenant::start(200).await;
+    let tenant = ShardedTenant::start(CACHED_RUN_ROW_COUNT).await;
     tenant.cluster.kill_node(OWNER);
     tenant.entry_node.set(1);
     let count_requests = || tenant.cluster.sum_metric(|metrics| metrics.shard_requests_total);
