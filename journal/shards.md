@@ -1,0 +1,38 @@
+# Shards for a tenant whose index exceeds one cache
+
+## Problem
+
+Cache homes spread a tenant's payload, but its owner and each reader needed the whole index. With 400,000 rows on 12 nodes and an index of 1.6 caches,
+26% of the queries failed and the median took 1.2 s. The owner read 460 blocks a second from the bucket while half of all cache space was free.
+
+## Roofline
+
+A chunk has about 1 KiB of index, so 50 million have 50 GiB, and 15 caches of 23 GiB hold that twice with space for most of the payload. A hybrid query needs
+three rounds to every shard and up to three to a few of them. With 10 shards that is about 45 messages, or 13,500 a second at 300 queries/s. At 30 µs each, they
+take 0.4 of the owner's cores. A bitmap of all dead rows has 6 MB, so it cannot be part of a message.
+
+## Decision
+
+The tenant keeps one log and one owner. The planner puts each large run in a shard with two holders, and the owner sends them the phases of the
+[part searcher](part-searcher.md). Only the first option in each row of this table was built; the others were rejected by reasoning.
+
+| Question | Choice | Other options |
+|---|---|---|
+| How does a holder get the state of a position? | Each request names the schema, the overlays and the dead rows by content hash, with the dead rows as a difference from the last acknowledged bitmap | A holder could follow the log as a reader does. It would then need the key tables of all runs and every record, and snapshots of past positions. With hashes, a holder has no position, epoch or incarnation to get wrong, and pins and cursors need no code |
+| What does a holder keep between phases? | Nothing | A session would save the second lookup of the postings and two evaluations of the filter. But it needs expiry and memory accounting, and a hedge or a failover would have to rebuild it. Without it, a retry is the same bytes to another node |
+| Who caches the payload? | The cache homes, as before | The first holder could. That saves one hop for exact vectors and rows, but ties 80% of the bytes to the sizes of whole runs, and would be a second mechanism for the same job |
+| Who assigns runs? | The planner, with a list of keys for each shard | Rendezvous hashing needs no state, but 8 runs with two copies on 16 nodes put three on some node in most draws, which overflows its cache |
+| How do scans, traversals, commits and merges read a sharded index? | On the owner, with blocks from the holders, through the path that cache homes use | Phases for each operator would be faster for large scans. They are more code, and the block path is needed anyway as the last fallback |
+| When does the owner stop waiting for both holders? | When neither has answered a poll for 2 s | A fixed timeout would make the owner repeat every long phase, such as an exact search, for all shards at once |
+| Do sharded tenants have readers? | No | A reader would need the whole index, or be a second coordinator. The owner's work for a query is small, so that can wait |
+
+## What went wrong
+
+The design assumed that runs are small beside a cache. The first measurement showed one run of 1,342 MiB for the whole tenant, with three caches of index, because runs may
+have 8 GiB and the loader had a larger cache than the nodes that searched. Shards of whole runs would have done nothing there. Two rules followed:
+
+- Once a tenant exceeds one cache by a quarter, its merges write no run larger than a cache. At full size that changes nothing, since caches exceed 8 GiB.
+- A run that is too large anyway is assigned by object. The holders of its first object search it and read the other blocks from their holders. Splitting such
+  a run by a merge would give faster searches, but only after minutes, during which queries would fail.
+
+A test that expected no cache miss failed on runs of 260 KB. Objects of up to 512 KiB are downloaded whole, so each holder also cached the payload. I first blamed the page size.
