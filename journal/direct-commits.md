@@ -30,7 +30,10 @@ A blind write is parsed into slices of its body, and gets its position in the po
 | Which JSON is borrowed | Strings without escapes, lists of those, unsigned integers and vectors. Any other field value goes to `serde_json` by itself | Declining the whole body would exclude every text with a newline. Writing floats and escapes would repeat `serde_json` |
 | How equality is shown | Property tests compare both records byte for byte, also for mutated bodies. The engine's tests try the direct path first | |
 | An id that a run may hold | The general path looks it up. A UUIDv7 that is newer than every applied one needs no lookup | An asynchronous direct path would bring the layers back. Ids without a timestamp therefore gain nothing once the tenant has applied one, and lose the direct attempt |
-| Saturated I/O threads | The commit waits for its turn as before, and is then encoded directly | |
+| The parser | A scanner of 200 lines | A borrowed `Deserialize` keeps the visitors of `serde_json`, which are most of the cold code. An earlier trial took 5.3 µs for it against 6.4 for `Value` trees, with warm caches. It also cannot decode a vector by the schema without a seed for every type |
+
+The direct path ends in the same `append_record`, which enforces the write deadline, the memtable's limit and the tenant's share. A reserved id has a record like any
+other, so it is declined. So is a body with a load ticket, and the load fence orders only those.
 
 ## Measurements
 

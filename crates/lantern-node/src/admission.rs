@@ -4,6 +4,10 @@
 //! share builds a backlog. Admission refuses that tenant's requests, and no other's. The space for
 //! records that await a checkpoint is shared in the same spirit.
 //!
+//! A small commit is the exception: no backlog of CPU time refuses it. By the time that its headers have
+//! been decoded, executing it costs the I/O thread little more than refusing it, and a refusal comes back
+//! as a retry. Its excess is refused for the log or the checkpoints, where that does save work.
+//!
 //! Admission also watches the CPU queue for a [`CpuBacklog`] of the whole node. The planner then moves
 //! tenants away. If checkpoints lag meanwhile, the node first gives up what it can do without: warming
 //! pauses, and checkpoints take the CPU time of queries. Refusing commits comes last, because their
@@ -21,7 +25,6 @@ use lantern_api::{
     ApiError, Gate, TenantName, TenantOperation, Validate, estimate_parsed_bytes, parse_request,
 };
 use lantern_cluster::CpuBacklog;
-use lantern_runtime::Pool;
 use lantern_scheduler::{
     Class, CpuScheduler, MemoryAccount, MemoryLedger, MemoryUse, Reservation, TaskSize, TenantKey,
     WorkContext,
@@ -35,13 +38,13 @@ use crate::{NodeRequest, context::NodeContext, memory::REQUEST_OVERHEAD_BYTES};
 /// A larger body takes more than about 0.2 ms to parse and encode, so it leaves the I/O threads.
 pub(crate) const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
 
+/// A larger body costs several times what its refusal does, so it leaves I/O threads that have a backlog.
+const MAX_UNQUEUED_BODY_BYTES: usize = 16 << 10;
+
 /// A larger body takes milliseconds to parse, in one poll, which must not delay queries either.
 const MAX_INTERACTIVE_BODY_BYTES: usize = 1 << 20;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
-
-/// Refusals let the I/O threads park, so they count as saturated for this long after the last sign.
-const SATURATION_HOLD_TIME: Duration = Duration::from_secs(1);
 
 /// The node has a [`CpuBacklog`] after requests or checkpoints have waited for a core at every sample
 /// of this time. A burst, such as the requests that were held during a takeover, ends sooner.
@@ -56,9 +59,6 @@ pub(crate) struct Admission {
     cpu: CpuScheduler,
     /// How many more bytes of records may await a checkpoint.
     free_log_bytes: AtomicU64,
-    /// Whether even small bodies wait in the CPU queue. Their backlog would otherwise be in
-    /// the sockets, where it is neither fair nor visible.
-    is_io_saturated: AtomicBool,
     scheduling_delay_micros: AtomicU64,
     /// The size of a tenant's memtables above which its commits are refused.
     max_memtable_bytes: u64,
@@ -90,7 +90,6 @@ impl Admission {
             cpu_backlog: Mutex::default(),
             context,
             free_log_bytes: u64::MAX.into(),
-            is_io_saturated: false.into(),
             scheduling_delay_micros: 0.into(),
         }
     }
@@ -159,16 +158,14 @@ impl Admission {
     /// the CPU queue.
     pub fn find_task_size(&self, body_bytes: usize) -> Option<TaskSize> {
         let size = classify_body(body_bytes);
-        (size != TaskSize::Short || self.is_io_saturated.load(Relaxed)).then_some(size)
+        let is_queued = size != TaskSize::Short
+            || (body_bytes > MAX_UNQUEUED_BODY_BYTES
+                && self.context.runtime.count_backlogged_io_threads() > 0);
+        is_queued.then_some(size)
     }
 
-    fn has_waiting_commits(&self) -> bool {
-        self.cpu.count_waiting_tasks(Class::Commit, TaskSize::Short) > 0
-    }
-
-    /// Samples whether the I/O threads are saturated, and whether the node has a [`CpuBacklog`].
+    /// Samples the delay of the I/O threads' timers, and whether the node has a [`CpuBacklog`].
     pub async fn run_sampling(self: Arc<Self>) {
-        let (mut park_count, mut saturation_end_time) = (None, Duration::ZERO);
         let mut backlog_times = BacklogTimes::default();
         loop {
             let start_time = self.context.runtime.now();
@@ -176,15 +173,6 @@ impl Admission {
             let duration = self.context.runtime.now().saturating_sub(start_time);
             let delay = duration.saturating_sub(SAMPLE_INTERVAL);
             self.scheduling_delay_micros.store(delay.as_micros() as u64, Relaxed);
-
-            // Timer delays alone miss a backlog: a timer's task overtakes the requests in sockets.
-            let previous_count =
-                std::mem::replace(&mut park_count, self.context.runtime.get_park_count(Pool::Io));
-            let is_busy = park_count.is_some() && park_count == previous_count;
-            if is_busy || (self.is_io_saturated.load(Relaxed) && self.has_waiting_commits()) {
-                saturation_end_time = start_time + duration + SATURATION_HOLD_TIME;
-            }
-            self.is_io_saturated.store(start_time + duration < saturation_end_time, Relaxed);
             self.sample_cpu_backlog(&mut backlog_times);
         }
     }

@@ -1,59 +1,44 @@
-//! Goodput while refusals saturate the I/O thread. A simulated I/O pool is never saturated, so this
-//! node runs on one real thread. Load and goodput are counts for each round of its task queue.
+//! Goodput while small commits saturate the I/O thread. A simulated I/O pool is never saturated, so this
+//! node runs on one real thread. The load is a count for each round of its task queue.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::time::Duration;
 
+use futures::future::join_all;
 use lantern_api::{TenantName, TenantOperation};
 use lantern_bucket::{FaultProfile, MemoryBucket};
 use lantern_cluster::MemoryNetwork;
 use lantern_node::{Node, NodeOptions, NodeRequest};
-use lantern_runtime::{Runtime, yield_to_woken_task};
+use lantern_runtime::{Runtime, Task, yield_to_woken_task};
 use serde_json::{Value, json};
 
 const TENANT: &str = "busy";
 const MAX_BODY_BYTES: usize = 128;
 
-/// The commits that preceded the saturation are acknowledged within these rounds.
-const WARMUP_ROUND_COUNT: usize = 1000;
-
-/// Acknowledgements arrive in batches, one for each log segment. This count spans many batches.
-const MEASURED_COMMIT_COUNT: usize = 12_000;
-
-/// At 30 µs for a refusal and 125 µs for a commit, this leaves commits 15% of the CPU time.
-const MIN_ACKNOWLEDGED_FRACTION: f64 = 0.04;
+/// This count spans many log segments.
+const COMMIT_COUNT: usize = 24_000;
 
 fn create_request(operation: TenantOperation, body: &Value) -> NodeRequest {
     let (tenant, body) = (TenantName::new(TENANT).unwrap(), body.to_string().into());
     NodeRequest { tenant, operation, body, conditions: Default::default(), trace_id: 0 }
 }
 
-/// Returns whether the commit's headers are admitted. A reply of 200 increments `commit_count`.
-fn offer_commit(node: &Node, runtime: &Runtime, commit_count: Arc<AtomicUsize>) -> bool {
+/// Admits a commit as the server does, and returns a task with the status of its reply.
+fn offer_commit(node: &Node, runtime: &Runtime) -> Task<u16> {
     let account = node.open_request_account(&TenantName::new(TENANT).unwrap());
-    let Ok(reservation) = node.admit_headers(&account, &TenantOperation::Commit, MAX_BODY_BYTES)
-    else {
-        return false;
-    };
+    let admission = node.admit_headers(&account, &TenantOperation::Commit, MAX_BODY_BYTES);
     let operations = [json!({"op": "upsert", "id": "row", "fields": {}})];
     let commit = json!({"request_id": runtime.random_u64().to_string(), "operations": operations});
     let (node, request) = (node.clone(), create_request(TenantOperation::Commit, &commit));
-    let _task = runtime.spawn(async move {
-        let _reservation = reservation;
-        let reply = account.attach_to(node.handle_request(request)).await;
-        commit_count.fetch_add(usize::from(reply.status == 200), Relaxed);
-    });
-    true
+    runtime.spawn(async move {
+        match admission {
+            Ok(_reservation) => account.attach_to(node.handle_request(request)).await.status,
+            Err(error) => error.code.get_http_status(),
+        }
+    })
 }
 
-/// Offers `commits_per_round`, and returns the ratio of acknowledgements to offers once the node
-/// refuses commits.
-async fn measure_acknowledged_fraction(commits_per_round: usize) -> f64 {
+/// Offers `commits_per_round`, and returns how many of [`COMMIT_COUNT`] commits are acknowledged.
+async fn count_acknowledged_commits(commits_per_round: usize) -> usize {
     let runtime = Runtime::from_current();
     // A slow or preempted thread must not fail commits.
     let timeout = Duration::from_secs(300);
@@ -64,41 +49,24 @@ async fn measure_acknowledged_fraction(commits_per_round: usize) -> f64 {
     let node = Node::start(options, runtime.clone(), bucket, transport).await.unwrap();
     let reply = node.handle_request(create_request(TenantOperation::PutSchema, &json!({}))).await;
     assert_eq!(reply.status, 201);
-    let (deadline, commit_count) = (runtime.now() + timeout, Arc::new(AtomicUsize::new(0)));
-    let run_round = || async {
-        assert!(runtime.now() < deadline, "the load did not finish within {timeout:?}");
+    let mut replies = Vec::new();
+    while replies.len() < COMMIT_COUNT {
         yield_to_woken_task().await;
-        (0..commits_per_round)
-            .filter(|_| offer_commit(&node, &runtime, commit_count.clone()))
-            .count()
-    };
-    while run_round().await > 0 {}
-    for _ in 0..WARMUP_ROUND_COUNT {
-        run_round().await;
+        replies.extend((0..commits_per_round).map(|_| offer_commit(&node, &runtime)));
     }
-    commit_count.store(0, Relaxed);
-    let mut offered_count = 0;
-    while commit_count.load(Relaxed) < MEASURED_COMMIT_COUNT {
-        run_round().await;
-        offered_count += commits_per_round;
-    }
-    println!("{commits_per_round} a round: {commit_count:?} of {offered_count} acknowledged");
-    commit_count.load(Relaxed) as f64 / offered_count as f64
+    join_all(replies).await.into_iter().filter(|status| *status == 200).count()
 }
 
 /// Runs `future` as a task, so that it shares the task queue with the node's tasks.
-fn run_on_one_thread(future: impl Future<Output = f64> + Send + 'static) -> f64 {
+fn run_on_one_thread(future: impl Future<Output = usize> + Send + 'static) -> usize {
     let executor = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     executor.block_on(executor.spawn(future)).unwrap()
 }
 
 #[test]
-fn goodput_has_a_floor_while_refusals_saturate_the_io_thread() {
-    let fraction = run_on_one_thread(measure_acknowledged_fraction(4));
-    assert!(fraction >= MIN_ACKNOWLEDGED_FRACTION, "the acknowledged fraction is {fraction}");
-    // The floor must hold in every run, so one run with a high fraction cannot pass the test.
-    for _ in 0..5 {
-        let fraction = run_on_one_thread(measure_acknowledged_fraction(100));
-        assert!(fraction >= MIN_ACKNOWLEDGED_FRACTION, "the acknowledged fraction is {fraction}");
+fn no_small_commit_is_refused_while_they_saturate_the_io_thread() {
+    for commits_per_round in [4, 100, 100, 100, 100, 100] {
+        let commit_count = run_on_one_thread(count_acknowledged_commits(commits_per_round));
+        assert_eq!(commit_count, COMMIT_COUNT, "at {commits_per_round} commits a round");
     }
 }

@@ -127,15 +127,10 @@ impl IoPool {
         Poll::Pending
     }
 
-    /// See [`Runtime::get_park_count`](crate::Runtime::get_park_count).
-    pub fn get_park_count(&self) -> Option<u64> {
-        self.reactors.iter().map(get_park_count).sum()
+    /// Only a backlog keeps a second thread from sleeping.
+    pub fn count_backlogged_threads(&self) -> usize {
+        let state = self.state.lock();
+        let busy_count = state.idle_wakers.iter().filter(|waker| waker.is_none()).count();
+        if busy_count > 1 { busy_count } else { 0 }
     }
-}
-
-/// Returns how often the threads of `runtime` have parked, or `None` while one is parked.
-pub(crate) fn get_park_count(runtime: &Handle) -> Option<u64> {
-    let metrics = runtime.metrics();
-    let counts = (0..metrics.num_workers()).map(|index| metrics.worker_park_unpark_count(index));
-    counts.map(|count| (count % 2 == 0).then_some(count / 2)).sum()
 }

@@ -144,11 +144,12 @@ impl Runtime {
         }
     }
 
-    /// Returns how often the threads of `pool` have run out of work, or `None` while one has none.
-    /// Two equal counts mean that tasks were queued the whole time. Only a real [`Pool::Io`] has a count.
-    pub fn get_park_count(&self, pool: Pool) -> Option<u64> {
-        let (Backend::Real(executor), Pool::Io) = (&self.0, pool) else { return None };
-        executor.get_io_park_count()
+    /// Returns how many threads of [`Pool::Io`] are working off a backlog, which is 0 while one keeps up.
+    pub fn count_backlogged_io_threads(&self) -> usize {
+        match &self.0 {
+            Backend::Real(executor) => executor.count_backlogged_io_threads(),
+            Backend::Simulated(process) => process.count_backlogged_io_threads(),
+        }
     }
 
     /// Runs `future` on [`Pool::Io`].

@@ -7,11 +7,7 @@ use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
-use crate::{
-    Backend, Pool, Runtime, Task,
-    cpu_pool::CpuPool,
-    io_pool::{IoPool, get_park_count},
-};
+use crate::{Backend, Pool, Runtime, Task, cpu_pool::CpuPool, io_pool::IoPool};
 
 /// The commit path needs about 60 µs of an I/O thread, so 8 threads carry more than a node's share
 /// of the bucket.
@@ -109,10 +105,10 @@ impl Executor {
         }
     }
 
-    pub(crate) fn get_io_park_count(&self) -> Option<u64> {
+    pub(crate) fn count_backlogged_io_threads(&self) -> usize {
         match self {
-            Self::Pools(pools) => pools.io.get_park_count(),
-            Self::Tokio(runtime) => get_park_count(runtime),
+            Self::Pools(pools) => pools.io.count_backlogged_threads(),
+            Self::Tokio(_) => 0,
         }
     }
 }

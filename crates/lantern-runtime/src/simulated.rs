@@ -44,6 +44,7 @@ struct ProcessState {
     /// The probability that a poll is delayed, and the longest delay.
     scheduling_jitter: (f64, Duration),
     poll_time: Duration,
+    backlogged_io_thread_count: usize,
     tasks: BTreeMap<u64, AbortHandle>,
     critical_task_ids: BTreeSet<u64>,
     next_task_id: u64,
@@ -65,6 +66,7 @@ impl SimulatedProcess {
             paused_wakers: Vec::new(),
             scheduling_jitter: (0.0, Duration::ZERO),
             poll_time: Duration::ZERO,
+            backlogged_io_thread_count: 0,
             tasks: BTreeMap::new(),
             critical_task_ids: BTreeSet::new(),
             next_task_id: 0,
@@ -108,6 +110,15 @@ impl SimulatedProcess {
 
     pub(crate) fn get_poll_time(&self) -> Duration {
         self.0.lock().poll_time
+    }
+
+    /// Sets what [`Runtime::count_backlogged_io_threads`] returns. It is 0 in a new process.
+    pub fn set_backlogged_io_thread_count(&self, thread_count: usize) {
+        self.0.lock().backlogged_io_thread_count = thread_count;
+    }
+
+    pub(crate) fn count_backlogged_io_threads(&self) -> usize {
+        self.0.lock().backlogged_io_thread_count
     }
 
     /// Ends a pause and cancels a scheduled one.

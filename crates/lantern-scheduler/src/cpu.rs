@@ -8,7 +8,7 @@ use lantern_runtime::{Runtime, Task, hand_over_thread, yield_to_woken_task};
 use crate::{
     Class, WorkContext,
     cpu_times::CpuTimes,
-    threads::{GroupKey, Lane, PoolThreads, Registration},
+    threads::{GroupKey, PoolThreads, Registration},
     time_slice::run_time_slice,
 };
 
@@ -75,11 +75,6 @@ impl CpuScheduler {
         self.threads.get_usage()
     }
 
-    /// Returns the number of tasks of `class` and `size` that wait for a thread.
-    pub fn count_waiting_tasks(&self, class: Class, size: TaskSize) -> usize {
-        self.threads.count_waiting_tasks(class, size)
-    }
-
     /// Runs `future` with `context`. Each poll waits in the fair queue, except for [`Class::Log`]
     /// and within a [`CriticalSection`](crate::CriticalSection).
     pub fn spawn<F>(&self, context: WorkContext, size: TaskSize, future: F) -> Task<F::Output>
@@ -87,29 +82,17 @@ impl CpuScheduler {
         F: Future<Output: Send + 'static> + Send + 'static,
     {
         let pool = GroupKey::new(context, size).select_pool();
-        self.runtime.spawn_on(pool, self.run_polls(Lane::Pools, context, size, future))
-    }
-
-    /// Like [`Self::spawn`], but `future` runs in the caller's task on an I/O thread, which must await it
-    /// at once.
-    pub fn schedule_future<F: Future>(
-        &self,
-        context: WorkContext,
-        size: TaskSize,
-        future: F,
-    ) -> impl Future<Output = F::Output> + use<F> {
-        self.run_polls(Lane::IoThreads, context, size, future)
+        self.runtime.spawn_on(pool, self.run_polls(context, size, future))
     }
 
     fn run_polls<F: Future>(
         &self,
-        lane: Lane,
         context: WorkContext,
         size: TaskSize,
         future: F,
     ) -> impl Future<Output = F::Output> + use<F> {
         let mut registration =
-            Registration::new(self.threads.clone(), GroupKey::new(context, size), lane);
+            Registration::new(self.threads.clone(), GroupKey::new(context, size));
         let runtime = self.runtime.clone();
         async move {
             let mut future = pin!(context.attach_to(future));

@@ -2,9 +2,12 @@
 //!
 //! The tasks of the write and compute pools wait in one fair queue for a number of grants that follows
 //! from the core count. A grant must stand for a busy core, or else cores stay idle while tasks wait.
-//! A small commit on a saturated I/O thread breaks that: it holds its turn for a whole round of that
-//! thread's queue, and uses a core for a small part of it. So these turns have a queue and a limit of
-//! their own, and the threads' priorities divide the cores between them and the pools.
+//!
+//! Small commits run on the I/O threads, outside this queue. Thread priorities alone do not give those
+//! threads their cores: when no core is idle, Linux wakes one I/O thread on the core of another, and a
+//! query keeps the core that it has. So while the I/O threads have a backlog, a query starts only on a
+//! core that none of them needs, or within the quarter of the CPU time that is reserved for queries.
+//! `journal/commits-before-queries.md` has the traces.
 
 use std::{
     collections::BTreeMap,
@@ -30,8 +33,9 @@ use crate::{
 /// of the others. Against a backlog of either, checkpoints keep 40% of the pool and merges 20%.
 const CPU_WEIGHTS: ClassWeights = [16, 4, 4, 4, 1, 2];
 
-/// While any query runs or waits, merges hold at most the cores divided by this number. Their threads
-/// precede those of queries in the kernel, so a burst of merges would otherwise take every core.
+/// While any query runs or waits, or the I/O threads have a backlog, merges hold at most the cores
+/// divided by this number. Their threads precede those of queries in the kernel, so a burst of merges
+/// would otherwise take every core.
 const MERGE_CORE_DIVISOR: usize = 4;
 
 /// Urgent checkpoints leave the cores divided by this number to the fair queue.
@@ -40,10 +44,15 @@ const RESERVED_CORE_DIVISOR: usize = 4;
 /// A longer simulated poll has included a pause of the process.
 const MAX_POLL_CHARGE: Duration = Duration::from_secs(1);
 
-/// A waiting small commit gets an extra turn after this many have been refused. A turn lasts one
-/// round of the I/O threads' task queue, which refusals lengthen, so without these the goodput would
-/// approach 0. At 30 µs for a refusal and 125 µs for a commit, they leave commits 29% of the threads.
-const REFUSALS_PER_EXTRA_TURN: u64 = 10;
+/// During a backlog of the I/O threads, queries keep the CPU time of the cores divided by this number.
+/// Without it, one tenant's excess commits would stop the queries of all others.
+const QUERY_CORE_DIVISOR: u32 = 4;
+
+/// Queries that have exceeded that reserve on spare cores lose it for at most this long.
+const MAX_QUERY_DEBT: Duration = Duration::from_millis(20);
+
+/// The end of such a backlog is no event of this queue, so a query that it defers is checked this often.
+const DEFERRED_QUERY_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The tasks that share a backlog and a limit on their threads.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,25 +98,10 @@ struct Group {
     backlog: Backlog,
 }
 
-/// Where the polls of a task run, which selects its queue.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Lane {
-    Pools,
-    IoThreads,
-}
-
-struct LaneState {
-    queue: FairQueue<Arc<TaskState>>,
-    running_count: usize,
-}
-
 pub(crate) struct TaskState {
     group: GroupKey,
-    lane: Lane,
     /// Changed only under the pool's lock.
     has_thread: AtomicBool,
-    /// Whether its thread is not counted in [`LaneState::running_count`]. Changed under the same lock.
-    has_extra_turn: AtomicBool,
     waker: AtomicWaker,
     pub critical_section_count: AtomicU32,
     pub queue_time: Mutex<Duration>,
@@ -127,8 +121,8 @@ pub(crate) struct PoolThreads {
 }
 
 struct PoolState {
-    pools: LaneState,
-    io_threads: LaneState,
+    queue: FairQueue<Arc<TaskState>>,
+    running_count: usize,
     groups: BTreeMap<GroupKey, Group>,
     long_poll_count: usize,
     /// The running tasks of each class.
@@ -136,19 +130,15 @@ struct PoolState {
     /// Whether checkpoints precede all other classes. A higher weight would not achieve that: a poll
     /// is charged at its end, so a class wins several threads before its virtual time advances.
     are_checkpoints_urgent: bool,
+    /// Queries have used up their reserved CPU time until this time.
+    query_debt_end_time: Duration,
+    /// Whether a waiting query has been deferred for the I/O threads since the last check.
+    has_deferred_query: bool,
     spawned_count: u64,
-    refused_small_commit_count: u64,
     meter: CpuMeter,
 }
 
 impl PoolState {
-    fn get_lane(&mut self, task: &TaskState) -> &mut LaneState {
-        match task.lane {
-            Lane::Pools => &mut self.pools,
-            Lane::IoThreads => &mut self.io_threads,
-        }
-    }
-
     fn get_group(&mut self, task: &TaskState) -> &mut Group {
         self.groups.entry(task.group).or_insert_with(|| Group {
             task_count: 0,
@@ -158,7 +148,7 @@ impl PoolState {
     }
 
     fn grant_thread(&mut self, task: &TaskState) {
-        self.get_lane(task).running_count += usize::from(!task.has_extra_turn.load(Relaxed));
+        self.running_count += 1;
         self.long_poll_count += usize::from(task.group.has_long_polls());
         self.running_class_counts[task.group.class as usize] += 1;
         self.get_group(task).running_count += 1;
@@ -167,28 +157,14 @@ impl PoolState {
 
     fn release_thread(&mut self, task: &TaskState, cpu_time: Duration) {
         if task.has_thread.swap(false, Relaxed) {
-            self.get_lane(task).running_count -=
-                usize::from(!task.has_extra_turn.swap(false, Relaxed));
+            self.running_count -= 1;
             self.long_poll_count -= usize::from(task.group.has_long_polls());
             self.running_class_counts[task.group.class as usize] -= 1;
             self.get_group(task).running_count -= 1;
             let GroupKey { tenant, class, .. } = task.group;
-            self.get_lane(task).queue.charge(class, tenant, (cpu_time.as_nanos() as u64).max(1));
+            self.queue.charge(class, tenant, (cpu_time.as_nanos() as u64).max(1));
             self.meter.record_poll(tenant, class, cpu_time);
         }
-    }
-
-    /// Counts the refusal of a small commit. Returns the task that gets an extra turn for it.
-    fn record_refused_small_commit(&mut self) -> Option<Arc<TaskState>> {
-        self.refused_small_commit_count += 1;
-        if !self.refused_small_commit_count.is_multiple_of(REFUSALS_PER_EXTRA_TURN) {
-            return None;
-        }
-        let (_, task) = self.io_threads.queue.pop()?;
-        self.get_group(&task).backlog.remove_waiter();
-        task.has_extra_turn.store(true, Relaxed);
-        self.grant_thread(&task);
-        Some(task)
     }
 
     /// Returns the task's key in the queue, unless it bypasses the queue.
@@ -203,27 +179,22 @@ impl PoolState {
             return None;
         }
         self.get_group(task).backlog.add_waiter(now);
-        Some(self.get_lane(task).queue.push_ranked(
-            task.group.class,
-            task.group.tenant,
-            rank,
-            task.clone(),
-        ))
+        Some(self.queue.push_ranked(task.group.class, task.group.tenant, rank, task.clone()))
     }
 }
 
 impl PoolThreads {
     pub fn new(runtime: &Runtime) -> Arc<Self> {
-        let create_lane = || LaneState { queue: FairQueue::new(CPU_WEIGHTS), running_count: 0 };
         let state = PoolState {
-            pools: create_lane(),
-            io_threads: create_lane(),
+            queue: FairQueue::new(CPU_WEIGHTS),
+            running_count: 0,
             groups: BTreeMap::new(),
             long_poll_count: 0,
             running_class_counts: [0; Class::COUNT],
             are_checkpoints_urgent: false,
+            query_debt_end_time: Duration::ZERO,
+            has_deferred_query: false,
             spawned_count: 0,
-            refused_small_commit_count: 0,
             meter: CpuMeter::default(),
         };
         Arc::new(Self {
@@ -237,15 +208,7 @@ impl PoolThreads {
     pub fn admit_task(&self, key: GroupKey) -> bool {
         let mut state = self.state.lock();
         let group = state.groups.get_mut(&key);
-        let is_admitted = group.is_none_or(|group| group.backlog.admit_task(self.runtime.now()));
-        if !is_admitted
-            && key.is_small_commit()
-            && let Some(task) = state.record_refused_small_commit()
-        {
-            drop(state);
-            task.waker.wake();
-        }
-        is_admitted
+        group.is_none_or(|group| group.backlog.admit_task(self.runtime.now()))
     }
 
     pub fn set_checkpoint_priority(&self, is_urgent: bool) {
@@ -260,65 +223,85 @@ impl PoolThreads {
         let state = self.state.lock();
         Class::ALL.map(|class| CpuUsage {
             cpu_time: state.meter.class_times[class as usize],
-            queue_length: state.pools.queue.count_items(class)
-                + state.io_threads.queue.count_items(class),
+            queue_length: state.queue.count_items(class),
         })
     }
 
-    pub fn count_waiting_tasks(&self, class: Class, size: TaskSize) -> usize {
-        let state = self.state.lock();
-        let groups = state.groups.iter().filter(|(key, _)| (key.class, key.size) == (class, size));
-        groups.map(|(_, group)| group.backlog.get_waiting_count()).sum()
-    }
-
     /// Applies `update`, and then grants the threads that are free.
-    fn update_state<T>(&self, update: impl FnOnce(&mut PoolState, Duration) -> T) -> T {
+    fn update_state<T>(self: &Arc<Self>, update: impl FnOnce(&mut PoolState, Duration) -> T) -> T {
         let now = self.runtime.now();
         let mut state = self.state.lock();
         let result = update(&mut state, now);
-        let tasks: Vec<_> = std::iter::from_fn(|| self.dispatch_task(&mut state)).collect();
+        let had_deferred_query = state.has_deferred_query;
+        let tasks: Vec<_> = std::iter::from_fn(|| self.dispatch_task(&mut state, now)).collect();
+        let needs_check = state.has_deferred_query && !had_deferred_query;
         drop(state);
         tasks.iter().for_each(|task| task.waker.wake());
+        if needs_check {
+            self.clone().schedule_query_check();
+        }
         result
     }
 
-    fn dispatch_task(&self, state: &mut PoolState) -> Option<Arc<TaskState>> {
-        let task = self.pop_io_task(state).or_else(|| self.pop_pool_task(state))?;
+    fn schedule_query_check(self: Arc<Self>) {
+        self.runtime.clone().spawn(async move {
+            tokio::time::sleep(DEFERRED_QUERY_CHECK_INTERVAL).await;
+            self.update_state(|state, _| state.has_deferred_query = false);
+        });
+    }
+
+    /// Releases the thread of `task`, and charges it the `cpu_time` of a poll that has ended at `now`.
+    fn finish_poll(
+        &self,
+        state: &mut PoolState,
+        task: &TaskState,
+        cpu_time: Duration,
+        now: Duration,
+    ) {
+        if task.group.class == Class::Query && self.runtime.count_backlogged_io_threads() > 0 {
+            let start_time = state.query_debt_end_time.max(now.saturating_sub(cpu_time));
+            let debt = cpu_time * QUERY_CORE_DIVISOR / self.core_count as u32;
+            state.query_debt_end_time = (start_time + debt).min(now + MAX_QUERY_DEBT);
+        }
+        state.release_thread(task, cpu_time);
+    }
+
+    fn dispatch_task(&self, state: &mut PoolState, now: Duration) -> Option<Arc<TaskState>> {
+        let task = self.pop_task(state, now)?;
         state.get_group(&task).backlog.remove_waiter();
         state.grant_thread(&task);
         Some(task)
     }
 
-    fn pop_io_task(&self, state: &mut PoolState) -> Option<Arc<TaskState>> {
-        let LaneState { queue, running_count } = &mut state.io_threads;
-        if *running_count >= self.thread_count || queue.is_empty() {
-            return None;
-        }
-        queue.pop().map(|(_, task)| task)
-    }
-
     /// A poll cannot be preempted, except by the kernel. So the threads beyond the core count are
     /// reserved for groups that have none, which then do not wait for another group's long poll.
     /// For the same reason, tasks with long polls never hold more threads than there are cores.
-    fn pop_pool_task(&self, state: &mut PoolState) -> Option<Arc<TaskState>> {
-        let LaneState { queue, running_count } = &mut state.pools;
-        if *running_count >= self.thread_count || queue.is_empty() {
+    fn pop_task(&self, state: &mut PoolState, now: Duration) -> Option<Arc<TaskState>> {
+        let (queue, running_count) = (&mut state.queue, state.running_count);
+        if running_count >= self.thread_count || queue.is_empty() {
             return None;
         }
-        let has_free_core = *running_count < self.core_count;
+        let has_free_core = running_count < self.core_count;
         let admits_long_poll = state.long_poll_count < self.core_count;
         let get_running_count = |class: Class| state.running_class_counts[class as usize];
         let has_queries = get_running_count(Class::Query) + queue.count_items(Class::Query) > 0;
-        let admits_merge = !has_queries
+        let io_thread_count = self.runtime.count_backlogged_io_threads();
+        let admits_query = io_thread_count == 0
+            || running_count + io_thread_count < self.core_count
+            || now >= state.query_debt_end_time;
+        state.has_deferred_query |= !admits_query && queue.count_items(Class::Query) > 0;
+        let admits_merge = (!has_queries && io_thread_count == 0)
             || get_running_count(Class::Merge) < self.core_count.div_ceil(MERGE_CORE_DIVISOR);
         let prefers_checkpoint = state.are_checkpoints_urgent
             && get_running_count(Class::Checkpoint)
                 < self.core_count - self.core_count / RESERVED_CORE_DIVISOR;
         let get_eligibility = |task: &TaskState| {
-            if task.group.class == Class::Merge && !admits_merge {
+            if (task.group.class == Class::Merge && !admits_merge)
+                || (task.group.class == Class::Query && !admits_query)
+            {
                 return Eligibility::SkipClass;
             }
-            // These are small administrative calls, which must not wait for each other's turns.
+            // These include small administrative calls, which must not wait for each other's turns.
             let is_small_commit = task.group.is_small_commit();
             let is_eligible =
                 (has_free_core || is_small_commit || state.groups[&task.group].running_count == 0)
@@ -351,12 +334,10 @@ pub(crate) struct Registration {
 
 impl Registration {
     /// Registers a task, and requests the thread for its first poll.
-    pub fn new(pool: Arc<PoolThreads>, group: GroupKey, lane: Lane) -> Self {
+    pub fn new(pool: Arc<PoolThreads>, group: GroupKey) -> Self {
         let task = Arc::new(TaskState {
             group,
-            lane,
             has_thread: false.into(),
-            has_extra_turn: false.into(),
             waker: AtomicWaker::new(),
             queue_time: Mutex::default(),
             critical_section_count: u32::from(group.class == Class::Log).into(),
@@ -400,7 +381,7 @@ impl Registration {
         let cpu_time = self.poll_cpu_time.take().unwrap_or_default();
         self.is_thread_requested = is_runnable;
         self.queue_key = self.pool.update_state(|state, now| {
-            state.release_thread(&self.task, cpu_time);
+            self.pool.finish_poll(state, &self.task, cpu_time, now);
             is_runnable.then(|| state.request_thread(&self.task, self.rank, now))?
         });
     }
@@ -409,9 +390,8 @@ impl Registration {
 impl Drop for Registration {
     fn drop(&mut self) {
         self.pool.update_state(|state, now| {
-            state.release_thread(&self.task, self.poll_cpu_time.unwrap_or_default());
-            let queue = &mut state.get_lane(&self.task).queue;
-            let is_queued = self.queue_key.is_some_and(|key| queue.remove(key).is_some());
+            self.pool.finish_poll(state, &self.task, self.poll_cpu_time.unwrap_or_default(), now);
+            let is_queued = self.queue_key.is_some_and(|key| state.queue.remove(key).is_some());
             let group = state.get_group(&self.task);
             if is_queued {
                 group.backlog.remove_waiter();

@@ -87,5 +87,5 @@ pub use record::verify_record;
 pub use recovery::Recovery;
 pub use replay_cost::KeyDownloadEstimate;
 pub use replication::{FeedUpdate, ReadPosition, ReaderRefusal, ReaderStatus};
-pub use sequencer::{RateQuota, SequencedCommit};
+pub use sequencer::SequencedCommit;
 pub use tenant::{Tenant, TenantStatistics};

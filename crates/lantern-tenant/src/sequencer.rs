@@ -41,7 +41,6 @@ use lantern_run::TenantSchema;
 use lantern_scheduler::{Class, TaskSize};
 use lantern_threshold::Threshold;
 
-pub use self::blind_writes::RateQuota;
 use self::{
     append_gate::AppendGate,
     decisions::Decision,

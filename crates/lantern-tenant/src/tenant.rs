@@ -17,7 +17,7 @@ use lantern_snapshot::PartKind;
 use tokio_util::sync::DropGuard;
 
 use crate::{
-    Feed, RateQuota, ReadPosition, Recovery, SequencedCommit,
+    Feed, ReadPosition, Recovery, SequencedCommit,
     checkpointer::ReleaseKind,
     engine::Engine,
     error::{Result, verify_corruption},
@@ -135,14 +135,14 @@ impl Tenant {
     }
 
     /// Like [`Self::sequence_commit`], for the unparsed `body` of a small commit that reads nothing. It
-    /// returns `None`, and has had no effect, for any other body and whenever the commit would wait.
+    /// also charges the rate quota. It returns `None`, and has had no effect, for any other body
+    /// and whenever the commit would wait.
     pub fn sequence_blind_write(
         &self,
         body: &[u8],
         drop_generation: u64,
-        rate_quota: RateQuota,
     ) -> Option<Result<SequencedCommit>> {
-        self.engine.sequencer.sequence_blind_write(body, drop_generation, rate_quota)
+        self.engine.sequencer.sequence_blind_write(body, drop_generation)
     }
 
     /// The second half of [`Self::commit`], which waits for the bucket.

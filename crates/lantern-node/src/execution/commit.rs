@@ -1,6 +1,6 @@
 //! Admits, sequences and acknowledges a commit.
 //!
-//! Most commits are small, read nothing, and find a node with no backlog. [`Executor::sequence_directly`]
+//! Most commits are small, read nothing, and have nothing to wait for. [`Executor::sequence_directly`]
 //! gives those a position within the poll that has read them, so their only await is for the segment.
 //! Every other commit goes through [`Executor::execute_commit`], which can wait at each step.
 
@@ -9,13 +9,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use lantern_api::{CommitRequest, TenantOperation};
-use lantern_scheduler::{Class, MemoryAccount, Reservation, TaskSize, WorkContext};
-use lantern_tenant::{RateQuota, SequencedCommit, Tenant, TenantError};
+use lantern_scheduler::{Class, MemoryAccount, Reservation};
+use lantern_tenant::{SequencedCommit, Tenant, TenantError};
 
 use super::Executor;
-use crate::{
-    NodeRequest, admission::MAX_INLINE_BODY_BYTES, encoding::encode_response, ownership::OpenTenant,
-};
+use crate::{NodeRequest, encoding::encode_response, ownership::OpenTenant};
 
 /// The reservation covers the parsed request or its record until the acknowledgement.
 type SequencingResult = Result<(SequencedCommit, Reservation), TenantError>;
@@ -36,7 +34,12 @@ impl Executor {
             && self.context.cluster.holds_lease()
             && tenant.get_commit_delay().is_none()
             && self.admission.check_log_space(tenant, body_bytes).is_ok();
-        is_direct.then(|| sequence_blind_write(tenant, request, RateQuota::Uncharged))?
+        if !is_direct {
+            return None;
+        }
+        let reservation = MemoryAccount::get_current().reserve_bytes(2 * body_bytes).ok()?;
+        let result = tenant.sequence_blind_write(&request.body, get_drop_generation(request))?;
+        Some(result.map(|commit| (commit, reservation)))
     }
 
     pub(super) async fn execute_commit(
@@ -52,18 +55,6 @@ impl Executor {
         let (commit, _reservation) =
             match admission.admit_body(tenant, Class::Commit, &request.body)? {
                 None => self.sequence_commit(tenant, request).await?,
-                // Its turn then waits behind the arriving requests on the I/O threads. On another
-                // pool, the queue would drain while the backlog stayed in the sockets.
-                Some(size @ TaskSize::Short) => {
-                    let cpu = self.context.tenant_context.get_cpu_scheduler();
-                    let sequence = async {
-                        match sequence_blind_write(tenant, request, RateQuota::Charged) {
-                            Some(result) => result,
-                            None => self.sequence_commit(tenant, request).boxed().await,
-                        }
-                    };
-                    cpu.schedule_future(WorkContext::get_current(), size, sequence).boxed().await?
-                }
                 Some(size) => {
                     let (executor, task_tenant, request) =
                         (self.clone(), tenant.clone(), request.clone());
@@ -92,17 +83,6 @@ impl Executor {
         let drop_generation = get_drop_generation(request);
         Ok((tenant.sequence_commit(commit, drop_generation, &request.body).await?, reservation))
     }
-}
-
-fn sequence_blind_write(
-    tenant: &Tenant,
-    request: &NodeRequest,
-    rate_quota: RateQuota,
-) -> Option<SequencingResult> {
-    let body = Some(&request.body).filter(|body| body.len() <= MAX_INLINE_BODY_BYTES)?;
-    let reservation = MemoryAccount::get_current().reserve_bytes(2 * body.len()).ok()?;
-    let result = tenant.sequence_blind_write(body, get_drop_generation(request), rate_quota)?;
-    Some(result.map(|commit| (commit, reservation)))
 }
 
 fn get_drop_generation(request: &NodeRequest) -> u64 {

@@ -135,15 +135,13 @@ fn io_backlog_reaches_every_thread_and_counts_as_saturation() {
         while thread_ids.len() < runtime.get_thread_count(Pool::Io) {
             thread_ids.insert(receiver.recv().unwrap());
         }
-        // Timers fire although no thread runs out of tasks. Tokio then also publishes its counts.
+        // Timers fire although no thread runs out of tasks.
         tokio::time::sleep(Duration::from_millis(5)).await;
-        let park_count =
-            std::iter::repeat_with(|| runtime.get_park_count(Pool::Io)).flatten().next();
         receiver.iter().take(1000).for_each(drop);
-        assert_eq!(runtime.get_park_count(Pool::Io), park_count);
+        assert_eq!(runtime.count_backlogged_io_threads(), runtime.get_thread_count(Pool::Io));
         is_done.store(true, Relaxed);
         join_all(tasks).await;
-        while runtime.get_park_count(Pool::Io).is_some() {
+        while runtime.count_backlogged_io_threads() > 0 {
             thread::yield_now();
         }
     });

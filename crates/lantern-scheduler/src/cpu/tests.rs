@@ -129,7 +129,7 @@ async fn cancelled_and_panicking_tasks_release_their_threads() {
         .for_each(Task::abort);
     cpu.spawn(context, TaskSize::Unbounded, async { panic!("expected by the test") });
     sleep(5 * POLL_TIME).await;
-    assert_eq!(cpu.count_waiting_tasks(Class::Query, TaskSize::Unbounded), 0);
+    assert_eq!(cpu.get_usage()[Class::Query as usize].queue_length, 0);
     let latencies = join_all((0..2).map(|_| spawn_polls(&cpu, context, TaskSize::Unbounded, 10)));
     assert_eq!(latencies.await, [10, 10]);
 }
@@ -209,25 +209,35 @@ async fn bulk_tasks_leave_a_thread_to_a_small_commit() {
     let cpu = create_scheduler();
     spawn_backlog(&cpu, Class::Commit, TaskSize::Bulk, 5).await;
     let task = spawn_polls(&cpu, create_context(Class::Commit, 0), TaskSize::Short, 1);
-    assert_eq!(
-        [TaskSize::Bulk, TaskSize::Short].map(|size| cpu.count_waiting_tasks(Class::Commit, size)),
-        [98, 0]
-    );
+    // Two of the 100 bulk tasks run, and so does the small one.
+    assert_eq!(cpu.get_usage()[Class::Commit as usize].queue_length, 98);
     assert_eq!(task.await, 1);
 }
 
-/// A saturated I/O thread polls a commit long after its turn has begun. Here it never does.
 #[tokio::test(start_paused = true)]
-async fn turns_of_small_commits_on_the_io_threads_leave_no_core_idle() {
-    let (cpu, commit_context) = (create_scheduler(), create_context(Class::Commit, 0));
-    let schedule_commit = |_| cpu.schedule_future(commit_context, TaskSize::Short, async {});
-    let commits = Vec::from_iter((0..10).map(schedule_commit));
-    assert_eq!(cpu.count_waiting_tasks(Class::Commit, TaskSize::Short), 7);
-    assert_eq!(cpu.get_usage()[Class::Commit as usize].queue_length, 7);
-    let spawn_task =
-        |_| spawn_polls(&cpu, create_context(Class::Checkpoint, 0), TaskSize::Unbounded, 10);
-    let latencies = tokio::time::timeout(1000 * POLL_TIME, join_all((0..2).map(spawn_task)));
-    assert_eq!(latencies.await.unwrap(), [10, 10]);
-    join_all(commits).await;
-    assert_eq!(cpu.count_waiting_tasks(Class::Commit, TaskSize::Short), 0);
+async fn queries_get_only_a_quarter_of_the_cores_that_the_io_threads_need() {
+    let process = SimulatedProcess::new(1);
+    process.set_poll_time(POLL_TIME);
+    let cpu = CpuScheduler::new(process.get_runtime());
+    let get_query_time = || cpu.get_usage()[Class::Query as usize].cpu_time;
+    spawn_backlog(&cpu, Class::Query, TaskSize::Unbounded, 10).await;
+    // Without a backlog, queries also use the third thread.
+    for (io_thread_count, expected_range) in [(2, 0.48..0.52), (0, 2.95..3.05), (2, 0.48..0.52)] {
+        process.set_backlogged_io_thread_count(io_thread_count);
+        let start_time = get_query_time();
+        sleep(400 * POLL_TIME).await;
+        let core_count = (get_query_time() - start_time).div_duration_f64(400 * POLL_TIME);
+        assert!(expected_range.contains(&core_count), "{core_count} beside {io_thread_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_of_the_io_threads_does_not_delay_checkpoints() {
+    let process = SimulatedProcess::new(1);
+    process.set_poll_time(POLL_TIME);
+    process.set_backlogged_io_thread_count(2);
+    let (cpu, context) =
+        (CpuScheduler::new(process.get_runtime()), create_context(Class::Checkpoint, 0));
+    let latencies = join_all((0..2).map(|_| spawn_polls(&cpu, context, TaskSize::Unbounded, 10)));
+    assert_eq!(latencies.await, [10, 10]);
 }

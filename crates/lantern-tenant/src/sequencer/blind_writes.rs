@@ -17,20 +17,12 @@ use super::{
 };
 use crate::{error::Result, evaluation::encode_blind_write, head::HeadState};
 
-/// Whether a commit has been counted against its tenant's `commits_per_second`.
-#[derive(Clone, Copy, PartialEq)]
-pub enum RateQuota {
-    Charged,
-    Uncharged,
-}
-
 impl Sequencer {
     /// See [`Tenant::sequence_blind_write`](crate::Tenant::sequence_blind_write).
     pub fn sequence_blind_write(
         self: &Arc<Self>,
         body: &[u8],
         drop_generation: u64,
-        rate_quota: RateQuota,
     ) -> Option<Result<SequencedCommit>> {
         let schema = self.head.lock_state().get_schema().clone();
         check_fields_kept(&schema, drop_generation).ok()?;
@@ -50,9 +42,7 @@ impl Sequencer {
         {
             return None;
         }
-        if rate_quota == RateQuota::Uncharged
-            && let Err(error) = state.charge_rate_quota(Class::Commit, self.scope.get_runtime())
-        {
+        if let Err(error) = state.charge_rate_quota(Class::Commit, self.scope.get_runtime()) {
             return Some(Err(error.into()));
         }
         Some(self.append_record(&mut state, record, Some(key)).map(|position| {

@@ -2,7 +2,7 @@
 //! path first.
 
 use lantern_api::*;
-use lantern_tenant::{RateQuota, SequencedCommit, TenantError};
+use lantern_tenant::{SequencedCommit, TenantError};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -13,7 +13,7 @@ fn sequence_upsert(
     fields: Value,
 ) -> Option<Result<SequencedCommit, TenantError>> {
     let body = json!({"request_id": request_id, "operations": [upsert("a", fields)]}).to_string();
-    owner.tenant.sequence_blind_write(body.as_bytes(), u64::MAX, RateQuota::Uncharged)
+    owner.tenant.sequence_blind_write(body.as_bytes(), u64::MAX)
 }
 
 #[tokio::test(start_paused = true)]

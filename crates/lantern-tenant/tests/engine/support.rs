@@ -13,7 +13,7 @@ use lantern_run::TenantSchema;
 use lantern_runtime::{Runtime, SimulatedProcess};
 use lantern_snapshot::encode_empty_state;
 use lantern_tenant::{
-    RateQuota, Recovery, Tenant, TenantContext, TenantError, TenantOptions, encode_initial_state,
+    Recovery, Tenant, TenantContext, TenantError, TenantOptions, encode_initial_state,
 };
 use serde_json::{Value, json};
 
@@ -225,7 +225,7 @@ impl Owner {
         }
         // A node tries the two paths in this order.
         let body = request.to_string();
-        match self.tenant.sequence_blind_write(body.as_bytes(), u64::MAX, RateQuota::Charged) {
+        match self.tenant.sequence_blind_write(body.as_bytes(), u64::MAX) {
             Some(commit) => self.tenant.confirm_commit(commit?).await,
             None => self.tenant.commit(parse(request)).await,
         }
