@@ -82,11 +82,6 @@ impl Stream {
         writer.state.lock().queue.get_tail(writer.log.0.runtime.now())
     }
 
-    /// Returns the value of `Runtime::now` before which only a full segment starts.
-    pub fn get_next_flush_time(&self) -> Duration {
-        self.get_writer().state.lock().schedule.get_next_flush_time()
-    }
-
     /// Returns whether the writer has found a seal or was abandoned.
     pub fn is_stopped(&self) -> bool {
         self.get_writer().stopped.is_cancelled()

@@ -33,9 +33,7 @@ use lantern_tenant::{Tenant, TenantError};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use crate::{
-    NodeRequest, commit_groups::CommitGroups, context::NodeContext, memory::REQUEST_OVERHEAD_BYTES,
-};
+use crate::{NodeRequest, context::NodeContext, memory::REQUEST_OVERHEAD_BYTES};
 
 /// A larger body takes more than about 0.2 ms to parse and encode, so it leaves the I/O threads.
 pub(crate) const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
@@ -68,7 +66,6 @@ pub(crate) struct Admission {
     /// latest sample.
     has_checkpoint_lag: AtomicBool,
     cpu_backlog: Mutex<CpuBacklog>,
-    pub commit_groups: CommitGroups,
 }
 
 pub(crate) fn classify_body(body_bytes: usize) -> TaskSize {
@@ -91,7 +88,6 @@ impl Admission {
                 .max_memtable_bytes,
             has_checkpoint_lag: false.into(),
             cpu_backlog: Mutex::default(),
-            commit_groups: CommitGroups::new(context.runtime.clone()),
             context,
             free_log_bytes: u64::MAX.into(),
             scheduling_delay_micros: 0.into(),

@@ -19,7 +19,6 @@ mod admission;
 mod backoff;
 mod bounded_map;
 mod collection;
-mod commit_groups;
 mod context;
 mod encoding;
 mod errors;

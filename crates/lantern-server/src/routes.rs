@@ -63,7 +63,7 @@ async fn route_request(state: &Arc<ServerState>, request: Request) -> Response {
     let mut response = match route {
         Route::Health => create_json_response(&serde_json::json!({"status": "ok"})),
         Route::Readiness => report_readiness(state),
-        Route::Peer => Box::pin(handle_peer_request(state, request)).await,
+        Route::Peer => handle_peer_request(state, request).await,
         _ => handle_request(state, route, request).await,
     };
     if is_head && let Some(length) = std::mem::take(response.body_mut()).size_hint().exact() {
@@ -87,13 +87,8 @@ async fn handle_request(state: &Arc<ServerState>, route: Route, request: Request
     let span =
         state.tracer.as_ref().and_then(|tracer| tracer.start_request_span(route, &mut request));
     let trace_id = span.as_ref().map_or_else(rand::random, |span| span.get_trace_id());
-    let operation = route.find_operation();
     let mut timer =
-        operation.as_ref().and_then(|operation| state.node.start_request_timer(operation));
-    if let (Some(TenantOperation::Commit), Some(body_bytes)) = (operation, body.size_hint().exact())
-    {
-        state.node.wait_for_commit_group(body_bytes).await;
-    }
+        route.find_operation().and_then(|operation| state.node.start_request_timer(&operation));
     let start_audit_entry =
         |request: &Parts| AuditEntry::start(state, route, request, trace_id).map(Box::new);
     let mut audit_entry = route.needs_admin_scope().then(|| start_audit_entry(&request)).flatten();
@@ -124,7 +119,7 @@ async fn handle_request(state: &Arc<ServerState>, route: Route, request: Request
     let mut response = match result {
         Ok(response) => response,
         Err(error) => {
-            Box::pin(discard_body(&request, body)).await;
+            discard_body(&request, body).await;
             convert_error(error)
         }
     };

@@ -26,26 +26,10 @@ impl Executor {
         open: &OpenTenant,
         request: &NodeRequest,
     ) -> Option<SequencingResult> {
-        if !matches!(request.operation, TenantOperation::Commit) {
-            return None;
-        }
-        let (result, groups) =
-            (self.sequence_blind_write(open, request), &self.admission.commit_groups);
-        match result {
-            Some(_) => groups.record_direct_commit(open.tenant.get_log().get_stream()),
-            None => groups.record_other_commit(),
-        }
-        result
-    }
-
-    fn sequence_blind_write(
-        &self,
-        open: &OpenTenant,
-        request: &NodeRequest,
-    ) -> Option<SequencingResult> {
         let (tenant, body_bytes) = (&open.tenant, request.body.len());
         let expected_incarnation = request.conditions.incarnation;
-        let is_direct = self.admission.find_task_size(body_bytes).is_none()
+        let is_direct = matches!(request.operation, TenantOperation::Commit)
+            && self.admission.find_task_size(body_bytes).is_none()
             && expected_incarnation.is_none_or(|value| value == tenant.get_log().get_incarnation())
             && self.context.cluster.holds_lease()
             && tenant.get_commit_delay().is_none()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lantern_api::{ApiError, ErrorCode, Gate, TenantOperation};
+use lantern_api::{ApiError, ErrorCode, Gate};
 use lantern_cluster::{Peer, TransportError};
 use lantern_scheduler::MemoryAccount;
 use tokio::time::timeout;
@@ -35,9 +35,6 @@ impl Router {
             Err(error) => return AttemptResult::Reply(error.into()),
         };
         self.context.counters.forwards.increment();
-        if matches!(request.operation, TenantOperation::Commit) {
-            self.admission.commit_groups.record_other_commit();
-        }
         let message = Message::Serve(ForwardedRequest {
             tenant: request.tenant.clone(),
             operation: request.operation.clone(),
