@@ -70,12 +70,13 @@ impl Runtime {
         }
     }
 
-    /// Returns the CPU time of the calling thread, which excludes preemptions and pauses. A simulated
-    /// poll is never preempted, so there it is [`Self::now`].
-    pub fn get_thread_cpu_time(&self) -> Duration {
+    /// Returns the CPU time of a poll on the calling thread that began at `start_time` and has just
+    /// ended. It excludes preemptions and pauses, which a simulated poll does not have.
+    pub fn measure_poll(&self, start_time: Duration) -> Duration {
+        let duration = self.now().saturating_sub(start_time);
         match &self.0 {
-            Backend::Real(_) => real::get_thread_cpu_time(),
-            Backend::Simulated(process) => process.get_boot_time(),
+            Backend::Real(_) => real::exclude_preemptions(duration),
+            Backend::Simulated(_) => duration,
         }
     }
 

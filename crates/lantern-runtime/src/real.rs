@@ -1,6 +1,6 @@
 //! The production clock and thread pools.
 
-use std::{io, time::Duration};
+use std::{cell::Cell, io, time::Duration};
 
 use async_task::{Runnable, ScheduleInfo, WithInfo};
 use futures::future::BoxFuture;
@@ -18,6 +18,9 @@ const MAX_IO_THREAD_COUNT: usize = 8;
 /// what the I/O threads leave, whatever the fair queue grants it (journal/overload.md).
 const WRITE_NICE_INCREMENT: i32 = 3;
 const COMPUTE_NICE_INCREMENT: i32 = 9;
+
+/// The kernel's time slices, and so most preemptions, are several times as long.
+const MAX_UNMEASURED_POLL_DURATION: Duration = Duration::from_micros(250);
 
 /// The three thread pools of a node. Their threads run until the process exits.
 #[derive(Clone, Copy)]
@@ -129,8 +132,22 @@ pub(crate) fn get_boot_time() -> Duration {
     return read_clock(ClockId::Monotonic);
 }
 
-pub(crate) fn get_thread_cpu_time() -> Duration {
-    read_clock(ClockId::ThreadCPUTime)
+/// Returns the CPU time of the calling thread's last poll, which took `duration`.
+///
+/// Reading the thread's CPU clock is a system call, so only a poll that is long enough to hide a
+/// preemption does that. It is charged what the clock has counted beyond the thread's earlier polls,
+/// which includes the executor's time between them, but no more than `duration`.
+pub(crate) fn exclude_preemptions(duration: Duration) -> Duration {
+    thread_local! {
+        /// The last reading of the CPU clock, plus the short polls since.
+        static CHARGED_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    }
+    if duration <= MAX_UNMEASURED_POLL_DURATION {
+        CHARGED_TIME.set(CHARGED_TIME.get() + duration);
+        return duration;
+    }
+    let cpu_time = read_clock(ClockId::ThreadCPUTime);
+    cpu_time.saturating_sub(CHARGED_TIME.replace(cpu_time)).min(duration)
 }
 
 #[cfg(target_os = "linux")]

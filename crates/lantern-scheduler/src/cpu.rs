@@ -98,15 +98,14 @@ impl CpuScheduler {
             let mut future = pin!(context.attach_to(future));
             loop {
                 registration.acquire_thread().await;
-                let (start_time, start_cpu_time) = (runtime.now(), runtime.get_thread_cpu_time());
+                let start_time = runtime.now();
                 runtime.simulate_poll_time().await;
                 let (poll, has_yielded) = poll_fn(|task_context| {
                     let poll = || future.as_mut().poll(task_context);
                     Poll::Ready(run_time_slice(&runtime, &registration.task, start_time, poll))
                 })
                 .await;
-                registration
-                    .record_poll(runtime.get_thread_cpu_time().saturating_sub(start_cpu_time));
+                registration.record_poll(runtime.measure_poll(start_time));
                 if let Poll::Ready(output) = poll {
                     hand_over_thread(|| drop(registration));
                     return output;
