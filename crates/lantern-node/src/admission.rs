@@ -50,6 +50,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// of this time. A burst, such as the requests that were held during a takeover, ends sooner.
 const MIN_BACKLOG_TIME: Duration = Duration::from_secs(3);
 
+/// A timer is about 1 ms late on idle I/O threads, and was 11 to 64 ms late on saturated ones.
+const MIN_BACKLOG_TIMER_DELAY: Duration = Duration::from_millis(5);
+
 /// Checkpoints count as lagging for this long after a commit has found them so, which spans the pause
 /// of a client that was refused.
 const CHECKPOINT_LAG_HOLD_TIME: Duration = Duration::from_secs(2);
@@ -173,11 +176,11 @@ impl Admission {
             let duration = self.context.runtime.now().saturating_sub(start_time);
             let delay = duration.saturating_sub(SAMPLE_INTERVAL);
             self.scheduling_delay_micros.store(delay.as_micros() as u64, Relaxed);
-            self.sample_cpu_backlog(&mut backlog_times);
+            self.sample_cpu_backlog(&mut backlog_times, delay);
         }
     }
 
-    fn sample_cpu_backlog(&self, times: &mut BacklogTimes) {
+    fn sample_cpu_backlog(&self, times: &mut BacklogTimes, timer_delay: Duration) {
         let (now, usage) = (self.context.runtime.now(), self.cpu.get_usage());
         let classes = [Class::Commit, Class::Query, Class::Checkpoint];
         let has_waiters = classes.iter().any(|class| usage[*class as usize].queue_length > 0);
@@ -185,14 +188,12 @@ impl Admission {
         if self.has_checkpoint_lag.swap(false, Relaxed) {
             times.lag_end_time = now + CHECKPOINT_LAG_HOLD_TIME;
         }
-        let has_backlog = times.queue_start_time.is_some_and(|time| now >= time + MIN_BACKLOG_TIME);
-        let is_lagging = now < times.lag_end_time;
-        self.cpu.set_checkpoint_priority(is_lagging);
-        *self.cpu_backlog.lock() = match (has_backlog, is_lagging) {
-            (false, _) => CpuBacklog::None,
-            (true, false) => CpuBacklog::Requests,
-            (true, true) => CpuBacklog::Checkpoints,
-        };
+        // One saturated connection delays the timers, although it keeps only one thread busy.
+        let has_io_backlog = timer_delay >= MIN_BACKLOG_TIMER_DELAY
+            || self.context.runtime.count_backlogged_io_threads() > 0;
+        times.io_start_time = has_io_backlog.then(|| times.io_start_time.unwrap_or(now));
+        self.cpu.set_checkpoint_priority(now < times.lag_end_time);
+        *self.cpu_backlog.lock() = times.classify_backlog(now);
     }
 }
 
@@ -202,6 +203,21 @@ struct BacklogTimes {
     queue_start_time: Option<Duration>,
     /// Checkpoints count as lagging until this time.
     lag_end_time: Duration,
+    /// Since this time, every sample has found a backlog on the I/O threads, which delays commits.
+    io_start_time: Option<Duration>,
+}
+
+impl BacklogTimes {
+    fn classify_backlog(&self, now: Duration) -> CpuBacklog {
+        let has_lasted =
+            |start: Option<Duration>| start.is_some_and(|time| now >= time + MIN_BACKLOG_TIME);
+        match (has_lasted(self.queue_start_time), now < self.lag_end_time) {
+            _ if has_lasted(self.io_start_time) => CpuBacklog::Checkpoints,
+            (false, _) => CpuBacklog::None,
+            (true, false) => CpuBacklog::Requests,
+            (true, true) => CpuBacklog::Checkpoints,
+        }
+    }
 }
 
 impl Admission {
@@ -243,5 +259,17 @@ impl Admission {
             .inspect_err(|error| self.context.counters.record_refusal(error))?
             .transfer_to_account(byte_count);
         Ok(account)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lasting_backlog_of_the_io_threads_is_as_urgent_as_lagging_checkpoints() {
+        let times = BacklogTimes { io_start_time: Some(Duration::ZERO), ..Default::default() };
+        assert_eq!(times.classify_backlog(MIN_BACKLOG_TIME - SAMPLE_INTERVAL), CpuBacklog::None);
+        assert_eq!(times.classify_backlog(MIN_BACKLOG_TIME), CpuBacklog::Checkpoints);
     }
 }

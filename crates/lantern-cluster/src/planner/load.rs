@@ -48,7 +48,8 @@ pub enum CpuBacklog {
     None,
     /// Requests have been waiting, and the node refuses some or soon will.
     Requests,
-    /// Checkpoints also lag so far that the node will soon refuse commits.
+    /// Commits are at risk: checkpoints also lag so far that the node will soon refuse them, or the
+    /// I/O threads are saturated.
     Checkpoints,
 }
 
