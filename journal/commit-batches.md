@@ -45,3 +45,5 @@ clients alternated three times, on four cores of a heavily shared machine that a
 | CPU µs of the nodes for each commit, over all three clients | 383, 480, 454 | 256, 286, 249 | |
 
 Both goals were missed on that machine. In single runs, batches alone took asyncio from 1,298 to 3,222, and the cheaper transactions then to 4,572. The Rust client was not measured.
+
+A later single run of 20,000 commits, also on a shared machine, gave 4,501 for asyncio and 5,470 for TypeScript. On an idle AMD EPYC machine, threads made 2,112 to 2,704 in three runs.
