@@ -14,7 +14,7 @@ use fixedbitset::FixedBitSet;
 use lantern_api::{Language, MatchMode};
 use lantern_index::text::{
     Analyzer, AnalyzerVersion, Bm25Scorer, ClausePostings, EncodedTermBlock, InvertedRows,
-    ParsedQuery, RowLengths, RunSearch, ScoredRow, Term, TermBlock, TermRange, merge_terms,
+    ParsedQuery, RowLengths, RunSearch, ScoredRow, Term, TermBlock, TermMerger, TermRange,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -50,7 +50,7 @@ fn build_index(random: &mut SmallRng, row_count: usize, word_counts: [f64; 2]) -
     let rows = Vec::from_iter((0..row_count).map(generate_row));
     let lengths = RowLengths::new(&Vec::from_iter(rows.iter().map(|row| Some(row.get_length()))));
     let inverted = InvertedRows::new(&Vec::from_iter((0..).zip(&rows)));
-    let merge_range = |range| merge_terms(range, &inverted, &[], &lengths).unwrap();
+    let merge_range = |range| TermMerger::new(range, &inverted, &[], &lengths).map(Result::unwrap);
     let blocks = TermRange::split(1).flat_map(merge_range).collect();
     let mut live_rows = FixedBitSet::with_capacity(row_count);
     live_rows.extend((0..row_count).filter(|_| random.random_ratio(4, 5)));

@@ -15,6 +15,24 @@ pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {
     output.push(value as u8);
 }
 
+/// Returns the varint of `value` as little-endian bytes with their count, if it has at most three. Unlike
+/// [`write_varint`], it has no branch on the length, which would be mispredicted for random values.
+#[inline(always)]
+pub(crate) fn encode_short_varint(value: u64) -> Option<(u32, usize)> {
+    let value = (value < 1 << 21).then_some(value as u32)?;
+    let (has_second, has_third) = (u32::from(value >= 1 << 7), u32::from(value >= 1 << 14));
+    let digits = value & 0x7f | value << 1 & 0x7f00 | value << 2 & 0x7f_0000;
+    Some((digits | has_second << 7 | has_third << 15, (1 + has_second + has_third) as usize))
+}
+
+/// Appends the low `length` bytes of `word`, without a call to `memcpy`.
+#[inline(always)]
+pub(crate) fn append_prefix(output: &mut Vec<u8>, word: u32, length: usize) {
+    let end = output.len() + length;
+    output.extend_from_slice(&word.to_le_bytes());
+    output.truncate(end);
+}
+
 /// Appends `bytes` after their length.
 #[inline]
 pub fn write_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
@@ -71,6 +89,25 @@ impl<'a> Reader<'a> {
                 Ok(u64::from(*byte))
             }
             _ => self.read_long_varint(),
+        }
+    }
+
+    /// Like [`Self::read_varint`], but faster where values of one and of two bytes alternate at random.
+    #[inline(always)]
+    pub(crate) fn read_mixed_varint(&mut self) -> Result<u64, DecodeError> {
+        match *self.remaining {
+            [first, second, ..] if first & second < 0x80 => {
+                let has_second = first >> 7;
+                self.remaining = &self.remaining[1 + usize::from(has_second)..];
+                Ok(u64::from(first & 0x7f) | u64::from(second * has_second) << 7)
+            }
+            _ => {
+                // A copy lets the caller keep `self` in registers.
+                let mut reader = self.clone();
+                let value = reader.read_varint();
+                self.remaining = reader.remaining;
+                value
+            }
         }
     }
 

@@ -15,30 +15,59 @@ struct Occurrence<'a> {
 /// Collects the keys of rows, in any order of ordinals.
 #[derive(Default)]
 pub struct DictionaryBuilder<'a> {
-    occurrences_by_path: HashMap<&'a [u8], Vec<Occurrence<'a>>>,
+    paths: Vec<PathOccurrences<'a>>,
+    path_indexes: HashMap<&'a [u8], usize>,
+}
+
+struct PathOccurrences<'a> {
+    path: &'a [u8],
+    occurrences: Vec<Occurrence<'a>>,
+    /// The index of the path that last followed this one in a row. Rows mostly have the same paths in
+    /// the same order, so this saves hashing them.
+    next_index: usize,
 }
 
 impl<'a> DictionaryBuilder<'a> {
     /// Adds the `keys` of the row `ordinal`.
     pub fn add_row(&mut self, ordinal: u32, keys: &'a RowKeys) {
+        let mut index = 0;
         for (path, value) in keys.iter() {
-            self.occurrences_by_path.entry(path).or_default().push(Occurrence::new(ordinal, value));
+            index = self.find_path(index, path);
+            self.paths[index].occurrences.push(Occurrence::new(ordinal, value));
         }
     }
 
     /// Adds each of `values` (ordinal, encoded value) as a key with an empty path.
     pub fn add_values(&mut self, values: impl Iterator<Item = (u32, &'a [u8])>) {
-        let occurrences = self.occurrences_by_path.entry(&[]).or_default();
-        values.for_each(|(ordinal, value)| occurrences.push(Occurrence::new(ordinal, value)));
+        let index = self.find_path(0, &[]);
+        let occurrences = values.map(|(ordinal, value)| Occurrence::new(ordinal, value));
+        self.paths[index].occurrences.extend(occurrences);
+    }
+
+    /// Returns the index of `path`, which is added if it is new. `previous_index` is only a hint.
+    #[inline]
+    fn find_path(&mut self, previous_index: usize, path: &'a [u8]) -> usize {
+        if let Some(previous) = self.paths.get(previous_index) {
+            for index in [previous.next_index, previous_index] {
+                if self.paths[index].path == path {
+                    return index;
+                }
+            }
+        }
+        let index = *self.path_indexes.entry(path).or_insert(self.paths.len());
+        if index == self.paths.len() {
+            self.paths.push(PathOccurrences { path, occurrences: Vec::new(), next_index: index });
+        }
+        self.paths[previous_index].next_index = index;
+        index
     }
 
     /// Sorts the keys and encodes them for a run of `row_count` rows.
-    pub fn finish(self, row_count: usize) -> Vec<Block> {
-        let mut paths: Vec<_> = self.occurrences_by_path.into_iter().collect();
-        paths.sort_unstable_by_key(|(path, _)| *path);
+    pub fn finish(mut self, row_count: usize) -> Vec<Block> {
+        self.paths.sort_unstable_by_key(|entry| entry.path);
         let mut writer = BlockWriter::new(row_count);
         let (mut key, mut ordinals) = (Vec::new(), Vec::new());
-        for (path, mut occurrences) in paths {
+        for PathOccurrences { path, mut occurrences, .. } in self.paths {
             occurrences.sort_unstable_by(|a, b| {
                 let compare_tails = || a.get_tail().cmp(&b.get_tail());
                 a.leading_bytes.cmp(&b.leading_bytes).then_with(compare_tails)

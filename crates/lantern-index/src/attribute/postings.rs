@@ -55,22 +55,9 @@ impl<'a> Postings<'a> {
             }
             return Ok(());
         }
-        let (mut input, mut ordinal) = (self.bytes, 0);
-        while !input.is_empty() {
-            ordinal += match *input {
-                // Deltas of one and of two bytes alternate at random, so this does not branch on it.
-                [first, second, ..] if first & second < 0x80 => {
-                    let has_second = first >> 7;
-                    input = &input[1 + usize::from(has_second)..];
-                    u64::from(first & 0x7F) | u64::from(second * has_second) << 7
-                }
-                _ => {
-                    let mut reader = Reader::new(input);
-                    let delta = reader.read_varint_u32()?;
-                    input = reader.get_remaining();
-                    delta.into()
-                }
-            };
+        let (mut reader, mut ordinal) = (Reader::new(self.bytes), 0u64);
+        while !reader.is_empty() {
+            ordinal = ordinal.saturating_add(reader.read_mixed_varint()?);
             if ordinal >= row_count as u64 {
                 return Err(ORDINAL_OUT_OF_RANGE);
             }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::Term;
+use crate::prefetch::prefetch_prefix;
 
 /// Every term occurrence in a text, sorted by term and then by position.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -68,6 +69,12 @@ impl AnalyzedText {
         &self.positions[start..start + count]
     }
 
+    /// Starts loading what [`Self::iterate_terms`] reads first.
+    pub(super) fn prefetch_occurrences(&self) {
+        prefetch_prefix(&self.terms);
+        prefetch_prefix(&self.positions);
+    }
+
     /// Each distinct term with its ascending positions.
     pub(super) fn iterate_terms(&self) -> impl Iterator<Item = (Term, &[u32])> {
         let mut end = 0;
@@ -75,11 +82,6 @@ impl AnalyzedText {
             end += group.len();
             (group[0], &self.positions[end - group.len()..end])
         })
-    }
-
-    /// Each occurrence as its term and position, sorted by both.
-    pub(super) fn iterate_occurrences(&self) -> impl ExactSizeIterator<Item = (Term, u32)> {
-        self.terms.iter().copied().zip(self.positions.iter().copied())
     }
 }
 

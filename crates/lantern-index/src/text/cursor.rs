@@ -208,7 +208,8 @@ mod tests {
 
     use super::*;
     use crate::text::RowLengths;
-    use crate::text::postings::{Posting, encode_postings};
+    use crate::text::posting_buffer::PostingBuffer;
+    use crate::text::postings::encode_postings;
 
     proptest! {
         /// The gaps put blocks on both sides of the density limit of a bitmap.
@@ -218,19 +219,21 @@ mod tests {
             max_gap in 1..60u32,
             frequency_shift in 0..=32u32,
         ) {
-            let (mut postings, mut rows, mut ordinal) = (Vec::new(), FixedBitSet::new(), 0);
+            let (mut buffer, mut rows, mut ordinal) = (PostingBuffer::default(), FixedBitSet::new(), 0);
             for (gap, frequency, is_member) in entries {
                 ordinal += u32::from(gap) % max_gap;
                 let frequency = frequency.unbounded_shr(frequency_shift).max(1);
-                postings.push(Posting { ordinal, frequency, positions: &[] });
+                let posting = buffer.create_spilled(ordinal, frequency, &[]);
+                buffer.postings.push(posting);
                 rows.extend(is_member.then_some(ordinal as usize));
                 ordinal += 1;
             }
             let mut bytes = Vec::new();
-            encode_postings(&postings, &RowLengths::new(&[]), &mut bytes, &mut Vec::new());
+            encode_postings(&buffer, &RowLengths::new(&[]), &mut bytes, &mut Vec::new());
             let mut cursor = PostingCursor::new(PostingList::decode(&bytes)?);
             prop_assert_eq!(cursor.list.count_in(&rows)? as usize, rows.count_ones(..));
-            for Posting { ordinal, frequency, .. } in postings {
+            for &posting in &buffer.postings {
+                let (ordinal, frequency) = (posting.get_ordinal(), buffer.get_frequency(posting));
                 cursor.skip_blocks(ordinal);
                 cursor.decode_block()?;
                 let (is_match, index) = cursor.find_index(ordinal);

@@ -5,10 +5,11 @@
 use std::ops::RangeInclusive;
 
 use super::analyzed::sort_by_term;
-use super::postings::{BLOCK_LENGTH, Posting, split_positions};
+use super::posting_buffer::PostingBuffer;
+use super::postings::BLOCK_LENGTH;
 use super::term_block::TermBlockWriter;
-use super::{AnalyzedText, EncodedTermBlock, PostingList, RowLengths, Term, TermBlock};
-use crate::codec::{DecodeError, write_varint};
+use super::{EncodedTermBlock, InvertedRows, RowLengths, Term, TermBlock};
+use crate::codec::DecodeError;
 
 /// The terms that share their leading bits.
 #[derive(Clone, Copy)]
@@ -30,69 +31,6 @@ impl TermRange {
     }
 }
 
-#[derive(Clone, Copy)]
-struct RowPosting {
-    term: Term,
-    ordinal: u32,
-    frequency: u32,
-    /// The start and end of its encoded positions.
-    position_bounds: [u32; 2],
-}
-
-/// The postings of analyzed rows, grouped by term.
-pub struct InvertedRows {
-    /// Each term with the index of its first posting. The last entry only marks the end.
-    terms: Vec<(Term, u32)>,
-    postings: Vec<RowPosting>,
-    positions: Vec<u8>,
-}
-
-impl InvertedRows {
-    /// `rows` are new ordinals with their text, in ascending order of ordinal.
-    pub fn new(rows: &[(u32, &AnalyzedText)]) -> Self {
-        let count = rows.iter().map(|(_, text)| text.iterate_occurrences().len()).sum();
-        let mut postings = Vec::with_capacity(count);
-        let mut positions = Vec::with_capacity(count * 2);
-        for &(ordinal, text) in rows {
-            for (term, term_positions) in text.iterate_terms() {
-                let (start, mut last_position) = (positions.len() as u32, 0);
-                for &position in term_positions {
-                    write_varint(&mut positions, (position - last_position).into());
-                    last_position = position;
-                }
-                let (frequency, end) = (term_positions.len() as u32, positions.len() as u32);
-                postings.push(RowPosting {
-                    term,
-                    ordinal,
-                    frequency,
-                    position_bounds: [start, end],
-                });
-            }
-        }
-        let postings = sort_by_term(postings, |posting| posting.term);
-        let (mut terms, mut start) = (Vec::new(), 0);
-        for group in postings.chunk_by(|left, right| left.term == right.term) {
-            terms.push((group[0].term, start));
-            start += group.len() as u32;
-        }
-        terms.push((Term::MAX, start));
-        Self { terms, postings, positions }
-    }
-
-    fn iterate_terms(&self) -> impl Iterator<Item = Term> {
-        self.terms[..self.terms.len() - 1].iter().map(|entry| entry.0)
-    }
-
-    fn append_postings<'a>(&'a self, term_index: usize, output: &mut Vec<Posting<'a>>) {
-        let (start, end) =
-            (self.terms[term_index].1 as usize, self.terms[term_index + 1].1 as usize);
-        output.extend(self.postings[start..end].iter().map(|posting| {
-            let RowPosting { ordinal, frequency, position_bounds: [start, end], .. } = *posting;
-            Posting { ordinal, frequency, positions: &self.positions[start as usize..end as usize] }
-        }));
-    }
-}
-
 /// One term block of an input run.
 pub struct MergeInput<'a> {
     pub block: TermBlock<'a>,
@@ -104,81 +42,131 @@ pub struct MergeInput<'a> {
 /// The index of the input that has invalid bytes, and what is wrong with them.
 pub type MergeError = (usize, DecodeError);
 
-/// Merges the terms within `range`. `lengths` belong to the new ordinals.
-pub fn merge_terms(
-    range: TermRange,
-    rows: &InvertedRows,
-    inputs: &[MergeInput],
-    lengths: &RowLengths,
-) -> Result<Vec<EncodedTermBlock>, MergeError> {
-    // (term, input index, term index); the rows follow the last input.
-    let mut sources: Vec<(Term, u32, u32)> = Vec::new();
-    for (input, input_index) in inputs.iter().zip(0..) {
-        sources
-            .extend(input.block.iterate_terms().zip(0..).map(|(term, i)| (term, input_index, i)));
-    }
-    sources.extend(rows.iterate_terms().zip(0..).map(|(term, i)| (term, inputs.len() as u32, i)));
-    let terms = range.get_terms();
-    sources.retain(|source| terms.contains(&source.0));
-    let sources = sort_by_term(sources, |source| source.0 << range.prefix_bits);
-
-    let mut writer = TermBlockWriter::default();
-    let mut decoder = ListDecoder { ordinals: [0; BLOCK_LENGTH], frequencies: [0; BLOCK_LENGTH] };
-    let mut postings = Vec::new();
-    for term_sources in sources.chunk_by(|left, right| left.0 == right.0) {
-        postings.clear();
-        for &(_, input_index, term_index) in term_sources {
-            let (input_index, term_index) = (input_index as usize, term_index as usize);
-            match inputs.get(input_index) {
-                Some(input) => (decoder.append_postings(input, term_index, &mut postings))
-                    .map_err(|error| (input_index, error))?,
-                None => rows.append_postings(term_index, &mut postings),
-            }
-        }
-        if term_sources.len() > 1 {
-            // The stable sort detects the sorted list of each source and only merges them.
-            postings.sort_by_key(|posting| posting.ordinal);
-            postings.dedup_by_key(|posting| posting.ordinal);
-        }
-        if !postings.is_empty() {
-            writer.add_term(term_sources[0].0, &postings, lengths);
-        }
-    }
-    Ok(writer.finish())
+/// The list of one term in one input. The inverted rows have the input index after the last.
+#[derive(Clone, Copy)]
+struct TermSource {
+    term: Term,
+    input_index: u32,
+    term_index: u32,
 }
 
-struct ListDecoder {
+/// Yields the merged blocks of the terms within a range.
+pub struct TermMerger<'a> {
+    rows: &'a InvertedRows,
+    inputs: &'a [MergeInput<'a>],
+    lengths: &'a RowLengths,
+    /// By ascending term.
+    sources: std::vec::IntoIter<TermSource>,
+    buffer: PostingBuffer<'a>,
     ordinals: [u32; BLOCK_LENGTH],
     frequencies: [u32; BLOCK_LENGTH],
+    writer: TermBlockWriter,
 }
 
-impl ListDecoder {
+impl<'a> TermMerger<'a> {
+    /// `lengths` belong to the new ordinals.
+    pub fn new(
+        range: TermRange,
+        rows: &'a InvertedRows,
+        inputs: &'a [MergeInput<'a>],
+        lengths: &'a RowLengths,
+    ) -> Self {
+        let (mut sources, terms) = (Vec::new(), range.get_terms());
+        let create_source =
+            |input_index, (term, term_index)| TermSource { term, input_index, term_index };
+        for (input, input_index) in inputs.iter().zip(0..) {
+            let entries = input.block.iterate_terms().zip(0..);
+            let entries = entries.filter(|(term, _)| terms.contains(term));
+            sources.extend(entries.map(|entry| create_source(input_index, entry)));
+        }
+        let row_terms = rows.iterate_terms(terms);
+        sources.extend(row_terms.map(|entry| create_source(inputs.len() as u32, entry)));
+        if !sources.is_sorted_by_key(|source| source.term) {
+            sources = sort_by_term(sources, |source| source.term << range.prefix_bits);
+        }
+        Self {
+            rows,
+            inputs,
+            lengths,
+            sources: sources.into_iter(),
+            buffer: PostingBuffer::default(),
+            ordinals: [0; BLOCK_LENGTH],
+            frequencies: [0; BLOCK_LENGTH],
+            writer: TermBlockWriter::default(),
+        }
+    }
+
+    fn merge_block(&mut self) -> Result<Option<EncodedTermBlock>, MergeError> {
+        let mut source_count = 0;
+        while let Some(TermSource { term, input_index, term_index }) = self.sources.next() {
+            let (input_index, term_index) = (input_index as usize, term_index as usize);
+            match self.inputs.get(input_index) {
+                Some(input) => {
+                    self.append_postings(input, term_index).map_err(|error| (input_index, error))?
+                }
+                None => self.rows.append_postings(term_index, &mut self.buffer),
+            }
+            source_count += 1;
+            if self.sources.as_slice().first().is_some_and(|next| next.term == term) {
+                continue;
+            }
+            if std::mem::take(&mut source_count) > 1 {
+                // The stable sort detects the sorted list of each source and only merges them.
+                self.buffer.postings.sort();
+                self.buffer.postings.dedup_by_key(|posting| posting.get_ordinal());
+            }
+            let block = match self.buffer.postings.is_empty() {
+                true => None,
+                false => self.writer.add_term(term, &self.buffer, self.lengths),
+            };
+            self.buffer.clear();
+            if block.is_some() {
+                return Ok(block);
+            }
+        }
+        Ok(self.writer.finish_block())
+    }
+
     /// Appends the postings of the rows that are kept, with their new ordinals.
     #[inline]
-    fn append_postings<'a>(
+    fn append_postings(
         &mut self,
         input: &MergeInput<'a>,
         term_index: usize,
-        output: &mut Vec<Posting<'a>>,
     ) -> Result<(), DecodeError> {
-        let mut list: PostingList = input.block.get_list(term_index)?;
-        let positions = input.block.get_positions(input.positions, term_index)?;
-        let mut remaining = list.get_block_positions(positions)?;
+        let mut list = input.block.get_list(term_index)?;
+        let range = input.block.locate_positions(input.positions, term_index)?;
+        // Positions are read a word at a time, so the slice includes those of the later terms.
+        let mut positions = list.get_block_positions(&input.positions[range.start..])?;
         loop {
             let length = list.decode_block(&mut self.ordinals, &mut self.frequencies)?;
+            let mut postings = std::mem::take(&mut self.buffer.postings);
             for (&old_ordinal, &frequency) in self.ordinals[..length].iter().zip(&self.frequencies)
             {
-                let positions = split_positions(&mut remaining, frequency)?;
                 let &ordinal = (input.new_ordinals.get(old_ordinal as usize))
                     .ok_or(DecodeError("posting ordinal exceeds the row count"))?;
-                if ordinal != u32::MAX {
-                    output.push(Posting { ordinal, frequency, positions });
-                }
+                // Dropped rows are scattered, so a branch on them would be mispredicted.
+                let kept_count = postings.len() + usize::from(ordinal != u32::MAX);
+                postings.push(self.buffer.read_posting(ordinal, frequency, &mut positions)?);
+                postings.truncate(kept_count);
             }
+            self.buffer.postings = postings;
             if list.is_at_tail() {
-                return Ok(());
+                break;
             }
             list.skip_block();
         }
+        match input.positions.len() - positions.len() <= range.end {
+            true => Ok(()),
+            false => Err(DecodeError("positions are truncated")),
+        }
+    }
+}
+
+impl Iterator for TermMerger<'_> {
+    type Item = Result<EncodedTermBlock, MergeError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.merge_block().transpose()
     }
 }

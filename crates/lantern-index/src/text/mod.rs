@@ -1,6 +1,6 @@
 //! Full-text search: analysis, posting lists and BM25.
 //!
-//! An [`Analyzer`] turns text into terms. [`merge_terms`] writes term blocks from analyzed rows
+//! An [`Analyzer`] turns text into terms. A [`TermMerger`] writes term blocks from analyzed rows
 //! and from older blocks. A query is parsed into clauses ([`ParsedQuery`]), combined with the
 //! statistics of the live rows ([`Bm25Scorer`]) and evaluated on each run ([`RunSearch`]).
 
@@ -14,6 +14,7 @@ mod clause_bitmap;
 mod clause_cursor;
 mod columns;
 mod cursor;
+mod inversion;
 mod lengths;
 mod merge;
 mod occurrences;
@@ -21,6 +22,7 @@ mod passes;
 mod pattern;
 mod phrase;
 mod posting_batch;
+mod posting_buffer;
 mod postings;
 mod query;
 mod search;
@@ -41,8 +43,9 @@ pub use analyzer::{
 };
 pub use bm25::{Bm25Scorer, ClauseScorer, RowPosting};
 pub use columns::{RowTerms, TextColumns};
+pub use inversion::{InvertedRows, Inverter};
 pub use lengths::{CountedRows, FieldStatistics, RowLengths};
-pub use merge::{InvertedRows, MergeError, MergeInput, TermRange, merge_terms};
+pub use merge::{MergeError, MergeInput, TermMerger, TermRange};
 pub use occurrences::{OccurrenceIndex, OccurrenceIndexBuilder};
 pub use passes::SearchPass;
 pub use pattern::PatternQuery;

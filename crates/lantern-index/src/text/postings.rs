@@ -12,21 +12,13 @@ use fixedbitset::FixedBitSet;
 
 use super::RowLengths;
 use super::bitmap_block::{BitmapBlock, encode_bitmap};
+use super::posting_buffer::{Posting, PostingBuffer};
 use super::skip_entry::{BITMAP_FLAG, BlockBound, SKIP_ENTRY_BYTES, SkipEntry, get_packed_bytes};
-use crate::codec::{DecodeError, Reader, write_varint};
+use crate::codec::{DecodeError, Reader, append_prefix, encode_short_varint, write_varint};
 use crate::dispatch::dispatch;
 
 pub(super) const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
 const MALFORMED_BLOCK: DecodeError = DecodeError("posting block is malformed");
-
-/// The occurrences of a term in one row.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Posting<'a> {
-    pub ordinal: u32,
-    pub frequency: u32,
-    /// The gaps between ascending positions, as varints.
-    pub positions: &'a [u8],
-}
 
 /// Splits the encoded positions of one posting off the front of `bytes`.
 #[inline]
@@ -45,60 +37,65 @@ pub(super) fn split_positions<'a>(
     Ok(positions)
 }
 
-/// Appends a list of `postings`, which are in ascending order of ordinal, and its positions.
+/// Appends a list of the postings in `buffer`, which are in ascending order of ordinal, and its positions.
+#[inline]
 pub(super) fn encode_postings(
-    postings: &[Posting],
+    buffer: &PostingBuffer,
     lengths: &RowLengths,
     list: &mut Vec<u8>,
     positions: &mut Vec<u8>,
 ) {
-    write_varint(list, postings.len() as u64);
-    let (blocks, tail) = postings.as_chunks::<BLOCK_LENGTH>();
+    write_varint(list, buffer.postings.len() as u64);
+    let (blocks, tail) = buffer.postings.as_chunks::<BLOCK_LENGTH>();
     let (skip_start, offsets_start) = (list.len(), positions.len());
     list.resize(skip_start + blocks.len() * SKIP_ENTRY_BYTES, 0);
     positions.resize(offsets_start + blocks.len() * 4, 0);
     let mut previous = None;
     for (index, block) in blocks.iter().enumerate() {
-        let entry = encode_block(block, previous, lengths, list);
+        let entry = encode_block(buffer, block, previous, lengths, list);
         list[skip_start + index * SKIP_ENTRY_BYTES..][..SKIP_ENTRY_BYTES]
             .copy_from_slice(&entry.encode());
         previous = Some(entry.last_ordinal);
-        append_positions(block, positions);
+        block.iter().for_each(|&posting| buffer.append_positions(posting, positions));
         let offset = (positions.len() - offsets_start) as u32;
         positions[offsets_start + index * 4..][..4].copy_from_slice(&offset.to_le_bytes());
     }
     let mut next = previous.map_or(0, |ordinal| ordinal + 1);
-    for posting in tail {
-        let is_repeated = posting.frequency > 1;
-        write_varint(list, u64::from(posting.ordinal - next) << 1 | u64::from(is_repeated));
-        if is_repeated {
-            write_varint(list, posting.frequency.into());
+    for &posting in tail {
+        let (ordinal, frequency) = (posting.get_ordinal(), buffer.get_frequency(posting));
+        let is_repeated = frequency > 1;
+        let code = u64::from(ordinal - next) << 1 | u64::from(is_repeated);
+        match encode_short_varint(code).filter(|_| frequency < 0x80) {
+            Some((word, length)) => append_prefix(
+                list,
+                word | frequency << (8 * length),
+                length + usize::from(is_repeated),
+            ),
+            None => {
+                write_varint(list, code);
+                if is_repeated {
+                    write_varint(list, frequency.into());
+                }
+            }
         }
-        next = posting.ordinal + 1;
-    }
-    append_positions(tail, positions);
-}
-
-#[inline]
-fn append_positions(postings: &[Posting], output: &mut Vec<u8>) {
-    for posting in postings {
-        // Most postings have one short position, for which a call to memcpy dominates.
-        match *posting.positions {
-            [byte] => output.push(byte),
-            _ => output.extend_from_slice(posting.positions),
-        }
+        buffer.append_positions(posting, positions);
+        next = ordinal + 1;
     }
 }
 
 fn encode_block(
+    buffer: &PostingBuffer,
     block: &[Posting; BLOCK_LENGTH],
     previous: Option<u32>,
     lengths: &RowLengths,
     list: &mut Vec<u8>,
 ) -> SkipEntry {
     let packer = BitPacker4x::new();
-    let ordinals: [u32; BLOCK_LENGTH] = std::array::from_fn(|index| block[index].ordinal);
-    let frequencies: [u32; BLOCK_LENGTH] = std::array::from_fn(|index| block[index].frequency);
+    let (mut ordinals, mut frequencies) = ([0; BLOCK_LENGTH], [0; BLOCK_LENGTH]);
+    for index in 0..BLOCK_LENGTH {
+        ordinals[index] = block[index].get_ordinal();
+        frequencies[index] = buffer.get_frequency(block[index]);
+    }
     let repeats = frequencies.map(|frequency| frequency.wrapping_sub(1));
     let ordinal_encoding = match encode_bitmap(&ordinals, list) {
         Some(word_count) => BITMAP_FLAG + word_count,
@@ -396,7 +393,7 @@ impl<'a> PostingList<'a> {
         let mut reader = Reader::new(self.data);
         let mut next = self.previous.map_or(0, |ordinal| u64::from(ordinal) + 1);
         for index in 0..length {
-            let code = reader.read_varint()?;
+            let code = reader.read_mixed_varint()?;
             ordinals[index] = u32::try_from(next + (code >> 1))
                 .map_err(|_| DecodeError("posting ordinal exceeds 32 bits"))?;
             frequencies[index] = if code & 1 == 0 { 1 } else { reader.read_varint_u32()? };

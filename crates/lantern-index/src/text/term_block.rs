@@ -7,7 +7,8 @@
 use lantern_threshold::Threshold;
 
 use super::analyzed::find_first_term;
-use super::postings::{Posting, encode_postings};
+use super::posting_buffer::PostingBuffer;
+use super::postings::encode_postings;
 use super::{PostingList, RowLengths, Term};
 use crate::codec::DecodeError;
 
@@ -38,21 +39,22 @@ impl ValueTable {
         &mut self.values
     }
 
-    fn take_bytes(&mut self, prefix: &[&[u8]]) -> Vec<u8> {
-        let bytes = [prefix, &[&self.starts, &self.values]].concat().concat();
+    fn take_bytes(&mut self, count: &[u8], terms: &[u8]) -> Vec<u8> {
+        let bytes = [count, terms, &self.starts, &self.values].concat();
         self.starts.clear();
         self.values.clear();
         bytes
     }
 }
 
-/// Returns value `index` of a [`ValueTable`] with `count` values.
+/// Returns value `index` of a [`ValueTable`] with `count` values, and the number of bytes before it.
 #[inline]
-fn get_value(table: &[u8], count: usize, index: usize) -> Result<&[u8], DecodeError> {
+fn find_value(table: &[u8], count: usize, index: usize) -> Result<(&[u8], usize), DecodeError> {
     let value = table.split_at_checked(count * 2).and_then(|(starts, values)| {
         let get_start =
             |index| starts.as_chunks().0.get(index).map(|&s| u16::from_le_bytes(s).into());
-        values.get(get_start(index)?..get_start(index + 1).unwrap_or(values.len()))
+        let start = get_start(index)?;
+        Some((values.get(start..get_start(index + 1).unwrap_or(values.len()))?, count * 2 + start))
     });
     value.ok_or(DecodeError("term block offset is out of bounds"))
 }
@@ -63,36 +65,37 @@ pub(super) struct TermBlockWriter {
     terms: Vec<[u8; 8]>,
     postings: ValueTable,
     positions: ValueTable,
-    blocks: Vec<EncodedTermBlock>,
 }
 
 impl TermBlockWriter {
-    pub fn add_term(&mut self, term: Term, postings: &[Posting], lengths: &RowLengths) {
-        if LARGE_LIST_POSTING_COUNT.is_reached_by(postings.len())
+    /// Returns the previous block if `term` starts a new one.
+    #[inline]
+    pub fn add_term(
+        &mut self,
+        term: Term,
+        buffer: &PostingBuffer,
+        lengths: &RowLengths,
+    ) -> Option<EncodedTermBlock> {
+        let is_full = LARGE_LIST_POSTING_COUNT.is_reached_by(buffer.postings.len())
             || TARGET_BLOCK_BYTES.is_reached_by(self.terms.len() * 10 + self.postings.values.len())
-            || self.positions.values.len() > usize::from(u16::MAX)
-        {
-            self.finish_block();
-        }
+            || self.positions.values.len() > usize::from(u16::MAX);
+        let block = if is_full { self.finish_block() } else { None };
         self.terms.push(term.to_le_bytes());
         let (list, positions) = (self.postings.start_value(), self.positions.start_value());
-        encode_postings(postings, lengths, list, positions);
+        encode_postings(buffer, lengths, list, positions);
+        block
     }
 
-    fn finish_block(&mut self) {
-        let Some(&first_term) = self.terms.first() else { return };
+    /// Returns `None` if no term was added since the previous block.
+    pub fn finish_block(&mut self) -> Option<EncodedTermBlock> {
         let count = (self.terms.len() as u16).to_le_bytes();
-        self.blocks.push(EncodedTermBlock {
-            first_term: Term::from_le_bytes(first_term),
-            postings: self.postings.take_bytes(&[&count, self.terms.as_flattened()]),
-            positions: self.positions.take_bytes(&[]),
-        });
+        let block = EncodedTermBlock {
+            first_term: Term::from_le_bytes(*self.terms.first()?),
+            postings: self.postings.take_bytes(&count, self.terms.as_flattened()),
+            positions: self.positions.take_bytes(&[], &[]),
+        };
         self.terms.clear();
-    }
-
-    pub fn finish(mut self) -> Vec<EncodedTermBlock> {
-        self.finish_block();
-        self.blocks
+        Some(block)
     }
 }
 
@@ -127,7 +130,7 @@ impl<'a> TermBlock<'a> {
 
     #[inline]
     pub fn get_list(&self, index: usize) -> Result<PostingList<'a>, DecodeError> {
-        PostingList::decode(get_value(self.lists, self.terms.len(), index)?)
+        PostingList::decode(find_value(self.lists, self.terms.len(), index)?.0)
     }
 
     /// Returns the encoded positions of term `index` from the matching positions block.
@@ -137,6 +140,16 @@ impl<'a> TermBlock<'a> {
         block: &'b [u8],
         index: usize,
     ) -> Result<&'b [u8], DecodeError> {
-        get_value(block, self.terms.len(), index)
+        Ok(find_value(block, self.terms.len(), index)?.0)
+    }
+
+    /// Returns the range of [`Self::get_positions`] in `block`.
+    #[inline]
+    pub(super) fn locate_positions(
+        &self,
+        block: &[u8],
+        index: usize,
+    ) -> Result<std::ops::Range<usize>, DecodeError> {
+        find_value(block, self.terms.len(), index).map(|(value, start)| start..start + value.len())
     }
 }

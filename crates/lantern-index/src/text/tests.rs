@@ -42,7 +42,9 @@ fn build_blocks(
     let inverted = InvertedRows::new(rows);
     let mut blocks = Vec::new();
     for range in TermRange::split(3) {
-        blocks.extend(merge_terms(range, &inverted, inputs, lengths)?);
+        for block in TermMerger::new(range, &inverted, inputs, lengths) {
+            blocks.push(block?);
+        }
     }
     Ok(blocks)
 }
@@ -133,7 +135,7 @@ fn columns_find_every_row_with_a_term_and_count_only_live_rows() {
     assert_eq!(columns.compute_statistics(CountedRows::Only(&dead.zeroes().collect())), expected);
     assert_eq!(columns.compute_statistics(CountedRows::Except(&dead.into())), expected);
 
-    for (term, _) in rows.iter().take(20).flat_map(AnalyzedText::iterate_occurrences) {
+    for (term, _) in rows.iter().take(20).flat_map(AnalyzedText::iterate_terms) {
         let has_term = |ordinal: &u32| {
             get_text(*ordinal as usize).is_some_and(|text| !text.get_positions(term).is_empty())
         };

@@ -10,6 +10,7 @@ use lantern_index::attribute::{
     Block, BlockCursor, BlockWriter, DictionaryBuilder, is_under_field,
 };
 use lantern_index::codec::DecodeError;
+use lantern_index::prefetch::prefetch;
 use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 use roaring::RoaringBitmap;
@@ -23,6 +24,10 @@ use crate::{
 /// Keys are inverted in batches of this size, which take about four times as much while they are
 /// sorted. The keys of 12,000 typical rows are one batch.
 const MAX_BATCH_KEY_BYTES: Threshold = Threshold::new(8 << 20, 128..=4096);
+
+/// The rows of a memtable are scattered in memory, so each loop loads this many ahead.
+const PREFETCH_DISTANCE: usize = 4;
+const ROWS_PER_YIELD: usize = 256;
 
 /// Writes the section's blocks and returns its header.
 #[lantern_runtime::boxed_future]
@@ -64,13 +69,21 @@ async fn invert_rows(
     rows.retain(|(ordinal, _)| *ordinal != DEAD_ORDINAL);
     let (mut dictionaries, mut batch, mut key_bytes) = (Vec::new(), Vec::new(), 0);
     for (index, &(ordinal, row)) in rows.iter().enumerate() {
+        rows.get(index + PREFETCH_DISTANCE).inspect(|(_, row)| prefetch(&row.attribute_cache));
         let keys = row.get_attribute_keys()?;
         directory.has_dotted_names |= keys.has_dotted_name();
         key_bytes += keys.get_memory_bytes();
         batch.push((ordinal, keys));
         if MAX_BATCH_KEY_BYTES.is_reached_by(key_bytes) || index + 1 == rows.len() {
             let mut builder = DictionaryBuilder::default();
-            batch.iter().for_each(|(ordinal, keys)| builder.add_row(*ordinal, keys));
+            for (index, (ordinal, keys)) in batch.iter().enumerate() {
+                batch.get(index + 2 * PREFETCH_DISTANCE).inspect(|(_, keys)| prefetch(&**keys));
+                batch.get(index + PREFETCH_DISTANCE).inspect(|(_, keys)| keys.prefetch_keys());
+                builder.add_row(*ordinal, keys);
+                if index % ROWS_PER_YIELD == 0 {
+                    yield_if_due().await;
+                }
+            }
             dictionaries.push(builder.finish(context.get_row_count() as usize));
             (batch, key_bytes) = (Vec::new(), 0);
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use lantern_cache::ReadOptions;
 use lantern_index::text::{
-    InvertedRows, MergeInput, RowLengths, TermBlock, TermRange, merge_terms,
+    InvertedRows, Inverter, MergeInput, RowLengths, TermBlock, TermMerger, TermRange,
 };
 use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
@@ -18,6 +18,9 @@ use crate::{BuildContext, DEAD_ORDINAL, FieldId, PartData, Run, RunError, RunWri
 
 /// The input bytes that one step merges. Small enough that the output stays in the CPU caches.
 const RANGE_BYTES: Threshold = Threshold::new(4 << 20, 256..=2048);
+
+/// Analyzing this many typical rows takes about 0.2 ms.
+const ROWS_PER_YIELD: usize = 16;
 
 /// Writes the section's blocks and returns its header.
 pub(crate) async fn build_section(
@@ -86,7 +89,7 @@ async fn build_index(
     let field_id = field.id;
     let openings = (0..context.inputs.len()).map(|index| RunInput::open(context, index, field_id));
     let runs: Vec<RunInput> = try_join_all(openings).await?.into_iter().flatten().collect();
-    let (mut lengths, rows) = collect_rows(context, field_id, &runs)?;
+    let (mut lengths, rows) = collect_rows(context, field_id, &runs).await?;
     let mut unindexed_runs = UnindexedRuns::analyze_rows(context, path, field).await?;
     unindexed_runs.copy_lengths(&mut lengths);
     let mut index = TextIndex::default();
@@ -120,22 +123,22 @@ async fn build_index(
             Some(run) => run.report_corruption(cause),
             None => RunError::from_memory_corruption(cause),
         };
-        let merged = merge_terms(range, &rows, &inputs, &lengths).map_err(report)?;
-        for block in merged {
+        for block in Box::new(TermMerger::new(range, &rows, &inputs, &lengths)) {
+            let block = block.map_err(report)?;
             index.first_terms.push(block.first_term);
             index.postings.0.push(writer.write_block(&block.postings).await?);
             index.positions.0.push(writer.write_payload_block(&block.positions).await?);
+            yield_if_due().await;
         }
-        yield_if_due().await;
     }
     Ok(Some(index))
 }
 
 /// Returns the length of the field by new ordinal, and the postings of the rows in memory.
-fn collect_rows(
-    context: &BuildContext,
+async fn collect_rows(
+    context: &BuildContext<'_>,
     field_id: FieldId,
-    runs: &[RunInput],
+    runs: &[RunInput<'_>],
 ) -> Result<(Vec<Option<u32>>, InvertedRows), RunError> {
     let mut lengths = vec![None; context.row_sources.len()];
     for input in runs {
@@ -153,7 +156,15 @@ fn collect_rows(
         {
             lengths[ordinal as usize] = Some(text.get_length());
             texts.push((ordinal, text));
+            // A row that no query has seen is analyzed here.
+            if texts.len() % ROWS_PER_YIELD == 0 {
+                yield_if_due().await;
+            }
         }
     }
-    Ok((lengths, InvertedRows::new(&texts)))
+    let mut inverter = Inverter::new(&texts);
+    while inverter.run_step() {
+        yield_if_due().await;
+    }
+    Ok((lengths, inverter.finish()))
 }

@@ -5,7 +5,7 @@
 
 use lantern_index::codec::DecodeError;
 use lantern_index::text::{
-    EncodedTermBlock, InvertedRows, MergeInput, RowLengths, Term, TermBlock, TermRange, merge_terms,
+    EncodedTermBlock, InvertedRows, MergeInput, RowLengths, Term, TermBlock, TermMerger, TermRange,
 };
 use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
@@ -140,8 +140,10 @@ impl<'a> UnindexedRuns<'a> {
             (InvertedRows::new(&Vec::from_iter(rows)), RowLengths::new(&lengths));
         let mut blocks = Vec::new();
         for range in TermRange::split(1) {
-            let merged = merge_terms(range, &rows, &[], &row_lengths);
-            blocks.extend(merged.map_err(|(_, cause)| RunError::from_memory_corruption(cause))?);
+            for block in TermMerger::new(range, &rows, &[], &row_lengths) {
+                blocks.push(block.map_err(|(_, cause)| RunError::from_memory_corruption(cause))?);
+                yield_if_due().await;
+            }
         }
         let map = &row_maps[input_index];
         let new_ordinals = ordinals.iter().map(|&ordinal| map[ordinal as usize]).collect();
