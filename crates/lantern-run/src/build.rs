@@ -61,7 +61,7 @@ pub struct BuildOptions {
     /// The vector codes that may be buffered before they are written.
     pub max_code_buffer_bytes: usize,
     /// The output references each row file of its inputs whose dead fraction is at most this value.
-    /// With `None` it shares no object with them, and keeps none of their dead data.
+    /// With `None` it shares no object with them, inherits no quantizer, and so keeps none of their dead data.
     pub max_dead_file_fraction: Option<f64>,
     /// The cluster's write version, which decides the formats that the build may use.
     pub write_version: u8,
@@ -93,6 +93,8 @@ pub struct RowSource {
 pub struct BuildContext<'a> {
     pub schema: &'a TenantSchema,
     pub inputs: &'a [BuildInput],
+    /// The runs besides the inputs from which the output may inherit a quantizer.
+    pub other_runs: &'a [Run],
     /// `row_maps[input_index][old ordinal]` is the new ordinal or [`DEAD_ORDINAL`]. The live
     /// entries of each map ascend.
     pub row_maps: &'a [Vec<u32>],
@@ -140,13 +142,15 @@ pub struct BuildOutput {
 /// Merges the live contents of `inputs` into one run, or into two if request ids are a large share.
 ///
 /// Full objects are uploaded while the rest is being built, so memory is bounded by the ordinal
-/// maps and a few objects. After an error or a cancellation, objects that start with the
+/// maps and a few objects. The output may inherit a vector quantizer from one of `other_runs`, which must
+/// belong to the same tenant. After an error or a cancellation, objects that start with the
 /// destination's key may exist; nothing references them.
 #[lantern_runtime::boxed_future]
 pub async fn build_run(
     store: &RunStore,
     schema: &TenantSchema,
     inputs: &[BuildInput],
+    other_runs: &[Run],
     options: &BuildOptions,
 ) -> Result<BuildOutput, RunError> {
     prefetch_small_runs(inputs, options.destination.get_read_options()).await;
@@ -154,15 +158,15 @@ pub async fn build_run(
     let has_many_requests = needs_request_run(request_bytes, data_bytes);
     let (Destination::Bucket { key, priority }, true) = (&options.destination, has_many_requests)
     else {
-        return build_sections(store, schema, inputs, inputs, options).await;
+        return build_sections(store, schema, inputs, inputs, other_runs, options).await;
     };
     // Request ids outlive the rows that they wrote. Left together, each rewrite that reclaims dead
     // rows would copy a day's ids again; journal/merge-traffic.md has the figures.
     let destination = Destination::Bucket { key: format!("{key}.requests"), priority: *priority };
     let request_options = BuildOptions { destination, word_paths: Vec::new(), ..*options };
     let (data, requests) = futures::try_join!(
-        Box::pin(build_sections(store, schema, inputs, &[], options)),
-        Box::pin(build_sections(store, schema, &[], inputs, &request_options)),
+        Box::pin(build_sections(store, schema, inputs, &[], other_runs, options)),
+        Box::pin(build_sections(store, schema, &[], inputs, &[], &request_options)),
     )?;
     Ok(BuildOutput {
         request_run: requests.run,
@@ -209,6 +213,7 @@ async fn build_sections(
     schema: &TenantSchema,
     data_inputs: &[BuildInput],
     request_inputs: &[BuildInput],
+    other_runs: &[Run],
     options: &BuildOptions,
 ) -> Result<BuildOutput, RunError> {
     let read_options = options.destination.get_read_options();
@@ -226,6 +231,7 @@ async fn build_sections(
     let context = BuildContext {
         schema,
         inputs,
+        other_runs,
         row_maps: &maps.rows,
         row_sources: &row_sources,
         is_in_memory: matches!(options.destination, Destination::Memory),
@@ -233,7 +239,9 @@ async fn build_sections(
         max_code_buffer_bytes: options.max_code_buffer_bytes,
         write_version: options.write_version,
     };
-    let vector_fields = vector::train_quantizers(&context).await?;
+    let vector_fields = vector::plan_fields(&context, options).await?;
+    summary.has_inherited_quantizer =
+        vector_fields.iter().any(|plan| plan.is_quantizer_inherited());
     let create_builder = |field| vector::IndexBuilder::new(&context, field, vector_fields.len());
     let mut vector_builders: Vec<_> = vector_fields.iter().map(create_builder).collect();
     let mut word_builder =
@@ -251,9 +259,7 @@ async fn build_sections(
     .await?;
     let header = word_builder.finish_section(writer).await?;
     writer.set_section_header(SectionId::Words, header).await?;
-    vector::write_statistics(&vector_builders, writer).await?;
-    let header = vector::finish_section(vector_builders, writer).await?;
-    writer.set_section_header(SectionId::Vector, header).await?;
+    Box::pin(vector::finish_sections(vector_builders, writer)).await?;
     let header = text::build_section(&context, writer).await?;
     writer.set_section_header(SectionId::Text, header).await?;
     let header = attribute::build_section(&context, writer).await?;

@@ -37,6 +37,9 @@ pub struct PartSummary {
     /// The share of `byte_count` that reused row files spend on rows which the run does not have.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub unused_row_bytes: u64,
+    /// Whether a vector quantizer was trained for another run, on rows that may have been deleted since.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub has_inherited_quantizer: bool,
 }
 
 /// The size of data as its user wrote it, without indexes or compression.

@@ -86,13 +86,19 @@ impl Snapshot {
         part_ids: &[PartId],
         options: &BuildOptions,
     ) -> Result<MergeOutput, RunError> {
-        let mut resolutions = Vec::new();
-        for part in select_parts(self.load_parts().await?, part_ids)? {
+        let (parts, mut resolutions) = (self.load_parts().await?, Vec::new());
+        for part in select_parts(parts, part_ids)? {
             resolutions.push(part.create_build_input(options.destination.get_read_options()));
         }
         let inputs = try_join_all(resolutions).await?;
+        // A reserved run may be part of an erasure, which its quantizer must not outlast.
+        let other_parts =
+            parts.iter().filter(|part| !part.is_reserved() && !part_ids.contains(&part.id));
+        let other_runs =
+            Vec::from_iter(other_parts.filter_map(|part| part.data.get_run()).cloned());
         let output =
-            Box::pin(build_run(self.get_store(), &self.0.schema, &inputs, options)).await?;
+            Box::pin(build_run(self.get_store(), &self.0.schema, &inputs, &other_runs, options))
+                .await?;
         let create_part = |run| self.0.lineage.create_part(PartData::Run(run));
         Ok(MergeOutput {
             position: self.0.position,

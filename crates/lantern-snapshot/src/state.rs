@@ -59,10 +59,12 @@ enum MarksLocation {
 
 impl StoredState {
     fn encode(&self, encoding: Encoding) -> Bytes {
-        // A successor may learn the write version later than the owner that wrote a row file or
-        // declared an f16 field.
+        // A successor may learn the write version later than the owner that wrote a row file, passed a
+        // quantizer on or declared an f16 field.
         let needs_version_5 = self.schema.has_f16_field()
-            || self.runs.iter().any(|run| !run.reference.row_files.is_empty());
+            || self.runs.iter().any(|StoredRun { reference, .. }| {
+                !reference.row_files.is_empty() || reference.summary.has_inherited_quantizer
+            });
         let bytes = match encoding {
             Encoding::Positional if !needs_version_5 => legacy::encode_state(self),
             _ => Encoding::Tagged.encode_value(&[FORMAT_VERSION], self, &[]),

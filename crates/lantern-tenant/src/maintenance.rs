@@ -334,7 +334,11 @@ impl Maintenance {
             parts.iter().map(|part| RunSize::estimate(part, cutoff_ms)).collect();
         let policy = checkpoint.get_schedule().get_policy(self.get_record_count());
         let mut groups = policy.group_for_compaction(&sizes);
-        let is_clean = |index: usize| sizes[index].dead_bytes == 0 && !parts[index].has_old_format;
+        let is_clean = |index: usize| {
+            sizes[index].dead_bytes == 0
+                && !parts[index].has_old_format
+                && !parts[index].summary.has_inherited_quantizer
+        };
         groups.retain(|indexes| match indexes[..] {
             [index] => !is_clean(index),
             [first, second]

@@ -113,7 +113,7 @@ impl Centroids {
     /// Calls `visit` for each tile of centroids with its first index and, for each vector, the
     /// values of `|centroid|^2 - 2 <vector, centroid>`.
     #[inline(always)]
-    fn visit_costs<const N: usize>(
+    pub fn visit_costs<const N: usize>(
         &self,
         vectors: &ByteVectors,
         indexes: [usize; N],

@@ -16,8 +16,9 @@ use super::simd::{
     DIMENSION_ALIGNMENT, compute_dot, dispatch, extract_bit_plane, fold_lanes, quantize,
 };
 use super::transform::{RotationBuffer, get_normalization};
-use super::{ListExtent, Quantizer};
-use crate::prefetch::prefetch;
+use super::{ListExtent, Quantizer, RunStatistics};
+use crate::codec::DecodeError;
+use crate::prefetch::{prefetch, prefetch_prefix};
 
 pub(super) const GROUP_SIZE: usize = 16;
 /// One 32-bit value for each vector of a group.
@@ -122,6 +123,17 @@ fn append_fine_code(residual: &[f32], squared_norm: f32, levels: &mut [u8], outp
     }
     output.extend(compute_scale(squared_norm, code_dot).to_le_bytes());
     output.extend_from_slice(low);
+}
+
+/// Writes the residual that a fine `code` stands for.
+#[inline(always)]
+pub(super) fn decode_fine_code(code: &[u8], residual: &mut [f32]) {
+    let (scale, levels) = code.split_first_chunk().expect("a fine code starts with its scale");
+    let (scale, (low, high)) = (f32::from_le_bytes(*scale), residual.split_at_mut(levels.len()));
+    for ((low, high), &byte) in low.iter_mut().zip(high).zip(levels) {
+        *low = scale * (f32::from(byte & 15) - LEVEL_CENTER);
+        *high = scale * (f32::from(byte >> 4) - LEVEL_CENTER);
+    }
 }
 
 #[derive(Default)]
@@ -252,12 +264,16 @@ impl<'a> ListEncoder<'a> {
         let mut buffers: [_; BATCH_SIZE] = std::array::from_fn(|_| RotationBuffer::new(length));
         let (mut list_indexes, mut levels, mut centroid) =
             (Vec::new(), vec![0; length], Vec::new());
+        let mut rotated = ByteVectors::new(length);
+        let mut next_vectors = vectors.iter().skip(1);
         for (ordinals, vectors) in ordinals.chunks(BATCH_SIZE).zip(vectors.chunks(BATCH_SIZE)) {
-            let mut rotated = ByteVectors::new(length);
+            rotated.values.clear();
+            rotated.steps.clear();
             dispatch(
                 #[inline(always)]
                 || {
                     for (buffer, vector) in buffers.iter_mut().zip(vectors) {
+                        next_vectors.next().inspect(|vector| prefetch_prefix(vector));
                         transform.apply(vector, buffer);
                         if centroids.get_count() > 0 {
                             rotated.push_vector(&buffer.values);
@@ -295,6 +311,62 @@ impl<'a> ListEncoder<'a> {
             }
         }
         self.buffered_bytes += ordinals.len() * (length * 5 / 8 + 16);
+    }
+
+    /// Adds the vectors of a stored chunk of the list `list_index`, whose run has the same quantizer.
+    /// `new_ordinals` has the new ordinal of each row of that run, or `u32::MAX` if it is dropped.
+    /// Returns the number of vectors that are kept.
+    pub fn copy_chunk(
+        &mut self,
+        list_index: usize,
+        coarse: &[u8],
+        pages: &[impl AsRef<[u8]>],
+        new_ordinals: &[u32],
+    ) -> Result<usize, DecodeError> {
+        let word_count = self.quantizer.transform.get_padded_length() / 32;
+        let (code_bytes, group_bytes) =
+            (self.quantizer.get_fine_code_bytes(), (3 + word_count) * size_of::<Lanes>());
+        if !coarse.len().is_multiple_of(group_bytes) {
+            return Err(DecodeError("vector code block has the wrong size"));
+        }
+        let lanes: &[Lanes] = coarse.as_chunks().0.as_chunks().0;
+        let (ordinals, groups) = lanes.split_at(coarse.len() / group_bytes);
+        let ordinals = ordinals.as_flattened().iter().map(|&bytes| u32::from_le_bytes(bytes));
+        // The lookups miss the CPU cache, and overlap only in a loop of their own.
+        let ordinals: Option<Vec<u32>> = (ordinals.take_while(|&ordinal| ordinal != u32::MAX))
+            .map(|ordinal| new_ordinals.get(ordinal as usize).copied())
+            .collect();
+        let ordinals = ordinals.ok_or(DecodeError("vector ordinal exceeds the row count"))?;
+        let mut codes = pages.iter().flat_map(|page| page.as_ref().chunks_exact(code_bytes));
+        let (list, mut kept_count) = (&mut self.lists[list_index], 0);
+        for (index, ordinal) in ordinals.into_iter().enumerate() {
+            let code = codes.next().ok_or(DecodeError("fine vector codes are truncated"))?;
+            if ordinal == u32::MAX {
+                continue;
+            }
+            let source = &groups[index / GROUP_SIZE * (2 + word_count)..][..2 + word_count];
+            let source_lane = index % GROUP_SIZE;
+            let [offset, scale] = [0, 1].map(|row| f32::from_le_bytes(source[row][source_lane]));
+            let (words, lane) = list.push_lane(ordinal, offset, scale, word_count);
+            for (words, source_words) in words.iter_mut().zip(&source[2..]) {
+                words[lane] = source_words[source_lane];
+            }
+            list.fine.reserve((CHUNK_VECTOR_COUNT + 1 - list.ordinals.len()) * code_bytes);
+            list.fine.extend_from_slice(code);
+            if list.ordinals.len() == CHUNK_VECTOR_COUNT {
+                list.finish_chunk();
+            }
+            kept_count += 1;
+        }
+        Ok(kept_count)
+    }
+
+    /// Widens the largest norm and the extents to those of a run whose chunks are copied. They stay
+    /// bounds, although they include its dropped rows.
+    pub fn add_statistics(&mut self, statistics: &RunStatistics) {
+        self.max_squared_norm = self.max_squared_norm.max(statistics.max_norm.powi(2));
+        let extents = statistics.list_extents.as_deref().unwrap_or_default();
+        self.extents.iter_mut().zip(extents).for_each(|(extent, other)| extent.add_extent(other));
     }
 
     /// For the dot product: returns the largest norm of all vectors that were added.

@@ -44,6 +44,13 @@ impl ListExtent {
         self.radius = if radius.is_nan() { f32::INFINITY } else { self.radius.max(radius) };
     }
 
+    /// Extends the cylinder to contain `other`, which must have the same centroid.
+    pub(super) fn add_extent(&mut self, other: &Self) {
+        self.min_offset = self.min_offset.min(other.min_offset);
+        self.max_offset = self.max_offset.max(other.max_offset);
+        self.radius = self.radius.max(other.radius);
+    }
+
     /// Returns a sort key that no vector of the list is below. It is NaN or infinite after an overflow.
     #[inline(always)]
     pub(super) fn compute_min_key(&self, query: &RunQuery, geometry: &ListGeometry) -> f64 {

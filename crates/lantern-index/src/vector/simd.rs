@@ -176,10 +176,14 @@ fn multiply_tile_avx512<const N: usize>(
     use std::mem::transmute;
 
     let mut sums = [[_mm512_setzero_si512(); 4]; N];
-    for index in 0..centroids[0].len() / 64 {
+    // Slices of one known length need no bounds checks in the loop.
+    let count = centroids[0].len() / 64;
+    let vectors = vectors.map(|vector| &vector.as_chunks().0[..count]);
+    let centroids = centroids.map(|centroid| &centroid.as_chunks().0[..count]);
+    for index in 0..count {
         for (sums, vector) in sums.iter_mut().zip(vectors) {
             for (sum, centroid) in sums.iter_mut().zip(centroids) {
-                let (left, right) = (vector.as_chunks().0[index], centroid.as_chunks().0[index]);
+                let (left, right) = (vector[index], centroid[index]);
                 // SAFETY: all three types are 64 bytes without invalid values.
                 let (left, right) = unsafe {
                     (transmute::<[u8; 64], __m512i>(left), transmute::<[i8; 64], __m512i>(right))

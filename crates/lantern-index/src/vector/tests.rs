@@ -556,3 +556,93 @@ proptest! {
         prop_assert!(found.iter().flatten().all(|candidate| !candidate.key.is_nan()));
     }
 }
+
+/// Returns `count` vectors around those of the fixed centers whose numbers are in `topics`.
+fn generate_topic_vectors(count: usize, topics: std::ops::Range<u64>, seed: u64) -> Vec<Vec<u8>> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let generate_vector = |_| {
+        let mut center = StdRng::seed_from_u64(1000 + random.random_range(topics.clone()));
+        let mut sample = || center.random_range(-1.0..1.0) + random.random_range(-0.7..0.7);
+        encode_values((0..100).map(|_| sample()))
+    };
+    (0..count).map(generate_vector).collect()
+}
+
+#[test]
+fn quantizer_fits_only_the_distribution_that_trained_it() {
+    for metric in METRICS {
+        let quantizer = build_index(metric, &generate_topic_vectors(20_000, 0..300, 1)).quantizer;
+        let count_fitting_samples = |topics: std::ops::Range<u64>| {
+            let fits_sample = |&seed: &u64| {
+                let sample =
+                    generate_topic_vectors(quantizer.get_fit_sample_count(), topics.clone(), seed);
+                quantizer.fits_sample(&Vec::from_iter(sample.iter().map(Vec::as_slice)))
+            };
+            (2..22).filter(fits_sample).count()
+        };
+        assert!(count_fitting_samples(0..300) >= 18, "{metric:?}");
+        // Half of the topics are new, all are new, or only a tenth is left.
+        assert_eq!([150..450, 300..600, 0..30].map(count_fitting_samples), [0; 3], "{metric:?}");
+    }
+}
+
+#[test]
+fn single_list_does_not_fit_vectors_of_another_mean_or_scale() {
+    let quantizer = build_index(Metric::Euclidean, &generate_vectors(100, 64, 0.0, 1.0)).quantizer;
+    let fits_sample = |mean, scale| {
+        let sample = generate_vectors(32, 64, mean, scale);
+        quantizer.fits_sample(&Vec::from_iter(sample.iter().map(Vec::as_slice)))
+    };
+    assert!(fits_sample(0.0, 1.0));
+    for (mean, scale) in [(1.0, 1.0), (0.0, 1e-3), (0.0, 100.0), (0.0, 1e30)] {
+        assert!(!fits_sample(mean, scale), "mean {mean} and scale {scale}");
+    }
+}
+
+#[test]
+fn copied_codes_equal_those_of_the_remaining_vectors() {
+    for (metric, vector_count) in METRICS.into_iter().zip([700, 9000, 9000]) {
+        let vectors = generate_topic_vectors(vector_count, 0..10, 1);
+        let index = build_index(metric, &vectors);
+        let new_ordinals =
+            (0..vector_count as u32).map(|old| if old % 3 == 0 { u32::MAX } else { 2 * old });
+        let new_ordinals = Vec::from_iter(new_ordinals);
+        let [mut copied, mut encoded] = [(); 2].map(|()| ListEncoder::new(&index.quantizer));
+        for (&ordinal, vector) in new_ordinals.iter().zip(&vectors) {
+            if ordinal != u32::MAX {
+                encoded.add_vectors(&[ordinal], &[vector]);
+            }
+        }
+        for (list_index, chunks) in index.lists.iter().enumerate() {
+            for chunk in chunks {
+                let pages =
+                    Vec::from_iter(chunk.fine.chunks(7 * index.quantizer.get_fine_code_bytes()));
+                copied.copy_chunk(list_index, &chunk.coarse, &pages, &new_ordinals).unwrap();
+            }
+            let take_bytes = |encoder: &mut ListEncoder| {
+                let chunks = encoder.take_chunks(list_index).into_iter();
+                Vec::from_iter(chunks.map(|chunk| (chunk.coarse, chunk.fine)))
+            };
+            assert!(take_bytes(&mut copied) == take_bytes(&mut encoded));
+        }
+        let EncodedChunk { coarse, fine } = index.lists.iter().flatten().next().unwrap();
+        assert!(copied.copy_chunk(0, &coarse[1..], &[fine], &new_ordinals).is_err());
+        assert!(copied.copy_chunk(0, coarse, &[&fine[1..]], &new_ordinals).is_err());
+        assert!(copied.copy_chunk(0, coarse, &[fine], &[]).is_err());
+    }
+}
+
+#[test]
+fn calibration_from_codes_agrees_with_that_from_vectors() {
+    for dimension_count in [2, 8, 24, 100] {
+        let index =
+            build_index(Metric::Euclidean, &generate_vectors(20_000, dimension_count, 0.0, 1.0));
+        let mut calibration = CodeCalibration::new(&index.quantizer, 20_000);
+        for (list_index, chunks) in index.lists.iter().enumerate() {
+            chunks.iter().for_each(|chunk| calibration.add_codes(list_index, &chunk.fine));
+        }
+        while calibration.run_step() {}
+        let ratio = calibration.select_alignment() / index.statistics.alignment;
+        assert!((0.75..1.33).contains(&ratio), "{ratio} in {dimension_count} dimensions");
+    }
+}

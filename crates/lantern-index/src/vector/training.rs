@@ -15,12 +15,12 @@ const MIN_CLUSTERED_VECTOR_COUNT: Threshold = Threshold::new(8192, 16..=64);
 /// a fixed cost.
 const MIN_FULLY_CLUSTERED_VECTOR_COUNT: usize = 16_384;
 const MAX_LIST_COUNT: usize = 4096;
-const SAMPLE_COUNT_PER_LIST: usize = 48;
+pub(super) const SAMPLE_COUNT_PER_LIST: usize = 48;
 const ITERATION_COUNT: usize = 8;
 /// The mean of this many vectors is within 2% of the best origin, by residual norm.
-const ORIGIN_SAMPLE_COUNT: usize = 32;
+pub(super) const ORIGIN_SAMPLE_COUNT: usize = 32;
 /// The number of vectors that one step of training assigns.
-const STEP_VECTOR_COUNT: usize = 1024;
+const STEP_VECTOR_COUNT: usize = 128;
 
 /// Add the vectors that [`Trainer::get_sample_indexes`] names, call [`Trainer::run_step`] until it
 /// returns false, then [`Trainer::finish`].
@@ -44,20 +44,32 @@ fn scramble_index(index: usize, bound: usize) -> usize {
     (twox_hash::XxHash3_64::oneshot(&(index as u64).to_le_bytes()) % bound as u64) as usize
 }
 
+/// Returns the number of centroids that training gives a run of `vector_count` vectors.
+pub(super) fn select_centroid_count(vector_count: usize) -> usize {
+    match vector_count {
+        _ if !MIN_CLUSTERED_VECTOR_COUNT.is_reached_by(vector_count) => 0,
+        ..MIN_FULLY_CLUSTERED_VECTOR_COUNT => {
+            (vector_count.isqrt() / 2).next_multiple_of(TILE_SIZE)
+        }
+        _ => vector_count.isqrt().next_multiple_of(TILE_SIZE).min(MAX_LIST_COUNT),
+    }
+}
+
+/// Returns up to `sample_count` ascending indexes below `vector_count`, one from each of equal strata,
+/// because neighbouring ids often share a topic.
+pub fn select_sample_indexes(sample_count: usize, vector_count: usize) -> Vec<usize> {
+    let count = sample_count.min(vector_count);
+    let get_start = |stratum| stratum * vector_count / count;
+    (0..count).map(|i| get_start(i) + scramble_index(i, get_start(i + 1) - get_start(i))).collect()
+}
+
 impl Trainer {
     pub fn new(metric: Metric, dimension_count: usize, vector_count: usize) -> Self {
-        let list_count = match vector_count {
-            _ if !MIN_CLUSTERED_VECTOR_COUNT.is_reached_by(vector_count) => 0,
-            ..MIN_FULLY_CLUSTERED_VECTOR_COUNT => {
-                (vector_count.isqrt() / 2).next_multiple_of(TILE_SIZE)
-            }
-            _ => vector_count.isqrt().next_multiple_of(TILE_SIZE).min(MAX_LIST_COUNT),
-        };
         Self {
             metric,
             dimension_count,
             vector_count,
-            list_count,
+            list_count: select_centroid_count(vector_count),
             transform: None,
             sample: ByteVectors::default(),
             sample_squared_norms: Vec::new(),
@@ -68,18 +80,11 @@ impl Trainer {
         }
     }
 
-    /// Returns ascending indexes below the vector count, one from each of equal strata, because
-    /// neighbouring ids often share a topic. The first list fixes the origin and goes to
-    /// [`Self::fit_origin`]; the second, which may be empty, goes to [`Self::add_sample`].
+    /// Returns two lists of ascending indexes below the vector count. The first fixes the origin and goes
+    /// to [`Self::fit_origin`]; the second, which may be empty, goes to [`Self::add_sample`].
     pub fn get_sample_indexes(&self) -> [Vec<usize>; 2] {
-        let choose_indexes = |count: usize| {
-            let count = count.min(self.vector_count);
-            let get_start = |stratum| stratum * self.vector_count / count;
-            (0..count)
-                .map(|i| get_start(i) + scramble_index(i, get_start(i + 1) - get_start(i)))
-                .collect()
-        };
-        [ORIGIN_SAMPLE_COUNT, self.list_count * SAMPLE_COUNT_PER_LIST].map(choose_indexes)
+        [ORIGIN_SAMPLE_COUNT, self.list_count * SAMPLE_COUNT_PER_LIST]
+            .map(|count| select_sample_indexes(count, self.vector_count))
     }
 
     pub fn fit_origin(&mut self, vectors: &[&[u8]]) {
@@ -109,7 +114,7 @@ impl Trainer {
         );
     }
 
-    /// Does a few milliseconds of training. Returns false if none was left.
+    /// Does about a millisecond of training. Returns false if none was left.
     pub fn run_step(&mut self) -> bool {
         let sample_count = self.sample.steps.len();
         if sample_count == 0 {

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 
+use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
 use lantern_index::codec::write_varint;
 use lantern_scheduler::yield_if_due;
@@ -14,10 +15,7 @@ use super::groups::RowGroup;
 use super::read::{RowDecoder, find_entries, read_stored_rows};
 use super::{StoredRow, version_1};
 use crate::vector::IndexBuilder;
-use crate::{
-    BuildContext, BuildOptions, DEAD_ORDINAL, PartData, PartSummary, RunError, RunWriter,
-    VectorField,
-};
+use crate::{BuildContext, BuildOptions, PartData, PartSummary, RunError, RunWriter, VectorField};
 
 /// The stored bytes that one step reads from all inputs.
 const BATCH_BYTES: Threshold = Threshold::new(8 << 20, 1024..=8192);
@@ -31,6 +29,10 @@ const ROW_OVERHEAD_BYTES: usize = 256;
 const VECTOR_OVERHEAD_BYTES: usize = 64;
 /// The sizes of this many rows of an input are looked up at once.
 const SIZE_LOOKUP_ROW_COUNT: Threshold = Threshold::new(1024, 1..=16);
+/// The rows that are encoded, compressed and written together, which stay in the L2 cache meanwhile.
+const STEP_ROW_COUNT: Threshold = Threshold::new(32, 1..=16);
+/// Deciding whether to read this many rows takes about 0.1 ms.
+const ROWS_PER_YIELD: usize = 4096;
 /// A group of several rows has at most this size, since searches read scattered single rows.
 const MAX_GROUP_BYTES: Threshold = Threshold::new(4 << 10, 32..=1024);
 /// Bounds the entries that a read skips.
@@ -48,7 +50,7 @@ pub fn estimate_extra_batch_bytes(input_file_count: usize) -> u64 {
 struct RowInput<'a> {
     context: &'a BuildContext<'a>,
     index: usize,
-    /// The stored sizes of the next live rows, which end before `next_ordinal`.
+    /// The stored sizes of the next rows to read, which end before `next_ordinal`.
     row_sizes: VecDeque<usize>,
     next_ordinal: u32,
     /// The rows of the current batch.
@@ -56,10 +58,11 @@ struct RowInput<'a> {
 }
 
 impl RowInput<'_> {
-    async fn load_row_sizes(&mut self) -> Result<(), RunError> {
+    /// Looks up the next live rows for whose new ordinal `is_read` is true.
+    async fn load_row_sizes(&mut self, is_read: &FixedBitSet) -> Result<(), RunError> {
         let (map, options) = (&self.context.row_maps[self.index], self.context.read_options);
         let ordinals: Vec<u32> = (self.next_ordinal..map.len() as u32)
-            .filter(|&ordinal| map[ordinal as usize] != DEAD_ORDINAL)
+            .filter(|&ordinal| is_read.contains(map[ordinal as usize] as usize))
             .take(SIZE_LOOKUP_ROW_COUNT.get_limit_for(map.len()))
             .collect();
         self.next_ordinal = ordinals.last().map_or(0, |ordinal| ordinal + 1);
@@ -181,13 +184,23 @@ pub(crate) async fn build_section(
     writer.set_row_files(std::mem::take(&mut plan.reused_files), plan.new_file_bytes);
     summary.unused_row_bytes = plan.unused_bytes;
     // A row that stays in its file is read only for the indexes that are not merged from the inputs' own.
-    let reads_reused_rows = !vector_builders.is_empty() || !word_builder.is_empty();
-    let is_read = |source| reads_reused_rows || plan.find_reused_row(source).is_none();
+    let mut is_read = FixedBitSet::with_capacity(context.row_sources.len());
+    let mut has_unread_rows = vec![false; context.inputs.len()];
+    for (ordinal, &source) in context.row_sources.iter().enumerate() {
+        let needs_row = !word_builder.is_empty()
+            || vector_builders.iter().any(|builder| builder.needs_vector(ordinal))
+            || plan.find_reused_row(source).is_none();
+        is_read.set(ordinal, needs_row);
+        has_unread_rows[source.input_index as usize] |= !needs_row;
+        if ordinal % ROWS_PER_YIELD == 0 {
+            yield_if_due().await;
+        }
+    }
     let (mut size_lookups, mut file_count) = (Vec::new(), 0);
-    for input in context.inputs {
-        let run = input.data.get_run().filter(|run| !run.get_reference().row_files.is_empty());
+    for (input, has_unread_rows) in context.inputs.iter().zip(has_unread_rows) {
+        let run = input.data.get_run();
         file_count += run.map_or(0, |run| run.get_reference().row_files.len());
-        size_lookups.push(match run.filter(|_| !reads_reused_rows) {
+        size_lookups.push(match run.filter(|_| has_unread_rows) {
             Some(run) => Some(run.load_row_sizes(context.read_options).await?),
             None => None,
         });
@@ -206,7 +219,7 @@ pub(crate) async fn build_section(
     let mut inputs: Vec<_> = (0..context.inputs.len()).map(create_input).collect();
     let (mut groups, mut locations) = (GroupWriter::default(), LocationEncoder::default());
     let (size, mut end) = (&mut summary.logical_size, 0);
-    let mut rows = Vec::new();
+    let mut rows: Vec<StoredRow> = Vec::new();
     // Each step reads one batch while it writes the one before.
     while end < context.row_sources.len() || !rows.is_empty() {
         let (start, mut batch_bytes) = (end, 0);
@@ -216,9 +229,14 @@ pub(crate) async fn build_section(
             .get(end)
             .filter(|_| !BATCH_BYTES.is_reached_by(batch_bytes / batch_unit_count))
         {
+            batch_bytes += ROW_OVERHEAD_BYTES;
+            if !is_read[end] {
+                end += 1;
+                continue;
+            }
             let input = &mut inputs[source.input_index as usize];
             if input.row_sizes.is_empty() {
-                input.load_row_sizes().await?;
+                input.load_row_sizes(&is_read).await?;
             }
             // The sizes of version 1 exclude the vectors.
             let vector_bytes = vector_builders.iter().map(|builder| builder.get_vector_bytes(end));
@@ -228,8 +246,8 @@ pub(crate) async fn build_section(
             let run = context.inputs[input.index].data.get_run();
             let patch_bytes =
                 run.map_or(0, |run| run.get_overlay().count_patch_bytes(source.ordinal));
-            batch_bytes += ROW_OVERHEAD_BYTES + row_bytes + patch_bytes;
-            input.ordinals.extend(is_read(*source).then_some(source.ordinal));
+            batch_bytes += row_bytes + patch_bytes;
+            input.ordinals.push(source.ordinal);
             end += 1;
         }
         let mut reads = Vec::new();
@@ -237,10 +255,19 @@ pub(crate) async fn build_section(
             reads.push(input.read_batch(&vector_fields));
         }
         let write_rows = async {
-            for builder in &mut *vector_builders {
-                builder.add_rows(start - rows.len(), &rows, writer).await?;
-            }
-            for (ordinal, mut row) in ((start - rows.len()) as u32..).zip(rows.drain(..)) {
+            let (first_ordinal, step_size) =
+                (start - rows.len(), STEP_ROW_COUNT.get_limit_for(rows.len()));
+            for index in 0..rows.len() {
+                if index % step_size == 0 {
+                    let step_rows = &rows[index..rows.len().min(index + step_size)];
+                    for builder in &mut *vector_builders {
+                        builder.add_rows(first_ordinal + index, step_rows, writer).await?;
+                    }
+                    yield_if_due().await;
+                }
+                rows.get(index + 1).inspect(|row| row.prefetch_values());
+                let (ordinal, mut row) =
+                    ((first_ordinal + index) as u32, std::mem::take(&mut rows[index]));
                 if !word_builder.is_empty() {
                     word_builder.add_row(ordinal, &row, writer).await?;
                 }
@@ -266,14 +293,17 @@ pub(crate) async fn build_section(
                 if !plan.reused_groups.is_empty() {
                     locations.add_row(location);
                 }
-                yield_if_due().await;
+                if is_read[ordinal as usize] {
+                    yield_if_due().await;
+                }
             }
+            rows.clear();
             Ok(())
         };
         let (input_rows, ()) = futures::try_join!(try_join_all(reads), write_rows)?;
         let mut input_rows: Vec<_> = input_rows.into_iter().map(Vec::into_iter).collect();
-        for source in &context.row_sources[start..end] {
-            rows.extend(match is_read(*source) {
+        for (ordinal, source) in (start..).zip(&context.row_sources[start..end]) {
+            rows.extend(match is_read[ordinal] {
                 true => input_rows[source.input_index as usize].next(),
                 false => Some(StoredRow::default()),
             });

@@ -16,6 +16,7 @@ use compact_str::CompactString;
 use lantern_api::limits::MAX_EFFECT_BYTES;
 use lantern_api::{Position, VectorType, convert_f16_to_f32, convert_f32_to_f16};
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
+use lantern_index::prefetch::prefetch_prefix;
 use lantern_index::vector::{pack_floats, unpack_floats};
 use lantern_threshold::Threshold;
 use smallvec::SmallVec;
@@ -85,6 +86,12 @@ impl StoredRow {
         let vectors = row.vectors.iter().map(|(id, vector)| (*id, StoredValue::new(vector)));
         let fields = StoredValue::new(&row.fields);
         Self { id: row.id.clone(), version: row.version, fields, vectors: vectors.collect() }
+    }
+
+    /// Starts loading the values into the CPU cache.
+    pub fn prefetch_values(&self) {
+        prefetch_prefix(&self.fields.data);
+        self.vectors.first().inspect(|(_, vector)| prefetch_prefix(&vector.data));
     }
 
     /// Returns the size of the id and of the values as they are stored.

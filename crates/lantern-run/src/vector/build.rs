@@ -1,31 +1,26 @@
-//! Encodes the vectors of a build's inputs anew.
+//! Writes the vector section of a new run, under the quantizers that [`super::plan`] has selected.
 //!
-//! The vectors pass through the build anyway, and encoding one costs a few microseconds. So every
-//! run gets centroids that fit its own rows, however the tenant's data has drifted.
+//! The vectors that need encoding arrive from the row section, and their codes are buffered by list. At the
+//! end each list is completed with the live codes of the inputs that have the same quantizer. Those are
+//! read and written one list at a time, so they take no buffer space.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
-use fixedbitset::FixedBitSet;
-use futures::future::try_join_all;
 use lantern_index::codec::DecodeError;
-use lantern_index::vector::{ListEncoder, Quantizer, Trainer};
+use lantern_index::vector::{CodeCalibration, ListEncoder};
 use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 
 use super::chunks::{ChunkAddress, ChunkDirectory, select_page_code_count};
+use super::inputs::{borrow_vectors, report_corruption};
+use super::plan::{CopiedInput, FieldPlan};
 use super::statistics::{Alignment, ListExtents, MaxNorm};
 use super::{ValueDirectory, VectorIndex};
 use crate::field_section::append_field_index;
 use crate::rows::StoredRow;
 use crate::{
-    BlockAddress, BuildContext, PartData, RunError, RunWriter, SectionId, TenantSchema, VectorField,
+    BlockAddress, BlockStream, BuildContext, Run, RunError, RunWriter, SectionId, TenantSchema,
+    VectorField,
 };
 
-/// The vectors that one step reads.
-const BATCH_BYTES: usize = 4 << 20;
-/// The vectors that are decompressed and encoded at once, which fit into the L2 cache.
-const ENCODED_ROW_COUNT: Threshold = Threshold::new(256, 1..=16);
 /// The codes that are buffered before they are written: a million vectors of 768 dimensions. Each
 /// flush adds a separate piece to every list, and so a GET for each list of a cold query.
 const MAX_BUFFERED_CODE_BYTES: Threshold = Threshold::new(512 << 20, 64..=1024);
@@ -47,36 +42,13 @@ pub fn estimate_code_buffer_bytes(schema: &TenantSchema, row_count: u64, row_byt
         .min(MAX_BUFFERED_CODE_BYTES.get_value() as u64)
 }
 
-/// A vector field that rows of the new run have.
-pub(crate) struct TrainedField {
-    field: VectorField,
-    rows: FixedBitSet,
-    quantizer: Quantizer,
-    alignment: f32,
-}
-
-pub(crate) async fn train_quantizers(
-    context: &BuildContext<'_>,
-) -> Result<Vec<TrainedField>, RunError> {
-    let mut fields = Vec::new();
-    for (name, field) in Vec::from_iter(context.schema.iterate_vector_fields()) {
-        let inputs = VectorInputs::open(context, name, field).await?;
-        let mut rows = inputs.find_rows();
-        inputs.insert_derived_rows(&mut rows).await?;
-        let ordinals: Vec<u32> = rows.ones().map(|ordinal| ordinal as u32).collect();
-        if !ordinals.is_empty() {
-            let (quantizer, alignment) = train_quantizer(&inputs, &ordinals).await?;
-            fields.push(TrainedField { field: *field, rows, quantizer, alignment });
-        }
-    }
-    Ok(fields)
-}
-
 /// Encodes the vectors of one field while the row section copies them.
 pub(crate) struct IndexBuilder<'a> {
     context: &'a BuildContext<'a>,
-    trained: &'a TrainedField,
+    plan: &'a FieldPlan,
     encoder: ListEncoder<'a>,
+    /// Is set if the quantizer is inherited.
+    calibration: Option<CodeCalibration<'a>>,
     lists: Vec<Vec<ChunkAddress>>,
     page_code_count: usize,
     field_count: usize,
@@ -84,31 +56,33 @@ pub(crate) struct IndexBuilder<'a> {
 
 impl<'a> IndexBuilder<'a> {
     /// The `field_count` builders of a build share its buffer space.
-    pub fn new(
-        context: &'a BuildContext<'a>,
-        trained: &'a TrainedField,
-        field_count: usize,
-    ) -> Self {
+    pub fn new(context: &'a BuildContext<'a>, plan: &'a FieldPlan, field_count: usize) -> Self {
+        let (quantizer, vector_count) = (&plan.quantizer, plan.rows.count_ones(..));
         Self {
             context,
-            trained,
-            encoder: ListEncoder::new(&trained.quantizer),
-            lists: vec![Vec::new(); trained.quantizer.get_list_count()],
-            page_code_count: select_page_code_count(
-                &trained.quantizer,
-                trained.rows.count_ones(..),
-                context.write_version,
-            ),
+            plan,
+            encoder: ListEncoder::new(quantizer),
+            calibration: (plan.is_quantizer_inherited())
+                .then(|| CodeCalibration::new(quantizer, vector_count)),
+            lists: vec![Vec::new(); quantizer.get_list_count()],
+            page_code_count: select_page_code_count(quantizer, vector_count, context.write_version),
             field_count,
         }
     }
 
     /// Returns the size of the vector of the new row `ordinal`, or 0 if it has none.
     pub fn get_vector_bytes(&self, ordinal: usize) -> usize {
-        if self.trained.rows.contains(ordinal) { 4 * self.trained.field.dimensions } else { 0 }
+        if self.plan.rows.contains(ordinal) { 4 * self.plan.field.dimensions } else { 0 }
     }
 
-    /// Adds the new rows from `first_ordinal` on.
+    /// Returns whether the new row `ordinal` has a vector whose codes cannot be copied.
+    pub fn needs_vector(&self, ordinal: usize) -> bool {
+        let input_index = self.context.row_sources[ordinal].input_index as usize;
+        self.plan.rows.contains(ordinal)
+            && self.plan.copied_inputs.get(input_index).is_none_or(Option::is_none)
+    }
+
+    /// Adds the new rows from `first_ordinal` on. Those for which [`Self::needs_vector`] is false may be empty.
     pub async fn add_rows(
         &mut self,
         first_ordinal: usize,
@@ -119,257 +93,138 @@ impl<'a> IndexBuilder<'a> {
         if MAX_BUFFERED_CODE_BYTES.is_reached_by(buffered_bytes)
             || buffered_bytes >= self.context.max_code_buffer_bytes
         {
-            self.write_chunks(writer).await?;
-        }
-        let batch_size = ENCODED_ROW_COUNT.get_limit_for(rows.len());
-        for (start, rows) in (first_ordinal..).step_by(batch_size).zip(rows.chunks(batch_size)) {
-            let (mut ordinals, mut vectors) = (Vec::new(), Vec::new());
-            for (ordinal, row) in (start..).zip(rows) {
-                let report = |cause| report_corruption(self.context, ordinal, cause);
-                if let Some(vector) = row.decompress_vector(&self.trained.field).map_err(report)? {
-                    ordinals.push(ordinal as u32);
-                    vectors.push(vector);
-                }
+            for list_index in 0..self.lists.len() {
+                self.write_chunks(list_index, writer).await?;
             }
+        }
+        let (mut ordinals, mut vectors) = (Vec::new(), Vec::new());
+        for (ordinal, row) in (first_ordinal..).zip(rows) {
+            let report = |cause| report_corruption(self.context, ordinal, cause);
+            if self.needs_vector(ordinal)
+                && let Some(vector) = row.decompress_vector(&self.plan.field).map_err(report)?
+            {
+                ordinals.push(ordinal as u32);
+                vectors.push(vector);
+            }
+        }
+        if !ordinals.is_empty() {
             self.encoder.add_vectors(&ordinals, &borrow_vectors(&vectors));
+        }
+        Ok(())
+    }
+
+    /// Writes the buffered chunks of a list together, so that one GET reads them.
+    async fn write_chunks(
+        &mut self,
+        list_index: usize,
+        writer: &mut RunWriter,
+    ) -> Result<(), RunError> {
+        let page_bytes = self.page_code_count * self.plan.quantizer.get_fine_code_bytes();
+        for chunk in self.encoder.take_chunks(list_index) {
+            if let Some(calibration) = &mut self.calibration {
+                calibration.add_codes(list_index, &chunk.fine);
+            }
+            let coarse = writer.write_block(&chunk.coarse).await?;
+            let mut pages = BlockAddress { offset: coarse.get_end(), length: 0 };
+            for page in chunk.fine.chunks(page_bytes) {
+                pages.length += writer.write_block(page).await?.length;
+            }
+            self.lists[list_index].push(ChunkAddress { coarse, pages });
             yield_if_due().await;
         }
         Ok(())
     }
 
-    /// Writes the buffered chunks list by list, so that one GET reads a list.
-    async fn write_chunks(&mut self, writer: &mut RunWriter) -> Result<(), RunError> {
-        let page_bytes = self.page_code_count * self.trained.quantizer.get_fine_code_bytes();
-        for (list_index, addresses) in self.lists.iter_mut().enumerate() {
-            for chunk in self.encoder.take_chunks(list_index) {
-                let coarse = writer.write_block(&chunk.coarse).await?;
-                let mut pages = BlockAddress { offset: coarse.get_end(), length: 0 };
-                for page in chunk.fine.chunks(page_bytes) {
-                    pages.length += writer.write_block(page).await?.length;
-                }
-                addresses.push(ChunkAddress { coarse, pages });
+    /// Completes each list with the copied codes, and writes it. Returns the alignment.
+    async fn finish_lists(&mut self, writer: &mut RunWriter) -> Result<f32, RunError> {
+        let (context, mut sources) = (self.context, Vec::new());
+        for (input_index, input) in self.plan.copied_inputs.iter().enumerate() {
+            if let (Some(input), Some(run)) = (input, context.inputs[input_index].data.get_run()) {
+                self.encoder.add_statistics(&input.statistics);
+                let stream =
+                    BlockStream::new(run, input.index.chunks.list_blocks(), context.read_options);
+                let new_ordinals = &context.row_maps[input_index];
+                sources.push(CodeSource { run, input, new_ordinals, stream, copied_count: 0 });
             }
+        }
+        for list_index in 0..self.lists.len() {
+            for source in &mut sources {
+                source.copy_list(list_index, &mut self.encoder).await?;
+            }
+            self.write_chunks(list_index, writer).await?;
+        }
+        if let Some(source) =
+            sources.iter().find(|source| source.copied_count != source.input.vector_count)
+        {
+            return Err(source
+                .run
+                .report_corruption(DecodeError("vector codes do not match the rows")));
+        }
+        let Some(mut calibration) = self.calibration.take() else {
+            return Ok(self.plan.alignment.expect("a trained quantizer has an alignment"));
+        };
+        while calibration.run_step() {
+            yield_if_due().await;
+        }
+        Ok(calibration.select_alignment())
+    }
+}
+
+/// Reads the codes of an input in list order.
+struct CodeSource<'a> {
+    run: &'a Run,
+    input: &'a CopiedInput,
+    new_ordinals: &'a [u32],
+    stream: BlockStream,
+    copied_count: usize,
+}
+
+impl CodeSource<'_> {
+    /// Passes the live codes of the next list, whose index is `list_index`, to `encoder`.
+    async fn copy_list(
+        &mut self,
+        list_index: usize,
+        encoder: &mut ListEncoder<'_>,
+    ) -> Result<(), RunError> {
+        let directory = &self.input.index.chunks;
+        for chunk_index in directory.get_chunk_indexes(list_index as u32) {
+            let mut blocks = Vec::new();
+            for _ in 0..1 + directory.iterate_pages(chunk_index).count() {
+                blocks.push(self.stream.read_next().await?.expect("the stream has every chunk"));
+            }
+            let result =
+                encoder.copy_chunk(list_index, &blocks[0], &blocks[1..], self.new_ordinals);
+            self.copied_count += result.map_err(|cause| self.run.report_corruption(cause))?;
         }
         Ok(())
     }
 }
 
-/// Sets the headers of the sections with the statistics of the fields.
-pub(crate) async fn write_statistics(
-    builders: &[IndexBuilder<'_>],
-    writer: &mut RunWriter,
-) -> Result<(), RunError> {
-    let [mut norms, mut alignments, mut extents] = <[Vec<u8>; 3]>::default();
-    for IndexBuilder { trained, encoder, .. } in builders {
-        let field_id = trained.field.id;
-        if trained.quantizer.get_list_count() > 1 {
-            append_field_index(&mut alignments, field_id, &Alignment(trained.alignment));
-        }
-        if trained.quantizer.needs_max_norm() {
-            append_field_index(&mut norms, field_id, &MaxNorm(encoder.get_max_norm()));
-            append_field_index(
-                &mut extents,
-                field_id,
-                &ListExtents(encoder.get_list_extents().into()),
-            );
-        }
-    }
-    writer.set_section_header(SectionId::VectorNorms, norms).await?;
-    writer.set_section_header(SectionId::VectorAlignments, alignments).await?;
-    writer.set_section_header(SectionId::VectorExtents, extents).await
-}
-
-/// Writes the remaining blocks of the section and returns its header.
-pub(crate) async fn finish_section(
+/// Writes the remaining blocks of the section, and sets its header and those of the statistics.
+pub(crate) async fn finish_sections(
     builders: Vec<IndexBuilder<'_>>,
     writer: &mut RunWriter,
-) -> Result<Vec<u8>, RunError> {
-    let mut header = Vec::new();
+) -> Result<(), RunError> {
+    let [mut header, mut norms, mut alignments, mut extents] = <[Vec<u8>; 4]>::default();
     for mut builder in builders {
-        builder.write_chunks(writer).await?;
-        let TrainedField { field, rows, quantizer, .. } = builder.trained;
+        let alignment = builder.finish_lists(writer).await?;
+        let (FieldPlan { field, rows, quantizer, .. }, encoder) = (builder.plan, builder.encoder);
         let values = ValueDirectory::new(rows.clone(), field.dimensions);
         let chunks = ChunkDirectory::new(quantizer, builder.page_code_count, builder.lists);
         let index =
             VectorIndex::new(quantizer.clone(), values, chunks.map_err(RunError::TooLarge)?);
         append_field_index(&mut header, field.id, &index);
-    }
-    Ok(header)
-}
-
-/// The vectors of one field, by new ordinal.
-struct VectorInputs<'a> {
-    context: &'a BuildContext<'a>,
-    name: &'a str,
-    field: &'a VectorField,
-    /// For each input, its index if it is a run that has the field.
-    indexes: Vec<Option<Arc<VectorIndex>>>,
-}
-
-impl<'a> VectorInputs<'a> {
-    async fn open(
-        context: &'a BuildContext<'a>,
-        name: &'a str,
-        field: &'a VectorField,
-    ) -> Result<Self, RunError> {
-        let load_index = |input_index: usize| async move {
-            match context.inputs[input_index].data.get_run() {
-                Some(run) => VectorIndex::load(run, field, context.read_options).await,
-                None => Ok(None),
-            }
-        };
-        Ok(Self {
-            context,
-            name,
-            field,
-            indexes: try_join_all((0..context.inputs.len()).map(load_index)).await?,
-        })
-    }
-
-    /// Returns the new rows that have a vector.
-    fn find_rows(&self) -> FixedBitSet {
-        let mut rows = FixedBitSet::with_capacity(self.context.row_sources.len());
-        for (ordinal, source) in self.context.row_sources.iter().enumerate() {
-            let (input_index, old_ordinal) = (source.input_index as usize, source.ordinal as usize);
-            let has_vector = match &self.context.inputs[input_index].data {
-                PartData::Memory(part) => {
-                    part.get_rows()[old_ordinal].get_vector(self.field.id).is_some()
-                }
-                PartData::Run(_) => self.indexes[input_index]
-                    .iter()
-                    .any(|index| index.values.get_rows().contains(old_ordinal)),
-            };
-            rows.set(ordinal, has_vector);
+        if quantizer.get_list_count() > 1 {
+            append_field_index(&mut alignments, field.id, &Alignment(alignment));
         }
-        rows
-    }
-
-    /// Returns whether an input holds the field's values only as JSON.
-    fn is_derived(&self, input_index: usize) -> bool {
-        let data = &self.context.inputs[input_index].data;
-        data.list_derived_vector_fields(self.context.schema)
-            .iter()
-            .any(|(_, field)| *field == self.field)
-    }
-
-    /// Adds the new rows whose JSON value is a valid vector.
-    async fn insert_derived_rows(&self, rows: &mut FixedBitSet) -> Result<(), RunError> {
-        for (input_index, map) in self.context.row_maps.iter().enumerate() {
-            if self.is_derived(input_index) {
-                let ordinals = self.context.list_live_ordinals(input_index);
-                let insert_row = |ordinal: u32, vector: Option<Bytes>| {
-                    rows.set(map[ordinal as usize] as usize, vector.is_some())
-                };
-                self.derive_vectors(input_index, &ordinals, insert_row).await?;
-            }
-        }
-        Ok(())
-    }
-
-    async fn derive_vectors(
-        &self,
-        input_index: usize,
-        ordinals: &[u32],
-        mut visit: impl FnMut(u32, Option<Bytes>),
-    ) -> Result<(), RunError> {
-        let (data, options) = (&self.context.inputs[input_index].data, self.context.read_options);
-        // Once the field is active, a read converts its JSON, and returns the vector only on request.
-        let is_active = self.context.schema.vectors.get(self.name) == Some(self.field);
-        let active_field = is_active.then_some(*self.field);
-        for batch in data.split_into_batches(ordinals, options).await? {
-            let rows =
-                data.get_rows(self.context.schema, batch, active_field.as_slice(), options).await?;
-            for (&ordinal, row) in batch.iter().zip(rows) {
-                let vector = match is_active {
-                    true => row.get_vector(self.field.id).cloned(),
-                    false => row.derive_vector(self.name, self.field),
-                };
-                visit(ordinal, vector);
-                yield_if_due().await;
-            }
-        }
-        Ok(())
-    }
-
-    fn get_batch_size(&self) -> usize {
-        BATCH_BYTES / (4 * self.field.dimensions).max(256)
-    }
-
-    /// Returns the vectors of the new rows `ordinals`, from all inputs at once.
-    async fn read_vectors(&self, ordinals: &[u32]) -> Result<Vec<Bytes>, RunError> {
-        let get_source = |&ordinal: &u32| self.context.row_sources[ordinal as usize];
-        let mut old_ordinals = vec![Vec::new(); self.indexes.len()];
-        for source in ordinals.iter().map(get_source) {
-            old_ordinals[source.input_index as usize].push(source.ordinal);
-        }
-        let reads =
-            (0..self.indexes.len()).map(|index| self.read_input(index, &old_ordinals[index]));
-        let mut columns: Vec<_> =
-            try_join_all(reads).await?.into_iter().map(Vec::into_iter).collect();
-        let take_vector = |ordinal| {
-            let input_index = get_source(ordinal).input_index as usize;
-            let vector = columns[input_index].next().flatten();
-            vector.filter(|vector| vector.len() == 4 * self.field.dimensions).ok_or_else(|| {
-                let cause = DecodeError("vector is missing or has the wrong dimension count");
-                report_corruption(self.context, *ordinal as usize, cause)
-            })
-        };
-        ordinals.iter().map(take_vector).collect()
-    }
-
-    async fn read_input(
-        &self,
-        input_index: usize,
-        ordinals: &[u32],
-    ) -> Result<Vec<Option<Bytes>>, RunError> {
-        if self.is_derived(input_index) {
-            let mut vectors = Vec::with_capacity(ordinals.len());
-            self.derive_vectors(input_index, ordinals, |_, vector| vectors.push(vector)).await?;
-            return Ok(vectors);
-        }
-        match (&self.context.inputs[input_index].data, &self.indexes[input_index]) {
-            (PartData::Memory(part), _) => {
-                let get_vector =
-                    |&ordinal| Ok(part.get_row(ordinal)?.get_vector(self.field.id).cloned());
-                ordinals.iter().map(get_vector).collect()
-            }
-            (PartData::Run(run), Some(index)) => {
-                index
-                    .read_vectors(run, self.field, ordinals, false, self.context.read_options)
-                    .await
-            }
-            (PartData::Run(_), None) => Ok(Vec::new()),
+        if quantizer.needs_max_norm() {
+            append_field_index(&mut norms, field.id, &MaxNorm(encoder.get_max_norm()));
+            let list_extents = ListExtents(encoder.get_list_extents().into());
+            append_field_index(&mut extents, field.id, &list_extents);
         }
     }
-}
-
-/// Returns the error for the input of the new row `ordinal`.
-fn report_corruption(context: &BuildContext, ordinal: usize, cause: DecodeError) -> RunError {
-    match context.inputs[context.row_sources[ordinal].input_index as usize].data.get_run() {
-        Some(run) => run.report_corruption(cause),
-        None => RunError::from_memory_corruption(cause),
-    }
-}
-
-fn borrow_vectors(vectors: &[Bytes]) -> Vec<&[u8]> {
-    vectors.iter().map(Bytes::as_ref).collect()
-}
-
-/// Returns the result of [`Trainer::finish`] for the new rows `ordinals`.
-async fn train_quantizer(
-    inputs: &VectorInputs<'_>,
-    ordinals: &[u32],
-) -> Result<(Quantizer, f32), RunError> {
-    let mut trainer = Trainer::new(inputs.field.metric, inputs.field.dimensions, ordinals.len());
-    let [origin_sample, sample]: [Vec<u32>; 2] =
-        trainer.get_sample_indexes().map(|indexes| indexes.iter().map(|&i| ordinals[i]).collect());
-    trainer.fit_origin(&borrow_vectors(&inputs.read_vectors(&origin_sample).await?));
-    // The sample is sparse, so reading it from the bucket downloads the gaps as well.
-    for batch in sample.chunks(inputs.get_batch_size().div_ceil(8)) {
-        trainer.add_sample(&borrow_vectors(&inputs.read_vectors(batch).await?));
-    }
-    while trainer.run_step() {
-        yield_if_due().await;
-    }
-    Ok(trainer.finish())
+    writer.set_section_header(SectionId::Vector, header).await?;
+    writer.set_section_header(SectionId::VectorNorms, norms).await?;
+    writer.set_section_header(SectionId::VectorAlignments, alignments).await?;
+    writer.set_section_header(SectionId::VectorExtents, extents).await
 }

@@ -129,6 +129,16 @@ impl ChunkDirectory {
         })
     }
 
+    /// Returns the coarse block and then the pages of each chunk, in list order.
+    pub fn list_blocks(&self) -> Vec<BlockAddress> {
+        let mut addresses = Vec::with_capacity(self.chunks.len() + self.get_page_count());
+        for (chunk_index, chunk) in self.chunks.iter().enumerate() {
+            addresses.push(chunk.coarse);
+            addresses.extend(self.iterate_pages(chunk_index).map(|(_, address)| address));
+        }
+        addresses
+    }
+
     /// Returns `None` if there is no such page.
     pub fn locate_page(&self, page_index: usize) -> Option<BlockAddress> {
         let chunk_index =

@@ -9,6 +9,8 @@
 
 mod build;
 mod chunks;
+mod inputs;
+mod plan;
 mod resident;
 mod row_codes;
 mod statistics;
@@ -23,8 +25,9 @@ use lantern_index::codec::{DecodeError, Reader, write_varint};
 use lantern_index::vector::{CHUNK_VECTOR_COUNT, Quantizer};
 
 pub use build::estimate_code_buffer_bytes;
-pub(crate) use build::{IndexBuilder, finish_section, train_quantizers, write_statistics};
+pub(crate) use build::{IndexBuilder, finish_sections};
 use chunks::ChunkDirectory;
+pub(crate) use plan::plan_fields;
 pub use resident::LoadedPages;
 use resident::ResidentCodes;
 pub use row_codes::RowCache;

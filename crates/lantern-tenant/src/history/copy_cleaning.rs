@@ -49,6 +49,7 @@ pub(super) async fn list_runs_with_dead_data(snapshot: &Snapshot) -> Result<Vec<
         (*has_request_table && part.summary.request_count == 0)
             || part.dead_row_count > 0
             || part.summary.unused_row_bytes > 0
+            || part.summary.has_inherited_quantizer
             || part.dead_edge_count > 0
             || part.overlay_size.row_count > 0
             || part.has_masked_fields

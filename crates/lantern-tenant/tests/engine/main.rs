@@ -13,6 +13,7 @@ mod field_updates;
 mod graph;
 mod heap;
 mod indexing;
+mod inherited_quantizers;
 mod large_rows;
 mod load_tickets;
 mod maintenance;

@@ -211,7 +211,7 @@ async fn measure_recall(owner: &Owner, queries: &[Vec<f32>]) -> f64 {
     measure_filtered_recall(owner, queries, Value::Null).await
 }
 
-async fn measure_filtered_recall(owner: &Owner, queries: &[Vec<f32>], filter: Value) -> f64 {
+pub async fn measure_filtered_recall(owner: &Owner, queries: &[Vec<f32>], filter: Value) -> f64 {
     let mut found_count = 0;
     for query in queries {
         let mut search = create_vector_search(query, 10);
