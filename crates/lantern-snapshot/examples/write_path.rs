@@ -223,6 +223,7 @@ impl Benchmark {
         let marks_key = self.create_key();
         let encode = tenant.snapshot.encode_state(
             &marks_key,
+            None,
             lantern_snapshot::Encoding::Tagged,
             Priority::Checkpoint,
         );
@@ -288,6 +289,7 @@ impl Benchmark {
             .replace_parts(&merge)?
             .encode_state(
                 &self.create_key(),
+                None,
                 lantern_snapshot::Encoding::Tagged,
                 Priority::Checkpoint,
             )

@@ -15,6 +15,7 @@ mod apply;
 mod change;
 mod edge_marks;
 mod key_lookups;
+mod marks_base;
 mod merge;
 mod part;
 mod part_list;
@@ -31,13 +32,14 @@ pub use lantern_encoding::Encoding;
 
 pub use change::{Change, Effect};
 pub use key_lookups::{KeyLookups, ReplayKind};
+pub use marks_base::MarksBase;
 pub use merge::{MergeOutput, Reservation};
 pub use part::{Part, PartId, PartKind, PartStatistics};
 pub use read::{NeighborScan, RowBatchReader, RowLocation};
 pub use shard_state::{SentValues, ShardCache, ShardEncoder, ShardState};
 pub use snapshot::{MemoryUsage, Snapshot};
 pub use state::{
-    EncodedState, encode_empty_state, get_state_encoding, list_state_objects, rename_state_objects,
-    verify_new_objects, verify_state,
+    BaseOptions, EncodedState, encode_empty_state, get_state_encoding, list_state_objects,
+    rename_state_objects, verify_new_objects, verify_state,
 };
 pub use usage::DataUsage;

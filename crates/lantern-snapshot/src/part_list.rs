@@ -9,7 +9,6 @@ use std::sync::atomic::Ordering;
 
 use futures::future::try_join_all;
 use lantern_bucket::Priority;
-use lantern_cache::ObjectHandle;
 use lantern_run::{
     Direction, OverlaySize, PartData, PartSummary, QUERY_READ_OPTIONS, RequestKey, RequestRecord,
     Row, Run, RunError, RunStore, TenantSchema,
@@ -18,7 +17,7 @@ use lantern_scheduler::CriticalSection;
 use tokio::sync::OnceCell;
 
 use crate::part::SharedPartState;
-use crate::stored_marks::{decode_marks, decode_object, read_object};
+use crate::stored_marks::MarksSource;
 use crate::{MemoryUsage, Part, PartId, PartKind, PartStatistics};
 
 /// The rows of a memory part from which its memory is estimated.
@@ -31,17 +30,17 @@ pub(crate) struct PartList {
     stored_marks: Option<Arc<StoredMarks>>,
 }
 
-/// Marks in an object of their own, which is read on first use.
+/// Marks in objects of their own, which are read on first use.
 struct StoredMarks {
-    object: ObjectHandle,
+    source: MarksSource,
     marked_parts: OnceCell<Vec<Part>>,
 }
 
 impl PartList {
-    /// `marks_object` holds the marks of `parts`; with `None`, they have their marks already.
-    pub fn new(parts: Vec<Part>, marks_object: Option<ObjectHandle>) -> Self {
-        let create_marks = |object| Arc::new(StoredMarks { object, marked_parts: OnceCell::new() });
-        Self { parts, stored_marks: marks_object.map(create_marks) }
+    /// `marks_source` holds the marks of `parts`; with `None`, they have their marks already.
+    pub fn new(parts: Vec<Part>, marks_source: Option<MarksSource>) -> Self {
+        let create_marks = |source| Arc::new(StoredMarks { source, marked_parts: OnceCell::new() });
+        Self { parts, stored_marks: marks_source.map(create_marks) }
     }
 
     /// Returns the parts with their marks and overlays.
@@ -49,12 +48,7 @@ impl PartList {
         let Some(marks) = &self.stored_marks else { return Ok(&self.parts) };
         let load = || async {
             // Whoever needs the marks needs the headers next, and reports a failure to read them.
-            let (payload, _) =
-                futures::join!(read_object(store, &marks.object), self.prefetch_headers());
-            let (key, mut parts) = (marks.object.get_key(), self.parts.clone());
-            decode_marks(decode_object(key, &payload?)?, &mut parts)
-                .map_err(|cause| RunError::Corrupt { key: key.to_owned(), cause })?;
-            Ok(parts)
+            futures::join!(marks.source.load_marks(store, &self.parts), self.prefetch_headers()).0
         };
         let _section = CriticalSection::enter();
         Box::pin(marks.marked_parts.get_or_try_init(load)).await.map(Vec::as_slice)
@@ -73,9 +67,11 @@ impl PartList {
     }
 
     pub fn get_object_keys(&self) -> Vec<String> {
-        let marks_key = self.get_marks_object().map(|object| object.get_key().to_owned());
-        let runs = self.iterate_stored_runs();
-        runs.flat_map(|run| run.get_reference().get_object_keys()).chain(marks_key).collect()
+        let marks_objects =
+            self.get_marks_source().into_iter().flat_map(MarksSource::iterate_objects);
+        let run_keys =
+            self.iterate_stored_runs().flat_map(|run| run.get_reference().get_object_keys());
+        run_keys.chain(marks_objects.map(|(key, _)| key.to_owned())).collect()
     }
 
     /// Returns these parts with the run handles of `other`, where it has the same run.
@@ -86,7 +82,7 @@ impl PartList {
                 other.iterate_stored_runs().find(|run| run.get_reference().key == *key);
             shared_run.unwrap_or(run).clone()
         });
-        Self::new(parts, self.get_marks_object().cloned())
+        Self::new(parts, self.get_marks_source().cloned())
     }
 
     pub fn rename_objects(&self, store: &RunStore, get_new_key: impl Fn(&str) -> String) -> Self {
@@ -95,9 +91,9 @@ impl PartList {
             reference.rename_objects(&get_new_key);
             Run::open(store, reference)
         });
-        let marks_object = (self.get_marks_object())
-            .map(|object| ObjectHandle::new(get_new_key(object.get_key()), object.get_size()));
-        Self::new(parts, marks_object)
+        let mut marks_source = self.get_marks_source().cloned();
+        marks_source.iter_mut().for_each(|source| source.rename_objects(&get_new_key));
+        Self::new(parts, marks_source)
     }
 
     pub fn release_headers(&self) {
@@ -148,8 +144,8 @@ impl PartList {
         Ok(try_join_all(lookups).await?.into_iter().flatten().next())
     }
 
-    fn get_marks_object(&self) -> Option<&ObjectHandle> {
-        self.stored_marks.as_ref().map(|marks| &marks.object)
+    fn get_marks_source(&self) -> Option<&MarksSource> {
+        self.stored_marks.as_ref().map(|marks| &marks.source)
     }
 
     fn replace_runs(&self, get_new_run: impl Fn(&Run) -> Run) -> Vec<Part> {

@@ -17,12 +17,14 @@ use lantern_run::{
     DecodeError, OverlaySize, PartData, Run, RunError, RunReference, RunStore, TenantSchema,
     verify_run,
 };
+use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 use serde::{Deserialize, Serialize};
 
+use crate::marks_base::{KeyedMarks, MarksBase, StoredBase};
 use crate::part_list::PartList;
 use crate::snapshot::SnapshotState;
-use crate::stored_marks;
+use crate::stored_marks::{self, MarksLocation, MarksSource, RunMarks};
 use crate::{PartId, Snapshot};
 
 const FORMAT_VERSION: u8 = 5;
@@ -30,6 +32,8 @@ const FORMAT_VERSION: u8 = 5;
 const STATE_KEY: &str = "(checkpoint state)";
 /// Larger marks get an object, so that a manifest stays small enough for a quick takeover.
 const MAX_INLINE_MARK_BYTES: Threshold = Threshold::new(64 << 10, 1..=16);
+/// Smaller bitmaps are not worth the second GET of each reader.
+const MIN_BASE_BYTES: Threshold = Threshold::new(256 << 10, 8..=64);
 /// A search reads about half of an index of this size, so it is downloaded in large pieces. The
 /// first search of a larger tenant has more bytes to wait for already.
 const MAX_SMALL_INDEX_BYTES: Threshold = Threshold::new(24 << 20, 1..=4096);
@@ -40,6 +44,8 @@ struct StoredState {
     request_horizon_ms: Option<u64>,
     runs: Vec<StoredRun>,
     marks: MarksLocation,
+    #[serde(default, with = "lantern_api::tagged_only")]
+    marks_base: Option<StoredBase>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,13 +57,11 @@ struct StoredRun {
     overlay_size: OverlaySize,
 }
 
-#[derive(Serialize, Deserialize)]
-enum MarksLocation {
-    Inline(Bytes),
-    Object { key: String, size: u32 },
-}
-
 impl StoredState {
+    fn get_marks_source(&self) -> MarksSource {
+        MarksSource { marks: self.marks.clone(), base: self.marks_base.clone() }
+    }
+
     fn encode(&self, encoding: Encoding) -> Bytes {
         // A successor may learn the write version later than the owner that wrote a row file, passed a
         // quantizer on or declared an f16 field.
@@ -82,14 +86,30 @@ pub fn get_state_encoding(state: &[u8]) -> Encoding {
 /// Returns the state of a snapshot that has `schema` and no data.
 pub fn encode_empty_state(schema: TenantSchema, encoding: Encoding) -> Bytes {
     let marks = MarksLocation::Inline(Bytes::new());
-    StoredState { schema: schema.into(), request_horizon_ms: None, runs: Vec::new(), marks }
-        .encode(encoding)
+    StoredState {
+        schema: schema.into(),
+        request_horizon_ms: None,
+        runs: Vec::new(),
+        marks,
+        marks_base: None,
+    }
+    .encode(encoding)
 }
 
 pub struct EncodedState {
     pub bytes: Bytes,
     /// The key of every object that `bytes` references.
     pub object_keys: Vec<String>,
+    /// The base of the marks that `bytes` references, if any.
+    pub marks_base: Option<MarksBase>,
+}
+
+/// Lets [`Snapshot::encode_state`] store large marks as a delta, which needs the tagged encoding.
+pub struct BaseOptions {
+    /// The base of an earlier state. The caller must keep its object in the bucket.
+    pub previous: Option<MarksBase>,
+    /// Receives a new base if one is due. It must never have been used.
+    pub new_key: String,
 }
 
 impl Snapshot {
@@ -114,40 +134,76 @@ impl Snapshot {
     pub async fn encode_state(
         &self,
         marks_key: &str,
+        base_options: Option<BaseOptions>,
         encoding: Encoding,
         priority: Priority,
     ) -> Result<EncodedState, RunError> {
         let parts = self.load_parts().await?;
         let options = ReadOptions { priority, retain_in_memory: false };
-        let marks = stored_marks::encode_marks(parts, options).await?;
-        let mut runs = Vec::with_capacity(parts.len());
-        let mut object_keys = Vec::new();
-        for part in parts {
+        let (mut runs, mut keyed_marks, mut object_keys) = (Vec::new(), Vec::new(), Vec::new());
+        for (part, marks) in parts.iter().zip(RunMarks::resolve_all(parts, options).await?) {
             let run = (part.data.get_run().filter(|run| !run.is_in_memory()))
                 .ok_or(RunError::InvalidArgument("the snapshot has a part that is in memory"))?;
-            let dead_edges = part.resolve_dead_edges(options).await?;
             object_keys.extend(run.get_reference().get_object_keys());
             runs.push(StoredRun {
                 reference: run.get_reference().clone(),
                 dead_row_count: part.dead_row_count,
-                dead_edge_count: dead_edges.outgoing.len() as u32,
+                dead_edge_count: marks.dead_edges.outgoing.len() as u32,
                 overlay_size: part.overlay_size,
             });
+            keyed_marks.push((run.get_reference().key.as_str(), marks));
         }
+        let base_options = base_options.filter(|_| matches!(encoding, Encoding::Tagged));
+        let (mut marks, marks_base) =
+            self.encode_bitmaps(&keyed_marks, base_options, priority).await?;
+        marks.extend(stored_marks::encode_entries(parts));
         let marks = if !MAX_INLINE_MARK_BYTES.is_exceeded_by(marks.len()) {
             MarksLocation::Inline(marks.into())
         } else {
-            let object = stored_marks::encode_object(&marks);
-            let size = object.len() as u32;
-            let handle = ObjectHandle::new(marks_key, size.into());
-            self.get_store().write_object(&handle, object.into(), priority).await?;
-            object_keys.push(marks_key.to_owned());
+            let size =
+                stored_marks::write_object(self.get_store(), marks_key, &marks, priority).await?;
             MarksLocation::Object { key: marks_key.to_owned(), size }
         };
-        let schema = self.0.schema.clone();
-        let state =
-            StoredState { schema, request_horizon_ms: self.0.request_horizon_ms, runs, marks };
-        Ok(EncodedState { bytes: state.encode(encoding), object_keys })
+        let state = StoredState {
+            schema: self.0.schema.clone(),
+            request_horizon_ms: self.0.request_horizon_ms,
+            runs,
+            marks,
+            marks_base: marks_base.as_ref().map(|base| base.to_stored(&keyed_marks)),
+        };
+        object_keys
+            .extend(state.get_marks_source().iterate_objects().map(|(key, _)| key.to_owned()));
+        Ok(EncodedState { bytes: state.encode(encoding), object_keys, marks_base })
+    }
+
+    /// Returns the bitmaps of `runs`, and the base of which they are a delta. It uploads a new one.
+    async fn encode_bitmaps(
+        &self,
+        runs: &KeyedMarks<'_>,
+        mut base_options: Option<BaseOptions>,
+        priority: Priority,
+    ) -> Result<(Vec<u8>, Option<MarksBase>), RunError> {
+        if let Some(mut base) = base_options.as_mut().and_then(|options| options.previous.take()) {
+            let delta = base.encode_delta(runs).await;
+            if !base.is_outdated(runs) {
+                return Ok((delta, Some(base)));
+            }
+        }
+        let (mut bitmaps, mut ends) = (Vec::new(), Vec::new());
+        for (_, marks) in runs {
+            marks.encode(None, &mut bitmaps);
+            ends.push(bitmaps.len());
+            yield_if_due().await;
+        }
+        let Some(BaseOptions { new_key, .. }) =
+            base_options.filter(|_| MIN_BASE_BYTES.is_reached_by(bitmaps.len()))
+        else {
+            return Ok((bitmaps, None));
+        };
+        let size =
+            stored_marks::write_object(self.get_store(), &new_key, &bitmaps, priority).await?;
+        let mut base = MarksBase::new(&new_key, size, runs, &ends);
+        Ok((base.encode_delta(runs).await, Some(base)))
     }
 
     /// Restores the snapshot at `position` from the result of [`Self::encode_state`], or returns
@@ -155,6 +211,7 @@ impl Snapshot {
     pub fn open(store: RunStore, position: Position, state: &[u8]) -> Result<Self, RunError> {
         let mut snapshot = SnapshotState::new(store, position);
         let Some(stored) = decode_state(state)? else { return Ok(snapshot.into_snapshot()) };
+        let marks_source = stored.get_marks_source();
         snapshot.schema = stored.schema;
         snapshot.request_horizon_ms = stored.request_horizon_ms;
         let index_bytes: u64 =
@@ -174,14 +231,14 @@ impl Snapshot {
             part.shared.dead_edge_count.store(run.dead_edge_count.into(), Ordering::Relaxed);
             parts.push(part);
         }
-        let marks_object = match stored.marks {
-            MarksLocation::Inline(marks) => {
+        let marks_source = match marks_source {
+            MarksSource { marks: MarksLocation::Inline(marks), base: None } => {
                 stored_marks::decode_marks(&marks, &mut parts).map_err(report_corruption)?;
                 None
             }
-            MarksLocation::Object { key, size } => Some(ObjectHandle::new(key, size.into())),
+            source => Some(source),
         };
-        Ok(snapshot.create_snapshot(PartList::new(parts, marks_object)))
+        Ok(snapshot.create_snapshot(PartList::new(parts, marks_source)))
     }
 }
 
@@ -190,7 +247,7 @@ pub fn list_state_objects(state: &[u8]) -> Result<Vec<StoredObject>, RunError> {
     let Some(stored) = decode_state(state)? else { return Ok(Vec::new()) };
     let mut objects: Vec<_> =
         stored.runs.iter().flat_map(|run| run.reference.iterate_objects()).collect();
-    if let MarksLocation::Object { key, size } = stored.marks {
+    for (key, size) in stored.get_marks_source().iterate_objects() {
         objects.push(StoredObject::new_index(ObjectHandle::new(key, size.into())));
     }
     Ok(objects)
@@ -205,9 +262,9 @@ pub fn rename_state_objects(
     for run in &mut stored.runs {
         run.reference.rename_objects(&get_new_key);
     }
-    if let MarksLocation::Object { key, .. } = &mut stored.marks {
-        *key = get_new_key(key);
-    }
+    let mut source = stored.get_marks_source();
+    source.rename_objects(get_new_key);
+    (stored.marks, stored.marks_base) = (source.marks, source.base);
     Ok(stored.encode(get_state_encoding(state)))
 }
 
@@ -228,14 +285,14 @@ pub async fn verify_new_objects(
         Ok(Some(stored)) => stored,
         other => return other.err().into_iter().collect(),
     };
-    let mut errors = Vec::new();
+    let (mut errors, marks_source) = (Vec::new(), stored.get_marks_source());
     for StoredRun { mut reference, .. } in stored.runs {
         if verified_keys.insert(reference.key.clone()) {
             reference.row_files.retain(|file| verified_keys.insert(file.key.clone()));
             errors.extend(verify_run(bucket, &reference).await);
         }
     }
-    if let MarksLocation::Object { key, .. } = stored.marks {
+    for key in Vec::from_iter(marks_source.iterate_objects().map(|(key, _)| key.to_owned())) {
         errors.extend(match bucket.get(&key, Priority::Background).await {
             Err(error) => Some(error.into()),
             Ok(None) => Some(RunError::NotFound { key }),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lantern_api::{PinnedSnapshot, Position};
 use lantern_bucket::Priority;
 use lantern_scheduler::Class;
-use lantern_snapshot::list_state_objects;
+use lantern_snapshot::{BaseOptions, MarksBase, list_state_objects};
 
 use crate::{
     TenantContext,
@@ -44,6 +44,8 @@ pub(crate) struct Checkpoint {
     view: View,
     /// The encoding of `view` and the objects that it names, once it has been computed.
     encoded: Option<(Bytes, ObjectSet)>,
+    /// The base of the dead marks in the last encoding. Only one that `linked_objects` holds is used again.
+    marks_base: Option<MarksBase>,
     /// Whether the manifest holds `view`.
     is_published: bool,
     /// The objects that the last manifest names.
@@ -75,6 +77,7 @@ impl Checkpoint {
             encoded: Some((encoded_snapshot, view.objects.clone())),
             schedule: MergeSchedule::new(context, &view),
             view,
+            marks_base: None,
             is_published: true,
             new_objects: Vec::new(),
             retained_keys: BTreeSet::new(),
@@ -118,13 +121,21 @@ impl Checkpoint {
         }
         let (view, marks_key) = (self.view.clone(), create_object_key(scope));
         let encoding = scope.get_context().get_encoding();
+        let is_linked =
+            |base: &MarksBase| self.linked_objects.iterate_keys().any(|key| key == base.get_key());
+        let previous = self.marks_base.clone().filter(is_linked);
+        let base_options = Some(BaseOptions { previous, new_key: format!("{marks_key}b") });
         let encode = async move {
-            Ok(view.snapshot.encode_state(&marks_key, encoding, Priority::Checkpoint).await?)
+            Ok(view
+                .snapshot
+                .encode_state(&marks_key, base_options, encoding, Priority::Checkpoint)
+                .await?)
         };
         let encoded = scope.spawn_task(Class::Checkpoint, encode).abort_on_drop().await?;
         let objects = scope.get_objects().hold_objects(encoded.object_keys);
         self.new_objects.push(objects.clone());
         self.encoded = Some((encoded.bytes.clone(), objects));
+        self.marks_base = encoded.marks_base;
         Ok(encoded.bytes)
     }
 

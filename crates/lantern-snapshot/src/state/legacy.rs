@@ -61,7 +61,13 @@ pub(super) fn decode_state_v1(encoded: &[u8]) -> Result<StoredState, MalformedVa
         }
     };
     let runs = runs.into_iter().map(convert_run).collect();
-    Ok(StoredState { schema: Arc::new(schema.into()), request_horizon_ms, runs, marks })
+    Ok(StoredState {
+        schema: Arc::new(schema.into()),
+        request_horizon_ms,
+        runs,
+        marks,
+        marks_base: None,
+    })
 }
 
 /// A run of Lantern 0.1 is about 1.22 times its data, and a typical edge has 20 bytes. The next

@@ -65,7 +65,8 @@ impl Fixture {
     /// Returns the checkpoint state of `snapshot`, whose parts must all be stored.
     pub async fn encode_state(&self, snapshot: &Snapshot, encoding: Encoding) -> Bytes {
         let key = self.create_key();
-        let state = snapshot.encode_state(&key, encoding, Priority::Checkpoint).await.unwrap();
+        let state =
+            snapshot.encode_state(&key, None, encoding, Priority::Checkpoint).await.unwrap();
         assert!(state.object_keys.iter().all(|key| self.bucket.inspect_object(key).is_some()));
         state.bytes
     }

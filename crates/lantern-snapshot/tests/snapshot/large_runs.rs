@@ -1,7 +1,8 @@
 //! What operations read from runs that are too large to be downloaded whole.
 
+use lantern_bucket::Priority;
 use lantern_run::{Direction, EdgeScan};
-use lantern_snapshot::{Effect, Snapshot};
+use lantern_snapshot::{BaseOptions, Effect, Encoding, MarksBase, Snapshot, list_state_objects};
 
 use crate::fixture::{
     Fixture, commit, count_downloads, create_scan, delete_edges, list_part_ids, put_edge, put_row,
@@ -80,6 +81,65 @@ async fn large_marks_are_stored_apart_and_read_on_first_use() {
         assert!(locations.iter().enumerate().all(|(index, row)| row.is_some() == (index % 3 != 0)));
         assert_eq!(count_edges(&snapshot, Direction::Incoming, "").await, 200_000);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn successive_checkpoints_store_deltas_of_large_marks() {
+    const ROW_COUNT: u32 = 400_000;
+    let fixture = Fixture::new();
+    let ids: Vec<String> = (0..ROW_COUNT).map(format_id).collect();
+    let put_edges = |id| ["a", "b", "c", "d", "e"].map(|label| put_edge(id, label, ""));
+    let effects = ids.iter().flat_map(|id| put_edges(id).into_iter().chain([put_row(id, "{}")]));
+    let mut snapshot = commit(&fixture.create_snapshot(), effects.collect()).await;
+    snapshot = fixture.compact(&snapshot, 0).await;
+    let encode_state = async |snapshot: &Snapshot, previous: Option<MarksBase>| {
+        let (key, options) =
+            (fixture.create_key(), BaseOptions { previous, new_key: fixture.create_key() });
+        let state =
+            snapshot.encode_state(&key, Some(options), Encoding::Tagged, Priority::Checkpoint);
+        state.await.unwrap()
+    };
+    let (mut base, mut base_keys, mut uploaded_bytes) = (None, Vec::new(), 0);
+    let (mut dead_count, mut snapshots) = (0, Vec::new());
+    for round in 0..40 {
+        let deleted_ids = &ids[dead_count..][..if round == 0 { 100_000 } else { 300 }];
+        dead_count += deleted_ids.len();
+        let delete_row = |id: &String| [Effect::DeleteRow(id.into()), delete_edges(Some(id), None)];
+        snapshot = commit(&snapshot, deleted_ids.iter().flat_map(delete_row).collect()).await;
+        snapshots.push((snapshot.clone(), dead_count));
+        let start_bytes = fixture.bucket.get_statistics().bytes_in;
+        let state = encode_state(&snapshot, base).await;
+        uploaded_bytes +=
+            fixture.bucket.get_statistics().bytes_in - start_bytes + state.bytes.len() as u64;
+        base = state.marks_base;
+        base_keys.push(base.as_ref().unwrap().get_key().to_owned());
+    }
+    let base_bytes = fixture.bucket.inspect_object(&base_keys[0]).unwrap().len() as u64;
+    base_keys.dedup();
+    assert!((2..6).contains(&base_keys.len()), "{base_keys:?}");
+    assert!(uploaded_bytes < 10 * base_bytes, "{uploaded_bytes} for a base of {base_bytes}");
+
+    // A restore makes rows live again that are dead in the base.
+    for (snapshot, dead_count) in [&snapshots[39], &snapshots[1]] {
+        let state = encode_state(snapshot, base.clone()).await;
+        let objects = list_state_objects(&state.bytes).unwrap();
+        assert!(objects.iter().map(|object| object.handle.get_key()).eq(&state.object_keys));
+        let opened =
+            Snapshot::open(fixture.create_store(), snapshot.get_position(), &state.bytes).unwrap();
+        let locations =
+            opened.locate_rows(&Vec::from_iter(ids.iter().map(String::as_str))).await.unwrap();
+        assert!(
+            locations
+                .iter()
+                .enumerate()
+                .all(|(index, row)| row.is_some() == (index >= *dead_count))
+        );
+        assert_eq!(
+            count_edges(&opened, Direction::Incoming, "").await,
+            5 * (ids.len() - dead_count)
+        );
+    }
+    assert!(encode_state(&fixture.compact(&snapshot, 0).await, base).await.marks_base.is_none());
 }
 
 #[tokio::test(start_paused = true)]

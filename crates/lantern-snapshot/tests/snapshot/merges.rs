@@ -77,7 +77,7 @@ async fn row_files_need_write_version_5_and_survive_a_request_for_the_positional
         let merge = snapshot.merge_parts(&list_part_ids(&snapshot), &options).await.unwrap();
         let snapshot = snapshot.replace_parts(&merge).unwrap();
         let state = snapshot
-            .encode_state("marks", Encoding::Positional, Priority::Checkpoint)
+            .encode_state("marks", None, Encoding::Positional, Priority::Checkpoint)
             .await
             .unwrap();
         assert_eq!(get_state_encoding(&state.bytes), expected_encoding);

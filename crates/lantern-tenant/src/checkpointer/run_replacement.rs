@@ -65,7 +65,12 @@ impl Checkpointer {
             let snapshot = Snapshot::open(store, position, &state)?;
             let Some(merge) = snapshot.adopt_merge(&merge).await? else { return Ok(None) };
             let snapshot = snapshot.replace_parts(&merge)?;
-            Ok(Some(snapshot.encode_state(&marks_key, encoding, Priority::Checkpoint).await?.bytes))
+            Ok(Some(
+                snapshot
+                    .encode_state(&marks_key, None, encoding, Priority::Checkpoint)
+                    .await?
+                    .bytes,
+            ))
         };
         self.scope.spawn_task(Class::Checkpoint, encode).abort_on_drop().await
     }

@@ -183,6 +183,7 @@ pub(super) async fn store_snapshot(scope: &TenantScope, snapshot: Snapshot) -> R
     Ok(snapshot
         .encode_state(
             &create_object_key(scope),
+            None,
             scope.get_context().get_encoding(),
             Priority::Checkpoint,
         )
