@@ -138,10 +138,12 @@ async fn compaction_erases_a_quantizer_that_deleted_rows_have_trained() {
         objects.any(|object| object.windows(4).any(|bytes| bytes == MARKER.to_le_bytes()))
     };
     checkpoint_rows(&owner, sample_marked_rows(random, 0..500, MARKER)).await;
-    checkpoint_rows(&owner, sample_marked_rows(random, 0..500, 0.0)).await;
+    checkpoint_rows(&owner, sample_marked_rows(random, 500..1000, 0.0)).await;
+    let delete_row = |number: usize| json!({"op": "delete", "id": number.to_string()});
+    owner.commit((0..500).map(delete_row).collect()).await;
+    owner.tenant.checkpoint().await.unwrap();
     sleep_seconds(100).await;
-    let statistics = owner.tenant.get_statistics();
-    assert_eq!((statistics.run_count, statistics.dead_bytes), (1, 0));
+    assert_eq!(owner.tenant.get_statistics().dead_bytes, 0);
     assert!(has_marker());
     owner.tenant.compact().await.unwrap();
     sleep_seconds(10).await;
