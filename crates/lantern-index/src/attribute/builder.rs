@@ -17,6 +17,8 @@ struct Occurrence<'a> {
 pub struct DictionaryBuilder<'a> {
     paths: Vec<PathOccurrences<'a>>,
     path_indexes: HashMap<&'a [u8], usize>,
+    /// The number of leading `paths` whose occurrences are sorted.
+    sorted_count: usize,
 }
 
 struct PathOccurrences<'a> {
@@ -62,16 +64,25 @@ impl<'a> DictionaryBuilder<'a> {
         index
     }
 
+    /// Sorts the values of one path, which is most of the work of [`Self::finish`]. Returns false if none
+    /// was left. No key may be added afterwards.
+    pub fn sort_next_path(&mut self) -> bool {
+        let Some(entry) = self.paths.get_mut(self.sorted_count) else { return false };
+        entry.occurrences.sort_unstable_by(|a, b| {
+            let compare_tails = || a.get_tail().cmp(&b.get_tail());
+            a.leading_bytes.cmp(&b.leading_bytes).then_with(compare_tails)
+        });
+        self.sorted_count += 1;
+        true
+    }
+
     /// Sorts the keys and encodes them for a run of `row_count` rows.
     pub fn finish(mut self, row_count: usize) -> Vec<Block> {
+        while self.sort_next_path() {}
         self.paths.sort_unstable_by_key(|entry| entry.path);
         let mut writer = BlockWriter::new(row_count);
         let (mut key, mut ordinals) = (Vec::new(), Vec::new());
-        for PathOccurrences { path, mut occurrences, .. } in self.paths {
-            occurrences.sort_unstable_by(|a, b| {
-                let compare_tails = || a.get_tail().cmp(&b.get_tail());
-                a.leading_bytes.cmp(&b.leading_bytes).then_with(compare_tails)
-            });
+        for PathOccurrences { path, occurrences, .. } in self.paths {
             for group in occurrences.chunk_by(|a, b| a.has_same_value(b)) {
                 key.clear();
                 key.extend_from_slice(path);

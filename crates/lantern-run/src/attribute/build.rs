@@ -84,6 +84,9 @@ async fn invert_rows(
                     yield_if_due().await;
                 }
             }
+            while builder.sort_next_path() {
+                yield_if_due().await;
+            }
             dictionaries.push(builder.finish(context.get_row_count() as usize));
             (batch, key_bytes) = (Vec::new(), 0);
         }

@@ -23,8 +23,8 @@ const MAX_OBJECT_BYTES: Threshold = Threshold::new(16 << 20, 1024..=32_768);
 /// With the two being filled, a build buffers at most six objects. Four uploads at 90 MB/s
 /// keep up with a merge on one core.
 const MAX_CONCURRENT_UPLOADS: usize = 4;
-/// A build yields about every 3 ms, so that a long merge shares its thread with checkpoints.
-const YIELD_INTERVAL_BYTES: u64 = 1 << 20;
+/// Merging this many bytes of edges, the slowest section, takes about 0.3 ms.
+const YIELD_INTERVAL_BYTES: u64 = 32 << 10;
 const MAX_INLINE_HEADER_BYTES: Threshold = Threshold::new(32 << 10, 1..=16);
 
 #[derive(Clone, Debug)]
