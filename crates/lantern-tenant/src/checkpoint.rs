@@ -11,6 +11,7 @@ use lantern_snapshot::{BaseOptions, MarksBase, list_state_objects};
 use crate::{
     TenantContext,
     checkpoint_state::PinHolders,
+    checkpointer::OverlappedFlush,
     collection::{create_object_key, strip_key_suffix},
     error::Result,
     history::CLEANING_PIN_ID,
@@ -53,6 +54,7 @@ pub(crate) struct Checkpoint {
     /// The objects that have been written since the last manifest.
     new_objects: Vec<ObjectSet>,
     schedule: MergeSchedule,
+    pub overlapped_flush: Option<OverlappedFlush>,
     /// Those of `linked_objects` that the history may name. Only the orphan collection, which reads
     /// the history, deletes them.
     retained_keys: BTreeSet<String>,
@@ -78,6 +80,7 @@ impl Checkpoint {
             schedule: MergeSchedule::new(context, &view),
             view,
             marks_base: None,
+            overlapped_flush: None,
             is_published: true,
             new_objects: Vec::new(),
             retained_keys: BTreeSet::new(),
@@ -178,9 +181,8 @@ impl Checkpoint {
     }
 
     /// Returns those of `listed_keys` that the manifest does not name: first those that something
-    /// holds, then the others. The caller has locked the checkpoint, so none is being built. Every
-    /// object that a checkpoint may come to name is held, and a running merge holds the key of its
-    /// first object.
+    /// holds, then the others. The caller has locked the checkpoint. Every object that a checkpoint
+    /// may come to name is held, and a running merge or an overlapped flush holds the key of its first object.
     pub fn partition_unlinked_keys(
         &self,
         registry: &ObjectRegistry,

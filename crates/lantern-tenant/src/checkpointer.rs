@@ -1,5 +1,6 @@
 //! Writes the memtable as runs, and publishes them in the manifest.
 
+mod flush;
 mod history;
 mod release;
 mod run_replacement;
@@ -11,23 +12,19 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
 use lantern_api::{ApiError, Position, SettingKey};
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
 use lantern_run::Destination;
-use lantern_runtime::AbortOnDrop;
-use lantern_scheduler::Class;
-use lantern_snapshot::{MergeOutput, PartId, PartKind, PartStatistics};
+use lantern_snapshot::{MergeOutput, PartId};
 use parking_lot::Mutex;
-use tokio::sync::MutexGuard;
+use tokio::sync::{MutexGuard, Notify};
 
 use crate::{
     build::merge_parts,
     change::record_write,
     checkpoint::{Checkpoint, Pin},
     checkpoint_state::{CheckpointState, RequestCounts, StateTrailer},
-    collection::create_object_key,
     error::Result,
     head::Head,
     history::{History, Predecessor},
@@ -40,22 +37,8 @@ use crate::{
     view::View,
 };
 
+pub(crate) use flush::{OverlappedFlush, group_parts};
 pub(crate) use release::ReleaseKind;
-
-/// Divides `parts` into groups of similar size, about `group_bytes` each.
-pub(crate) fn group_parts(mut parts: Vec<&PartStatistics>, group_bytes: u64) -> Vec<Vec<PartId>> {
-    let total_bytes: u64 = parts.iter().map(|part| part.summary.byte_count).sum();
-    let group_count = (total_bytes.div_ceil(group_bytes) as usize).min(parts.len());
-    let mut groups = vec![(0, Vec::new()); group_count];
-    parts.sort_by_key(|part| std::cmp::Reverse(part.summary.byte_count));
-    for part in parts {
-        if let Some((bytes, part_ids)) = groups.iter_mut().min_by_key(|(bytes, _)| *bytes) {
-            *bytes += part.summary.byte_count;
-            part_ids.push(part.id);
-        }
-    }
-    groups.into_iter().map(|(_, part_ids)| part_ids).collect()
-}
 
 struct Progress {
     /// The last manifest's snapshot, the objects of that, its pins and its number of runs.
@@ -96,6 +79,8 @@ pub(crate) struct Checkpointer {
     /// Held while a checkpoint is built or the manifest is written. It precedes the replica's locks.
     checkpoint: tokio::sync::Mutex<Checkpoint>,
     progress: Mutex<Progress>,
+    /// Is notified while commits wait for space in the memtable.
+    full_memtable: Notify,
 }
 
 impl Checkpointer {
@@ -158,6 +143,7 @@ impl Checkpointer {
             start_age,
             checkpoint,
             progress,
+            full_memtable: Notify::new(),
         })
     }
 
@@ -224,12 +210,6 @@ impl Checkpointer {
         self.progress.lock().failure = failure;
     }
 
-    /// Returns whether the memtable is half way to the size at which commits are refused.
-    fn is_checkpoint_lagging(&self) -> bool {
-        self.head.lock_state().get_memtable_bytes()
-            > self.scope.get_options().max_memtable_bytes / 2
-    }
-
     /// Returns the dead fraction up to which a merge that the policy has selected reuses a row file.
     pub fn get_max_dead_file_fraction(&self, checkpoint: &mut Checkpoint) -> f64 {
         let record_count = self.head.lock_state().get_record_count();
@@ -267,90 +247,16 @@ impl Checkpointer {
         merges: &[MergeOutput],
     ) -> Result<()> {
         let view = view.replace_parts(self.scope.get_objects(), merges)?;
+        let overlapped = checkpoint.overlapped_flush.as_ref().map(|flush| flush.view.clone());
+        let overlapped = overlapped
+            .map(|view| view.replace_parts(self.scope.get_objects(), merges))
+            .transpose()?;
         self.replica.install_merges(merges).await?;
+        if let Some((flush, view)) = checkpoint.overlapped_flush.as_mut().zip(overlapped) {
+            flush.view = view;
+        }
         checkpoint.set_view(view);
         Ok(())
-    }
-
-    /// Advances `checkpoint` to the confirmed position, without publishing it.
-    pub async fn flush_memtable(self: &Arc<Self>, checkpoint: &mut Checkpoint) -> Result<()> {
-        loop {
-            let (memtable_guard, view) = self.replica.lock_memtable().await?;
-            if view.get_position() == checkpoint.get_position() {
-                return Ok(());
-            }
-            let record_bytes = view.record_bytes - checkpoint.get_view().record_bytes;
-            checkpoint.get_schedule().record_checkpoint(record_bytes);
-            let parts = view.snapshot.get_part_statistics();
-            let memory_parts: Vec<_> =
-                parts.iter().filter(|part| part.kind != PartKind::Stored).collect();
-            let (options, now) = (self.scope.get_options(), self.scope.get_runtime().now());
-            // A memtable that filled slowly because commits were refused must not build slowly.
-            let build_time = match self.is_checkpoint_lagging() {
-                true => Duration::ZERO,
-                false => now.saturating_sub(self.progress.lock().memtable_start_time) / 2,
-            };
-            let run_bytes =
-                (build_time.as_secs_f64() * options.build_bytes_per_second as f64) as u64;
-            // More runs than cores would build no sooner, and each slows every query.
-            let core_count = self.scope.get_runtime().get_core_count() as u64;
-            let memory_bytes: u64 = memory_parts.iter().map(|part| part.summary.byte_count).sum();
-            let min_run_bytes = options.checkpoint_run_bytes.max(memory_bytes.div_ceil(core_count));
-            let mut groups = group_parts(memory_parts, run_bytes.max(min_run_bytes));
-            let mut merged_runs = Vec::new();
-            if let [group] = &mut groups[..] {
-                let record_count = self.head.lock_state().get_record_count();
-                merged_runs = checkpoint.get_schedule().select_inline_runs(
-                    &parts,
-                    record_count,
-                    options.max_inline_merge_bytes,
-                );
-                group.extend(&merged_runs);
-            }
-            let _reservation = view.reserve_parts(&groups.concat())?;
-            drop(memtable_guard);
-
-            let resolutions =
-                (parts.iter().filter(|part| groups.len() > 1 && part.kind == PartKind::Stored))
-                    .map(|part| self.start_edge_resolution(&view, part.id));
-            let resolutions = join_all(resolutions.collect::<Vec<_>>());
-            let max_dead_file_fraction = Some(self.get_max_dead_file_fraction(checkpoint));
-            let builds = groups.into_iter().map(|part_ids| {
-                self.write_run(
-                    &view,
-                    part_ids,
-                    create_object_key(&self.scope),
-                    Priority::Checkpoint,
-                    max_dead_file_fraction,
-                )
-            });
-            // Encoding the checkpoint repeats a resolution that has failed, and reports it.
-            match futures::join!(try_join_all(builds), resolutions).0 {
-                Ok(merges) => {
-                    self.install_merges(checkpoint, view, &merges).await?;
-                    self.progress.lock().memtable_start_time = now;
-                    return Ok(());
-                }
-                // A corrupt run that only a merge reads must not stop checkpoints.
-                Err(error)
-                    if error.get_unreadable_data_error().is_some() && !merged_runs.is_empty() =>
-                {
-                    self.log.take_barrier().await?;
-                    self.scope.report_failure("Merge", &error);
-                    checkpoint.get_schedule().exclude_parts(merged_runs);
-                }
-                Err(error) => return Err(error),
-            }
-        }
-    }
-
-    /// Finds the dead edges of a run beside the builds, instead of after them on one thread.
-    fn start_edge_resolution(&self, view: &View, part_id: PartId) -> AbortOnDrop<Result<()>> {
-        let view = view.clone();
-        let resolve = async move {
-            Ok(view.snapshot.resolve_edge_deletions(part_id, Priority::Checkpoint).await?)
-        };
-        self.scope.spawn_task(Class::Checkpoint, resolve).abort_on_drop()
     }
 
     /// Writes `checkpoint` and `pins` to the manifest.

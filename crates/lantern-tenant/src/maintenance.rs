@@ -22,6 +22,7 @@ use lantern_run::needs_request_run;
 use lantern_scheduler::Class;
 use lantern_snapshot::{KeyLookups, PartId, ReplayKind};
 use parking_lot::Mutex;
+use tokio::sync::MutexGuard;
 
 use crate::{
     TenantError,
@@ -39,6 +40,7 @@ use crate::{
     view::View,
 };
 
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// Keeps the compaction after a restore out of a takeover, and lets successive restores share it.
 const PENDING_COMPACTION_DELAY: Duration = Duration::from_secs(30);
@@ -154,19 +156,27 @@ impl Maintenance {
         self.checkpoint_job.start_if_idle(self, Self::write_checkpoint_with_retries);
     }
 
+    /// Like [`Self::start_checkpoint`], for a commit that waits for space in the memtable.
+    pub fn report_full_memtable(self: &Arc<Self>) {
+        self.start_checkpoint();
+        self.checkpointer.report_full_memtable();
+    }
+
     async fn write_checkpoint_with_retries(self: Arc<Self>) -> Result<()> {
-        let parts = self.replica.get_view().snapshot.get_part_statistics();
-        let options = self.scope.get_options();
-        if options.compaction.count_tierable_runs(&parts) > options.max_run_count {
-            self.pending_merges.wait_for_short_merge().await;
-        }
+        self.wait_for_run_count().await;
         // A large record that filled the memtable must be part of this checkpoint.
         self.log.wait_confirmed(self.log.get_last_position()).await?;
-        let mut retry_delay = Duration::from_millis(500);
+        let mut retry_delay = MIN_RETRY_DELAY;
         loop {
-            let result = verify_corruption(&self.log, self.write_checkpoint().await).await;
-            match result {
-                Ok(_) | Err(TenantError::NotOwner) => return result.map(drop),
+            let result = self.advance_checkpoint(true).await;
+            let result = result.map(|checkpoint| checkpoint.overlapped_flush.is_some());
+            match verify_corruption(&self.log, result).await {
+                Ok(true) => {
+                    retry_delay = MIN_RETRY_DELAY;
+                    self.wait_for_run_count().await;
+                    continue;
+                }
+                result @ (Ok(false) | Err(TenantError::NotOwner)) => return result.map(drop),
                 Err(error) => {
                     self.scope.report_failure("Checkpoint", &error);
                     self.checkpointer.set_failure(error.get_unreadable_data_error().cloned());
@@ -177,8 +187,25 @@ impl Maintenance {
         }
     }
 
+    /// Waits for a short merge if the tenant has too many runs.
+    async fn wait_for_run_count(&self) {
+        let parts = self.replica.get_view().snapshot.get_part_statistics();
+        let options = self.scope.get_options();
+        if options.compaction.count_tierable_runs(&parts) > options.max_run_count {
+            self.pending_merges.wait_for_short_merge().await;
+        }
+    }
+
     /// Publishes a checkpoint of every confirmed record, and returns its position.
     pub async fn write_checkpoint(self: &Arc<Self>) -> Result<Position> {
+        Ok(self.advance_checkpoint(false).await?.get_position())
+    }
+
+    /// Publishes and returns a checkpoint. For `may_overlap`, see [`Checkpointer::flush_with_overlap`].
+    async fn advance_checkpoint(
+        self: &Arc<Self>,
+        may_overlap: bool,
+    ) -> Result<MutexGuard<'_, Checkpoint>> {
         let mut step_start_time = self.scope.get_runtime().now();
         let mut finish_step = || {
             let start_time =
@@ -187,7 +214,10 @@ impl Maintenance {
         };
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
         let wait_ms = finish_step();
-        self.checkpointer.flush_memtable(&mut checkpoint).await?;
+        match may_overlap {
+            true => self.checkpointer.flush_with_overlap(&mut checkpoint).await?,
+            false => self.checkpointer.flush_memtable(&mut checkpoint).await?,
+        }
         if !checkpoint.is_published() {
             let build_ms = finish_step();
             checkpoint.encode_snapshot(&self.scope).await?;
@@ -199,7 +229,7 @@ impl Maintenance {
             tracing::debug!(%tenant, %position, run_count, wait_ms, build_ms, marks_ms, manifest_ms, "checkpoint");
         }
         self.start_merges(&mut checkpoint);
-        Ok(checkpoint.get_position())
+        Ok(checkpoint)
     }
 
     /// Starts the background merges that are due.

@@ -51,7 +51,7 @@ impl Sequencer {
             if !is_full || !self.maintenance.can_checkpoint() {
                 return;
             }
-            self.maintenance.start_checkpoint();
+            self.maintenance.report_full_memtable();
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }

@@ -100,6 +100,88 @@ async fn large_commits_wait_while_checkpoints_lag() {
     join_all((0..3).map(write_batches)).await;
 }
 
+/// Lets 8 clients each write 30 large commits, which overwrite and delete its earlier rows.
+async fn write_bulk_load(owner: &Owner) {
+    let write_batches = async |client: usize| {
+        for batch in 0..30 {
+            let mut operations = Vec::new();
+            for number in 20 * batch..20 * batch + 40 {
+                let id = format!("{client}-{number}");
+                operations.push(upsert(&id, json!({"batch": batch, "padding": "x".repeat(300)})));
+                operations.push(
+                    json!({"op": "upsert_edge", "source": id, "label": "in", "target": "hub"}),
+                );
+            }
+            operations.push(json!({"op": "delete", "id": format!("{client}-{}", 20 * batch)}));
+            owner.commit(operations.into()).await;
+        }
+    };
+    join_all((0..8).map(write_batches)).await;
+}
+
+async fn check_bulk_load(owner: &Owner) {
+    assert_eq!(owner.count_rows(json!({"batch": {"$gte": 0}})).await, 8 * (620 - 30));
+    for batch in 0..29 {
+        assert_eq!(owner.count_rows(json!({"batch": batch})).await, 8 * 19);
+    }
+}
+
+fn create_bulk_options() -> TenantOptions {
+    TenantOptions {
+        max_memtable_bytes: 400_000,
+        checkpoint_bytes: 100_000,
+        checkpoint_run_bytes: 10_000,
+        ..create_small_options()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bulk_load_builds_the_next_runs_while_a_checkpoint_uploads() {
+    let options =
+        TenantOptions { max_merge_count: 0, max_inline_merge_bytes: 0, ..create_bulk_options() };
+    let (owner, mut max_count) = (Owner::create_with(options).await, 0);
+    let count_unpublished_runs = async {
+        let (mut checkpoint_count, mut run_count) = (0, 0);
+        loop {
+            let new_count = owner.context.get_metrics().checkpoint_count;
+            if std::mem::replace(&mut checkpoint_count, new_count) != new_count {
+                run_count = owner.tenant.get_statistics().run_count;
+            }
+            max_count = max_count.max(owner.list_run_keys().len().saturating_sub(run_count));
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        () = write_bulk_load(&owner) => {}
+        () = count_unpublished_runs => {}
+    }
+    // One checkpoint writes at most one run for each core.
+    assert!(max_count > owner.get_runtime().get_core_count(), "{max_count}");
+    check_bulk_load(&owner.take_over().await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn bulk_load_stays_exact_beside_merges_checkpoints_and_compactions() {
+    let owner = Owner::create_with(create_bulk_options()).await;
+    let maintain = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(400)).await;
+            let position = owner.tenant.get_log().get_confirmed_position();
+            assert!(owner.tenant.checkpoint().await.unwrap() >= position);
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            assert!(owner.tenant.compact().await.unwrap().position >= position);
+        }
+    };
+    tokio::select! {
+        () = write_bulk_load(&owner) => {}
+        () = maintain => {}
+    }
+    check_bulk_load(&owner).await;
+    sleep_seconds(200).await;
+    assert_eq!(owner.context.get_metrics().failed_maintenance_count, 0);
+    check_bulk_load(&owner.take_over().await).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn compaction_removes_deleted_data_from_the_bucket() {
     let owner = Owner::create().await;
