@@ -3,14 +3,19 @@
 
 `churn` passes its remaining arguments to `lantern bench churn`, and `import` to `lantern import`.
 The node is sampled once a second, and the figures cover the time after --skip-seconds.
+With --query-tenant, it also sends that tenant the request in --query-file 20 times a second.
 
     scripts/benchmark-merges.py --executable target/release/lantern churn --tenants 1 --preload 1800000 --rate 2900
 """
 
 import argparse
 import collections
+import concurrent.futures
 import contextlib
+import itertools
+import math
 import os
+import pathlib
 import subprocess
 import tempfile
 import time
@@ -59,6 +64,32 @@ def wait_until_ready(url: str) -> None:
     raise TimeoutError(f"{url} did not answer within 30 s")
 
 
+def measure_query(url: str, body: bytes, start_time: float) -> float:
+    """Return the seconds from `start_time` to the reply, or infinity if the query fails."""
+    request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
+    try:
+        with urllib.request.urlopen(request, timeout=30) as response:
+            response.read()
+    except OSError:
+        return math.inf
+    return time.monotonic() - start_time
+
+
+def send_queries(url: str, body: bytes, client: "subprocess.Popen[bytes]") -> None:
+    """Send `body` at a fixed rate until `client` exits, and print the latencies after the first answer."""
+    with concurrent.futures.ThreadPoolExecutor(64) as executor:
+        queries = []
+        while client.poll() is None:
+            queries.append(executor.submit(measure_query, url, body, time.monotonic()))
+            time.sleep(0.05)
+    # The first queries may precede the tenant.
+    latencies = sorted(itertools.dropwhile(math.isinf, (query.result() for query in queries))) or [math.inf]
+    print(
+        f"queries: {len(latencies)}, failed {latencies.count(math.inf)},",
+        *(f"p{rank} {1000 * latencies[len(latencies) * rank // 100]:.0f} ms" for rank in (50, 90, 99)),
+    )
+
+
 def print_summary(samples: list[Sample]) -> None:
     seconds = samples[-1]["time"] - samples[0]["time"]
 
@@ -95,6 +126,8 @@ def main() -> None:
     parser.add_argument("--client-cpus", default="4-7", help="Also runs the bucket")
     parser.add_argument("--node-flags", default="--cores 4 --memory-limit 11GiB --cache-limit 23GiB --log error")
     parser.add_argument("--skip-seconds", type=float, default=0)
+    parser.add_argument("--query-tenant")
+    parser.add_argument("--query-file", type=pathlib.Path)
     parser.add_argument("workload", choices=["churn", "import"])
     parser.add_argument("workload_flags", nargs=argparse.REMAINDER)
     arguments = parser.parse_args()
@@ -116,7 +149,13 @@ def main() -> None:
     ):
         wait_until_ready(url)
         client_flags = [*client_command.split(), "--url", url, *arguments.workload_flags]
-        with start_process(arguments.client_cpus, executable, *client_flags) as client:
+        with (
+            concurrent.futures.ThreadPoolExecutor(1) as executor,
+            start_process(arguments.client_cpus, executable, *client_flags) as client,
+        ):
+            if arguments.query_tenant:
+                query_url = f"{url}/v1/tenants/{arguments.query_tenant}/query"
+                executor.submit(send_queries, query_url, arguments.query_file.read_bytes(), client)
             samples = []
             time.sleep(arguments.skip_seconds)
             while client.poll() is None:
