@@ -66,6 +66,8 @@ pub(crate) struct Maintenance {
     last_compaction: tokio::sync::Mutex<(Position, Duration)>,
     /// The number of preparations of a release that are delaying commits.
     throttle_count: AtomicUsize,
+    /// Replaces `max_memtable_bytes` while one large record keeps the memtable above that. Else 0.
+    raised_backlog_limit: Mutex<u64>,
 }
 
 impl Maintenance {
@@ -92,7 +94,19 @@ impl Maintenance {
             pending_merges: PendingMerges::default(),
             last_compaction: Default::default(),
             throttle_count: AtomicUsize::new(0),
+            raised_backlog_limit: Mutex::default(),
         })
+    }
+
+    /// Records that a record has raised the backlog from `previous_bytes` to `backlog_bytes`. If that
+    /// record is most of a full memtable, no checkpoint lags yet, so the limit is a quarter higher.
+    pub fn record_backlog_growth(&self, previous_bytes: u64, backlog_bytes: u64) {
+        let max_bytes = self.scope.get_options().max_memtable_bytes;
+        if previous_bytes <= max_bytes {
+            let is_large = backlog_bytes.saturating_sub(previous_bytes) > max_bytes / 2;
+            *self.raised_backlog_limit.lock() =
+                if is_large { max_bytes + max_bytes / 4 } else { 0 };
+        }
     }
 
     /// Fails if checkpoints lag too far to accept another record.
@@ -100,7 +114,10 @@ impl Maintenance {
         let options = self.scope.get_options();
         let error = match self.checkpointer.get_run_count() {
             Err(failure) => failure,
-            Ok(run_count) if memtable_bytes > options.max_memtable_bytes => {
+            Ok(run_count)
+                if memtable_bytes > options.max_memtable_bytes
+                    && memtable_bytes > *self.raised_backlog_limit.lock() =>
+            {
                 self.start_checkpoint();
                 let message = format!(
                     "checkpoints lag: {memtable_bytes} bytes await one (limit {}), and the tenant \

@@ -26,7 +26,8 @@ impl Sequencer {
         // A change of the schema or of a quota may be what ends a backlog.
         let is_request = request_key.is_some();
         let extra_bytes = if is_request { 0 } else { self.scope.get_options().checkpoint_bytes };
-        self.maintenance.check_backlog(state.get_backlog_bytes().saturating_sub(extra_bytes))?;
+        let previous_bytes = state.get_backlog_bytes();
+        self.maintenance.check_backlog(previous_bytes.saturating_sub(extra_bytes))?;
         if state.get_schema().get_retention_ms() > 0 {
             let [min_time_ms, max_time_ms] = self.scope.get_time_range_ms();
             let time_ms = state.get_unarchived_records().advance_time(max_time_ms);
@@ -49,6 +50,7 @@ impl Sequencer {
             .add_measured_record(record.clone(), size, request_key)
             .expect("this process has encoded the record");
         drop(reservation);
+        self.maintenance.record_backlog_growth(previous_bytes, state.get_backlog_bytes());
         self.start_patch_measurement_if_due(state, &record, is_request);
 
         let options = self.scope.get_options();
