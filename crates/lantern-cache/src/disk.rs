@@ -27,6 +27,10 @@ use crate::ObjectHandle;
 /// Large objects are downloaded and tracked in pages of this size; one adds 0.2 ms to a GET.
 pub(crate) const PAGE_SIZE: u64 = 16 << 10;
 
+/// The size of one write call. For larger ones Linux allocates 2 MiB folios of the page cache. A virtual
+/// machine returns free blocks of that size to its host, and using one again triples the CPU time.
+const MAX_WRITE_BYTES: usize = 256 << 10;
+
 /// File sizes are rounded up to the usual file system block for the disk limit.
 const ALLOCATION_UNIT: u64 = 4096;
 
@@ -247,8 +251,10 @@ impl DiskTier {
         }
         let mut position = offset;
         for chunk in chunks {
-            descriptor.write_all_at(&object.apply_disk_mask(position, chunk.clone()), position)?;
-            position += chunk.len() as u64;
+            for piece in object.apply_disk_mask(position, chunk.clone()).chunks(MAX_WRITE_BYTES) {
+                descriptor.write_all_at(piece, position)?;
+                position += piece.len() as u64;
+            }
         }
         file.mark_written(&range);
         if file.contains(&(0..object.size)) {
