@@ -184,6 +184,9 @@ impl Cache {
 
     /// Returns about how many bytes [`Self::prefetch_range`] would download.
     pub fn count_missing_bytes(&self, object: &ObjectHandle, range: Range<u64>) -> u64 {
+        if !self.needs_download(object, &range) {
+            return 0;
+        }
         let pieces = split_range(object, range).filter(|piece| self.needs_download(object, piece));
         pieces.map(|piece| piece.end - piece.start).sum()
     }

@@ -149,8 +149,12 @@ impl MemoryTier {
 
     /// Yields the object key of every entry that has one.
     pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = Arc<str>> {
-        let list_keys =
-            |shard: &RwLock<Shard>| shard.read().iterate_object_keys().cloned().collect::<Vec<_>>();
+        // Thousands of blocks share one allocation of their key, and cloning it for each is slow.
+        let list_keys = |shard: &RwLock<Shard>| {
+            let (shard, mut addresses) = (shard.read(), foldhash::HashSet::default());
+            let keys = shard.iterate_object_keys().filter(|key| addresses.insert(key.as_ptr()));
+            keys.cloned().collect::<Vec<_>>()
+        };
         self.shards.iter().flat_map(list_keys).filter(|key| !key.is_empty())
     }
 

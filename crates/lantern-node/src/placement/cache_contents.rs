@@ -126,6 +126,7 @@ impl Placement {
             };
             let payload_range = index_range.end..handle.get_size();
             let is_temporary = !is_planned
+                && payload_use.is_some()
                 && self.context.cache.count_missing_bytes(handle, payload_range.clone()) > 0;
             let payload_use = payload_use.map(|cache_use| match (is_temporary, cache_use) {
                 (false, _) => cache_use,

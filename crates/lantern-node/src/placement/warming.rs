@@ -23,7 +23,8 @@ use super::{
     cache_contents::{CacheUse, Extent},
 };
 
-/// The cache is compared with the roles this often, and sooner when its downloads have finished.
+/// The cache is compared with the roles this often, and sooner when awaited downloads have finished.
+/// One comparison of a full cache takes about 8 ms.
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -52,6 +53,7 @@ const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
 impl Placement {
     pub(super) async fn run_warming(self: Arc<Self>) {
         let (mut downloads, mut download_bytes) = (FuturesUnordered::new(), 0);
+        let mut has_awaited_download = false;
         let mut retry_times = BTreeMap::<(u128, u64, u64), Duration>::new();
         let max_download_bytes =
             MAX_DOWNLOAD_BYTES_PER_CORE * self.context.runtime.get_core_count() as u64;
@@ -85,6 +87,7 @@ impl Placement {
                     )) {
                         entry.insert(now + DOWNLOAD_RETRY_DELAY);
                         download_bytes += extent.missing_bytes;
+                        has_awaited_download |= !follows_new_runs(extent.cache_use);
                         downloads.push(download_extent(&self.context.cache, extent));
                     }
                 }
@@ -93,7 +96,7 @@ impl Placement {
                     _ = &mut pass_end => break,
                     Some(byte_count) = downloads.next() => download_bytes -= byte_count,
                 }
-                if downloads.is_empty() {
+                if downloads.is_empty() && std::mem::take(&mut has_awaited_download) {
                     self.warming_request.notify_one();
                 }
             }
@@ -133,6 +136,11 @@ impl Placement {
         });
         extents
     }
+}
+
+/// Returns whether a steady load causes such downloads all the time. No move waits for their end.
+fn follows_new_runs(cache_use: CacheUse) -> bool {
+    matches!(cache_use, CacheUse::SharedPayload | CacheUse::MergeOutput | CacheUse::StandbyIndex)
 }
 
 /// Returns the tenants of which so much is missing that most searches of ten rows need a GET.
