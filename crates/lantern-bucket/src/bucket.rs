@@ -300,6 +300,13 @@ impl Bucket {
         self.0.monitor.lock().metrics
     }
 
+    /// Returns the highest rate, in bytes a second, that uploads have reached in the last 8 to 16 s. It
+    /// is a lower bound of the link's capacity, and does not depend on how much of that is in use.
+    pub fn estimate_upload_capacity(&self) -> f64 {
+        let now = self.0.runtime.now();
+        self.0.monitor.lock().upload_capacity.get_bytes_per_second(now)
+    }
+
     /// Returns the health of the store as seen by recent requests.
     pub fn get_health(&self) -> BucketHealth {
         let now = self.0.runtime.now();

@@ -263,8 +263,11 @@ impl Bucket {
         let error = result.as_ref().err().map(|error| error.kind);
         if matches!(error, None | Some(ErrorKind::PreconditionFailed | ErrorKind::Conflict)) {
             let mut monitor = self.0.monitor.lock();
-            monitor.metrics.completed_upload_bytes += size;
             monitor.uploads.record_success(size);
+            // A store may reject a PUT before it has received the body.
+            if error.is_none() {
+                monitor.upload_capacity.record_upload(size, now, self.0.runtime.now());
+            }
         }
         result
     }

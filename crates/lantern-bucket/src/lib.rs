@@ -11,6 +11,7 @@
 mod azure;
 mod backend;
 mod bucket;
+mod capacity;
 mod clock;
 mod conditional;
 mod congestion;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ErrorKind, PendingTransfer, RequestKind,
+    capacity::CapacityEstimate,
     transfer_check::{MAX_CHECKED_BYTES, PendingTransfers},
 };
 
@@ -59,8 +60,6 @@ pub struct BucketMetrics {
     pub uploaded_bytes: u64,
     /// The share of `uploaded_bytes` that the attempts in `hedge_count` sent.
     pub hedged_upload_bytes: u64,
-    /// The share of `uploaded_bytes` that the store answered with a success, a 409 or a 412.
-    pub completed_upload_bytes: u64,
     pub downloaded_bytes: u64,
 }
 
@@ -105,6 +104,7 @@ pub(crate) struct Monitor {
     pub(crate) metrics: BucketMetrics,
     pub(crate) uploads: PendingTransfers,
     pub(crate) downloads: PendingTransfers,
+    pub(crate) upload_capacity: CapacityEstimate,
     last_success_time: Duration,
     attempts_since_success: u64,
     /// Indexed by [`RequestKind::is_write`], because the store limits the two separately.
@@ -117,6 +117,7 @@ impl Monitor {
             metrics: BucketMetrics::default(),
             uploads: PendingTransfers::default(),
             downloads: PendingTransfers::default(),
+            upload_capacity: CapacityEstimate::default(),
             last_success_time: now,
             attempts_since_success: 0,
             throttle_ratios: Default::default(),

@@ -244,7 +244,13 @@ impl Cache {
             let length = length.try_into().unwrap_or(u32::MAX);
             object.report_corruption(BlockRange { offset: range.start, length })
         };
-        match self.0.bucket.get_range(&object.key, range.clone(), priority).await {
+        let (bucket, key) = (&self.0.bucket, &object.key);
+        // On a slow link, one GET of a large object and its hedge together exceed the timeout.
+        let result = match length == object.size && length > MAX_COALESCED_SIZE + MAX_GAP {
+            true => bucket.get_with_size(key, length, priority).await,
+            false => bucket.get_range(key, range.clone(), priority).await,
+        };
+        match result {
             Ok(Some(read)) if read.size == object.size && read.bytes.len() as u64 == length => {
                 Ok(read.bytes)
             }

@@ -10,7 +10,7 @@ use lantern_tenant::TenantError;
 
 use super::{
     Ownership, QUERY_RETENTION, active_tenants::ActiveTenants, idle_release::MIN_IDLE_TIME,
-    table::OpenTenant, tail::BandwidthEstimate,
+    table::OpenTenant,
 };
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,7 +26,7 @@ const QUERY_CANCELLATION_DELAY: Duration = Duration::from_millis(300);
 
 impl Ownership {
     pub(super) async fn run_maintenance(self: Arc<Self>) {
-        let (mut last_renewal_tick, mut bandwidth) = (0, BandwidthEstimate::default());
+        let mut last_renewal_tick = 0;
         let mut active_tenants = ActiveTenants::default();
         for tick in 1u64.. {
             tokio::time::sleep(TICK_INTERVAL).await;
@@ -35,7 +35,7 @@ impl Ownership {
             }
             let tenants = active_tenants.update_tenants(self.table.take_opened_tenants());
             tenants.iter().for_each(|open| self.remove_deposed_tenant(open));
-            self.bound_tails(&tenants, &mut bandwidth);
+            self.bound_tails(&tenants);
             self.update_memtable_budget();
             self.bound_key_downloads(&self.table.list_open());
             if self.has_leased_read.swap(false, Relaxed) {

@@ -37,35 +37,6 @@ const MAX_CONCURRENT_CHECKPOINT_COUNT: usize = 64;
 /// a failure takes seconds, key tables follow the tail, and ranges include gaps.
 const MAX_DOWNLOAD_TIME: Duration = Duration::from_secs(3);
 
-/// These span 30 s. A link can become slower, and an older rate is no evidence of its bandwidth.
-const RATE_SAMPLE_COUNT: usize = 5;
-
-/// Estimates the successors' bandwidth from the highest rate at which this node has recently uploaded.
-#[derive(Default)]
-pub(super) struct BandwidthEstimate {
-    /// In bytes a second, newest first.
-    rate_samples: [f64; RATE_SAMPLE_COUNT],
-    sample_time: Duration,
-    uploaded_bytes: u64,
-}
-
-impl BandwidthEstimate {
-    /// `uploaded_bytes` counts an upload at its end, so a short sample would overstate the rate.
-    fn record_total(&mut self, uploaded_bytes: u64, now: Duration) {
-        let duration = now.saturating_sub(self.sample_time);
-        if duration >= 2 * MAX_DOWNLOAD_TIME {
-            let rate = (uploaded_bytes - self.uploaded_bytes) as f64 / duration.as_secs_f64();
-            self.rate_samples.rotate_right(1);
-            self.rate_samples[0] = rate;
-            (self.sample_time, self.uploaded_bytes) = (now, uploaded_bytes);
-        }
-    }
-
-    fn get_max_rate(&self) -> f64 {
-        self.rate_samples.into_iter().fold(0.0, f64::max)
-    }
-}
-
 /// Returns how many tenants must be checkpointing now. `fills` says how far back the oldest batch
 /// of each is, as a fraction of the bound, oldest first.
 ///
@@ -92,11 +63,7 @@ impl Ownership {
 
     /// Requests the checkpoints that the tail bound and the memory limit need, and tells
     /// admission how much space is left. `tenants` has every tenant with a dedicated tail.
-    pub(super) fn bound_tails(
-        &self,
-        tenants: &[Arc<OpenTenant>],
-        bandwidth: &mut BandwidthEstimate,
-    ) {
+    pub(super) fn bound_tails(&self, tenants: &[Arc<OpenTenant>]) {
         self.bound_dedicated_tails(tenants);
         let stream = self.shared_stream.get_current().filter(|stream| !stream.is_stopped());
         let tail = stream.as_ref().map(Stream::get_tail).unwrap_or_default();
@@ -107,7 +74,7 @@ impl Ownership {
         let free_tail_bytes =
             stream.map_or(u64::MAX, |stream| self.bound_shared_tail(&stream, &tail));
         let memtable_bytes = self.context.tenant_context.get_metrics().memtable_bytes;
-        self.bound_memtables(&tail, memtable_bytes, self.compute_max_uncovered_bytes(bandwidth));
+        self.bound_memtables(&tail, memtable_bytes, self.compute_max_uncovered_bytes());
         self.bound_run_headers();
         let free_memtable_bytes =
             self.context.memory.get_memtable_limit().saturating_sub(memtable_bytes);
@@ -116,11 +83,11 @@ impl Ownership {
 
     /// Returns what one successor can download in [`MAX_DOWNLOAD_TIME`], at most `max_tail_bytes`.
     /// One gets the whole tail if that has few tenants, or if it is this node after a restart.
-    fn compute_max_uncovered_bytes(&self, bandwidth: &mut BandwidthEstimate) -> u64 {
-        let NodeContext { options, runtime, cache, .. } = &*self.context;
-        let uploaded_bytes = cache.get_bucket().get_metrics().completed_upload_bytes;
-        bandwidth.record_total(uploaded_bytes, runtime.now());
-        let bytes_per_second = bandwidth.get_max_rate().max(options.min_link_bytes_per_second);
+    /// Its link is assumed to be as fast as this node's.
+    fn compute_max_uncovered_bytes(&self) -> u64 {
+        let NodeContext { options, cache, .. } = &*self.context;
+        let bytes_per_second =
+            cache.get_bucket().estimate_upload_capacity().max(options.min_link_bytes_per_second);
         options.max_tail_bytes.min((bytes_per_second * MAX_DOWNLOAD_TIME.as_secs_f64()) as u64)
     }
 
