@@ -89,7 +89,10 @@ impl StreamWriter {
         let (bucket, now) = (&self.log.0.store.bucket, self.log.0.runtime.now());
         let mut state = self.state.lock();
         state.schedule.observe_bucket(bucket);
-        state.schedule.max_request_rate = *self.log.0.max_request_rate.lock();
+        state.schedule.request_rates = *self.log.0.request_rates.lock();
+        if self.id.is_dedicated() {
+            state.schedule.request_rates.spare_rate = 0.0;
+        }
         let repeat_count = flush.count_repeats(&state, now);
         let WriterState { queue, schedule, demand, is_upload_queued, .. } = &mut *state;
         let (slot, first_unconfirmed_slot) = (queue.get_next_slot(), queue.first_unconfirmed_slot);

@@ -92,7 +92,7 @@ pub use ids::{
 pub use log::{Log, LogCounters, LogOptions};
 pub use manifest::{Binding, Extent, Manifest, ManifestState, NodeIdentity, StoredManifest};
 pub use mutation::is_mutation_active;
-pub use policy::{FlushPolicy, READ_COST};
+pub use policy::{FlushPolicy, READ_COST, RequestRates};
 pub use queue::{StreamTail, TenantTail};
 pub use reader::LogReader;
 pub use shared_listing::SharedListing;

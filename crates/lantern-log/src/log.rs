@@ -8,8 +8,8 @@ use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 
 use crate::{
-    FlushPolicy, KeyHasher, LogError, NodeIdentity, SharedListing, Slot, StoredManifest, Stream,
-    StreamId, store::Store, tail::TailCache,
+    FlushPolicy, KeyHasher, LogError, NodeIdentity, RequestRates, SharedListing, Slot,
+    StoredManifest, Stream, StreamId, store::Store, tail::TailCache,
 };
 
 /// The flush policies and limits of a process.
@@ -84,7 +84,7 @@ pub(crate) struct LogContext {
     pub(crate) identity: NodeIdentity,
     pub(crate) options: LogOptions,
     pub(crate) counters: Mutex<LogCounters>,
-    pub(crate) max_request_rate: Mutex<f64>,
+    pub(crate) request_rates: Mutex<RequestRates>,
     pub(crate) tails: TailCache,
     pub(crate) blob_listing: SharedListing,
 }
@@ -118,7 +118,7 @@ impl Log {
         options: LogOptions,
     ) -> Self {
         let tails = TailCache::new(store.clone(), runtime.clone());
-        let (counters, max_request_rate) = (Mutex::default(), Mutex::new(f64::INFINITY));
+        let (counters, request_rates) = Default::default();
         Self(Arc::new(LogContext {
             blob_listing: SharedListing::new(store.bucket.clone(), "blobs/"),
             store,
@@ -126,7 +126,7 @@ impl Log {
             identity,
             options,
             counters,
-            max_request_rate,
+            request_rates,
             tails,
         }))
     }
@@ -163,10 +163,10 @@ impl Log {
         self.0.tails.reported_slots.get_or_init(|| Box::new(get_reported_slot));
     }
 
-    /// Limits each stream to `request_rate` PUTs a second, with reads counted at their price. Full
-    /// segments still start at once, and no record waits more than a second for its segment.
-    pub fn set_max_request_rate(&self, request_rate: f64) {
-        *self.0.max_request_rate.lock() = request_rate;
+    /// Changes the request rates of the streams, with reads counted at their price. Full segments still
+    /// start at once, and no record waits more than a second for its segment.
+    pub fn set_request_rates(&self, request_rates: RequestRates) {
+        *self.0.request_rates.lock() = request_rates;
     }
 
     /// Returns the totals since the start of the process.

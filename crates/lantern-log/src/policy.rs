@@ -92,6 +92,21 @@ impl FlushPolicy {
     }
 }
 
+/// How the node changes the request rates of its streams, in PUTs a second.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestRates {
+    /// What checkpoints and merges leave of their allowance. The shared stream spends it too.
+    pub spare_rate: f64,
+    /// The limit for each stream.
+    pub max_stream_rate: f64,
+}
+
+impl Default for RequestRates {
+    fn default() -> Self {
+        Self { spare_rate: 0.0, max_stream_rate: f64::INFINITY }
+    }
+}
+
 /// The requests that were sent for one segment.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct UploadCost {
@@ -121,8 +136,7 @@ pub(crate) struct FlushSchedule {
     latency_sample_count: u32,
     throttle_ratio: f64,
     upload_window_bytes: u64,
-    /// Lowers the policy's request rates.
-    pub(crate) max_request_rate: f64,
+    pub(crate) request_rates: RequestRates,
 }
 
 impl FlushSchedule {
@@ -137,7 +151,7 @@ impl FlushSchedule {
             latency_sample_count: 0,
             throttle_ratio: 0.0,
             upload_window_bytes: u64::MAX,
-            max_request_rate: f64::INFINITY,
+            request_rates: RequestRates::default(),
         }
     }
 
@@ -195,7 +209,8 @@ impl FlushSchedule {
             self.policy;
         let load = (self.record_rate / busy_record_rate).min(1.0);
         let request_rate = light_request_rate + (busy_request_rate - light_request_rate) * load;
-        let request_rate = request_rate.min(self.max_request_rate);
+        let RequestRates { spare_rate, max_stream_rate } = self.request_rates;
+        let request_rate = (request_rate + spare_rate).min(max_stream_rate);
         // Retries already raise the cost; an overloaded bucket also gets fewer requests in total.
         let slowdown = 1.0 + 4.0 * (self.throttle_ratio - OVERLOAD_THROTTLE_RATIO).max(0.0);
         Duration::from_secs_f64((self.segment_cost * slowdown / request_rate).clamp(0.0, 1.0))

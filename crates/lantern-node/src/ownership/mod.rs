@@ -94,9 +94,7 @@ impl Ownership {
         runtime.spawn_critical(Pool::Io, ownership.clone().run_maintenance());
         runtime.spawn_critical(Pool::Io, ownership.clone().run_failure_watcher());
         runtime.spawn_critical(Pool::Io, ownership.clone().run_retries());
-        if let Some(budget) = ownership.context.options.request_budget {
-            runtime.spawn_critical(Pool::Io, ownership.clone().run_request_budget(budget));
-        }
+        runtime.spawn_critical(Pool::Io, ownership.clone().run_request_budget());
         ownership
     }
 
