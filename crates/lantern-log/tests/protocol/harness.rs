@@ -31,6 +31,14 @@ pub fn parse_name(name: &str) -> TenantName {
     name.parse().unwrap()
 }
 
+/// Selects the write version of [`TestNode::start`]. See [`crate::write_version_4`].
+pub const WRITE_VERSION_VARIABLE: &str = "LANTERN_TEST_WRITE_VERSION";
+
+pub fn get_write_version() -> u8 {
+    let value = std::env::var(WRITE_VERSION_VARIABLE);
+    value.map_or(RELEASE_0_4_WRITE_VERSION, |text| text.parse().unwrap())
+}
+
 /// Starts `N` nodes on `bucket`.
 pub fn start_nodes<const N: usize>(bucket: &MemoryBucket) -> [TestNode; N] {
     std::array::from_fn(|index| TestNode::start(bucket, index as u64 + 1, LogOptions::default()))
@@ -45,7 +53,7 @@ pub fn start_nodes_at_version_4<const N: usize>(bucket: &MemoryBucket) -> [TestN
 
 impl TestNode {
     pub fn start(bucket: &MemoryBucket, instance_id: u64, options: LogOptions) -> Self {
-        Self::start_at_version(bucket, instance_id, options, RELEASE_0_4_WRITE_VERSION)
+        Self::start_at_version(bucket, instance_id, options, get_write_version())
     }
 
     pub fn start_at_version(

@@ -19,3 +19,4 @@ mod repeats;
 mod takeover;
 mod unavailable_listings;
 mod undetectable_losses;
+mod write_version_4;
