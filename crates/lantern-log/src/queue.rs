@@ -460,6 +460,13 @@ impl StreamQueue {
         self.segments.iter_mut().for_each(|segment| segment.barriers.clear());
     }
 
+    /// Returns the record bytes in those of `slots` that are still needed.
+    pub(crate) fn count_record_bytes(&self, slots: Range<Slot>) -> u64 {
+        let [start_bytes, end_bytes] = [slots.start, slots.end]
+            .map(|slot| self.measure_from(slot.max(self.first_needed_slot), Duration::ZERO).0);
+        start_bytes - end_bytes
+    }
+
     /// Returns the record bytes and the number of segments from `slot` on, and the age of its segment.
     fn measure_from(&self, slot: Slot, now: Duration) -> (u64, u64, Duration) {
         let segment = self.segments.get(self.get_index(slot));

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// This many bytes are worth a read of their own, so they are not copied to save one. A memtable of
-/// 64 MiB then takes at most 512 reads, and the largest tenants add nothing to the packs.
+/// 64 MiB then takes about 512 reads at most, and the largest tenants add nothing to the packs.
 const MIN_SEPARATE_READ_BYTES: Threshold = Threshold::new(128 << 10, 64..=2048);
 
 /// Every index repeats the key hashes, so a fragment keeps them only if they are few, or if it has
@@ -99,11 +99,15 @@ impl PackQueue {
     /// Makes the new batches before `end_slot` the last fragment, and returns the records to store
     /// for it, after `pack_bytes` of others. If `is_merge_due` is set, or the new batches are
     /// large, it absorbs the fragments since the last merge. No record is copied a third time.
+    ///
+    /// Batches that are large, or that are most of the stream's `mean_section_bytes` and at least half
+    /// as large, are not copied at all. One read gets three sections, and little of it is wasted.
     pub(crate) fn plan_fragment(
         &mut self,
         end_slot: Slot,
         is_merge_due: bool,
         pack_bytes: u64,
+        mean_section_bytes: u64,
     ) -> Vec<StoredRecord> {
         // A takeover waits for a fragment without key hashes, so that is kept apart from the others.
         if self.has_mixed_batches(end_slot) {
@@ -116,10 +120,10 @@ impl PackQueue {
             self.fragments.partition_point(|old| old.last_position < merged.first_position);
         let new = self.join_batches(first_new_index, end_index);
         let new_bytes = new.as_ref().map_or(0, |new| new.payload_length);
-        let fills_segments = new.as_ref().is_some_and(|new| {
-            new_bytes
-                >= MIN_SEPARATE_READ_BYTES.get_value() as u64
-                    * (new.slots.end.0 - new.slots.start.0)
+        let read_bytes = MIN_SEPARATE_READ_BYTES.get_value() as u64;
+        let min_batch_bytes = mean_section_bytes.clamp(read_bytes, 2 * read_bytes) / 2;
+        let fills_segments = (new.as_ref()).is_some_and(|new| {
+            new_bytes >= min_batch_bytes * (new.slots.end.0 - new.slots.start.0)
         });
         let exceeds_pack =
             |bytes: u64| MAX_PACK_BYTES.is_exceeded_by((pack_bytes + bytes) as usize);

@@ -148,6 +148,9 @@ impl StreamWriter {
         let merge_interval = MERGE_PACK_COUNT.get_limit_for(pack_number as usize) as u64;
         let phase_count = (merge_interval / groups.len().max(1) as u64).max(1);
 
+        let slot_count = self.log.0.store.pack_slot_count;
+        let slots = Slot(end_slot.0 - slot_count)..end_slot;
+        let mean_section_bytes = self.state.lock().queue.count_record_bytes(slots) / slot_count;
         let (mut entries, mut pack_bytes) = (Vec::new(), 0);
         for (id, queue) in self.state.lock().queue.iterate_uncovered_tenants() {
             let Some(successor) = successors.get(&id) else { continue };
@@ -157,7 +160,8 @@ impl StreamWriter {
             let group = groups.partition_point(|other| *other < successor) as u32;
             let phase = u64::from(group) * phase_count + id % phase_count;
             let is_merge_due = (pack_number + phase).is_multiple_of(merge_interval);
-            let records = queue.packs.plan_fragment(end_slot, is_merge_due, pack_bytes);
+            let records =
+                queue.packs.plan_fragment(end_slot, is_merge_due, pack_bytes, mean_section_bytes);
             let byte_count: u64 = records.iter().map(StoredRecord::get_encoded_length).sum();
             pack_bytes += byte_count;
             let fragments = queue.packs.list_fragments(end_slot);

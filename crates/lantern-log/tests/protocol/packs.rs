@@ -347,3 +347,21 @@ async fn segment_gives_the_key_hashes_of_its_blobs_and_the_download_finds_their_
         assert_eq!(is_corrupt, is_damaged, "{error:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn tenant_with_most_of_the_bytes_is_not_copied_from_half_the_size() {
+    for (neighbour_bytes, is_copied) in [(10 << 10, false), (100 << 10, true)] {
+        let bucket = MemoryBucket::default();
+        let [old, new] = [1, 2].map(|id| start_node(&bucket, id));
+        let (log, neighbour) = (old.create_tenant("t").await, old.create_tenant("u").await);
+        let text = "x".repeat(80 << 10);
+        for _ in 0..4 {
+            append_text(&neighbour, &"y".repeat(neighbour_bytes));
+            commit_text(&log, &text).await.unwrap();
+        }
+        wait_until_settled().await;
+        let pack_bytes = old.log.get_counters().pack_bytes as usize;
+        assert_eq!(pack_bytes > 4 * text.len(), is_copied, "{pack_bytes} bytes");
+        assert!(new.take_over("t").await.1 == [text.as_str(); 4]);
+    }
+}
