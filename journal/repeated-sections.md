@@ -76,7 +76,7 @@ On a saturated host the same difference was 7.4 ms, so the rest of the old 8 ms 
 
 The bound on uncovered records is 3 s of the node's own upload rate, which stands in for its successors' bandwidth. A low budget removes copies, so that rate and the bound fall, and more checkpoints then leave the log even less.
 With `nodes=2 commits=3334 budget=1.8` (1,500 tenants, 40 + 30 s), a node made 26.7 checkpoints a second and had a p99 of 204 ms. With `assumed_link_mbit=1000` it made 1.2, at 116 ms, though it had only just reached its memory bound.
-This is not fixed. It needs an estimate of the link's capacity instead of its use.
+[An estimate of the link's capacity](link-capacity.md) has since replaced that rate.
 
 ## What it costs
 
