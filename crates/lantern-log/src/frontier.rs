@@ -30,8 +30,8 @@ const ESTIMATE_PROBE_OFFSETS: [u64; 4] = [0, 8, 16, 48];
 /// The most probes in a later round. Two such rounds search 1,024 slots.
 const MAX_PROBE_COUNT: Threshold = Threshold::new(32, 4..=8);
 
-/// This many slots after a possible end of a shared stream are all probed. The next pack is probed
-/// too, as evidence against a longer gap.
+/// This many slots after a possible end of a shared stream are all probed. A longer gap contains the
+/// end of a pack, which is probed too.
 const DENSE_END_PROBE_COUNT: u64 = 24;
 
 /// Further slots that are probed. A dedicated stream gets only these: a failed node leaves one for
@@ -154,11 +154,7 @@ impl<'a> Frontier<'a> {
     }
 
     /// Looks for the objects after `min_end` that are too recent for a listing.
-    /// The stream's packs are at least `min_pack_interval` slots apart.
-    pub(crate) async fn probe_later_objects(
-        &mut self,
-        min_pack_interval: u64,
-    ) -> Result<(), LogError> {
+    pub(crate) async fn probe_later_objects(&mut self) -> Result<(), LogError> {
         let (store, id, slot) = (self.store, self.id, self.min_end);
         let mut slots = SPARSE_END_PROBE_OFFSETS.map(|offset| slot + offset).to_vec();
         if id.is_dedicated() {
@@ -166,12 +162,10 @@ impl<'a> Frontier<'a> {
         }
         slots.retain(|later_slot| *later_slot > slot + DENSE_END_PROBE_COUNT);
         slots.extend((1..=DENSE_END_PROBE_COUNT).map(|offset| slot + offset));
-        let intervals = [min_pack_interval, store.get_pack_interval(true)];
-        let mut packs = intervals.map(|interval| slot.round_down(interval) + interval).to_vec();
-        packs.dedup();
-        let pack_probes = try_join_all(packs.iter().map(|pack| Self::probe_pack(store, id, *pack)));
-        let (has_packs, ()) = futures::try_join!(pack_probes, self.probe_slots(&slots))?;
-        for (pack, _) in packs.into_iter().zip(has_packs).filter(|(_, has_pack)| *has_pack) {
+        let pack = store.round_to_pack(slot) + store.pack_slot_count;
+        let (has_pack, ()) =
+            futures::try_join!(Self::probe_pack(store, id, pack), self.probe_slots(&slots))?;
+        if has_pack {
             self.raise_min_end(pack);
         }
         Ok(())

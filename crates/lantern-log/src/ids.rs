@@ -106,11 +106,6 @@ impl FromStr for StreamId {
 pub struct Slot(pub u64);
 
 impl Slot {
-    /// Returns the last multiple of `slot_count` that is not after this slot.
-    pub(crate) fn round_down(self, slot_count: u64) -> Self {
-        Self(self.0 - self.0 % slot_count)
-    }
-
     /// Iterates over the slots from `self` up to, and excluding, `end`.
     pub fn iterate_until(self, end: Slot) -> impl Iterator<Item = Slot> + Send {
         (self.0..end.0).map(Slot)

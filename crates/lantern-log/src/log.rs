@@ -48,7 +48,7 @@ impl Default for LogOptions {
             max_tenant_unconfirmed_bytes: 96 << 20,
             max_stream_unconfirmed_bytes: 384 << 20,
             trim_interval: Duration::from_secs(2),
-            pack_slot_count: 48,
+            pack_slot_count: 24,
             hash_key: |_| None,
             records_creations: false,
         }

@@ -53,8 +53,7 @@ impl<'a> Replay<'a> {
         let record_count = self.records.len();
         if let Err(error) = self.read_extent(&stream, extent.binding, extent.end_slot).await {
             // The pack with the extent's last slots ends after it, and may have the damaged records.
-            let interval = stream.get_pack_interval();
-            let pack = extent.end_slot.round_down(interval) + interval;
+            let pack = stream.store.round_to_pack(extent.end_slot) + stream.store.pack_slot_count;
             if !matches!(error, LogError::Corruption { .. })
                 || stream.read_packed_tail(pack).await?.index.end_slot < pack
             {

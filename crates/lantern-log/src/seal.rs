@@ -372,10 +372,7 @@ impl SealedStream {
             let listing = async {
                 if *has_listing { self.try_list_objects(slot, mode).await } else { Ok(None) }
             };
-            let (listing, ()) = futures::try_join!(
-                listing,
-                frontier.probe_later_objects(self.get_pack_interval())
-            )?;
+            let (listing, ()) = futures::try_join!(listing, frontier.probe_later_objects())?;
             *has_listing = listing.is_some();
             match listing {
                 Some(listing) => frontier.add_listing(&listing).await?,

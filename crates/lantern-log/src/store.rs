@@ -70,10 +70,6 @@ pub(crate) struct TrimVersion {
     etag: Option<Etag>,
 }
 
-/// A successor needs one read for each unpacked section of a stream without repeats, so such a stream
-/// has a pack after at most this many slots. Those of releases up to 0.3.0 all do.
-const MAX_PACK_INTERVAL_WITHOUT_REPEATS: u64 = 24;
-
 type WriteVersionSource = Box<dyn Fn() -> u8 + Send + Sync>;
 
 #[derive(Clone)]
@@ -129,12 +125,9 @@ impl Store {
         self.download_priority.filter(|_| priority != Priority::Log).unwrap_or(priority)
     }
 
-    /// Returns the number of slots at whose multiples the packs of a stream end.
-    pub(crate) fn get_pack_interval(&self, has_repeats: bool) -> u64 {
-        match has_repeats {
-            true => self.pack_slot_count,
-            false => self.pack_slot_count.min(MAX_PACK_INTERVAL_WITHOUT_REPEATS),
-        }
+    /// Returns the last end slot of a pack that is not after `slot`.
+    pub(crate) fn round_to_pack(&self, slot: Slot) -> Slot {
+        Slot(slot.0 - slot.0 % self.pack_slot_count)
     }
 
     /// Returns the end slot of the interim index that may stand in for `pack`.
@@ -400,11 +393,8 @@ impl Store {
         slots: Range<Slot>,
     ) -> Result<(), LogError> {
         let keys = slots.start.iterate_until(slots.end).map(|slot| stream.get_slot_key(slot));
-        let intervals = [false, true].map(|has_repeats| self.get_pack_interval(has_repeats));
-        let may_end_pack =
-            |slot: &Slot| intervals.iter().any(|interval| slot.round_down(*interval) == *slot);
         let packs = ((slots.start + 1).iterate_until(slots.end + 1))
-            .filter(|slot| !stream.is_dedicated() && may_end_pack(slot))
+            .filter(|slot| !stream.is_dedicated() && self.round_to_pack(*slot) == *slot)
             .flat_map(|pack| self.find_interim_slot(pack).into_iter().chain([pack]))
             .map(|end_slot| stream.get_pack_key(end_slot));
         self.delete_keys(&keys.chain(packs).collect::<Vec<_>>()).await

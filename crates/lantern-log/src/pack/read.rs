@@ -1,13 +1,8 @@
 //! Finds the newest pack of a sealed stream, and reads fragments in as few ranges as pays off.
 
-use std::{
-    collections::BTreeMap,
-    ops::Range,
-    sync::{Arc, atomic::Ordering},
-};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::{TryStreamExt, stream::FuturesOrdered};
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_bucket::Priority;
 use lantern_threshold::Threshold;
@@ -24,9 +19,6 @@ const INDEX_READ_BYTES: Threshold = Threshold::new(64 << 10, 64..=256);
 
 /// How many packs are tried by their expected keys, and then from a listing.
 const MAX_PACK_ATTEMPT_COUNT: usize = 3;
-
-/// The expected keys reach back less than this many slots, which is over a second of a busy stream.
-const MAX_PACK_LAG_SLOT_COUNT: u64 = 72;
 
 /// One read spans unneeded bytes between two payloads up to this length times the number of groups.
 /// More successors have more bandwidth between them, but share the bucket's limit on reads.
@@ -97,18 +89,13 @@ impl PackedTail {
 }
 
 impl SealedStream {
-    /// Returns the writer's pack interval, or a divisor of it if no repeated section has been seen.
-    pub(crate) fn get_pack_interval(&self) -> u64 {
-        self.store.get_pack_interval(self.has_repeats.load(Ordering::Relaxed))
-    }
-
     /// Returns the newest readable index that ends at or before `end_slot`, which is not after the
     /// end of the stream.
     pub(crate) async fn read_packed_tail(
         self: &Arc<Self>,
         end_slot: Slot,
     ) -> Result<Arc<PackedTail>, LogError> {
-        let pack = end_slot.round_down(self.get_pack_interval());
+        let pack = self.store.round_to_pack(end_slot);
         if self.id.is_dedicated() || pack <= self.get_known_trim() {
             return Ok(Arc::new(PackedTail::new(PackIndex::default())));
         }
@@ -120,25 +107,17 @@ impl SealedStream {
     }
 
     async fn find_index(&self, newest_pack: Slot) -> Result<Option<PackIndex>, LogError> {
-        // The newest pack may not have been stored yet, so earlier ones are read at the same time.
-        let offsets = (0..MAX_PACK_LAG_SLOT_COUNT).step_by(self.get_pack_interval() as usize);
-        let packs = offsets.map(|offset| Slot(newest_pack.0.saturating_sub(offset)));
-        let packs = packs.take(MAX_PACK_ATTEMPT_COUNT).filter(|pack| *pack > self.get_known_trim());
-        let packs = Vec::from_iter(packs);
-        let interim_slots = packs.iter().filter_map(|pack| self.store.find_interim_slot(*pack));
-        for end_slots in [packs.clone(), interim_slots.collect()] {
-            let downloads = end_slots.into_iter().map(|end_slot| self.download_index(end_slot));
-            let mut downloads = FuturesOrdered::from_iter(downloads);
-            while let Some(index) = downloads.try_next().await? {
-                if index.is_some() {
-                    return Ok(index);
-                }
+        let mut pack = newest_pack;
+        for _ in 0..MAX_PACK_ATTEMPT_COUNT {
+            let index = match (self.download_index(pack).await?, self.store.find_interim_slot(pack))
+            {
+                (None, Some(end_slot)) => self.download_index(end_slot).await?,
+                (index, _) => index,
+            };
+            pack = Slot(pack.0 - self.store.pack_slot_count);
+            if index.is_some() || pack <= self.get_known_trim() {
+                return Ok(index);
             }
-        }
-        let pack =
-            Slot(newest_pack.0.saturating_sub(packs.len() as u64 * self.get_pack_interval()));
-        if pack <= self.get_known_trim() {
-            return Ok(None);
         }
         // The writer's packs were lagging. Any earlier one saves reading the segments before it.
         let listing =

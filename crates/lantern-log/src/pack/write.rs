@@ -68,24 +68,19 @@ impl Stream {
 }
 
 impl StreamWriter {
-    fn get_pack_interval(&self) -> u64 {
-        let repeats_sections = self.log.0.options.shared_policy.max_repeat_count > 0;
-        self.log.0.store.get_pack_interval(repeats_sections && self.state.lock().allows_repeats)
-    }
-
     /// Stores an index without payloads for a pack that waits for the link, or for an earlier pack.
     async fn store_interim_indexes(self: Arc<Self>, account: MemoryAccount) {
         let (store, mut indexed_pack) = (&self.log.0.store, Slot(0));
         loop {
             let confirmation = self.confirmation.notified();
-            let interval = self.get_pack_interval();
             let (start_slot, pack) = {
                 let queue = &self.state.lock().queue;
                 let start_slot =
                     indexed_pack.max(queue.first_unpacked_slot).max(queue.first_needed_slot);
-                (start_slot, queue.first_unconfirmed_slot.round_down(interval))
+                (start_slot, store.round_to_pack(queue.first_unconfirmed_slot))
             };
-            let upload_slot_count = if store.bucket.is_upload_congested() { 0 } else { interval };
+            let upload_slot_count =
+                if store.bucket.is_upload_congested() { 0 } else { store.pack_slot_count };
             match store.find_interim_slot(pack).filter(|_| pack > start_slot + upload_slot_count) {
                 Some(end_slot) => {
                     self.store_pack(self.plan_interim_index(end_slot), &account).await;
@@ -118,11 +113,13 @@ impl StreamWriter {
         let store = &self.log.0.store;
         loop {
             let confirmation = self.confirmation.notified();
-            let interval = self.get_pack_interval();
             let (end_slot, first_unconfirmed_slot) = {
                 let queue = &self.state.lock().queue;
                 let start_slot = queue.first_unpacked_slot.max(queue.first_needed_slot);
-                (start_slot.round_down(interval) + interval, queue.first_unconfirmed_slot)
+                (
+                    store.round_to_pack(start_slot) + store.pack_slot_count,
+                    queue.first_unconfirmed_slot,
+                )
             };
             if end_slot > first_unconfirmed_slot {
                 confirmation.await;
@@ -147,12 +144,12 @@ impl StreamWriter {
             names.iter().map(|(id, name)| (*id, choose_successor(name))).collect();
         let groups = Vec::from_iter(BTreeSet::from_iter(successors.values()));
         // With few groups, each is merged in several parts, so that all packs have similar sizes.
-        let slot_count = self.get_pack_interval();
-        let pack_number = end_slot.0 / slot_count;
+        let pack_number = end_slot.0 / self.log.0.store.pack_slot_count;
         let merge_interval = MERGE_PACK_COUNT.get_limit_for(pack_number as usize) as u64;
         let phase_count = (merge_interval / groups.len().max(1) as u64).max(1);
 
-        let slots = Slot(end_slot.0.saturating_sub(slot_count))..end_slot;
+        let slot_count = self.log.0.store.pack_slot_count;
+        let slots = Slot(end_slot.0 - slot_count)..end_slot;
         let mean_section_bytes = self.state.lock().queue.count_record_bytes(slots) / slot_count;
         let (mut entries, mut pack_bytes) = (Vec::new(), 0);
         for (id, queue) in self.state.lock().queue.iterate_uncovered_tenants() {
