@@ -47,7 +47,11 @@ export async function startCluster(nodeCount = 3, createServeFlags = () => []) {
     },
     /** SIGSTOP is asynchronous, so a node's threads can accept a request after `signalNode` has returned. */
     async waitUntilPaused() {
-      while (!pausedPids.every(isProcessStopped)) await sleep(1);
+      const deadline = performance.now() + timeoutMs;
+      while (!pausedPids.every(isProcessStopped)) {
+        assert.ok(performance.now() < deadline, `the processes ${pausedPids} did not stop within ${timeoutMs} ms`);
+        await sleep(1);
+      }
     },
     async stop() {
       for (const pid of pausedPids) process.kill(pid, "SIGKILL");

@@ -183,7 +183,32 @@ for (const signal of ["SIGKILL", "SIGSTOP"]) {
     replies.push(await insertRow(1000));
     assert.equal(new Set(replies.map((reply) => reply.position)).size, 1001);
     assert.ok(replies.at(-1).epoch > replies[0].epoch);
+    // The last commit began after the owner had stopped, so only the successor has received it.
+    assert.equal(replies.at(-1).replayed, false);
     assert.equal((await tenant.describe()).row_count, 1001);
+  });
+
+  test(`continuous writers commit exactly once when the owner gets ${signal}`, async (context) => {
+    const [writerCount, commitCountPerEpoch] = [32, 10];
+    const cluster = await startCluster();
+    context.after(() => cluster.stop());
+    const tenant = new Client(cluster.urls, { timeoutMs, followOwner: true }).getTenant("notes");
+    const { owner } = await tenant.putSchema();
+    const { epoch: firstEpoch } = await tenant.commit(new Transaction().upsert("counter", { value: 0 }));
+    const replies = [];
+    // Each writer always has a commit in flight, until the successor has acknowledged several of them.
+    const runWriter = async () => {
+      for (let laterCount = 0; laterCount < commitCountPerEpoch; ) {
+        const reply = await tenant.commit(new Transaction().patch("counter", {}, { increment: { value: 1 } }));
+        if (replies.push(reply) === writerCount * commitCountPerEpoch) cluster.signalNode(owner, signal);
+        if (reply.epoch > firstEpoch) laterCount++;
+        assert.ok(replies.length < 1e6, `the epoch is still ${reply.epoch} after ${replies.length} commits`);
+      }
+    };
+    await Promise.all(Array.from({ length: writerCount }, runWriter));
+    assert.equal(new Set(replies.map((reply) => reply.position)).size, replies.length);
+    const { results } = await tenant.query([{ type: "get", ids: ["counter"] }]);
+    assert.equal(results[0].rows[0].fields.value, replies.length);
   });
 }
 
