@@ -1,14 +1,17 @@
 //! The roles that nodes have for each tenant, and the updates that bring them to every node.
+//!
+//! Views share a plan, so it is immutable. Its maps are persistent: an updated plan shares all
+//! unchanged entries with its base, and so an update takes time in proportion to its changes.
 
 use std::{
-    borrow::Cow,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     hash::{BuildHasher, BuildHasherDefault},
-    sync::OnceLock,
+    sync::Arc,
 };
 
 use lantern_api::TenantName;
 use lantern_encoding::Encoding;
+use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 use twox_hash::{XxHash3_64, XxHash64};
 
@@ -138,25 +141,22 @@ impl Assignment {
     }
 }
 
+type AssignmentMap = RedBlackTreeMapSync<TenantName, Arc<Assignment>>;
+
 /// The result of a [`Planner`](crate::Planner). It omits the tenants that have no
 /// queries and involve only their owner.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
-    assignments: BTreeMap<TenantName, Assignment>,
-    /// Identifies the content, and is 0 for the empty plan. Another build may compute another value
-    /// for the same content, which costs one complete [`PlanUpdate`].
+    /// Identifies the content, and is 0 for the empty plan. It is the sum of the entries' hashes.
+    /// Another build may compute another value for the same content, which costs one complete
+    /// [`PlanUpdate`].
     checksum: u64,
-    /// The tenants for which each host has a cache. It is built on first use.
-    tenants_by_host: OnceLock<BTreeMap<HostId, Vec<TenantName>>>,
+    assignments: AssignmentMap,
+    /// The assignments that have a cache on each host. No map is empty.
+    host_assignments: BTreeMap<HostId, AssignmentMap>,
+    /// The assignments with `is_moving`.
+    moves: AssignmentMap,
 }
-
-impl PartialEq for Plan {
-    fn eq(&self, other: &Self) -> bool {
-        (self.checksum, &self.assignments) == (other.checksum, &other.assignments)
-    }
-}
-
-impl Eq for Plan {}
 
 /// The difference between two plans.
 #[derive(Debug, Serialize, Deserialize)]
@@ -168,24 +168,74 @@ pub struct PlanUpdate {
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredPlan<'a> {
+struct StoredPlan {
     nonce: u64,
-    assignments: Cow<'a, BTreeMap<TenantName, Assignment>>,
+    assignments: BTreeMap<TenantName, Assignment>,
+}
+
+fn hash_entry(tenant: &TenantName, assignment: &Assignment) -> u64 {
+    BuildHasherDefault::<XxHash64>::default().hash_one((tenant, assignment))
+}
+
+fn iterate_map(map: &AssignmentMap) -> impl Iterator<Item = (&TenantName, &Assignment)> {
+    map.iter().map(|(tenant, assignment)| (tenant, &**assignment))
 }
 
 impl Plan {
     pub(crate) fn new(assignments: BTreeMap<TenantName, Assignment>) -> Self {
-        let hash = BuildHasherDefault::<XxHash64>::default().hash_one(&assignments);
-        let checksum = if assignments.is_empty() { 0 } else { hash };
-        Self { assignments, checksum, tenants_by_host: OnceLock::new() }
+        Self::default().with_assignments(assignments)
+    }
+
+    /// Returns the plan that has exactly `assignments`. It shares the unchanged ones with this plan.
+    pub(crate) fn with_assignments(&self, assignments: BTreeMap<TenantName, Assignment>) -> Self {
+        let mut plan = self.clone();
+        for tenant in self.assignments.keys().filter(|tenant| !assignments.contains_key(tenant)) {
+            plan.replace_assignment(tenant, None);
+        }
+        for (tenant, assignment) in assignments {
+            if self.find_assignment(&tenant) != Some(&assignment) {
+                plan.replace_assignment(&tenant, Some(assignment));
+            }
+        }
+        if plan.assignments.is_empty() { Self::default() } else { plan }
+    }
+
+    fn replace_assignment(&mut self, tenant: &TenantName, assignment: Option<Assignment>) {
+        if let Some(previous) = self.assignments.get(tenant).cloned() {
+            self.checksum = self.checksum.wrapping_sub(hash_entry(tenant, &previous));
+            self.assignments.remove_mut(tenant);
+            self.moves.remove_mut(tenant);
+            for host in previous.iterate_hosts() {
+                if let Entry::Occupied(mut entry) = self.host_assignments.entry(host)
+                    && entry.get_mut().remove_mut(tenant)
+                    && entry.get().is_empty()
+                {
+                    entry.remove();
+                }
+            }
+        }
+        let Some(assignment) = assignment.map(Arc::new) else { return };
+        self.checksum = self.checksum.wrapping_add(hash_entry(tenant, &assignment));
+        let insert_into =
+            |map: &mut AssignmentMap| map.insert_mut(tenant.clone(), assignment.clone());
+        insert_into(&mut self.assignments);
+        if assignment.is_moving {
+            insert_into(&mut self.moves);
+        }
+        for host in assignment.iterate_hosts().filter(|host| assignment.has_cache_on(*host)) {
+            insert_into(self.host_assignments.entry(host).or_default());
+        }
     }
 
     /// Returns the stored form for `write_version`, which `nonce` makes unique.
     pub fn encode(&self, nonce: u64, write_version: u8) -> Vec<u8> {
+        let assignments = (self.iterate_assignments())
+            .map(|(tenant, assignment)| (tenant.clone(), assignment.clone()))
+            .collect();
         if Encoding::from_write_version(write_version) == Encoding::Positional {
-            return encode_plan_v1(&self.assignments, nonce);
+            return encode_plan_v1(&assignments, nonce);
         }
-        let stored = StoredPlan { nonce, assignments: Cow::Borrowed(&self.assignments) };
+        let stored = StoredPlan { nonce, assignments };
         let mut bytes = Encoding::Tagged.encode_value(PLAN_PREFIX, &stored, &[]);
         bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
         bytes
@@ -197,7 +247,7 @@ impl Plan {
         match content.strip_prefix(PLAN_PREFIX) {
             Some(fields) if *checksum == crc_fast::crc32_iscsi(content).to_le_bytes() => {
                 let stored: StoredPlan = Encoding::Tagged.decode_value(fields).ok()?;
-                Some(Self::new(stored.assignments.into_owned()))
+                Some(Self::new(stored.assignments))
             }
             _ => decode_plan_v1(bytes).map(Self::new),
         }
@@ -208,7 +258,7 @@ impl Plan {
     }
 
     pub fn find_assignment(&self, tenant: &TenantName) -> Option<&Assignment> {
-        self.assignments.get(tenant)
+        self.assignments.get(tenant).map(Arc::as_ref)
     }
 
     pub fn get_shards(&self, tenant: &TenantName) -> &[ShardAssignment] {
@@ -222,33 +272,21 @@ impl Plan {
     }
 
     pub fn iterate_assignments(&self) -> impl Iterator<Item = (&TenantName, &Assignment)> {
-        self.assignments.iter()
+        iterate_map(&self.assignments)
     }
 
-    /// Iterates over the assignments that [have a cache on](Assignment::has_cache_on) `host`. While the
-    /// plan is unchanged, that takes no time for the tenants of other hosts.
+    /// Iterates over the assignments with `is_moving`, and takes no time for the others.
+    pub fn iterate_moves(&self) -> impl Iterator<Item = (&TenantName, &Assignment)> {
+        iterate_map(&self.moves)
+    }
+
+    /// Iterates over the assignments that [have a cache on](Assignment::has_cache_on) `host`, and takes
+    /// no time for the others.
     pub fn iterate_host_assignments(
         &self,
         host: HostId,
     ) -> impl Iterator<Item = (&TenantName, &Assignment)> {
-        let tenants_by_host = self.tenants_by_host.get_or_init(|| {
-            let mut lists = BTreeMap::<_, Vec<_>>::new();
-            for (tenant, assignment) in &self.assignments {
-                for host in assignment.iterate_hosts().filter(|host| assignment.has_cache_on(*host))
-                {
-                    let tenants = lists.entry(host).or_default();
-                    if tenants.last() != Some(tenant) {
-                        tenants.push(tenant.clone());
-                    }
-                }
-            }
-            lists
-        });
-        tenants_by_host
-            .get(&host)
-            .into_iter()
-            .flatten()
-            .map(|tenant| (tenant, &self.assignments[tenant]))
+        self.host_assignments.get(&host).into_iter().flat_map(iterate_map)
     }
 
     /// Returns the update that turns `base` into this plan. That of an empty `base` applies to any plan.
@@ -256,7 +294,7 @@ impl Plan {
         let removals = (base.assignments.keys())
             .filter(|tenant| !self.assignments.contains_key(tenant))
             .map(|tenant| (tenant.clone(), None));
-        let insertions = (self.assignments.iter())
+        let insertions = (self.iterate_assignments())
             .filter(|(tenant, assignment)| base.find_assignment(tenant) != Some(assignment))
             .map(|(tenant, assignment)| (tenant.clone(), Some(assignment.clone())));
         let changes = removals.chain(insertions).collect();
@@ -265,17 +303,74 @@ impl Plan {
 
     /// Returns the updated plan, or `None` if `update` has another base.
     pub fn apply_update(&self, update: PlanUpdate) -> Option<Self> {
-        let mut assignments = match update.base_checksum {
-            0 => BTreeMap::new(),
-            checksum if checksum == self.checksum => self.assignments.clone(),
+        let mut plan = match update.base_checksum {
+            0 => Self::default(),
+            checksum if checksum == self.checksum => self.clone(),
             _ => return None,
         };
         for (tenant, assignment) in update.changes {
-            match assignment {
-                Some(assignment) => assignments.insert(tenant, assignment),
-                None => assignments.remove(&tenant),
-            };
+            plan.replace_assignment(&tenant, assignment);
         }
-        Some(Self { assignments, checksum: update.checksum, tenants_by_host: OnceLock::new() })
+        Some(Self { checksum: update.checksum, ..plan })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn generate_assignments() -> impl Strategy<Value = BTreeMap<TenantName, Assignment>> {
+        let generate_host = || (0..4u64).prop_map(HostId);
+        let roles = (
+            [generate_host(), generate_host()],
+            any::<bool>(),
+            prop::option::of(generate_host()),
+            prop::collection::vec(generate_host(), 0..2),
+        );
+        let assignment = roles.prop_map(|([owner, planned_owner], is_moving, standby, readers)| {
+            Assignment { planned_owner, is_moving, standby, readers, ..Assignment::new(owner) }
+        });
+        prop::collection::btree_map(
+            "[a-f]".prop_map(|name| name.parse().unwrap()),
+            assignment,
+            0..6,
+        )
+    }
+
+    proptest! {
+        #[test]
+        fn updated_plan_has_the_indexes_of_a_new_one(
+            versions in prop::collection::vec(generate_assignments(), 1..6),
+        ) {
+            let (mut sent, mut received) = (Plan::default(), Plan::default());
+            for assignments in versions {
+                let next = sent.with_assignments(assignments.clone());
+                received = received.apply_update(next.create_update(&sent)).unwrap();
+                sent = next;
+                prop_assert_eq!(&sent, &Plan::new(assignments.clone()));
+                prop_assert_eq!(&received, &sent);
+                let moves = assignments.iter().filter(|(_, roles)| roles.is_moving);
+                prop_assert!(received.iterate_moves().eq(moves));
+                for host in (0..4).map(HostId) {
+                    let expected = assignments.iter().filter(|(_, roles)| roles.has_cache_on(host));
+                    prop_assert!(received.iterate_host_assignments(host).eq(expected));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn update_copies_no_unchanged_assignment() {
+        let names = Vec::from_iter((0..100).map(|index| format!("t{index}").parse().unwrap()));
+        let create_entry = |name: &TenantName| (name.clone(), Assignment::new(HostId(0)));
+        let base = Plan::new(names.iter().map(create_entry).collect());
+        let next = Plan::new(names[1..].iter().map(create_entry).collect());
+        let updated = base.apply_update(next.create_update(&base)).unwrap();
+        assert_eq!(updated, next);
+        for name in &names[1..] {
+            assert!(Arc::ptr_eq(&updated.assignments[name], &base.assignments[name]));
+        }
     }
 }

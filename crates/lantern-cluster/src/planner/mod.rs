@@ -157,7 +157,7 @@ impl Planner {
                 assignments.insert(name.clone(), assignment);
             }
         }
-        (Plan::new(assignments), changes)
+        (previous.with_assignments(assignments), changes)
     }
 
     /// Counts a round in which `tenant` has roles that it does not need, and returns whether it keeps

@@ -43,9 +43,10 @@ impl Placement {
         moves.retain(
             |_, state| !matches!(state, MoveState::Failed { retry_time } if *retry_time <= now),
         );
-        for open in self.ownership.list_open() {
-            if !moves.contains_key(&open.name)
-                && let Some(target) = self.find_move_target(&open.name)
+        for (tenant, _) in self.context.cluster.get_view().plan.iterate_moves() {
+            if !moves.contains_key(tenant)
+                && let Some(target) = self.find_move_target(tenant)
+                && let Some(open) = self.ownership.find_open(tenant)
             {
                 moves.insert(open.name.clone(), MoveState::Running);
                 self.context.runtime.spawn(self.clone().run_planned_move(open, target));
