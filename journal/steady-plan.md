@@ -58,3 +58,27 @@ Stripes within an object would make all shares even, but a restarted cache reuse
 - Averages were expected to be most of the gain. They removed three quarters of the changes, and the rest was a cycle: an overload filled a cache, and the full cache sent tenants back.
 - The first averages were absolute, in cores times their speed. When all simulated cores became slower at once, a hot tenant looked tiny and got no readers. They are now relative to the mean node of each round.
 - A minimum weight of half the node's mean tenant, for every move, left a slow node at 88%. It now applies only to a short overload.
+
+## Balance is no gain while cores are idle
+
+[At full size](customer-on-0.4.md), 0.4 used 21 of 60 cores, and still moved a tenant every second, nearly all for `cpu_imbalance`. One node gave up all its small tenants while it used
+0.7 cores, and got others back four minutes later. The status showed why: the cores that a node counts as available ranged from 1.0 to 3.7 of 4, because stolen time and the network take the rest.
+A drop by more than the factor 1.6 restarted the node's average, so it looked much busier than the others at once. When it recovered, it was below 72% of the mean, and was filled like a new node.
+
+The model had only brief noise and a mean utilization of 56%. Its new case has a third of the cores in use, and takes 1.5 cores from a node for four minutes at a time, with a probability of 10%.
+That reproduced the churn, with the same order of reasons. Each row adds to the one above, and has the changes a minute as the mean of four to eight seeds.
+
+| Planner | Light load, contended machines | The earlier cases, at 56% |
+|---|---|---|
+| Before | 85 | 1.6 |
+| Balance starts only above 62%, or for a node below 40% of the mean. Lost cores never restart an average. Tenants that keep their standby move first | 7.5 | 1.4 |
+| An overload without a backlog needs more demand, and not only fewer idle cores | 4.7 | 1.0 |
+| A large index leaves its standby at a fill of 100% instead of 92%. **Not kept**: it gains nothing, and two tests of cache space fail | 4.5 | 1.0 |
+
+I expected that most changes of standbys followed moves, and so made moves prefer the tenants that keep theirs. A count by cause then showed that four fifths were large indexes, which the
+cleaning of other tenants pushed across the gap between 82% and 92%. What remains are nodes that the model really saturates.
+
+## A successor sheds its light tenants too
+
+In the same run, the second largest tenant's only reader took it over, refused 150 queries a second for 40 s, and gave up only five of its 219 tenants. A short overload moves only tenants above half of the
+node's mean load for each tenant. The large tenant raised that mean above all the others. A backlog on a node that serves an absent host's tenants is no noise, so it now counts as lasting at once.

@@ -78,21 +78,26 @@ impl TenantHistory {
 
 #[derive(Default)]
 pub(super) struct NodeHistory {
-    /// Its CPU capacity, as a fraction of the mean node.
-    capacity: MovingAverage,
+    /// The cores that are available to its tenants, and their speed as a fraction of the mean node's.
+    core_count: MovingAverage,
+    core_speed: MovingAverage,
     /// Counts while it has no idle time.
     pub saturation: RoundCounter,
+    /// Whether it was nearly empty, and is still getting its share of the tenants.
+    pub is_filling: bool,
 }
 
 impl NodeHistory {
-    /// Adds `capacity` to its average, and returns that average. A change that noise cannot explain
-    /// starts a new average.
-    pub fn average_capacity(&mut self, capacity: f64) -> f64 {
-        if !(1.0 / MAX_NOISE_RATIO..=MAX_NOISE_RATIO).contains(&(self.capacity.value / capacity)) {
-            self.capacity = MovingAverage::default();
+    /// Adds the samples to their averages, and returns the product of those. A change of the speed that
+    /// noise cannot explain starts a new average. Other processes take cores only for a while.
+    pub fn average_capacity(&mut self, core_count: f64, core_speed: f64) -> f64 {
+        let speed_ratio = self.core_speed.value / core_speed;
+        if !(1.0 / MAX_NOISE_RATIO..=MAX_NOISE_RATIO).contains(&speed_ratio) {
+            self.core_speed = MovingAverage::default();
         }
-        self.capacity.add_sample(capacity, AVERAGED_ROUND_COUNT);
-        self.capacity.value
+        self.core_count.add_sample(core_count, AVERAGED_ROUND_COUNT);
+        self.core_speed.add_sample(core_speed, AVERAGED_ROUND_COUNT);
+        self.core_count.value * self.core_speed.value
     }
 }
 

@@ -98,8 +98,12 @@ pub(super) struct NodeModel {
     pub standby_cache: f64,
     /// Whether queries read more than its share of the download budget from the bucket.
     pub is_cold: bool,
+    /// Whether it serves tenants whose planned owner cannot take them.
+    pub is_successor: bool,
     /// Whether it has had no idle time for longer than noise lasts.
     pub has_lasting_overload: bool,
+    /// See [`NodeHistory::is_filling`](super::history::NodeHistory::is_filling).
+    pub is_filling: bool,
     /// The cache that it has yet to fill, for its present roles and for changes of the plan.
     pub pending_download: f64,
 }
@@ -118,7 +122,9 @@ impl NodeModel {
             fixed,
             standby_cache,
             is_cold,
+            is_successor: false,
             has_lasting_overload: false,
+            is_filling: false,
             pending_download,
         }
     }
@@ -171,7 +177,7 @@ impl ClusterModel {
             let capacity = Resources {
                 cpu: history
                     .get_node(load.host)
-                    .average_capacity(load.core_count * load.core_speed / mean_capacity),
+                    .average_capacity(load.core_count, load.core_speed / mean_capacity),
                 recent_cpu: recent_core_count * load.core_speed / mean_capacity,
                 cache: get_cache_bytes(load) / mean_cache_bytes,
             };

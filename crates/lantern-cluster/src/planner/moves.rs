@@ -26,7 +26,8 @@ pub(super) enum Imbalance {
     Overload,
     /// What its queries read is about to exceed its cache, while another cache has space.
     Cache,
-    /// It has been much busier than another node for minutes, or that node is new.
+    /// It has been busy enough for noise to saturate it, and much busier than another node, for
+    /// minutes. Or that node is new.
     Cpu,
 }
 
@@ -38,7 +39,7 @@ pub const MAX_PLANNED_UTILIZATION: f64 = 0.8;
 const SATURATED_UTILIZATION: f64 = 0.98;
 
 /// A saturation that lasts for more rounds than this is not noise. Then, and at once if checkpoints
-/// lag, a target needs to be less busy only by the second factor.
+/// lag or a successor has a backlog, a target needs to be less busy only by the second factor.
 const MAX_NOISE_ROUND_COUNT: u32 = 40 / 2;
 const MIN_LASTING_OVERLOAD_RATIO: f64 = 1.15;
 
@@ -49,8 +50,14 @@ const MIN_MISSING_FILL: f64 = 0.95;
 const START_CPU_DIFFERENCE: f64 = 0.2;
 const STOP_CPU_DIFFERENCE: f64 = 0.1;
 
-/// A node below this fraction of the mean CPU utilization, such as a new one, gets tenants from every
-/// node that exceeds it by [`STOP_CPU_DIFFERENCE`].
+/// Below the first CPU utilization, noise does not saturate a node, so a move would gain nothing unless
+/// it fills a new node. Moves that have started continue down to the second.
+const START_CPU_UTILIZATION: f64 = 1.0 / MAX_NOISE_RATIO;
+const STOP_CPU_UTILIZATION: f64 = 0.5;
+
+/// A node below the first fraction of the mean CPU utilization counts as new. Until it has reached the
+/// second, it gets tenants from every node that exceeds it by [`STOP_CPU_DIFFERENCE`].
+const MAX_NEW_NODE_RATIO: f64 = 0.4;
 const MAX_UNDERUSED_RATIO: f64 = 0.72;
 
 /// Moves start only if a target could take this fraction of the source's capacity. Otherwise noise
@@ -60,10 +67,6 @@ const MIN_STEP: f64 = 0.06;
 /// A node is the target of further moves while it has less than this fraction of the mean cache to
 /// download, which takes it about 15 s.
 const MAX_PENDING_DOWNLOAD: f64 = 0.08;
-
-/// A target on which a tenant would need another standby, which is a second download, counts as this
-/// much more utilized.
-const NEW_STANDBY_PRESSURE: f64 = 0.1;
 
 /// A source tries its tenants on this many targets in one round.
 const MAX_TARGET_COUNT: usize = 8;
@@ -107,10 +110,18 @@ pub(super) fn plan_moves(
     let round = history.round;
     for node in &mut cluster.nodes {
         node.has_lasting_overload = node.backlog == CpuBacklog::Checkpoints
+            || (node.backlog == CpuBacklog::Requests && node.is_successor)
             || (node.backlog == CpuBacklog::Requests
                 || node.get_fractions(node.used).recent_cpu > SATURATED_UTILIZATION)
                 && history.get_node(node.host).saturation.count_round(round)
                     > MAX_NOISE_ROUND_COUNT;
+        let (ratio, is_filling) = (
+            node.get_fractions(node.used).cpu / mean_utilization,
+            &mut history.get_node(node.host).is_filling,
+        );
+        *is_filling = ratio < MAX_NEW_NODE_RATIO
+            || (*is_filling && (ratio < MAX_UNDERUSED_RATIO || has_running_moves));
+        node.is_filling = *is_filling;
     }
     let previous_sources = std::mem::take(&mut history.sources);
     for imbalance in [Imbalance::Overload, Imbalance::Cache, Imbalance::Cpu] {
@@ -197,8 +208,9 @@ impl MovePlanner<'_> {
         // theirs. But a node that is nearly empty should get tenants of all sizes.
         let get_weight = |tenant: &TenantModel| get_pressure(tenant.get_owner_demand(), imbalance);
         let target = &nodes[targets[0]];
-        let fills_new_node =
-            imbalance == Imbalance::Cpu && self.is_underused(target.get_fractions(target.used));
+        let fills_new_node = imbalance == Imbalance::Cpu
+            && target.is_filling
+            && self.is_underused(target.get_fractions(target.used));
         let small_weights =
             tenants.iter().filter(|tenant| is_small(tenant)).map(|tenant| get_weight(tenant));
         let min_weight = match fills_new_node || source.backlog == CpuBacklog::Checkpoints {
@@ -217,9 +229,14 @@ impl MovePlanner<'_> {
             )
         });
         let tenant_count = tenants.len();
-        tenants.retain_mut(|tenant| {
-            get_weight(tenant) <= min_weight || !self.try_move(tenant, &targets)
-        });
+        // A tenant that needs another standby on its target costs a second download, so it moves later.
+        for allows_new_standby in [fills_new_node, true] {
+            tenants.retain_mut(|tenant| {
+                get_weight(tenant) <= min_weight
+                    || !(allows_new_standby || is_small(tenant))
+                    || !self.try_move(tenant, &targets, allows_new_standby)
+            });
+        }
         tenants.len() < tenant_count
     }
 
@@ -231,9 +248,12 @@ impl MovePlanner<'_> {
     fn needs_move(&self, load: Resources) -> bool {
         let utilization = self.cluster.nodes[self.source].get_fractions(load);
         let threshold = match (self.imbalance, self.is_continued) {
-            (Imbalance::Overload, false) if utilization.cpu <= MAX_PLANNED_UTILIZATION => {
-                (MAX_NOISE_RATIO * utilization.cpu)
-                    .clamp(MAX_PLANNED_UTILIZATION, SATURATED_UTILIZATION)
+            // A steady load that has only lost idle cores to other processes waits for a backlog.
+            (Imbalance::Overload, false)
+                if utilization.cpu <= MAX_PLANNED_UTILIZATION
+                    && load.recent_cpu <= MAX_NOISE_RATIO * load.cpu =>
+            {
+                SATURATED_UTILIZATION
             }
             (Imbalance::Overload, _) => MAX_PLANNED_UTILIZATION,
             (Imbalance::Cache, false) => MAX_FILL * self.fill_scale,
@@ -280,8 +300,14 @@ impl MovePlanner<'_> {
                 } else {
                     START_CPU_DIFFERENCE
                 };
+                let min_utilization = match (target.is_filling, self.is_continued) {
+                    (true, _) => 0.0,
+                    (false, true) => STOP_CPU_UTILIZATION,
+                    (false, false) => START_CPU_UTILIZATION,
+                };
                 let has_gain = source_halfway.cpu - target_halfway.get_max_cpu() > min_difference
                     && source_halfway.cpu >= self.mean_utilization
+                    && source.get_fractions(loads[0]).cpu > min_utilization
                     && result.get_max_cpu() <= MAX_PLANNED_UTILIZATION;
                 (has_gain, MAX_MEAN_FILL)
             }
@@ -299,7 +325,12 @@ impl MovePlanner<'_> {
     }
 
     /// Moves `tenant` to the least loaded of the `targets` that accept it, if the source needs that.
-    fn try_move(&mut self, tenant: &mut TenantModel, targets: &[usize]) -> bool {
+    fn try_move(
+        &mut self,
+        tenant: &mut TenantModel,
+        targets: &[usize],
+        allows_new_standby: bool,
+    ) -> bool {
         let (nodes, demand) = (&self.cluster.nodes, tenant.get_owner_demand());
         // A tenant with readers or shards fits no full node, so it ignores the small tenants, which leave.
         let get_load = |node: usize| match tenant.readers.is_empty() && !tenant.is_sharded {
@@ -309,23 +340,20 @@ impl MovePlanner<'_> {
         if !self.needs_move(get_load(self.source)) {
             return false;
         }
+        let keeps_standby = |node: usize| {
+            // A move to the standby makes the source the standby.
+            let standby =
+                tenant.standby.map(|standby| if standby == node { self.source } else { standby });
+            standby.is_none_or(|standby| nodes[node].successors.contains(&standby))
+        };
         let is_suitable = |node: &usize| {
             !tenant.readers.contains(node)
+                && (allows_new_standby || keeps_standby(*node))
                 && self.accepts_move(*node, [self.source, *node].map(get_load), demand)
         };
         let get_key = |node: &usize| {
             let result = nodes[*node].get_fractions(get_load(*node) + demand);
-            let pressure = if self.imbalance == Imbalance::Cache {
-                result.cache
-            } else {
-                result.get_max_cpu()
-            };
-            // A move to the standby makes the source the standby.
-            let standby =
-                tenant.standby.map(|standby| if standby == *node { self.source } else { standby });
-            let keeps_standby =
-                standby.is_none_or(|standby| nodes[*node].successors.contains(&standby));
-            if keeps_standby { pressure } else { pressure + NEW_STANDBY_PRESSURE }
+            if self.imbalance == Imbalance::Cache { result.cache } else { result.get_max_cpu() }
         };
         let targets = targets.iter().copied().filter(is_suitable);
         let Some(target) = targets.min_by(|left, right| get_key(left).total_cmp(&get_key(right)))

@@ -156,6 +156,7 @@ impl<'a> TenantModel<'a> {
     pub fn charge_successor(&self, nodes: &mut [NodeModel]) {
         if self.owner != self.planned_owner && !nodes[self.planned_owner].accepts_roles {
             let demand = self.get_owner_demand() - self.get_reader_demand(self.owner);
+            nodes[self.owner].is_successor = true;
             let used = &mut nodes[self.owner].used;
             used.cpu += demand.cpu.max(0.0);
             used.recent_cpu += demand.recent_cpu.max(0.0);

@@ -52,6 +52,24 @@ fn backlog_in_a_busy_cluster_moves_tenants_only_if_it_outlasts_noise() {
 }
 
 #[test]
+fn successor_with_a_backlog_sheds_its_light_tenants_at_once() {
+    let mut cluster = ModelCluster::start_steady(1.0);
+    let (failed, successor) = (cluster.tenants[1].1, cluster.get_assignment(1).standby.unwrap());
+    // Earlier overloads have taken its heavier tenants.
+    for (load, _) in cluster.tenants.iter_mut().filter(|(_, owner)| *owner == successor) {
+        (load.write_cores, load.query_cores) = (0.0005, 0.001);
+    }
+    cluster.run_rounds(1);
+    cluster.fail_hosts(&[failed].into());
+    cluster.absent_hosts.insert(failed);
+    let tenant_count = cluster.count_tenants(successor);
+    cluster.backlogs.insert(successor, CpuBacklog::Requests);
+    cluster.run_rounds(3);
+    let remaining_count = cluster.count_tenants(successor);
+    assert!(remaining_count < tenant_count * 2 / 3, "{remaining_count} of {tenant_count}");
+}
+
+#[test]
 fn node_whose_checkpoints_lag_sheds_its_other_tenants_even_to_cold_caches() {
     let mut cluster = ModelCluster::start_steady(1.0);
     let host = cluster.tenants[0].1;

@@ -16,12 +16,19 @@ const CLEANING_PERIOD_ROUND_COUNT: f64 = 240.0;
 /// The kernel and the forwarding of requests take these cores, which no tenant is charged for.
 const OVERHEAD_CORES: f64 = 0.5;
 
+/// A contended machine loses these cores to other guests and to its own downloads. In each period of
+/// this many rounds, a machine is contended with this probability.
+const CONTENDED_CORES: f64 = 1.5;
+const CONTENTION_PERIOD_ROUND_COUNT: u64 = 120;
+const CONTENTION_PROBABILITY: f64 = 0.1;
+
 /// The workload commits this many bytes a second.
 const COMMITTED_BYTES_PER_SECOND: f64 = 100e6;
 
 struct NoisyCluster {
     model: ModelCluster,
     seed: u64,
+    has_contention: bool,
     /// The CPU time of each node's work as a multiple of its mean, averaged as a node averages it.
     slowdowns: BTreeMap<HostId, f64>,
 }
@@ -41,13 +48,13 @@ impl Churn {
 
 impl NoisyCluster {
     /// Returns the cluster after ten minutes of the load.
-    fn start(seed: u64, payload_factor: f64) -> Self {
-        let mut model = ModelCluster { zone_count: 3, ..ModelCluster::new(1.25) };
+    fn start(seed: u64, payload_factor: f64, traffic: f64, has_contention: bool) -> Self {
+        let mut model = ModelCluster { zone_count: 3, ..ModelCluster::new(traffic) };
         for (index, (load, owner)) in model.tenants.iter_mut().enumerate() {
             load.payload_bytes = (load.payload_bytes as f64 * payload_factor) as u64;
             *owner = HostId((draw_fraction([index as u64, seed]) * 15.0) as u64);
         }
-        let mut cluster = Self { model, seed, slowdowns: BTreeMap::new() };
+        let mut cluster = Self { model, seed, has_contention, slowdowns: BTreeMap::new() };
         cluster.run_rounds(10 * ROUNDS_PER_MINUTE);
         cluster
     }
@@ -81,7 +88,12 @@ impl NoisyCluster {
         }
         load.reader_cores.iter_mut().for_each(|(_, cores)| *cores *= slowdown as f32);
         let is_merging = self.draw_noise(("merge", host), MERGE_PERIOD_ROUND_COUNT) > 0.5;
-        let other_cores = OVERHEAD_CORES + 0.5 * f64::from(is_merging);
+        let is_contended = self.has_contention
+            && self.draw_noise(("contention", host), CONTENTION_PERIOD_ROUND_COUNT)
+                > 1.0 - 2.0 * CONTENTION_PROBABILITY;
+        let other_cores = OVERHEAD_CORES
+            + 0.5 * f64::from(is_merging)
+            + CONTENDED_CORES * f64::from(is_contended);
         let idle_cores = CORE_COUNT - other_cores - count_used_cores(&load);
         if idle_cores < 0.0 {
             load.backlog = CpuBacklog::Requests;
@@ -134,7 +146,7 @@ fn count_downloaded_bytes(load: &TenantLoad, previous: &Assignment, next: &Assig
 /// Checks twenty minutes of the load on caches whose mean fill follows from `payload_factor`.
 fn check_steady_load(seed: u64, payload_factor: f64) {
     const MINUTE_COUNT: usize = 20;
-    let mut cluster = NoisyCluster::start(seed, payload_factor);
+    let mut cluster = NoisyCluster::start(seed, payload_factor, 1.25, false);
     let churn = cluster.run_rounds(MINUTE_COUNT * ROUNDS_PER_MINUTE);
     let byte_rate = churn.downloaded_bytes as f64 / (60 * MINUTE_COUNT) as f64;
     let (utilizations, fills) =
@@ -161,6 +173,17 @@ fn steady_load_on_full_caches_changes_few_roles() {
 #[test]
 fn steady_load_on_overfull_caches_changes_few_roles() {
     check_steady_load(read_seed() + 200, 1.75);
+}
+
+/// The cluster uses a third of its cores, as at full size with release 0.4.
+#[test]
+fn light_load_on_contended_machines_moves_tenants_only_off_saturated_nodes() {
+    const MINUTE_COUNT: usize = 20;
+    let mut cluster = NoisyCluster::start(read_seed() + 300, 1.33, 0.65, true);
+    let churn = cluster.run_rounds(MINUTE_COUNT * ROUNDS_PER_MINUTE);
+    println!("{churn:?}\nCPU {:.2?}", cluster.model.list_utilizations());
+    assert_eq!(churn.counts_by_reason.get("cpu_imbalance"), None, "{churn:?}");
+    assert!(churn.count_changes() <= 10 * MINUTE_COUNT, "{churn:?}");
 }
 
 /// The environment variable `LANTERN_TEST_SEED` selects other noise and another initial placement.
