@@ -16,3 +16,9 @@ An entry is dropped when a later record writes its row, and all are dropped at a
 Evaluations continue with the gate open while each takes at most half as long as the one before, and the last one closes it.
 
 The SDKs now [hedge](client-hedges.md) a slow commit. A second attempt with the same request id therefore waits for the first, instead of reading every row beside it.
+
+## The matches of later operations
+
+At first only the first operation cached its matches, and updated them by applying the later records to an empty snapshot. That cannot work for a later operation, which sees the request's own writes too.
+Each operation now keeps its matches and the ids that have changed since. It reads those rows from its own snapshot, and tests only them. That also covers bulk patches, which used to discard the matches.
+A filter with `$reachable` depends on other rows, so it is still evaluated in full.

@@ -485,16 +485,20 @@ impl Evaluation<'_, '_> {
             let effects = self.writer.read_effects(range, Position(u64::MAX));
             *snapshot = snapshot.apply(&[Change { position, effects, request: None }]).await?;
         }
-        let cache = self.cache.as_deref_mut().filter(|_| self.operation_index == 0);
-        let ids = match cache.as_ref().and_then(|cache| cache.get_first_matches()) {
-            Some(ids) if ids.len() <= max_rows => ids.clone(),
+        let index = self.operation_index;
+        let cached_ids = match self.cache.as_deref_mut() {
+            Some(cache) => cache.find_matches(index, filter, snapshot).boxed().await?,
+            None => None,
+        };
+        let ids = match cached_ids {
+            Some(ids) if ids.len() <= max_rows => ids,
             _ => {
                 let ids = match snapshot.count_superseded_ids() {
                     0 => find_matching_rows(snapshot, filter, max_rows).await?,
                     _ => find_provisional_matches(snapshot, filter, max_rows).boxed().await?,
                 };
-                if let Some(cache) = cache {
-                    cache.insert_first_matches(&ids);
+                if let Some(cache) = &mut self.cache {
+                    cache.insert_matches(index, &ids);
                 }
                 ids
             }

@@ -14,9 +14,14 @@ const ROW_COUNT: usize = 10_000;
 
 /// Returns a tenant whose rows take about 40 s to download.
 async fn create_uncached_rows() -> SlowLinkCluster {
+    create_uncached_rows_with_fields(json!({})).await
+}
+
+async fn create_uncached_rows_with_fields(extra_fields: Value) -> SlowLinkCluster {
     let mut fixture = SlowLinkCluster::start(1, 0).await;
     let create_upsert = |index: usize| {
-        let fields = json!({"note": fixture.create_random_text(3000), "group": 1, "count": 0});
+        let mut fields = json!({"note": fixture.create_random_text(3000), "group": 1, "count": 0});
+        fields.as_object_mut().unwrap().extend(extra_fields.as_object().unwrap().clone());
         json!({"op": "upsert", "id": index.to_string(), "fields": fields})
     };
     fixture.commit_operations((0..ROW_COUNT).map(create_upsert)).await;
@@ -176,4 +181,78 @@ async fn hedges_of_a_long_patch_do_not_read_its_rows_again() {
         "{downloaded_bytes} in {:?}",
         start_time.elapsed()
     );
+}
+
+/// Retries `operations`, whose filter reads every row, while each second a commit adds a matching row
+/// and makes a stored one cease to match. Returns the last reply, and the position of each such commit.
+async fn retry_slow_search(fixture: &SlowLinkCluster, operations: Value) -> (Reply, Vec<u64>) {
+    let commit = json!({"request_id": "search", "operations": operations});
+    let send_commit = async |commit: &Value| {
+        fixture.cluster.send_request(1, &fixture.tenants[0], Commit, commit).await.unwrap()
+    };
+    let retry_commit = async {
+        for _ in 1..8 {
+            let reply = send_commit(&commit).await;
+            if reply.status == 200 {
+                return reply;
+            }
+            assert!([429, 504].contains(&reply.status), "{reply:?}");
+            sleep_seconds(1).await;
+        }
+        send_commit(&commit).await
+    };
+    let mut positions = Vec::new();
+    let write_repeatedly = async {
+        loop {
+            sleep_seconds(1).await;
+            let index = positions.len();
+            let create_upsert = |id: String, y: u64| json!({"op": "upsert", "id": id, "fields": {"items": [{"x": 1, "y": y}, {"x": 2, "y": 1}]}});
+            let operations = [
+                create_upsert(format!("first{index}"), 1),
+                create_upsert(format!("second{index}"), 1),
+                create_upsert(index.to_string(), 2),
+            ];
+            let write = json!({"request_id": index.to_string(), "operations": operations});
+            let reply = send_commit(&write).await;
+            assert!(reply.status == 200 || reply.body["error"]["retryable"] == true, "{reply:?}");
+            positions.extend(reply.body["position"].as_u64());
+        }
+    };
+    let reply = tokio::select! {
+        biased;
+        reply = retry_commit => reply,
+        reply = write_repeatedly => reply,
+    };
+    (reply, positions)
+}
+
+fn create_row_filter() -> Value {
+    json!({"items": {"$elemMatch": {"x": 1, "y": 1}}})
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_search_after_another_operation_finishes_while_its_rows_are_written() {
+    let fixture = create_uncached_rows_with_fields(json!({"items": [{"x": 1, "y": 1}]})).await;
+    let operations = json!([
+        {"op": "delete", "id": "9999"},
+        {"op": "delete_where", "filter": create_row_filter(), "max_rows": 2 * ROW_COUNT},
+    ]);
+    let (reply, positions) = retry_slow_search(&fixture, operations).await;
+    assert_eq!(reply.status, 200, "{reply:?}");
+    let position = reply.body["position"].as_u64().unwrap();
+    let earlier_count = positions.iter().filter(|other| **other < position).count();
+    assert!(earlier_count > 20, "{earlier_count}");
+    assert_eq!(reply.body["affected"], json!([ROW_COUNT - 1 + earlier_count]));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn slow_search_with_a_traversal_finishes_while_its_rows_are_written() {
+    let fixture = create_uncached_rows_with_fields(json!({"items": [{"x": 1, "y": 1}]})).await;
+    let traversal =
+        json!({"$reachable": {"start": {"ids": ["0"]}, "steps": [{"direction": "out"}]}});
+    let filter = json!({"$or": [create_row_filter(), traversal]});
+    let operations = json!([{"op": "delete_where", "filter": filter, "max_rows": 2 * ROW_COUNT}]);
+    let (reply, _) = retry_slow_search(&fixture, operations).await;
+    assert_eq!(reply.status, 200, "known issue: {reply:?}");
 }

@@ -1,23 +1,19 @@
 //! Tells how the records that follow an evaluation can affect its filters.
 
 use lantern_api::{Filter, Operation, Position};
-use lantern_run::CompactString;
+use lantern_run::{CompactString, RunError};
 use lantern_snapshot::{Change, Effect, Snapshot};
 
-use super::ReadSet;
-use crate::error::Result;
-
-/// Returns a snapshot of only the rows that `changes` write. They follow `position`, and have neither a
-/// bulk patch nor a change of the schema of `reads`.
+/// Returns a snapshot of only the rows that `changes` write, with the schema and the store of `snapshot`.
+/// They follow `position`, and have neither a bulk patch nor a change of the schema.
 pub(crate) async fn apply_to_empty_snapshot(
-    reads: &ReadSet<'_>,
+    snapshot: &Snapshot,
     position: Position,
     mut changes: Vec<Change>,
-) -> Result<Snapshot> {
-    let effects = vec![Effect::SetSchema(reads.schema.clone())];
+) -> Result<Snapshot, RunError> {
+    let effects = vec![Effect::SetSchema(snapshot.get_schema().clone())];
     changes.insert(0, Change { position, effects, request: None });
-    let view = reads.view.as_ref().expect("a request with a filter has a view");
-    Ok(Snapshot::new(view.snapshot.get_store().clone(), position).apply(&changes).await?)
+    Snapshot::new(snapshot.get_store().clone(), position).apply(&changes).await
 }
 
 pub(crate) fn get_filter(operation: &Operation) -> Option<&Filter> {

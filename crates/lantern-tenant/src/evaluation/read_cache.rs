@@ -7,7 +7,7 @@
 //! Up to the first filter with `$reachable`, the state of a row before each operation depends only on its
 //! stored version and on the request. So whatever such an operation has read about a row stays valid until a later
 //! record writes that row or changes the schema. The cache holds three such things: the rows that an
-//! operation rewrites, the values that it computes from a row, and the matches of the first operation.
+//! operation rewrites, the values that it computes from a row, and the matches of its filter.
 //! It only saves reads. The evaluation itself always runs in full, and it needs no entry.
 
 use std::{sync::Arc, time::Duration};
@@ -19,10 +19,10 @@ use lantern_query::find_matching_rows;
 use lantern_run::{Row, VectorField};
 use lantern_runtime::Runtime;
 use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
-use lantern_snapshot::{Effect, RowBatchReader, RowLocation, Snapshot};
+use lantern_snapshot::{Change, Effect, RowBatchReader, RowLocation, Snapshot};
 
 use super::{
-    ReadSet, has_filter,
+    ReadSet, collect_vector_fields, has_filter,
     later_records::{apply_to_empty_snapshot, get_filter, get_row_ids},
     locate_matching_rows,
 };
@@ -67,6 +67,13 @@ impl CachedValue for Arc<str> {
     }
 }
 
+/// The result of a filter without `$reachable`.
+struct Matches {
+    ids: Vec<String>,
+    /// The rows that later records have written. Each may have started or ceased to match.
+    changed_ids: HashSet<String>,
+}
+
 pub(crate) struct ReadCache {
     runtime: Runtime,
     /// Nothing is cached before this time.
@@ -77,8 +84,8 @@ pub(crate) struct ReadCache {
     max_operation_index: usize,
     rows: Entries<Arc<Row>>,
     values: Entries<Arc<str>>,
-    /// The sorted ids that the first operation of the request matches.
-    first_matches: Option<Vec<String>>,
+    /// By the index of their operation.
+    matches: HashMap<usize, Matches>,
     memory: Reservation,
 }
 
@@ -96,7 +103,7 @@ impl ReadCache {
                 max_operation_index: edge_filter_index.unwrap_or(usize::MAX),
                 rows: Entries::default(),
                 values: Entries::default(),
-                first_matches: None,
+                matches: HashMap::default(),
                 memory: MemoryAccount::get_current().record_bytes(0),
             })
         })
@@ -107,7 +114,7 @@ impl ReadCache {
     }
 
     pub(super) fn clear(&mut self) {
-        (self.rows, self.values, self.first_matches) = Default::default();
+        (self.rows, self.values, self.matches) = Default::default();
         self.memory.set_bytes(0);
     }
 
@@ -115,7 +122,6 @@ impl ReadCache {
     /// argument, up to that position.
     pub async fn advance_position(
         &mut self,
-        request: &CommitRequest,
         reads: &ReadSet<'_>,
         get_records: impl FnOnce(Position) -> Vec<(Position, Bytes)>,
     ) -> Result<()> {
@@ -139,32 +145,51 @@ impl ReadCache {
             self.rows.values_mut().for_each(|entries| _ = entries.remove(*id));
             self.values.values_mut().for_each(|entries| _ = entries.remove(*id));
         }
-        // A bulk patch does not contain the rows that it changes.
-        if let Some(mut ids) = self.first_matches.take()
-            && let Some(filter) = request.operations.first().and_then(get_filter)
-            && !filter.reads_edges()
-            && !iterate_effects().any(|effect| matches!(effect, Effect::PatchRows(_)))
-        {
-            ids.retain(|id| !changed_ids.contains(id.as_str()));
-            let written_rows = apply_to_empty_snapshot(reads, old_position, changes).await?;
-            if let Ok(new_ids) = find_matching_rows(&written_rows, filter, usize::MAX).await {
-                ids.extend(new_ids);
-                ids.sort_unstable();
-                self.first_matches = Some(ids);
-            }
+        let byte_count: usize = changed_ids.iter().map(|id| ENTRY_BYTES + id.len()).sum();
+        if !self.reserve_bytes(byte_count * self.matches.len()) {
+            self.matches.clear();
+        }
+        for matches in self.matches.values_mut() {
+            matches.changed_ids.extend(changed_ids.iter().map(|id| id.to_string()));
         }
         Ok(())
     }
 
-    pub(super) fn get_first_matches(&self) -> Option<&Vec<String>> {
-        self.first_matches.as_ref()
+    /// Returns the sorted ids that `filter` matches in `snapshot`, if the operation has cached matches.
+    /// It reads only the rows that have changed since.
+    pub(super) async fn find_matches(
+        &mut self,
+        operation_index: usize,
+        filter: &Filter,
+        snapshot: &Snapshot,
+    ) -> Result<Option<Vec<String>>, ApiError> {
+        let Some(Matches { mut ids, changed_ids }) = self.matches.remove(&operation_index) else {
+            return Ok(None);
+        };
+        ids.retain(|id| !changed_ids.contains(id));
+        let mut changed_ids = Vec::from_iter(changed_ids.iter().map(String::as_str));
+        changed_ids.sort_unstable();
+        let locations = snapshot.locate_rows(&changed_ids).await?.into_iter().flatten();
+        let vector_fields = collect_vector_fields(snapshot.get_schema());
+        let mut reader = snapshot.create_row_reader(Vec::from_iter(locations), &vector_fields);
+        while let Some(batch) = reader.read_batch().await? {
+            let effects = batch.into_iter().map(|(_, row)| Effect::PutRow(row)).collect();
+            let change = Change { position: Position(1), effects, request: None };
+            let rows = apply_to_empty_snapshot(snapshot, Position(0), vec![change]).await?;
+            ids.extend(find_matching_rows(&rows, filter, usize::MAX).await?);
+        }
+        ids.sort_unstable();
+        let matches = Matches { ids: ids.clone(), changed_ids: HashSet::default() };
+        self.matches.insert(operation_index, matches);
+        Ok(Some(ids))
     }
 
-    pub(super) fn insert_first_matches(&mut self, ids: &[String]) {
-        if self.reserve_bytes(
-            ids.iter().fold(ENTRY_BYTES, |sum, id| sum + size_of::<String>() + id.len()),
-        ) {
-            self.first_matches = Some(ids.to_vec());
+    pub(super) fn insert_matches(&mut self, operation_index: usize, ids: &[String]) {
+        let byte_count =
+            ids.iter().fold(ENTRY_BYTES, |sum, id| sum + size_of::<String>() + id.len());
+        if operation_index < self.max_operation_index && self.reserve_bytes(byte_count) {
+            let matches = Matches { ids: ids.to_vec(), changed_ids: HashSet::default() };
+            self.matches.insert(operation_index, matches);
         }
     }
 

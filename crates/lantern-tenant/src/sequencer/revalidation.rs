@@ -63,7 +63,8 @@ pub(super) async fn advance_reads(
         changes.push(change);
     }
 
-    let written_rows = apply_to_empty_snapshot(reads, reads.position, changes).await?;
+    let view = reads.view.as_ref().expect("a request with a filter has a view");
+    let written_rows = apply_to_empty_snapshot(&view.snapshot, reads.position, changes).await?;
     for filter in filters {
         if count_matching_rows(&written_rows, filter).await != Ok(0) {
             return Ok(false);

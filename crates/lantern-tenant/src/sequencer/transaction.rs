@@ -65,7 +65,7 @@ impl Sequencer {
                             let state = self.head.lock_state();
                             state.get_recent_records().get_records(position, reads.position)
                         };
-                        cache.advance_position(request, &reads, get_records).boxed().await?;
+                        cache.advance_position(&reads, get_records).boxed().await?;
                     }
                     check_fields_kept(&reads.schema, drop_generation)?;
                     let Some((record, outcome)) = self
