@@ -29,6 +29,7 @@ mod s3;
 mod scheduler;
 pub mod simulated;
 mod transfer_check;
+mod unreadable;
 
 pub use azure::{AZURE_SCHEME, AzureBackend, AzureOptions};
 pub use backend::{

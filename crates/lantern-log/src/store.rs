@@ -287,8 +287,7 @@ impl Store {
         }
     }
 
-    /// Like [`Self::read_range`] for a pack. One that the store fails to return for the whole retry
-    /// timeout, while it answers for the pack's last segment, is damaged and reads as empty.
+    /// Like [`Self::read_range`] for a pack. One that the store never returns reads as empty.
     pub(crate) async fn read_pack_range(
         &self,
         stream: StreamId,
@@ -297,16 +296,12 @@ impl Store {
         priority: Priority,
     ) -> Result<Option<Bytes>, LogError> {
         let key = stream.get_pack_key(end_slot);
-        let result = self.read_range(&key, range, priority).await;
-        if let Err(error) = &result {
-            let segment_key = stream.get_slot_key(Slot(end_slot.0.saturating_sub(1)));
-            let probe = Box::pin(self.bucket.try_get_range(&segment_key, 0..1, priority));
-            if let Ok(Some(_)) = probe.await {
-                tracing::warn!(key, %error, "a pack is unreadable; reading its segments instead");
-                return Ok(Some(Bytes::new()));
-            }
-        }
-        result
+        let read = self.read_range(&key, range, priority);
+        let result = self.bucket.await_unless_unreadable(&key, Priority::Log, read).await;
+        result.unwrap_or_else(|| {
+            tracing::warn!(key, "the store does not return a pack; reading its segments instead");
+            Ok(Some(Bytes::new()))
+        })
     }
 
     /// Reads the header of a slot's object; `None` means that the slot is empty.

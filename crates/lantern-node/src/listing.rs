@@ -121,11 +121,16 @@ impl NodeContext {
         Ok(list)
     }
 
-    /// A tenant whose manifest is damaged or lost is listed, and its requests report the damage.
+    /// A tenant whose manifest is damaged, lost or unreadable is listed, and its requests report that.
     async fn read_list_entry(&self, name: TenantName) -> Result<Option<ListEntry>, BucketError> {
         let _permit = self.listing_limiter.read_permits.acquire().await;
         let bucket = self.cache.get_bucket();
-        let Some(object) = bucket.get(&get_manifest_key(&name), Priority::Scan).await? else {
+        let key = get_manifest_key(&name);
+        let read = bucket.get(&key, Priority::Scan);
+        let Some(result) = bucket.await_unless_unreadable(&key, Priority::Scan, read).await else {
+            return Ok(Some(ListEntry::Tenant(name)));
+        };
+        let Some(object) = result? else {
             let is_damaged = Box::pin(has_tenant_objects(bucket, &name, Priority::Query)).await?;
             return Ok(is_damaged.then_some(ListEntry::Tenant(name)));
         };

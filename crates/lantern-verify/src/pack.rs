@@ -18,11 +18,12 @@ pub(crate) async fn check_packs(
     let mut findings = Vec::new();
     for end_slot in end_slots {
         let key = stream.get_pack_key(end_slot);
-        if let Some(object) = bucket.get(&key, PRIORITY).await?
-            && let Err(error) = check_pack(stream, end_slot, &object.bytes)
-        {
-            findings.push(Finding::from_decode_error(key, error));
-        }
+        findings.extend(match bucket.get(&key, PRIORITY).await {
+            Ok(object) => (object
+                .and_then(|object| check_pack(stream, end_slot, &object.bytes).err()))
+            .map(|error| Finding::from_decode_error(key, error)),
+            Err(error) => Some(Finding::from_read_error(bucket, error).await?),
+        });
     }
     Ok(findings)
 }

@@ -7,8 +7,11 @@ use std::{
 
 use indicatif::HumanBytes;
 use lantern_api::{ApiError, ErrorCode, NewerFormat, TenantName};
+use lantern_bucket::{Bucket, BucketError, RequestKind};
 use lantern_log::format::DecodeError;
 use serde::Serialize;
+
+use crate::PRIORITY;
 
 /// A problem with one object.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +36,16 @@ impl Finding {
 
     pub fn new_missing(key: String) -> Self {
         Self { key, problem: "the object is missing".to_owned(), kind: FindingKind::Missing }
+    }
+
+    /// Returns the finding for an object that the store never returns, and otherwise `error`.
+    pub async fn from_read_error(bucket: &Bucket, error: BucketError) -> Result<Self, BucketError> {
+        let is_failed_read = error.request == RequestKind::Get && error.is_retryable();
+        if !is_failed_read || !bucket.is_unreadable(&error.key, PRIORITY).await {
+            return Err(error);
+        }
+        let problem = format!("the store fails every read of this object only: {}", error.cause);
+        Ok(Self::new_invalid(error.key, problem))
     }
 
     pub fn from_newer_format(key: impl Into<String>, problem: impl ToString) -> Self {

@@ -28,7 +28,11 @@ pub(crate) async fn read_manifest(
     tenant: &TenantName,
 ) -> Result<Option<Result<Manifest, Finding>>, BucketError> {
     let key = get_manifest_key(tenant);
-    let result = bucket.get(&key, PRIORITY).await?.map(|object| {
+    let object = match bucket.get(&key, PRIORITY).await {
+        Ok(object) => object,
+        Err(error) => return Ok(Some(Err(Finding::from_read_error(bucket, error).await?))),
+    };
+    let result = object.map(|object| {
         let manifest = decode_manifest(tenant, &object.bytes)
             .map_err(|error| Finding::from_decode_error(&key, error))?;
         check_consistency(manifest).map_err(|problem| Finding::new_invalid(&key, problem))
@@ -113,7 +117,7 @@ pub(crate) async fn check_checkpoint(
     let (Manifest { tenant, checkpoint_state, .. }, mut findings) = (manifest, Vec::new());
     for error in verify_checkpoint(bucket, tenant, checkpoint_state, verified_keys).await {
         findings.push(match error {
-            RunError::Bucket(error) => return Err(error),
+            RunError::Bucket(error) => Finding::from_read_error(bucket, error).await?,
             RunError::NotFound { key } => Finding::new_missing(key),
             RunError::Corrupt { key, cause } if key.contains('/') => {
                 Finding::new_invalid(key, cause)

@@ -101,7 +101,9 @@ async fn pack_that_the_store_never_returns_changes_no_record() {
     old.process.kill();
     assert_eq!(list_packs(&bucket, &old).len(), 2);
     bucket.set_read_filter(|key| !key.contains("/packs/"));
+    let start_time = tokio::time::Instant::now();
     assert_eq!([new.take_over("t").await.1, new.take_over("u").await.1], *expected);
+    assert!(start_time.elapsed().as_secs() < 20, "{:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

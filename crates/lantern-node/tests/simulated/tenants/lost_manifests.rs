@@ -3,7 +3,7 @@
 use indicatif::ProgressBar;
 use lantern_api::TenantOperation::*;
 use lantern_backup::{BackupOptions, Database, back_up_database};
-use lantern_bucket::{Backend, FaultProfile, ListPage, ListRequest, MemoryBucket};
+use lantern_bucket::{Backend, FaultProfile, ListPage, ListRequest, MemoryBucket, Priority};
 use lantern_node::Layout;
 use lantern_verify::{Report, verify_bucket};
 
@@ -82,15 +82,51 @@ async fn tenant_with_runs_and_no_manifest_is_damaged() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: one unreadable manifest fails the listing")]
 async fn tenants_are_listed_while_the_store_never_returns_a_manifest() {
     let cluster = write_database(&["lab", "other"]).await;
     cluster.store.set_read_filter(|key| key != MANIFEST_KEY);
     cluster.start_nodes([0]).await;
     assert_eq!(cluster.call_operation(0, "other", Describe).await.status, 200);
     let list = cluster.get_node(0).node.list_tenants("", None, 10).await;
-    let list = list.expect("known issue: one unreadable manifest fails the listing");
+    let list = list.unwrap();
     assert_eq!(list.tenants, ["lab", "other"].map(|name| name.parse().unwrap()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tools_name_the_manifest_or_run_that_the_store_never_returns() {
+    let cluster = write_database(&["lab", "other"]).await;
+    cluster.store.set_read_filter(|key| key != MANIFEST_KEY);
+    assert_tools_report_manifest(&cluster).await;
+
+    cluster.store.set_read_filter(|key| !key.starts_with("runs/lab/"));
+    let report = verify_tenants(&cluster, &[]).await;
+    assert_eq!(report.tenant_count, 2);
+    assert!(!report.damaged_objects.is_empty());
+    assert!(report.damaged_objects.keys().all(|key| key.starts_with("runs/lab/")), "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_manifest_is_not_taken_for_an_unreadable_one() {
+    let cluster = write_database(&["lab"]).await;
+    let bucket = cluster.store.open_bucket(&cluster.runtime);
+    for throttle_probability in [0.01, 0.5, 0.8, 1.0] {
+        cluster.store.set_profile(FaultProfile { throttle_probability, ..FaultProfile::STANDARD });
+        for _ in 0..200 {
+            assert!(!bucket.is_unreadable(MANIFEST_KEY, Priority::Log).await);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: ")]
+async fn tenant_whose_manifest_the_store_never_returns_reports_corruption() {
+    let cluster = write_database(&["lab"]).await;
+    cluster.store.set_read_filter(|key| key != MANIFEST_KEY);
+    cluster.start_nodes([0]).await;
+    cluster.call_operation(0, "lab", Describe).await;
+    sleep_seconds(60).await;
+    let reply = cluster.call_operation(0, "lab", Describe).await;
+    assert_eq!(reply.body["error"]["code"], "corruption", "known issue: {reply:?}");
 }
 
 #[tokio::test(start_paused = true)]

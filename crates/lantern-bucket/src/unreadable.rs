@@ -1,0 +1,66 @@
+//! Tells an object that the store never returns from a store that is overloaded.
+//!
+//! MinIO answers 503 for an object whose own checksum fails, exactly as it does under overload. But a
+//! store throttles by key range. So the object counts as unreadable if its reads keep failing, while
+//! those of a key that sorts directly after it succeed in between.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::{Bucket, Priority};
+
+/// The check starts after a read has taken this long.
+const START_DELAY: Duration = Duration::from_secs(2);
+
+/// Random failures at any rate pass one round with a probability of at most 1/4.
+const ROUND_COUNT: u32 = 12;
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Bucket {
+    /// Awaits `read`, which reads `key`. Returns `None` once that object has proved unreadable.
+    pub async fn await_unless_unreadable<T>(
+        &self,
+        key: &str,
+        priority: Priority,
+        read: impl Future<Output = T>,
+    ) -> Option<T> {
+        let check = async {
+            sleep(START_DELAY).await;
+            if !self.is_unreadable(key, priority).await {
+                std::future::pending().await
+            }
+        };
+        tokio::select! {
+            biased;
+            output = read => Some(output),
+            () = check => None,
+        }
+    }
+
+    /// Returns whether the store fails only the reads of `key`. It stops at the first round that
+    /// disagrees, so it adds only a few requests to an overload.
+    #[lantern_runtime::boxed_future]
+    pub async fn is_unreadable(&self, key: &str, priority: Priority) -> bool {
+        let adjacent_key = format!("{key}.probe");
+        let mut remaining_miss_count = 1;
+        for _ in 0..ROUND_COUNT {
+            if self.try_get_range(&adjacent_key, 0..1, priority).await.is_err() {
+                // A healthy store fails a few requests too.
+                if remaining_miss_count == 0 {
+                    return false;
+                }
+                remaining_miss_count -= 1;
+            }
+            if !self
+                .try_get_range(key, 0..1, priority)
+                .await
+                .is_err_and(|error| error.is_retryable())
+            {
+                return false;
+            }
+            sleep(ROUND_INTERVAL).await;
+        }
+        true
+    }
+}
