@@ -28,6 +28,7 @@ mod retry;
 mod s3;
 mod scheduler;
 pub mod simulated;
+mod takeover_reads;
 mod transfer_check;
 mod unreadable;
 

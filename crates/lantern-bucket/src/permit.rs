@@ -140,11 +140,13 @@ impl Permit {
                 Err(ErrorKind::Timeout.into())
             })
         };
-        let kind = self.grant.demand.kind;
+        let Demand { kind, priority, .. } = self.grant.demand;
         match result.as_ref().err().map(|error| error.kind) {
             None | Some(ErrorKind::Conflict) => self.record_response(),
             Some(ErrorKind::Throttled) => self.release_with(|scheduler| {
-                scheduler.get_budget(kind).record_response(true);
+                let budget = scheduler.get_budget(kind);
+                budget.record_response(true);
+                budget.urgent_throttle_count += u64::from(priority <= Priority::Blob);
             }),
             Some(_) => {}
         }

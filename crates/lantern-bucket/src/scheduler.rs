@@ -123,6 +123,11 @@ pub(crate) struct Budget {
     log_upload_time: Duration,
     /// Until this time, checkpoints and merges are short of bandwidth.
     shortage_end_time: Duration,
+    /// See [`crate::takeover_reads`]. Nothing of `deferred_priority` or below is sent.
+    pub(crate) takeover_end_time: Option<Duration>,
+    pub(crate) deferred_priority: Option<Priority>,
+    /// The throttled attempts of [`Priority::Blob`] and above, since the start of the process.
+    pub(crate) urgent_throttle_count: u64,
     request_counts: [usize; Priority::COUNT],
     charged_bytes: [u64; Priority::COUNT],
     /// A moving average of the sizes of whole-object reads, which follows an increase at once.
@@ -175,6 +180,9 @@ impl Budget {
         let competing_bytes = match priority {
             Priority::Log => return own_count < policy.max_concurrency,
             Priority::Segment | Priority::Blob => self.sum_charged_bytes(priority),
+            _ if self.deferred_priority.is_some_and(|deferred| priority >= deferred) => {
+                return false;
+            }
             // One transfer of a lower priority can exceed the window, and must not block this one.
             _ => {
                 total_bytes.min(self.sum_charged_bytes(priority) + self.window.get_byte_limit() / 2)

@@ -59,6 +59,11 @@ impl MemberView {
     pub fn is_available(&self) -> bool {
         self.health == Health::Healthy && !self.report.is_draining
     }
+
+    /// Returns whether a new process is expected to replace the member within seconds.
+    pub fn is_restarting(&self) -> bool {
+        self.may_be_restarting && self.health == Health::Unreachable
+    }
 }
 
 /// What the probes have shown about one member, or about this node itself.
@@ -233,6 +238,18 @@ impl ClusterView {
             key,
             prefer_stable_members(self.iterate_available()).map(|member| &member.peer),
         )
+    }
+
+    /// Returns the member to ask about `tenant` while its owner is unknown: the owner in the plan, or else
+    /// its home. Any other node would read the manifest only to name one of these, so the result may be
+    /// a member that [is restarting](MemberView::is_restarting).
+    pub fn guess_owner(&self, tenant: &TenantName) -> Option<&MemberView> {
+        let members = self.members.iter();
+        let candidates = members.filter(|member| member.is_available() || member.is_restarting());
+        let owner = self.plan.find_assignment(tenant).map(|assignment| assignment.owner);
+        prefer_stable_members(candidates).max_by_key(|member| {
+            (Some(member.host) == owner, rank_peer(tenant.as_str(), &member.peer))
+        })
     }
 
     /// Returns a node that still reaches `unreachable` and can pass requests for `tenant` on to it.

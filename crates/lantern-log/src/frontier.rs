@@ -24,8 +24,12 @@ use crate::{
 /// streams have short tails. If the last one is occupied, the next round probes further slots.
 const FIRST_PROBE_OFFSETS: [u64; 12] = [0, 1, 3, 8, 32, 128, 384, 1024, 2048, 3072, 4096, 5120];
 
-/// The same relative to the slot before an estimated end, which is a fraction of a second old.
-const ESTIMATE_PROBE_OFFSETS: [u64; 4] = [0, 8, 16, 48];
+/// The same relative to the slot before an estimated end. One from a probe is a fraction of a second
+/// old, and one from the end record up to 2 s.
+const ESTIMATE_PROBE_OFFSETS: [u64; 5] = [0, 8, 16, 48, 176];
+
+/// The most probes in a later round while the bucket's reads are scarcer than its round trips.
+const MAX_THROTTLED_PROBE_COUNT: usize = 4;
 
 /// The most probes in a later round. Two such rounds search 1,024 slots.
 const MAX_PROBE_COUNT: Threshold = Threshold::new(32, 4..=8);
@@ -195,8 +199,11 @@ impl<'a> Frontier<'a> {
             slots = match limit {
                 Some(limit) => {
                     let slot_count = (limit.0 - next_slot.0) as usize;
-                    let stride =
-                        slot_count.div_ceil(MAX_PROBE_COUNT.get_limit_for(slot_count)).max(1);
+                    let max_probe_count = match self.store.bucket.is_deferring_reads() {
+                        true => MAX_THROTTLED_PROBE_COUNT,
+                        false => MAX_PROBE_COUNT.get_limit_for(slot_count),
+                    };
+                    let stride = slot_count.div_ceil(max_probe_count).max(1);
                     let slots = next_slot.iterate_until(limit).step_by(stride);
                     // The slot `limit` stays empty if the next segment has repeated its section.
                     let repeating_slot = self.id.iterate_repeating_slots(limit).next();

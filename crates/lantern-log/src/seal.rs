@@ -241,7 +241,7 @@ impl SealedStream {
         loop {
             let (mut frontier, estimated_end) =
                 (self.create_frontier(start), *self.estimated_end.lock());
-            frontier.locate(estimated_end).await?;
+            frontier.locate(estimated_end.max(get_min_end(version.record))).await?;
             // During a slow listing, a live writer can collect the slots that were just located.
             let listing = match std::mem::take(&mut is_first_attempt) {
                 true => self.try_list_objects(frontier.next_slot, mode).await?,

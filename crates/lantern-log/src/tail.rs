@@ -86,6 +86,7 @@ impl TailCache {
             known_trim: AtomicU64::new(0),
             known_min_end: AtomicU64::new(0),
             has_repeats: AtomicBool::new(false),
+            is_sole_successor: AtomicBool::new(false),
             reported_slots: self.reported_slots.clone(),
             seal_delegate: self.seal_delegate.clone(),
             delegation: CancellationToken::new(),
@@ -109,6 +110,8 @@ pub(crate) struct SealedStream {
     known_min_end: AtomicU64,
     /// The search for the end has seen a segment that repeats a section. It selects the order of reads.
     pub(crate) has_repeats: AtomicBool,
+    /// This process has replaced the writer at its address, and so recovers all tenants of the stream.
+    pub(crate) is_sole_successor: AtomicBool,
     reported_slots: ReportedSlots,
     pub(crate) seal_delegate: Arc<OnceLock<SealDelegate>>,
     /// Once this is cancelled, this process searches for the end itself.

@@ -1,6 +1,9 @@
 //! The steps that make this process a tenant's owner. Each consumes the result of the one before.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use lantern_api::{Epoch, Position, TenantName};
@@ -113,6 +116,11 @@ impl Log {
             return Ok(Claim { log: self.clone(), manifest, epoch, stream: None });
         };
         let stream = self.0.tails.get_stream(binding.stream);
+        if manifest.owner.as_ref().is_some_and(|owner| owner.address == self.0.identity.address) {
+            stream.is_sole_successor.store(true, Ordering::Relaxed);
+            // No other successor would share a delegate's search.
+            stream.delegation.cancel();
+        }
         stream.start_sealing(binding.first_slot);
         let claimed = Manifest {
             epoch,

@@ -62,7 +62,8 @@ impl Collector {
         let mut trimmed_streams = BTreeMap::<String, u32>::new();
         loop {
             sleep(COLLECTION_INTERVAL).await;
-            if !self.context.is_ready() {
+            // A collection searches for the stream's end, with the priority of a takeover.
+            if !self.context.is_ready() || self.context.cache.get_bucket().is_deferring_reads() {
                 continue;
             }
             let (now, view) = (self.context.runtime.now(), self.context.cluster.get_view());

@@ -1,6 +1,10 @@
 //! Finds the newest pack of a sealed stream, and reads fragments in as few ranges as pays off.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+};
 
 use bytes::Bytes;
 use lantern_api::{Epoch, Position, TenantName};
@@ -28,6 +32,10 @@ const MAX_SCALED_GROUP_COUNT: u64 = 16;
 /// Gaps are read only as far as all successors together would otherwise need more ranges than this.
 const TARGET_RANGE_COUNT: usize = 300;
 
+/// When all nodes restart, they share the bucket's limit on reads. So a sole successor also reads the
+/// shortest further gaps, up to this sum and up to the sum of the payloads. It then reads most packs once.
+const MAX_SOLE_SUCCESSOR_GAP_BYTES: u64 = 4 << 20;
+
 /// A range is at most this multiple of the longest gap. On a slow link, small requests queue behind it.
 const MAX_RANGE_FACTOR: u64 = 8;
 
@@ -42,31 +50,41 @@ pub(crate) struct PackedTail {
     range_ends: BTreeMap<(Slot, u64), u64>,
 }
 
-/// Returns the longest gap that [`TARGET_RANGE_COUNT`] ranges must span to cover the sorted
-/// `payloads`, each of which has a pack, a group and a byte range.
-fn find_longest_read_gap(payloads: &[(Slot, u32, Range<u64>)]) -> u64 {
+/// Returns the longest gap that the reads of the sorted `payloads` span, each of which has a pack, a
+/// group and a byte range. They span the shortest gaps until at most [`TARGET_RANGE_COUNT`] ranges are
+/// left, or until the sum of those gaps would exceed `spare_bytes`, whichever is later.
+fn find_longest_read_gap(payloads: &[(Slot, u32, Range<u64>)], spare_bytes: u64) -> u64 {
     let measure_gap = |[previous, next]: &[(Slot, u32, Range<u64>); 2]| {
         let is_joinable = (previous.0, previous.1) == (next.0, next.1);
         if is_joinable { next.2.start.saturating_sub(previous.2.end) } else { u64::MAX }
     };
     let mut gaps = Vec::from_iter(payloads.array_windows().map(measure_gap));
     gaps.sort_unstable();
-    gaps.into_iter().nth_back(TARGET_RANGE_COUNT - 1).unwrap_or(0)
+    let affordable_gaps = gaps.iter().scan(spare_bytes, |remaining_bytes, gap| {
+        *remaining_bytes = remaining_bytes.checked_sub(*gap)?;
+        Some(gap)
+    });
+    let required_gap = gaps.iter().nth_back(TARGET_RANGE_COUNT - 1);
+    affordable_gaps.last().max(required_gap).copied().unwrap_or(0)
 }
 
 impl PackedTail {
-    fn new(index: PackIndex) -> Self {
+    fn new(index: PackIndex, is_sole_successor: bool) -> Self {
         let mut payloads = Vec::new();
         for tenant in &index.tenants {
+            let group = if is_sole_successor { 0 } else { tenant.group };
             let ranges = tenant.fragments.iter().filter_map(Fragment::get_payload_range);
-            payloads.extend(ranges.map(|(pack, range)| (pack, tenant.group, range)));
+            payloads.extend(ranges.map(|(pack, range)| (pack, group, range)));
         }
         let group_count = index.tenants.iter().map(|tenant| u64::from(tenant.group) + 1).max();
         let max_offset = payloads.iter().map(|(_, _, range)| range.start as usize).max();
         let max_gap_bytes = MAX_GAP_BYTES_PER_GROUP.get_limit_for(max_offset.unwrap_or(0)) as u64
             * group_count.unwrap_or(0).min(MAX_SCALED_GROUP_COUNT);
         payloads.sort_by_key(|(pack, _, range)| (*pack, range.start));
-        let max_read_gap_bytes = max_gap_bytes.min(find_longest_read_gap(&payloads));
+        let payload_bytes: u64 = payloads.iter().map(|(_, _, range)| range.end - range.start).sum();
+        let spare_bytes =
+            if is_sole_successor { payload_bytes.min(MAX_SOLE_SUCCESSOR_GAP_BYTES) } else { 0 };
+        let max_read_gap_bytes = max_gap_bytes.min(find_longest_read_gap(&payloads, spare_bytes));
         payloads.dedup_by(|(pack, group, range), (previous_pack, previous_group, previous)| {
             let is_joined = (pack, group) == (previous_pack, previous_group)
                 && range.start.saturating_sub(previous.end) <= max_read_gap_bytes
@@ -97,11 +115,12 @@ impl SealedStream {
     ) -> Result<Arc<PackedTail>, LogError> {
         let pack = self.store.round_to_pack(end_slot);
         if self.id.is_dedicated() || pack <= self.get_known_trim() {
-            return Ok(Arc::new(PackedTail::new(PackIndex::default())));
+            return Ok(Arc::new(PackedTail::new(PackIndex::default(), false)));
         }
         let stream = self.clone();
         let download = async move {
-            Ok(Arc::new(PackedTail::new(stream.find_index(pack).await?.unwrap_or_default())))
+            let index = stream.find_index(pack).await?.unwrap_or_default();
+            Ok(Arc::new(PackedTail::new(index, stream.is_sole_successor.load(Ordering::Relaxed))))
         };
         self.share_read(|reads| &mut reads.indexes, pack, download).await
     }

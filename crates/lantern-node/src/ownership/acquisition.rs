@@ -195,7 +195,11 @@ impl Ownership {
         tenant: &TenantName,
         failed_owner: Option<NodeId>,
     ) -> Result<Option<Peer>, ApiError> {
-        if self.context.cluster.get_view().find_member(owner.id).is_none() {
+        let view = self.context.cluster.get_view();
+        // A process that this one has replaced does not rejoin.
+        let is_replaced = owner.address == self.context.get_local().address
+            && view.evicted_nodes.contains(&owner.id);
+        if view.find_member(owner.id).is_none() && !is_replaced {
             // A node joins before it claims, so a list read after the manifest is conclusive.
             self.context.cluster.refresh_members().await.map_err(create_retryable_error)?;
         }

@@ -35,11 +35,17 @@ impl Ownership {
         }));
         let mut views = self.context.cluster.subscribe_view();
         let mut previous = views.borrow_and_update().clone();
+        // This process may have evicted an earlier one at its address, whose tenants it will take over.
+        let bucket = self.context.cache.get_bucket();
+        if !previous.evicted_nodes.is_empty() {
+            bucket.prioritize_takeover_reads();
+        }
         while views.changed().await.is_ok() {
             let view = views.borrow_and_update().clone();
             for member in view.iterate_new_failures(&previous) {
                 let peer = &member.peer;
                 tracing::warn!(node = &*peer.address, node_id = %peer.id, "a member has failed");
+                bucket.prioritize_takeover_reads();
                 let stream = member.stream.as_ref();
                 if peer == self.context.get_local() {
                     self.abandon_all_tenants();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use lantern_api::{ApiError, Epoch, ErrorResponse, Outcome, TenantName, TenantOperation};
-use lantern_cluster::{ClusterView, Health, Peer};
+use lantern_cluster::{ClusterView, Health, MemberView, Peer};
 use lantern_scheduler::TenantKey;
 use tokio::time::timeout;
 
@@ -134,6 +134,12 @@ impl Router {
             let Some((target, routing)) = self.choose_target(&view, &request.tenant, &owner) else {
                 break create_unavailable_error(&request.tenant, "no node can take it").into();
             };
+            if owner.is_none() && view.find_member(target.id).is_some_and(MemberView::is_restarting)
+            {
+                let reason = format!("{} is restarting", target.address);
+                attempt = Some(AttemptResult::Retry { reason });
+                continue;
+            }
             let incarnation = if let Fence::Incarnation(value) = fence { value } else { None };
             if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival_time) {
                 break error.into();
@@ -204,7 +210,7 @@ impl Router {
         if self.ownership.contains_tenant(tenant) && !self.context.has_failed() {
             return Some((self.context.get_local(), direct));
         }
-        let Some(owner) = owner else { return Some((view.choose_home(tenant.as_str())?, direct)) };
+        let Some(owner) = owner else { return Some((&view.guess_owner(tenant)?.peer, direct)) };
         let relay = match view.get_health(owner.id) {
             Health::Healthy => return Some((owner, direct)),
             Health::Unreachable => view.choose_relay(owner.id, tenant.as_str()),

@@ -1,6 +1,7 @@
 //! Crashes, pauses, partitions and bucket outages under load. Times are virtual.
 
 mod bucket_outage;
+mod cold_restart;
 mod detection;
 mod lost_responses;
 mod member_list;

@@ -1,0 +1,66 @@
+//! Gives the store's read limit to the takeovers that follow a failure.
+//!
+//! A store throttles all reads alike. The lower priorities have floors on their requests in flight, so
+//! during a takeover they would get a share of the limit that commits are waiting for. Every node sees a
+//! failure and the same share of 503 responses. So for [`TAKEOVER_DURATION`] after a failure, each node
+//! leaves its background reads in their queue while that share is high. The cache misses of queries wait
+//! too, but only while the node's own reads of the log or of commits are being throttled.
+//!
+//! The duration is fixed because warming ends a lasting shortage of reads, and so must not starve.
+//! journal/restart-at-the-read-limit.md has the measurements.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tokio::time::sleep;
+
+use crate::{Bucket, Priority, RequestKind};
+
+/// The promised bound on the time for which a failure delays commits.
+const TAKEOVER_DURATION: Duration = Duration::from_secs(10);
+
+/// The request limit keeps the share of 503 responses far below this, unless the floors prevent that.
+const MAX_THROTTLE_RATIO: f64 = 0.25;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Queries are deferred if this many urgent attempts were throttled in the second number of intervals.
+/// Those span the longest backoff of an urgent read, and half of the burst that the store saves up.
+const MIN_URGENT_THROTTLE_COUNT: u64 = 4;
+const WINDOW_INTERVAL_COUNT: usize = 10;
+
+impl Bucket {
+    /// Defers the reads that no commit waits for, whenever the store throttles in the next 10 s.
+    pub fn prioritize_takeover_reads(&self) {
+        let end_time = self.0.runtime.now() + TAKEOVER_DURATION;
+        let mut scheduler = self.0.scheduler.lock();
+        if scheduler.get_budget(RequestKind::Get).takeover_end_time.replace(end_time).is_none() {
+            self.0.runtime.spawn(self.clone().run_deferral_checks());
+        }
+    }
+
+    /// Returns whether the store's read limit is delaying takeovers, so that background reads wait.
+    pub fn is_deferring_reads(&self) -> bool {
+        self.0.scheduler.lock().get_budget(RequestKind::Get).deferred_priority.is_some()
+    }
+
+    async fn run_deferral_checks(self) {
+        let (mut has_ended, mut throttle_counts) = (false, VecDeque::new());
+        while !has_ended {
+            sleep(CHECK_INTERVAL).await;
+            let (now, throttle_ratio) =
+                (self.0.runtime.now(), self.get_health().read_throttle_ratio);
+            self.update_scheduler(RequestKind::Get, |scheduler| {
+                let budget = scheduler.get_budget(RequestKind::Get);
+                has_ended = budget.takeover_end_time.take_if(|end_time| now >= *end_time).is_some();
+                throttle_counts.truncate(WINDOW_INTERVAL_COUNT);
+                throttle_counts.push_front(budget.urgent_throttle_count);
+                let recent_count = throttle_counts[0] - throttle_counts[throttle_counts.len() - 1];
+                budget.deferred_priority = match recent_count {
+                    _ if has_ended || throttle_ratio <= MAX_THROTTLE_RATIO => None,
+                    MIN_URGENT_THROTTLE_COUNT.. => Some(Priority::Query),
+                    _ => Some(Priority::Checkpoint),
+                };
+            });
+        }
+    }
+}
