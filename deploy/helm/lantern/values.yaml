@@ -69,6 +69,9 @@ resources:
   limits: { memory: 16Gi }
 
 shutdownGraceSeconds: 10
+
+# A rolling update waits this long after a node is ready, while that node gets its tenants back and warms its cache.
+minReadySeconds: 30
 extraArgs: []
 extraEnv: []
 

@@ -9,6 +9,7 @@ spec:
   serviceName: {{ $name }}-nodes
   replicas: {{ .Values.replicaCount }}
   podManagementPolicy: Parallel
+  minReadySeconds: {{ .Values.minReadySeconds }}
   selector:
     matchLabels: {{- include "lantern.selectorLabels" . | nindent 6 }}
   template:
