@@ -289,6 +289,11 @@ impl Plan {
         self.host_assignments.get(&host).into_iter().flat_map(iterate_map)
     }
 
+    /// Iterates over the hosts that have a cache for any tenant.
+    pub fn iterate_cache_hosts(&self) -> impl Iterator<Item = HostId> {
+        self.host_assignments.keys().copied()
+    }
+
     /// Returns the update that turns `base` into this plan. That of an empty `base` applies to any plan.
     pub fn create_update(&self, base: &Self) -> PlanUpdate {
         let removals = (base.assignments.keys())

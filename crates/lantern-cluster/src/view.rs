@@ -1,6 +1,10 @@
 //! One node's opinion of every member, and the placement decisions that follow from it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use lantern_api::TenantName;
 use twox_hash::XxHash3_64;
@@ -311,6 +315,13 @@ impl ClusterView {
         member.map(|member| &member.peer)
     }
 
+    /// Returns the number of hosts that have roles in the plan, and have failed or left.
+    pub fn count_absent_hosts(&self) -> usize {
+        let live_members = self.members.iter().filter(|member| member.health != Health::Failed);
+        let live_hosts = BTreeSet::from_iter(live_members.map(|member| member.host));
+        self.plan.iterate_cache_hosts().filter(|host| !live_hosts.contains(host)).count()
+    }
+
     /// Returns the member on `host` if it may be given tenants.
     pub fn find_available(&self, host: HostId) -> Option<&Peer> {
         self.find_host(host).filter(|member| member.is_available()).map(|member| &member.peer)
@@ -378,8 +389,6 @@ fn choose_highest_rank<'a>(key: &str, peers: impl Iterator<Item = &'a Peer>) -> 
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     fn create_peer(id: u64) -> Peer {

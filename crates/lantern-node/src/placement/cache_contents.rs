@@ -28,6 +28,9 @@ pub(super) enum CacheUse {
     /// delays a large share of the tenant's queries.
     SharedPayload,
     OwnedPayload,
+    /// [`Self::TemporaryPayload`] while several hosts are absent. Their queries together would exceed
+    /// the bucket's read limit, which is worse than a cold takeover after a further failure.
+    ReassignedPayload,
     /// Of a tenant that is about to move here.
     Announced,
     /// Queries will read it when its merge ends.
@@ -56,7 +59,7 @@ pub(super) struct Extent {
     pub cache_use: CacheUse,
     /// Orders the extents of one use, highest first: the tenant's recent queries for each of its
     /// bytes on its owner, and elsewhere its size, since a small tenant is quickly downloaded.
-    /// Shared payload always has the size, since a node is a home of its own tenants and of others.
+    /// The payload of a cache home always has the size, since a node is a home of its own tenants and of others.
     pub weight: f64,
     pub missing_bytes: u64,
 }
@@ -70,8 +73,13 @@ impl Placement {
         let mut tenants: BTreeSet<_> = announcements.keys().cloned().collect();
         tenants.extend(self.ownership.list_open().iter().map(|open| open.name.clone()));
         tenants.extend(view.plan.iterate_host_assignments(host).map(|(tenant, _)| tenant.clone()));
-        let list_extents =
-            |tenant| self.list_tenant_extents(tenant, announcements.get(tenant), &view);
+        let temporary_use = match view.count_absent_hosts() {
+            0 | 1 => CacheUse::TemporaryPayload,
+            _ => CacheUse::ReassignedPayload,
+        };
+        let list_extents = |tenant| {
+            self.list_tenant_extents(tenant, announcements.get(tenant), temporary_use, &view)
+        };
         tenants.iter().filter_map(list_extents).flatten().collect()
     }
 
@@ -79,6 +87,7 @@ impl Placement {
         &self,
         tenant: &TenantName,
         announcement: Option<&Checkpoint>,
+        temporary_use: CacheUse,
         view: &ClusterView,
     ) -> Option<Vec<Extent>> {
         let (open, local) = (self.ownership.find_open(tenant), self.context.get_local());
@@ -131,7 +140,7 @@ impl Placement {
             let payload_use = payload_use.map(|cache_use| match (is_temporary, cache_use) {
                 (false, _) => cache_use,
                 (true, CacheUse::Announced) => CacheUse::AnnouncedTemporaryPayload,
-                (true, _) => CacheUse::TemporaryPayload,
+                (true, _) => temporary_use,
             });
             let holders =
                 assignment.and_then(|assignment| assignment.find_holders(handle.get_key()));
@@ -155,7 +164,12 @@ impl Placement {
                     missing_bytes: self.context.cache.count_missing_bytes(handle, range.clone()),
                     range,
                     cache_use,
-                    weight: if cache_use == CacheUse::SharedPayload { byte_count } else { weight },
+                    weight: match cache_use == CacheUse::SharedPayload
+                        || (is_temporary && planned_home.is_some())
+                    {
+                        true => byte_count,
+                        false => weight,
+                    },
                 }));
             }
         }

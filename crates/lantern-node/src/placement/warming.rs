@@ -61,9 +61,15 @@ impl Placement {
             let now = self.context.runtime.now();
             retry_times.retain(|_, time| now < *time);
             let mut extents = self.compare_cache();
-            if self.admission.get_cpu_backlog() == CpuBacklog::Checkpoints {
-                // A download takes time on the I/O threads, which precede the checkpoints.
-                extents.retain(|extent| extent.cache_use == CacheUse::QueriedIndex);
+            // A download takes time on the I/O threads, which precede the checkpoints and the queries.
+            match self.admission.get_cpu_backlog() {
+                CpuBacklog::None => {}
+                CpuBacklog::Requests => {
+                    extents.retain(|extent| extent.cache_use != CacheUse::StandbyIndex)
+                }
+                CpuBacklog::Checkpoints => {
+                    extents.retain(|extent| extent.cache_use == CacheUse::QueriedIndex)
+                }
             }
             let mut queue = extents.into_iter().peekable();
             let mut pass_end = pin!(timeout(PASS_INTERVAL, async {

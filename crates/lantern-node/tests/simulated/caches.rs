@@ -1,5 +1,6 @@
 //! Placement and warming when the tenants' data is large for the caches.
 
+mod absent_hosts;
 mod homes;
 mod shards;
 mod standbys;
