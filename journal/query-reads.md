@@ -33,3 +33,20 @@ But resident tables had two thirds of 30% of the memory limit, which is 2.4 GB. 
 Two smaller changes concern the device. A caller now awaits the blocking thread itself, where a task on an I/O thread used to watch the timeout. And a cache home tried no further block after the first one that was
 not in the page cache, so it read the others one after another. A refused `preadv2` with `RWF_NOWAIT` starts the I/O, so trying all blocks first makes those reads parallel.
 
+## Measurements
+
+One node with 500,000 rows in 100 tenants and `--memory-limit 1200MiB` has about the memory for each row of the full size. It took 1,667 commits and 150 queries a second, in one run of each build, on a machine too loaded for latencies.
+The second build had the first three decisions and the kept rows, and borrowed 20% under any limit.
+
+| | Before | After |
+|---|---|---|
+| Reads of the disk cache for each query, those of merges included | 136 | 66 |
+| CPU µs a query for loading pages of fine codes | 342 | 24 |
+| CPU µs a query for term blocks | 98 | 72 |
+| Resident memory, as a share of the limit | 90% | **99%** |
+
+The last row showed a mistake. Code, stacks and the allocator took 0.5 GB there, so the node stayed above the 90% at which it returns every free page to the kernel. The ledger's margin is now at least 512 MiB, so a node as small as
+this one borrows nothing, and one of 2 GiB nearly all.
+
+With 2,200 MiB, where everything fitted before too, reading rows took 299 µs a query instead of 373, and the whole query as long as before, within the noise. Decoding new runs and the changes for the device were not measured alone,
+since the development machine reads everything from its page cache.

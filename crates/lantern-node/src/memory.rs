@@ -15,6 +15,8 @@ const MAX_GUARANTEED_MEMTABLE_BYTES: u64 = 1 << 20;
 
 /// The cache returns borrowed memory at most this long after the ledger has grown.
 const CACHE_RESIZE_INTERVAL: Duration = Duration::from_millis(100);
+/// Code, stacks and the allocator take about this much on a busy node, which exceeds their share of a small limit.
+const MIN_LEDGER_MARGIN_BYTES: u64 = 512 << 20;
 
 /// The node's memory limit in bytes. The cache has 30% of it and the ledger 60%. The rest is for
 /// code, stacks and the allocator. The ledger is mostly empty, so the cache borrows up to 20% more.
@@ -33,11 +35,12 @@ impl MemoryLimit {
         self.get_share(30)
     }
 
-    /// Returns what the cache may borrow while the ledger holds `ledger_bytes`. Another 20% of the limit
-    /// stays free in the ledger, for what it gains before the cache has shrunk.
+    /// Returns what the cache may borrow while the ledger holds `ledger_bytes`, in whole percent of the limit.
+    /// A margin of 20% stays free in the ledger, for what it gains before the cache has shrunk.
     fn compute_borrowed_bytes(self, ledger_bytes: u64) -> u64 {
-        let ledger_percent = ledger_bytes.div_ceil(self.get_share(1).max(1));
-        self.get_share(40u64.saturating_sub(ledger_percent).min(20))
+        let margin_bytes = self.get_share(20).max(MIN_LEDGER_MARGIN_BYTES);
+        let spare_bytes = self.get_share(60).saturating_sub(ledger_bytes + margin_bytes);
+        self.get_share((spare_bytes / self.get_share(1).max(1)).min(20))
     }
 
     /// Keeps the size of `cache` in line with [`Self::compute_borrowed_bytes`].
@@ -105,7 +108,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn cache_borrows_from_an_empty_ledger_and_shrinks_as_it_fills() {
-        let (limit, runtime) = (MemoryLimit(10_000_000), Runtime::new_simulated(1));
+        let (limit, runtime) = (MemoryLimit(10_000_000_000), Runtime::new_simulated(1));
         let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1).open_bucket(&runtime);
         let options = CacheOptions { memory_limit: limit.get_cache_limit(), ..Default::default() };
         let cache = Cache::new(bucket, runtime.clone(), options);
@@ -116,11 +119,15 @@ mod tests {
         for (ledger_percent, expected_percent) in [(0, 50), (20, 50), (30, 40), (60, 30), (5, 50)] {
             memtable.set_bytes(limit.get_share(ledger_percent));
             tokio::time::sleep(2 * CACHE_RESIZE_INTERVAL).await;
-            assert!(cache.get_metrics().memory_bytes <= limit.get_share(expected_percent));
-            (0..1000)
-                .for_each(|index| cache.insert_derived_block(0, index, vec![0; 10_000].into()));
-            let percent = cache.get_metrics().memory_bytes.div_ceil(limit.get_share(1));
-            assert_eq!(percent, expected_percent, "ledger_percent is {ledger_percent}");
+            let expected = limit.get_share(expected_percent);
+            assert_eq!(cache.get_memory_limit(), expected, "ledger_percent is {ledger_percent}");
         }
+    }
+
+    #[test]
+    fn cache_borrows_less_under_a_small_limit() {
+        let compute_borrowed_bytes = |limit| MemoryLimit(limit).compute_borrowed_bytes(100_000_000);
+        let borrowed = [1_000_000_000, 1_200_000_000, 2_000_000_000].map(compute_borrowed_bytes);
+        assert_eq!(borrowed, [0, 72_000_000, 400_000_000]);
     }
 }
