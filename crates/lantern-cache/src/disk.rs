@@ -410,7 +410,7 @@ impl DiskTier {
         usage.next_file_number += 1;
         let file = self.register_file(usage, object, number, charge);
         let descriptor =
-            disable_readahead(File::create_new(self.format_path(&file, PARTIAL_EXTENSION))?);
+            configure_reads(File::create_new(self.format_path(&file, PARTIAL_EXTENSION))?);
         descriptor.write_all_at(&object.id.to_le_bytes(), object.size)?;
         self.descriptors.insert(number, descriptor.clone());
         Ok((file, descriptor))
@@ -464,7 +464,7 @@ impl DiskTier {
 
     fn open_descriptor(&self, file: &CachedFile) -> io::Result<Arc<File>> {
         self.descriptors.get_or_insert_with(&file.number, || {
-            File::options().read(true).write(true).open(self.get_path(file)).map(disable_readahead)
+            File::options().read(true).write(true).open(self.get_path(file)).map(configure_reads)
         })
     }
 
@@ -519,10 +519,14 @@ fn get_page_indexes(range: &Range<u64>) -> Range<usize> {
     (range.start / PAGE_SIZE) as usize..range.end.div_ceil(PAGE_SIZE) as usize
 }
 
-/// Queries read scattered blocks, and merges ask for large ranges themselves.
-fn disable_readahead(file: File) -> Arc<File> {
+/// Turns off readahead, since queries read scattered blocks and merges ask for large ranges themselves. It also
+/// turns off access times, whose update can wait for the file system's journal even in a read that must not block.
+fn configure_reads(file: File) -> Arc<File> {
     #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+    {
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME);
+    }
     Arc::new(file)
 }
 
