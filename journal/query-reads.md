@@ -45,8 +45,23 @@ The second build had the first three decisions and the kept rows, and borrowed 2
 | CPU µs a query for term blocks | 98 | 72 |
 | Resident memory, as a share of the limit | 90% | **99%** |
 
-The last row showed a mistake. Code, stacks and the allocator took 0.5 GB there, so the node stayed above the 90% at which it returns every free page to the kernel. The ledger's margin is now at least 512 MiB, so a node as small as
-this one borrows nothing, and one of 2 GiB nearly all.
+The last row showed a mistake. Code, stacks and the allocator took 0.5 GB there, so the node stayed above the 90% at which it returns every free page to the kernel. A margin of 512 MiB in the ledger was not enough either:
+in the eight-node model, with 2,500 MiB, the nodes' peaks averaged 97% of the limit, and **one reached 116%**, above the promised 115%. I had let the cache shrink gradually as the ledger grew. But evicting a part of its
+small values probably frees few whole pages of the allocator, and large buffers cannot use the rest. So the cache now borrows all 20% or nothing, only with a margin of 1 GiB, and is emptied when it has to return them. A node below about 3 GiB
+borrows nothing, which includes both of these models. At full size the ledger never came near the 20% that would empty the cache.
 
 With 2,200 MiB, where everything fitted before too, reading rows took 299 µs a query instead of 373, and the whole query as long as before, within the noise. Decoding new runs and the changes for the device were not measured alone,
 since the development machine reads everything from its page cache.
+
+## The tail of the eight-node model
+
+One run on an idle machine logged the queries above 20 ms, and changed the nice value of the query threads every 15 s. I expected queries to wait in the kernel behind builds, whose threads have four times their weight.
+
+| Nice value of the query threads | 9, the default | 3, as for builds | 0 |
+|---|---|---|---|
+| Their wait for a core, in seconds a second | 2.0, 1.9, 2.1 | 1.5, 1.4, 1.6 | 1.4, 1.3, 1.7 |
+| Logged queries of 20,000 | 185, 220, 188 | 153, 414, 504 | 179, 207, 764 |
+
+That wait is 1.5 ms for each query, and an equal weight removes a quarter of it, but it is not the tail. In calm windows about 1% of the queries took 20 ms. In the others, all nodes had queries of 50 to 300 ms at the same time, also on
+tiny tenants, without a cache miss or a wait in the queue. The run's p99 was 180 ms. The nodes and the simulated bucket share one disk, so those queries probably waited for it, either for pages or for the journal, which the first read of a
+new file updates with its access time. Cache files are now opened without access times. **That change was not measured.**

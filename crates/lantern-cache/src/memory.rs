@@ -80,6 +80,14 @@ impl MemoryTier {
         self.limit_shards(*reserved_size);
     }
 
+    fn set_limit(&self, limit: u64) {
+        self.limit.store(limit, Ordering::Relaxed);
+        self.resident.set_memory_limit(limit);
+        let mut reserved_size = self.reserved_size.lock();
+        *reserved_size = self.resident.get_size() + self.resident.get_step_size();
+        self.limit_shards(*reserved_size);
+    }
+
     /// The caller holds the lock of `reserved_size`.
     fn limit_shards(&self, reserved_size: u64) {
         let limit = self.limit.load(Ordering::Relaxed);
@@ -174,16 +182,17 @@ impl Cache {
         self.0.memory.limit.load(Ordering::Relaxed)
     }
 
-    /// Lets the memory tier use `extra_bytes` beyond [`crate::CacheOptions::memory_limit`]. After a decrease
-    /// it evicts the excess before it returns, which takes about 0.1 s for each GiB.
+    /// Lets the memory tier use `extra_bytes` beyond [`crate::CacheOptions::memory_limit`].
+    ///
+    /// If it then holds too much, it is emptied, in about 0.1 s for each GiB. Evicting only the excess would
+    /// leave values in most of the allocator's pages, so that little memory could serve other purposes.
     pub fn set_extra_memory(&self, extra_bytes: u64) {
         let memory = &self.0.memory;
         let limit = memory.min_limit + extra_bytes;
-        memory.limit.store(limit, Ordering::Relaxed);
-        memory.resident.set_memory_limit(limit);
-        let mut reserved_size = memory.reserved_size.lock();
-        *reserved_size = memory.resident.get_size() + memory.resident.get_step_size();
-        memory.limit_shards(*reserved_size);
+        if memory.get_size() > limit {
+            memory.set_limit(0);
+        }
+        memory.set_limit(limit);
     }
 
     /// Returns the address that [`Self::get_resident_block`] will read first. It is valid only as a

@@ -79,8 +79,12 @@ async fn extra_memory_holds_more_values_and_blocks_until_it_is_taken_back() {
     assert!((MEMORY_LIMIT / 10 * 19..=2 * MEMORY_LIMIT).contains(&byte_count), "{byte_count}");
     assert_eq!(cache.get_capacity(), MEMORY_LIMIT);
     cache.set_extra_memory(0);
-    let byte_count = cache.get_metrics().memory_bytes;
-    assert!((MEMORY_LIMIT / 10 * 9..=MEMORY_LIMIT).contains(&byte_count), "{byte_count}");
+    assert_eq!(cache.get_metrics().memory_bytes, 0);
+    assert_eq!([(); 2].map(|()| load_values(&cache, &table, 0..200)), [0, 200]);
+    cache.set_extra_memory(0);
+    assert_eq!(load_values(&cache, &table, 0..200), 200);
+    load_values(&cache, &table, 0..400);
+    assert!(cache.get_metrics().memory_bytes <= MEMORY_LIMIT);
 }
 
 #[tokio::test(start_paused = true)]

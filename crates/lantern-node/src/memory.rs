@@ -15,11 +15,13 @@ const MAX_GUARANTEED_MEMTABLE_BYTES: u64 = 1 << 20;
 
 /// The cache returns borrowed memory at most this long after the ledger has grown.
 const CACHE_RESIZE_INTERVAL: Duration = Duration::from_millis(100);
+/// The cache borrows again once the ledger has had room for this long, because each return empties it.
+const BORROWING_DELAY: Duration = Duration::from_secs(60);
 /// Code, stacks and the allocator take about this much on a busy node, which exceeds their share of a small limit.
-const MIN_LEDGER_MARGIN_BYTES: u64 = 512 << 20;
+const MIN_LEDGER_MARGIN_BYTES: u64 = 1 << 30;
 
 /// The node's memory limit in bytes. The cache has 30% of it and the ledger 60%. The rest is for
-/// code, stacks and the allocator. The ledger is mostly empty, so the cache borrows up to 20% more.
+/// code, stacks and the allocator. The ledger is mostly empty, so the cache usually borrows 20% more.
 ///
 /// Every use can take what the others leave of the ledger. The other percentages say when memory
 /// that can be reclaimed is, so that requests are rarely refused because of it.
@@ -35,25 +37,27 @@ impl MemoryLimit {
         self.get_share(30)
     }
 
-    /// Returns what the cache may borrow while the ledger holds `ledger_bytes`, in whole percent of the limit.
-    /// A margin of 20% stays free in the ledger, for what it gains before the cache has shrunk.
-    fn compute_borrowed_bytes(self, ledger_bytes: u64) -> u64 {
-        let margin_bytes = self.get_share(20).max(MIN_LEDGER_MARGIN_BYTES);
-        let spare_bytes = self.get_share(60).saturating_sub(ledger_bytes + margin_bytes);
-        self.get_share((spare_bytes / self.get_share(1).max(1)).min(20))
+    /// Returns whether a ledger that holds `ledger_bytes` can lend 20% of the limit to the cache. Another
+    /// 20% must stay free, for what the ledger gains before the cache has shrunk.
+    fn can_lend_memory(self, ledger_bytes: u64) -> bool {
+        ledger_bytes + self.get_share(20).max(MIN_LEDGER_MARGIN_BYTES) <= self.get_share(40)
     }
 
-    /// Keeps the size of `cache` in line with [`Self::compute_borrowed_bytes`].
+    /// Lends memory to `cache` while [`Self::can_lend_memory`] holds.
     pub async fn run_cache_resizing(self, runtime: Runtime, ledger: MemoryLedger, cache: Cache) {
-        let mut borrowed_bytes = 0;
-        loop {
-            let byte_count = self.compute_borrowed_bytes(ledger.get_total_bytes());
+        let (mut borrowed_bytes, mut resume_time) = (0, runtime.now());
+        while self.can_lend_memory(0) {
+            if !self.can_lend_memory(ledger.get_total_bytes()) {
+                resume_time = runtime.now() + BORROWING_DELAY;
+            }
+            let byte_count = if runtime.now() >= resume_time { self.get_share(20) } else { 0 };
             if std::mem::replace(&mut borrowed_bytes, byte_count) != byte_count {
                 let cache = cache.clone();
                 runtime.run_blocking(move || cache.set_extra_memory(byte_count)).await;
             }
             tokio::time::sleep(CACHE_RESIZE_INTERVAL).await;
         }
+        std::future::pending().await
     }
 
     /// Returns the bytes of decoded run headers and dead marks above which headers are freed.
@@ -107,7 +111,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn cache_borrows_from_an_empty_ledger_and_shrinks_as_it_fills() {
+    async fn cache_borrows_from_an_empty_ledger_and_not_within_a_minute_of_a_burst() {
         let (limit, runtime) = (MemoryLimit(10_000_000_000), Runtime::new_simulated(1));
         let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1).open_bucket(&runtime);
         let options = CacheOptions { memory_limit: limit.get_cache_limit(), ..Default::default() };
@@ -116,18 +120,25 @@ mod tests {
         runtime.spawn(limit.run_cache_resizing(runtime.clone(), ledger.clone(), cache.clone()));
         let mut memtable =
             ledger.open_account(TenantKey::NODE, MemoryUse::Memtable).record_bytes(0);
-        for (ledger_percent, expected_percent) in [(0, 50), (20, 50), (30, 40), (60, 30), (5, 50)] {
+        let steps = [
+            (0, 1, 50),
+            (20, 1, 50),
+            (21, 1, 30),
+            (5, 58, 30),
+            (21, 1, 30),
+            (5, 58, 30),
+            (5, 3, 50),
+        ];
+        for (index, (ledger_percent, seconds, expected_percent)) in steps.into_iter().enumerate() {
             memtable.set_bytes(limit.get_share(ledger_percent));
-            tokio::time::sleep(2 * CACHE_RESIZE_INTERVAL).await;
-            let expected = limit.get_share(expected_percent);
-            assert_eq!(cache.get_memory_limit(), expected, "ledger_percent is {ledger_percent}");
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            assert_eq!(cache.get_memory_limit(), limit.get_share(expected_percent), "step {index}");
         }
     }
 
     #[test]
-    fn cache_borrows_less_under_a_small_limit() {
-        let compute_borrowed_bytes = |limit| MemoryLimit(limit).compute_borrowed_bytes(100_000_000);
-        let borrowed = [1_000_000_000, 1_200_000_000, 2_000_000_000].map(compute_borrowed_bytes);
-        assert_eq!(borrowed, [0, 72_000_000, 400_000_000]);
+    fn cache_borrows_nothing_under_a_small_limit() {
+        let can_lend_memory = |limit| MemoryLimit(limit).can_lend_memory(100 << 20);
+        assert_eq!([2500 << 20, 4 << 30].map(can_lend_memory), [false, true]);
     }
 }
