@@ -36,3 +36,17 @@ there too, but its clusters are so distinct that a search already refined only t
 - **A smaller margin.** With 0.7, 0.5 and 0.3 of the calibrated alignment, a vector search of *real* visited 70%, 60% and 50% of the rows instead of 84%, at a recall of 0.997, 0.996 and 0.992 instead of 0.998. That saved
   at most a fifth of its time, lowered the agreement of hybrid searches from 0.977 to 0.967, and spends the slack that bags of words do not have.
 - **Fewer standard errors for `offset`.** Six instead of eight would remove most of its fine codes, but pages promise the exact ranking.
+
+## Agreement with an exact hybrid search
+
+A check on 36,000 rows, with texts that are related to the vectors, found that only 0.95 to 0.98 of the ten fused rows were those of `"exact": true`, and 0.85 among groups of 80 near-duplicates. It was the same before this change, and the vector
+side's own recall@100 was 0.994 or more. The cause is the order of the candidates below the first 20, which comes from fine codes. Among near-duplicates that order is arbitrary. I measured what the differences cost, with 100 queries each:
+
+| | Shared rows | The returned rows' exact scores, as a share of the best ten's: mean, least | Median exact rank of the other rows |
+|---|---|---|---|
+| Near-duplicates | 0.894 | 0.993, 0.942 | 14 |
+| Isotropic clusters in 768 dimensions | 0.950 | 0.996, 0.953 | 12 |
+| No clusters, in 16 dimensions | 0.975 | 0.999, 0.957 | 11 |
+
+So the differences are swaps of rows with nearly equal fused scores. A row's exact rank needs the exact distances of all rows within its error, which is up to 100 reads of rows instead of 12. At full size those reads are
+[the tail](query-reads.md), so I did not build that. `"exact": true` and `"offset": 0` give the exact ranks.
