@@ -82,3 +82,6 @@ cleaning of other tenants pushed across the gap between 82% and 92%. What remain
 
 In the same run, the second largest tenant's only reader took it over, refused 150 queries a second for 40 s, and gave up only five of its 219 tenants. A short overload moves only tenants above half of the
 node's mean load for each tenant. The large tenant raised that mean above all the others. A backlog on a node that serves an absent host's tenants is no noise, so it now counts as lasting at once.
+
+That alone moved nothing in the test of it. The planner also divided the tenant's CPU time between an owner and a reader, and charged the successor for one of them, although it was now both. So the node never looked
+overloaded. A successor is now charged its share among the readers that are left.

@@ -155,7 +155,10 @@ impl<'a> TenantModel<'a> {
     /// Adds the CPU that its present owner uses while the planned one cannot take it.
     pub fn charge_successor(&self, nodes: &mut [NodeModel]) {
         if self.owner != self.planned_owner && !nodes[self.planned_owner].accepts_roles {
-            let demand = self.get_owner_demand() - self.get_reader_demand(self.owner);
+            // The queries are divided among fewer nodes, since this one may have been a reader.
+            let is_reader = |node: &&usize| **node != self.owner && nodes[**node].accepts_roles;
+            let reader_count = self.readers.iter().filter(is_reader).count();
+            let demand = self.divide_demand(reader_count)[0] - self.get_reader_demand(self.owner);
             nodes[self.owner].is_successor = true;
             let used = &mut nodes[self.owner].used;
             used.cpu += demand.cpu.max(0.0);
