@@ -3,7 +3,7 @@
 ## Problem
 
 Cache homes spread a tenant's payload, but its owner and each reader needed the whole index. With 400,000 rows on 12 nodes and an index of 1.6 caches,
-26% of the queries failed and the median took 1.2 s. The owner read 460 blocks a second from the bucket while half of all cache space was free.
+26% of the queries failed and the median took 1.2 s. The nodes made 460 GETs a second while half of all cache space was free.
 
 ## Roofline
 
@@ -36,3 +36,31 @@ have 8 GiB and the loader had a larger cache than the nodes that searched. Shard
   a run by a merge would give faster searches, but only after minutes, during which queries would fail.
 
 A test that expected no cache miss failed on runs of 260 KB. Objects of up to 512 KiB are downloaded whole, so each holder also cached the payload. I first blamed the page size.
+
+On 22 nodes, some caches lacked 20 MiB while others were 40% empty. Cache homes have equal shares of the payload, but some nodes held one shard and others two. The number of
+shards now gives each node at most one, or else two. That also takes 7 shards instead of 10 for 50 million rows on 15 nodes, and so fewer messages. Only the planner's tests measure this rule.
+
+## Figures
+
+All runs shared 4 cores of a machine with a load average of 100 to 170, so their latencies and CPU times say little. They precede the rule above.
+
+One tenant had 300,000 rows, with 1,350 MiB of runs and 300 MiB of index. Twelve nodes with caches of 100 MiB got 30 hybrid queries a second without retries. All caches
+together were smaller than the tenant, so both versions read payload from the bucket. The versions ran alternately.
+
+| | Queries answered | p50 | p99 | GETs a second | Downloads | Cores |
+|---|---|---|---|---|---|---|
+| Without shards | 55%, 47%, 97% | 1,501 ms, failed, 243 ms | failed | 520, 480, 332 | 76, 74, 60 MB/s | 0.9 |
+| With shards | 100%, 100%, 100% | 213, 194, 217 ms | 678, 418, 814 ms | 291, 284, 278 | 7, 5, 6 MB/s | 1.4 to 1.5 |
+| With shards on 22 nodes, once | 100% | 81 ms | 295 ms | 38 | 1 MB/s | 1.9 |
+
+`corpus` with 200,000 rows, 200 commits/s and 40 queries/s on 15 nodes had no failed request when the owner was killed. The first commit and query after the kill took 1.4 s, the recall
+was 1.000, and the audit was clean. At 80 queries/s the 4 cores were saturated, and 3 of 2,366 queries failed after their retries.
+
+**A query is expensive at this scale.** The nodes took about 2 cores for 40 queries/s, and only a quarter of the profile was the phases on the holders. The I/O threads took 53%, mostly for
+wake-ups and HTTP/2, with no large item. My estimate of 30 µs a message was therefore too low, at least for 15 mostly idle processes on 4 cores. The number of messages does not grow with the rows.
+
+## Not done
+
+- `corpus` has run neither at its model's rates nor at full size.
+- The vector side and the text statistics could share their first message, which would save a third of the broadcasts, but the text side would then wait for the vector scan.
+- Merges still run on the owner. Its load rate is bounded by that: one node indexed 4,500 to 6,200 rows a CPU-second, so 4 cores cannot load 50,000 rows a second.

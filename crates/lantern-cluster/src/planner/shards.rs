@@ -31,8 +31,10 @@ const MAX_UNSHARDED_CACHE: f64 = 0.7;
 /// A larger index is sharded whatever the cache, since one core would need about 20 ms for a search.
 const MAX_UNSHARDED_INDEX_BYTES: Threshold = Threshold::new(16 << 30, 256..=2048);
 
-/// An index at its limit has this many shards, and a larger one has shards of the same size.
-const SHARD_COUNT_AT_LIMIT: f64 = 3.0;
+/// A shard should have the first fraction of the limit. It may have up to the second if that spares
+/// some nodes a second shard.
+const PREFERRED_SHARD_FRACTION: f64 = 1.0 / 3.0;
+const MAX_SHARD_FRACTION: f64 = 0.6;
 
 /// The owner searches the runs whose index is below the limit divided by this number. They are
 /// merged within seconds, and all of them together take less than a fifth of the limit.
@@ -44,9 +46,9 @@ const MAX_RUN_DIVISOR: u64 = 2;
 /// A run leaves a shard that exceeds the mean by this factor.
 const MAX_SHARD_RATIO: f64 = 1.5;
 
-/// The price of a holder on the tenant's owner, where one mean shard has the price 1. It is below the
-/// price of a change, so that a takeover moves no holder.
-const OWNER_PRICE: f64 = 0.45;
+/// The price of a holder on the tenant's owner, where one mean shard has the price 1. It is far below the
+/// price of a change, so that a takeover moves no holder, and the owner gets its share of the shards.
+const OWNER_PRICE: f64 = 0.2;
 
 /// Returns the bytes of index above which a tenant is sharded, on a node with `cache_bytes`.
 fn get_index_limit(cache_bytes: f64) -> u64 {
@@ -127,12 +129,24 @@ pub(super) fn assign_shards(tenant: &mut TenantModel, cluster: &mut ClusterModel
     }
 }
 
+/// Returns the number of shards for an index of `limit_count` times the limit.
+///
+/// Cache homes have equal shares of the payload. So the nodes should hold equally many shards: at most
+/// one each, or else two each. Otherwise the caches with one more shard would overflow first.
+fn count_shards(limit_count: f64, node_count: usize) -> usize {
+    let (preferred_count, pair_count) =
+        ((limit_count / PREFERRED_SHARD_FRACTION).ceil() as usize, node_count / 2);
+    match limit_count <= MAX_SHARD_FRACTION * pair_count as f64 {
+        true => preferred_count.min(pair_count).max(1),
+        false => node_count,
+    }
+}
+
 fn divide_runs(tenant: &mut TenantModel, cluster: &mut ClusterModel) {
     let (runs, shards) = (&tenant.load.sharded_runs, &mut tenant.shards);
     let total_bytes = runs.values().sum::<u64>() as f64;
     let limit = get_index_limit(cluster.mean_cache_bytes).max(1) as f64;
-    let count = (SHARD_COUNT_AT_LIMIT * total_bytes / limit).ceil() as usize;
-    let count = count.clamp(1, cluster.nodes.len()).max(shards.len());
+    let count = count_shards(total_bytes / limit, cluster.nodes.len()).max(shards.len());
     shards.resize_with(count, ShardModel::default);
     let sort_by_size = |shards: &[ShardModel]| {
         let mut indexes = Vec::from_iter(0..shards.len());

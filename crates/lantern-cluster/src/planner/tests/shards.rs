@@ -76,6 +76,20 @@ fn run_that_exceeds_a_shard_is_divided_by_object() {
 }
 
 #[test]
+fn nodes_hold_at_most_one_shard_each_or_else_two_each() {
+    for (run_count, expected_count) in [(18, 4), (50, 6), (80, 12)] {
+        let mut cluster =
+            ModelCluster { zone_count: 0, ..ModelCluster::with_corpus(12, run_count) };
+        cluster.run_until_stable();
+        assert_eq!(cluster.list_shards().len(), expected_count);
+        let holders = Vec::from_iter(cluster.get_assignment(0).iterate_holders());
+        let count_shards = |host| holders.iter().filter(|holder| *holder == host).count();
+        let max_count = cluster.nodes.keys().map(count_shards).max();
+        assert_eq!(max_count, Some(holders.len().div_ceil(12)), "{run_count} runs");
+    }
+}
+
+#[test]
 fn merges_keep_the_shards_even_and_move_no_other_run() {
     let mut cluster = ModelCluster::with_corpus(15, 60);
     cluster.run_until_stable();

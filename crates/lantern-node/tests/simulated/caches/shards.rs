@@ -2,7 +2,9 @@
 
 use std::{cell::Cell, time::Duration};
 
-use lantern_api::TenantOperation::{self, Checkpoint, Commit, Compact, PutSchema, Query};
+use lantern_api::TenantOperation::{
+    self, Checkpoint, Commit, Compact, PinSnapshot, PutSchema, Query,
+};
 use lantern_bucket::Connectivity;
 use lantern_log::format::decode_manifest;
 use lantern_node::{Layout, NodeOptions};
@@ -239,4 +241,53 @@ async fn successor_and_merged_runs_use_the_holders() {
     sleep_seconds(40).await;
     tenant.run_rounds(2).await;
     assert_eq!(tenant.count_misses(8).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn holders_answer_at_a_pinned_position_between_queries_at_later_ones() {
+    let tenant = ShardedTenant::start(200).await;
+    let pins = tenant.send_to_both(PinSnapshot, json!({"ttl_seconds": 3600})).await;
+    assert_eq!(pins[0]["position"], pins[1]["position"]);
+    let text = json!({"field": "body", "query": "w1 w2"});
+    let queries = json!([{"type": "count"}, {"type": "search", "text": text, "limit": 100}]);
+    let request =
+        json!({"at_position": pins[0]["position"], "filter": {"acl": "all"}, "queries": queries});
+    let [_, expected] = tenant.send_to_both(Query, request.clone()).await;
+    let count_requests = || tenant.cluster.sum_metric(|metrics| metrics.shard_requests_total);
+    for _ in 0..3 {
+        tenant.run_rounds(4).await;
+        let request_count = count_requests();
+        let [actual, _] = tenant.send_to_both(Query, request.clone()).await;
+        assert_eq!(actual["results"], expected["results"]);
+        assert!(count_requests() > request_count);
+    }
+    assert_eq!(tenant.count_fallbacks(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn run_that_no_holder_can_read_fails_the_query_and_gives_no_partial_result() {
+    let tenant = ShardedTenant::start(200).await;
+    let cluster = &tenant.cluster;
+    let key = cluster.store.inspect_keys("runs/corpus/").swap_remove(0);
+    let mut damaged_bytes = cluster.store.inspect_object(&key).unwrap().to_vec();
+    let original_bytes = damaged_bytes.clone();
+    // The owner has decoded the run's header, so only the holders read these blocks.
+    damaged_bytes[100..].iter_mut().for_each(|byte| *byte = !*byte);
+    cluster.store.overwrite_object(&key, Some(damaged_bytes.into()));
+    for node in 0..NODE_COUNT {
+        std::fs::remove_dir_all(tenant.directory.path().join(get_address(node))).unwrap();
+    }
+    for node in 1..NODE_COUNT {
+        cluster.drain_and_stop_node(node).await;
+        cluster.start_nodes([node]).await;
+    }
+    let search =
+        json!({"type": "search", "text": {"field": "body", "query": "w777777 w88888 w999"}});
+    let request = json!({"queries": [search]});
+    let reply = cluster.send_request(OWNER, TENANT, Query, &request).await.unwrap();
+    assert_eq!(reply.body["error"]["code"], "corruption", "{reply:?}");
+    assert!(cluster.get_metrics(OWNER).shard_fallbacks_total > 0);
+
+    cluster.store.overwrite_object(&key, Some(original_bytes.into()));
+    tenant.compare_queries(json!([search])).await;
 }
