@@ -16,13 +16,14 @@ use std::{
     collections::VecDeque,
     future::poll_fn,
     io, ptr,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     task::{Context, Poll, Waker},
     thread,
     time::{Duration, Instant},
 };
 
 use async_task::Runnable;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle};
 
 /// Waking a thread takes about 20 µs, so this keeps the wake-ups under 5% of the work that they share.
@@ -40,6 +41,9 @@ pub(crate) struct IoPool {
     /// The Tokio runtime of each thread.
     pub reactors: Vec<Handle>,
     state: Mutex<PoolState>,
+    /// The threads that have no idle waker. Threads of low priority read it, and must not be preempted
+    /// while they hold the lock.
+    busy_thread_count: AtomicUsize,
 }
 
 struct PoolState {
@@ -77,6 +81,7 @@ impl IoPool {
                 backlog_start_time: Instant::now(),
                 idle_wakers: vec![None; thread_count],
             }),
+            busy_thread_count: thread_count.into(),
         }));
         for (index, runtime) in runtimes.into_iter().enumerate() {
             thread::Builder::new().name("io".to_owned()).spawn(move || {
@@ -103,7 +108,7 @@ impl IoPool {
             _ if state.idle_wakers.iter().all(Option::is_some) => state.idle_wakers[0].take(),
             _ => None,
         };
-        drop(state);
+        self.unlock_state(state);
         waker.into_iter().chain(helper_waker).for_each(Waker::wake);
     }
 
@@ -113,13 +118,14 @@ impl IoPool {
         if let Some(task) = state.queue.pop_front() {
             let helper_waker =
                 if state.queue.is_empty() { None } else { state.take_helper_waker() };
-            drop(state);
+            self.unlock_state(state);
             helper_waker.into_iter().for_each(Waker::wake);
             task.run();
             state = self.state.lock();
         }
         if state.queue.is_empty() {
             state.idle_wakers[index] = Some(context.waker().clone());
+            self.unlock_state(state);
         } else {
             drop(state);
             context.waker().wake_by_ref();
@@ -127,10 +133,14 @@ impl IoPool {
         Poll::Pending
     }
 
+    fn unlock_state(&self, state: MutexGuard<PoolState>) {
+        let busy_count = state.idle_wakers.iter().filter(|waker| waker.is_none()).count();
+        self.busy_thread_count.store(busy_count, Relaxed);
+    }
+
     /// Only a backlog keeps a second thread from sleeping.
     pub fn count_backlogged_threads(&self) -> usize {
-        let state = self.state.lock();
-        let busy_count = state.idle_wakers.iter().filter(|waker| waker.is_none()).count();
+        let busy_count = self.busy_thread_count.load(Relaxed);
         if busy_count > 1 { busy_count } else { 0 }
     }
 }
