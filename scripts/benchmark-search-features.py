@@ -2,7 +2,7 @@
 """Times the requests of a search page through HTTP, one at a time, on a running cluster.
 
 It loads the tenant on its first run. Rows have 60 words of a Zipf distribution, a clustered vector, a time within ten
-years, three of 1,000 authors and one edge. It needs the Python SDK.
+years, a citation count of a Pareto distribution, three of 1,000 authors and one edge. It needs the Python SDK.
 """
 
 import argparse
@@ -44,6 +44,7 @@ def generate_rows(row_count: int) -> Iterator[dict[str, Any]]:
             "embedding": generate_vector(),
             "published": published,
             "year": published.year,
+            "citations": int(5 * random.pareto(1.2)),
             "authors": [{"name": f"a{name}", "rank": rank} for rank, name in enumerate(random.integers(1000, size=3))],
             "groups": ["public", f"g{index % 3}"],
             "batch": index // 1000,
@@ -52,7 +53,7 @@ def generate_rows(row_count: int) -> Iterator[dict[str, Any]]:
 
 def generate_queries(row_count: int) -> dict[str, Any]:
     words, row_id, author = generate_text(2, 5, 500), str(random.integers(row_count)), f"a{random.integers(1000)}"
-    text = {"type": "search", "text": {"field": "body", "query": words}}
+    text: Any = {"type": "search", "text": {"field": "body", "query": words}}
     vector = {"type": "search", "vector": {"field": "embedding", "value": generate_vector()}}
     hub = str(random.integers(row_count // HUB_DEGREE))
     traversal, edge_filter = {"type": "traverse", "start": hub, "limit": 10}, {"weight": {"$gte": 90}}
@@ -77,6 +78,13 @@ def generate_queries(row_count: int) -> dict[str, Any]:
         for day_count in (365, 7):
             boost = {"field": "published", "origin": END_TIME, "half_life": day_count * DAY_SECONDS}
             queries[f"{name}, boost of {day_count} days"] = {**search, "boost": boost}
+        logarithm = {"field": "citations", "function": "log1p", "weight": 0.1}
+        queries[f"{name}, log1p boost"] = {**search, "boost": logarithm}
+        queries[f"{name}, two boosts"] = {**search, "boost": [logarithm, boost | {"half_life": 1825 * DAY_SECONDS}]}
+        queries[f"{name}, diversify"] = {**search, "diversify": {"field": "embedding"}}
+        thresholds = {"text": {"min_score": 5}, "vector": {"max_distance": 0.3}}
+        sides = {side: search[side] | threshold for side, threshold in thresholds.items() if side in search}
+        queries[f"{name}, thresholds"] = search | sides
     return queries
 
 

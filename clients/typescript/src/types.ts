@@ -100,6 +100,7 @@ export interface EdgesQuery {
   target?: Nodes;
   label?: string;
   edge_filter?: Filter;
+  order_by?: { field: string; direction?: "asc" | "desc" };
   limit?: number;
   cursor?: string;
 }
@@ -116,9 +117,26 @@ export interface TraverseQuery extends RowSelection {
   type: "traverse";
   start: Nodes;
   steps: readonly TraversalStep[];
+  /** The only rows to return. */
+  target?: Nodes;
+  /** Also returns the edges that the steps followed. */
+  edges?: boolean;
 }
 
-export type Query = GetQuery | SearchQuery | ScanQuery | CountQuery | AggregateQuery | EdgesQuery | TraverseQuery;
+export interface PageRankQuery extends RowSelection {
+  type: "pagerank";
+  start: Nodes;
+  direction?: "out" | "in" | "both";
+  label?: string;
+  edge_filter?: Filter;
+  /** The field with each edge's weight. */
+  weight?: string;
+  /** Selects the returned rows. Walks also pass through the others. */
+  filter?: Filter;
+  max_error?: number;
+}
+
+export type Query = GetQuery | SearchQuery | ScanQuery | CountQuery | AggregateQuery | EdgesQuery | TraverseQuery | PageRankQuery;
 
 /** The top-level keys of a query request. */
 export interface QueryOptions {
@@ -160,7 +178,11 @@ export type QueryResult<Q extends Query> = { truncated?: boolean; next_cursor?: 
     ? { groups: { key: unknown[]; count: number; metrics: Record<keyof Q["metrics"], unknown> }[] }
     : Q extends EdgesQuery
       ? { edges: Edge[] }
-      : { rows: Row[] });
+      : Q extends PageRankQuery
+        ? { rows: Row[]; error_bound: number }
+        : Q extends { edges: true }
+          ? { rows: Row[]; edges: Edge[] }
+          : { rows: Row[] });
 
 export interface PositionResponse {
   position: number;

@@ -38,6 +38,16 @@ test("a search takes thresholds, a list of boosts and diversify", async () => {
   assert.deepEqual(ids, [["2020", "2010"], ["2010"], ["2020", "2000", "2010"]]);
 });
 
+test("graph queries order edges, find a target with its edges, and rank rows", async () => {
+  const { results } = await tenant.query([
+    { type: "edges", order_by: { field: "page", direction: "desc" } },
+    { type: "traverse", start: "2010", steps: [{ direction: "both", max_depth: 4 }], target: "2020", edges: true },
+    { type: "pagerank", start: "2020", weight: "page" },
+  ]);
+  assert.deepEqual([results[1].rows.map((row) => row.path), results[1].edges], [[["2010", "2020"]], results[0].edges]);
+  assert.ok(Math.abs(results[2].rows[0].score - 1 / 1.85) <= results[2].error_bound);
+});
+
 test("an undefined edge_filter or condition is an error, and does not match every edge", async () => {
   for (const edgeFilter of [undefined, { page: undefined }]) {
     await assert.rejects(tenant.query([{ type: "edges", edge_filter: edgeFilter }]), TypeError);

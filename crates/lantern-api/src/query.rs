@@ -10,8 +10,8 @@ use utoipa::{
 };
 
 use crate::{
-    AggregateQuery, Boost, Diversify, Filter, Position, SnippetOptions, VectorEncoding, is_default,
-    reject_null,
+    AggregateQuery, Boost, Diversify, Filter, PageRankQuery, Position, SnippetOptions,
+    VectorEncoding, is_default, reject_null,
 };
 
 /// The default `limit` of `search`.
@@ -82,6 +82,7 @@ define_tagged_enum! {
         "aggregate" => Aggregate(AggregateQuery),
         "edges" => Edges(EdgesQuery),
         "traverse" => Traverse(TraverseQuery),
+        "pagerank" => PageRank(PageRankQuery),
     }
 }
 
@@ -95,6 +96,7 @@ impl Query {
             | Self::Count(CountQuery { limit, .. })
             | Self::Aggregate(AggregateQuery { limit, .. })
             | Self::Edges(EdgesQuery { limit, .. })
+            | Self::PageRank(PageRankQuery { limit, .. })
             | Self::Traverse(TraverseQuery { limit, .. }) => limit.unwrap_or(DEFAULT_LIMIT),
         }
     }
@@ -109,6 +111,7 @@ impl Query {
             Self::Aggregate(_) => "aggregate",
             Self::Edges(_) => "edges",
             Self::Traverse(_) => "traverse",
+            Self::PageRank(_) => "pagerank",
         }
     }
 
@@ -118,7 +121,11 @@ impl Query {
             Self::Scan(ScanQuery { cursor, .. })
             | Self::Edges(EdgesQuery { cursor, .. })
             | Self::Aggregate(AggregateQuery { cursor, .. }) => Some(cursor),
-            Self::Get(_) | Self::Search(_) | Self::Count(_) | Self::Traverse(_) => None,
+            Self::Get(_)
+            | Self::Search(_)
+            | Self::Count(_)
+            | Self::Traverse(_)
+            | Self::PageRank(_) => None,
         }
     }
 
@@ -285,7 +292,7 @@ pub struct ScanQuery {
     pub select: Option<Vec<String>>,
 }
 
-/// The order of a scan.
+/// The order of rows or edges.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct OrderBy {
@@ -335,6 +342,9 @@ pub struct EdgesQuery {
     #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub edge_filter: Option<Filter>,
+    /// Orders the edges by one of their fields.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub order_by: Option<OrderBy>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -347,6 +357,13 @@ pub struct EdgesQuery {
 pub struct TraverseQuery {
     pub start: NodeSet,
     pub steps: Vec<TraversalStep>,
+    /// The only rows to return.
+    #[serde(default, deserialize_with = "reject_null", skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub target: Option<NodeSet>,
+    /// Whether the result also has the edges that the steps followed.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub edges: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -33,6 +33,9 @@ pub struct QueryResult {
     pub count: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub groups: Option<Vec<ResultGroup>>,
+    /// The exact score of each row of a `pagerank` is higher by at most this much.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error_bound: Option<f64>,
     /// Continues a `scan`, `edges` or `aggregate` query at the same position.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next_cursor: Option<String>,

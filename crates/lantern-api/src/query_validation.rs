@@ -3,9 +3,9 @@
 use serde_json::Value;
 
 use crate::{
-    ApiError, Condition, Filter, ID_FIELD, NodeSet, Query, QueryRequest, SearchQuery,
-    TraversalStep, VERSION_FIELD, Validate, abbreviate_text, check_each, check_id, check_limit,
-    check_operand, is_valid_path,
+    ApiError, Condition, Filter, ID_FIELD, MIN_PAGERANK_ERROR, NodeSet, PageRankQuery, Query,
+    QueryRequest, SearchQuery, TraversalStep, VERSION_FIELD, Validate, abbreviate_text, check_each,
+    check_id, check_limit, check_operand, is_valid_path,
     limits::{
         MAX_BOOST_COUNT, MAX_HOP_COUNT, MAX_ID_BYTES, MAX_MATCH_BYTES, MAX_PATH_BYTES,
         MAX_QUERY_COUNT, MAX_RESULT_COUNT, MAX_TEXT_QUERY_BYTES, MAX_TIMEOUT_MS,
@@ -65,12 +65,42 @@ fn check_query(query: &Query, earlier_queries: &[Query]) -> Result<(), ApiError>
                 .edge_filter
                 .iter()
                 .try_for_each(|filter| check_value_filter("edge_filter", filter))?;
+            edges
+                .order_by
+                .iter()
+                .try_for_each(|by| check_edge_path("order_by.field", &by.field))?;
             edges.label.iter().try_for_each(|label| check_id("label", label))
         }
         Query::Traverse(traverse) => {
+            (traverse.target.iter())
+                .try_for_each(|nodes| check_node_set("target", nodes, earlier_queries))?;
             check_traversal(&traverse.start, &traverse.steps, earlier_queries)
         }
+        Query::PageRank(pagerank) => check_pagerank(pagerank, earlier_queries),
     }
+}
+
+fn check_pagerank(query: &PageRankQuery, earlier_queries: &[Query]) -> Result<(), ApiError> {
+    check_node_set("start", &query.start, earlier_queries)?;
+    query.label.iter().try_for_each(|label| check_id("label", label))?;
+    query.edge_filter.iter().try_for_each(|filter| check_value_filter("edge_filter", filter))?;
+    query.weight.iter().try_for_each(|path| check_edge_path("weight", path))?;
+    if let Some(error) = query.max_error.filter(|error| !(MIN_PAGERANK_ERROR..=1.0).contains(error))
+    {
+        let message = format!("max_error is {error}; it must be {MIN_PAGERANK_ERROR:e} to 1");
+        return Err(ApiError::invalid_request(message));
+    }
+    check_optional_filter(query.filter.as_ref(), earlier_queries)
+}
+
+/// Checks the name of an edge's field. An edge has no `$id` or `$version`.
+fn check_edge_path(key: &str, path: &str) -> Result<(), ApiError> {
+    check_path_length(key, path)?;
+    if path.starts_with('$') {
+        let message = format!("{key} is {:?}; it cannot start with `$`", abbreviate_text(path));
+        return Err(ApiError::invalid_request(message));
+    }
+    Ok(())
 }
 
 pub(crate) fn check_path_length(key: &str, path: &str) -> Result<(), ApiError> {
@@ -91,6 +121,7 @@ fn check_paths(query: &Query) -> Result<(), ApiError> {
         Query::Count(count) => (&None, count.group_by.as_ref().map(|path| ("group_by", path))),
         Query::Edges(_) | Query::Aggregate(_) => (&None, None),
         Query::Traverse(traverse) => (&traverse.select, None),
+        Query::PageRank(pagerank) => (&pagerank.select, None),
     };
     let aggregate_paths = match query {
         Query::Aggregate(aggregate) => aggregate.list_paths(),

@@ -302,6 +302,24 @@ fn filters_on_text_elements_and_edges_are_limited() {
 }
 
 #[test]
+fn graph_options_are_checked() {
+    for (query, key) in [
+        (json!({"type": "edges", "order_by": {"field": "$id"}}), "order_by.field"),
+        (json!({"type": "traverse", "start": "a", "steps": [{}], "target": null}), "target"),
+        (
+            json!({"type": "traverse", "start": "a", "steps": [{}], "target": {"query": 0}}),
+            "target",
+        ),
+        (json!({"type": "pagerank"}), "start"),
+        (json!({"type": "pagerank", "start": "a", "weight": "$version"}), "weight"),
+        (json!({"type": "pagerank", "start": "a", "max_error": 0}), "max_error"),
+        (json!({"type": "pagerank", "start": "a", "edge_filter": {"$id": "a"}}), "edge_filter"),
+    ] {
+        assert_error(parse_query(query), ErrorCode::InvalidRequest, key);
+    }
+}
+
+#[test]
 fn search_options_and_field_updates_are_checked() {
     use ErrorCode::{InvalidRequest, LimitExceeded};
     for (key, value, code) in [

@@ -7,7 +7,7 @@
 
 use std::hash::Hasher;
 
-use lantern_api::{ApiError, Position, Query, QueryRequest, TenantName};
+use lantern_api::{ApiError, EdgesQuery, Position, Query, QueryRequest, TenantName};
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
 use serde_json::json;
 use twox_hash::XxHash64;
@@ -69,6 +69,9 @@ impl CursorScope<'_> {
     fn compute_checksum(&self, payload: &[u8]) -> u64 {
         let selection = match self.query {
             Query::Scan(scan) => json!(["scan", scan.filter, scan.order_by]),
+            Query::Edges(edges @ EdgesQuery { order_by: Some(order), .. }) => {
+                json!(["edges", edges.source, edges.target, edges.label, edges.edge_filter, order])
+            }
             Query::Edges(edges) => match &edges.edge_filter {
                 Some(filter) => json!(["edges", edges.source, edges.target, edges.label, filter]),
                 None => json!(["edges", edges.source, edges.target, edges.label]),

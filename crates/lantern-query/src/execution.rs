@@ -27,7 +27,7 @@ use crate::ranking::IdSource;
 use crate::row_set::RowSet;
 use crate::shards::Shard;
 use crate::traversal::{FilterResolution, Visibility, resolve_filter};
-use crate::{aggregate, count, edges, get, scan, search, traversal};
+use crate::{aggregate, count, edges, get, pagerank, scan, search, traversal};
 
 pub(crate) struct Execution<'a> {
     pub snapshot: &'a Snapshot,
@@ -135,6 +135,9 @@ impl<'a> Execution<'a> {
             }
             Query::Traverse(query) => {
                 Box::pin(traversal::run_traverse(self, query, &project(&query.select), page)).await
+            }
+            Query::PageRank(query) => {
+                Box::pin(pagerank::run_pagerank(self, query, &project(&query.select), page)).await
             }
             Query::Count(query) => Box::pin(count::run_count(self, query, page)).await,
             Query::Aggregate(query) => {

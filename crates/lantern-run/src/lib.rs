@@ -44,7 +44,7 @@ pub use container::{
     SectionId, strip_object_prefix, verify_run,
 };
 pub use edges::{
-    DeadEdges, Direction, Edge, EdgeListBatch, EdgePattern, EdgePatternSet, EdgePredicate,
+    DeadEdges, Direction, Edge, EdgeEvaluator, EdgeListBatch, EdgePattern, EdgePatternSet,
     EdgeScan, EdgeScanner,
 };
 pub use error::RunError;

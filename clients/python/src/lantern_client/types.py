@@ -181,6 +181,7 @@ class EdgesQuery(TypedDict, total=False):
     target: Nodes
     label: str
     edge_filter: Filter
+    order_by: OrderBy
     limit: int
     cursor: str
 
@@ -189,9 +190,26 @@ class TraverseQuery(RowSelection):
     type: Literal["traverse"]
     start: Nodes
     steps: Sequence[TraversalStep]
+    target: NotRequired[Nodes]
+    edges: NotRequired[bool]
 
 
-Query: TypeAlias = GetQuery | SearchQuery | ScanQuery | CountQuery | AggregateQuery | EdgesQuery | TraverseQuery
+class PageRankQuery(RowSelection, total=False):
+    """`weight` names a field of the edges. `filter` selects the returned rows, and does not restrict the walks."""
+
+    type: Required[Literal["pagerank"]]
+    start: Required[Nodes]
+    direction: Literal["out", "in", "both"]
+    label: str
+    edge_filter: Filter
+    weight: str
+    filter: Filter
+    max_error: float
+
+
+Query: TypeAlias = (
+    GetQuery | SearchQuery | ScanQuery | CountQuery | AggregateQuery | EdgesQuery | TraverseQuery | PageRankQuery
+)
 
 
 class QueryOptions(TypedDict, total=False):
@@ -245,6 +263,7 @@ class QueryResult(TypedDict, total=False):
     edges: list[Edge]
     count: int
     groups: list[Group]
+    error_bound: float
     next_cursor: str
     truncated: bool
 

@@ -1,13 +1,16 @@
 //! Graph traversal: `$reachable` finds a set of rows, and `traverse` the nearest ones with paths.
 
+mod followed_edges;
 mod paths;
 mod reachable;
 mod resolution;
+mod targets;
 
 use fixedbitset::FixedBitSet;
 use futures::future::{OptionFuture, try_join, try_join_all};
 use lantern_api::{ApiError, Filter, NodeSet, TraversalStep};
-use lantern_run::{Direction, EdgePredicate};
+use lantern_run::{Direction, EdgeEvaluator};
+use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{NeighborScan, RowLocation};
 use lantern_threshold::Threshold;
 
@@ -19,7 +22,7 @@ pub(crate) use paths::run_traverse;
 pub(crate) use resolution::{FilterResolution, resolve_filter};
 
 /// The nodes whose edges are looked up together.
-const NODE_BATCH_SIZE: Threshold = Threshold::new(4096, 1..=4);
+pub(crate) const NODE_BATCH_SIZE: Threshold = Threshold::new(4096, 1..=4);
 
 /// The rows that a traversal in `$reachable` may use.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,7 +39,7 @@ struct Step<'a> {
     definition: &'a TraversalStep,
     matching_rows: Option<RowSet<'a>>,
     visible_rows: Option<&'a [FixedBitSet]>,
-    edge_predicate: Option<Box<EdgePredicate<'a>>>,
+    edge_evaluator: Option<Box<EdgeEvaluator<'a>>>,
 }
 
 impl<'a> Step<'a> {
@@ -52,19 +55,51 @@ impl<'a> Step<'a> {
 
     /// Finds the edges of `nodes` that the step follows.
     async fn open_scan(&self, nodes: &[&str]) -> Result<NeighborScan<'_>, ApiError> {
-        let (directions, label) =
-            (get_directions(self.definition), self.definition.label.as_deref());
+        self.open_scan_in_direction(nodes, self.definition.direction).await
+    }
+
+    async fn open_scan_in_direction(
+        &self,
+        nodes: &[&str],
+        direction: lantern_api::Direction,
+    ) -> Result<NeighborScan<'_>, ApiError> {
+        let (directions, label) = (get_directions(direction), self.definition.label.as_deref());
         let scan = self.execution.snapshot.open_neighbor_scan(nodes, directions, label).await?;
-        Ok(scan.with_predicate(self.edge_predicate.as_deref()))
+        Ok(scan.with_evaluator(self.edge_evaluator.as_deref()))
     }
 }
 
-fn get_directions(step: &TraversalStep) -> &'static [Direction] {
-    match step.direction {
+pub(crate) fn get_directions(direction: lantern_api::Direction) -> &'static [Direction] {
+    match direction {
         lantern_api::Direction::Out => &[Direction::Outgoing],
         lantern_api::Direction::In => &[Direction::Incoming],
         lantern_api::Direction::Both => &[Direction::Outgoing, Direction::Incoming],
     }
+}
+
+/// Calls `visit` for each remaining edge of `scan`, as [`NeighborScan::read_round`] does.
+pub(crate) async fn visit_neighbors(
+    execution: &Execution<'_>,
+    mut scan: NeighborScan<'_>,
+    mut visit: impl FnMut(usize, RowLocation, f64) -> Result<(), ApiError>,
+) -> Result<(), ApiError> {
+    yield_if_due().await;
+    while !scan.is_finished() {
+        let round_memory = execution.budget.reserve(scan.estimate_round_bytes(usize::MAX))?;
+        let mut result = Ok(());
+        let round = scan.read_round(usize::MAX, |node_index, location, weight| {
+            if result.is_ok()
+                && let Err(error) = visit(node_index, location, weight)
+            {
+                result = Err(error);
+            }
+        });
+        round.await?;
+        result?;
+        drop(round_memory);
+        yield_if_due().await;
+    }
+    Ok(())
 }
 
 async fn prefetch_edge_directories(
@@ -72,7 +107,7 @@ async fn prefetch_edge_directories(
     step: &TraversalStep,
 ) -> Result<(), ApiError> {
     let mut reads = Vec::new();
-    for &direction in get_directions(step) {
+    for &direction in get_directions(step.direction) {
         reads.push(execution.snapshot.prefetch_edge_directories(direction));
     }
     Ok(try_join_all(reads).await.map(drop)?)
@@ -117,9 +152,11 @@ async fn prepare_traversal<'a>(
     let (filters, visible_rows) = try_join(try_join_all(evaluations), get_visible_rows).await?;
     let mut steps = Vec::with_capacity(definitions.len());
     for (definition, (matching_rows, ())) in definitions.iter().zip(filters) {
-        let edge_predicate = (definition.edge_filter.as_ref().map(ValueFilter::new))
-            .map(|filter| Box::new(move |json: &[u8]| filter.matches_json(json)) as _);
-        steps.push(Step { execution, definition, matching_rows, visible_rows, edge_predicate });
+        let edge_evaluator =
+            (definition.edge_filter.as_ref().map(ValueFilter::new)).map(|filter| {
+                Box::new(move |json: &[u8]| Ok(filter.matches_json(json)?.then_some(1.0))) as _
+            });
+        steps.push(Step { execution, definition, matching_rows, visible_rows, edge_evaluator });
     }
 
     let mut ids: Vec<_> =

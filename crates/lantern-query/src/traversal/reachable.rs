@@ -3,9 +3,8 @@
 use fixedbitset::FixedBitSet;
 use lantern_api::{ApiError, Reachable};
 use lantern_run::CompactString;
-use lantern_scheduler::yield_if_due;
 
-use super::{NODE_BATCH_SIZE, Step, Visibility, prepare_traversal};
+use super::{NODE_BATCH_SIZE, Step, Visibility, prepare_traversal, visit_neighbors};
 use crate::execution::Execution;
 use crate::ranking::IdSource;
 use crate::row_set::RowSet;
@@ -62,20 +61,13 @@ async fn add_neighbors_of_nodes(
     neighbors: &mut RowSet<'_>,
 ) -> Result<(), ApiError> {
     for batch in ids.chunks(NODE_BATCH_SIZE.get_limit_for(ids.len())) {
-        let mut scan = step.open_scan(batch).await?;
-        yield_if_due().await;
-        while !scan.is_finished() {
-            let round_memory =
-                step.execution.budget.reserve(scan.estimate_round_bytes(usize::MAX))?;
-            let round = scan.read_round(usize::MAX, |_, location| {
-                if step.may_enter_row(location) {
-                    neighbors.set(location, true);
-                }
-            });
-            round.await?;
-            drop(round_memory);
-            yield_if_due().await;
-        }
+        let add_neighbor = |_, location, _| {
+            if step.may_enter_row(location) {
+                neighbors.set(location, true);
+            }
+            Ok(())
+        };
+        visit_neighbors(step.execution, step.open_scan(batch).await?, add_neighbor).await?;
     }
     Ok(())
 }

@@ -12,8 +12,8 @@ use super::{Direction, EMPTY_FIELDS, EdgeScanner, decode_value};
 use crate::table::Probe;
 use crate::{DecodeError, FilterUse, PartData, RunError};
 
-/// Tests the fields of an edge, which are a JSON object.
-pub type EdgePredicate<'a> = dyn Fn(&[u8]) -> Result<bool, DecodeError> + Send + Sync + 'a;
+/// Maps the fields of an edge, which are a JSON object, to its weight, or to `None` to skip the edge.
+pub type EdgeEvaluator<'a> = dyn Fn(&[u8]) -> Result<Option<f64>, DecodeError> + Send + Sync + 'a;
 
 /// The key prefixes of adjacency lists, prepared for lookups in several parts.
 pub struct EdgeListBatch {
@@ -77,14 +77,14 @@ impl PartData {
 }
 
 impl EdgeScanner<'_> {
-    /// Returns the edge number of each of the entry `ordinals`, and its neighbor if the edge is live
-    /// and satisfies `predicate`.
+    /// Returns the edge number of each of the entry `ordinals`, and its neighbor and weight if the
+    /// edge is live and `evaluator` accepts it. Without an `evaluator`, the weight is 1.
     pub async fn read_neighbors(
         &self,
         direction: Direction,
         ordinals: &[u32],
-        predicate: Option<&EdgePredicate<'_>>,
-    ) -> Result<Vec<(u32, Option<CompactString>)>, RunError> {
+        evaluator: Option<&EdgeEvaluator<'_>>,
+    ) -> Result<Vec<(u32, Option<(CompactString, f64)>)>, RunError> {
         let table = self.part.open_table(direction.get_section_id(), self.options).await?;
         let (mut neighbors, mut buffer) = (vec![(0, None); ordinals.len()], Vec::new());
         let visit = table.visit_ordinals(ordinals, |index, entry| {
@@ -92,11 +92,12 @@ impl EdgeScanner<'_> {
             let fields = if fields.is_empty() { EMPTY_FIELDS } else { fields };
             neighbors[index].0 = number;
             if !self.dead_edges.outgoing.contains(number)
-                && predicate.map_or(Ok(true), |predicate| predicate(fields))?
+                && let Some(weight) =
+                    evaluator.map_or(Ok(Some(1.0)), |evaluate| evaluate(fields))?
             {
                 let sort_key = decode_key(entry.key, &mut buffer)?;
                 if !is_edge_deleted(&self.pending_deletions, direction, sort_key) {
-                    neighbors[index].1 = Some(sort_key[2].into());
+                    neighbors[index].1 = Some((sort_key[2].into(), weight));
                 }
             }
             Ok(())

@@ -22,7 +22,7 @@ use lantern_index::codec::{DecodeError, Reader, write_varint};
 
 pub(crate) use build::{count_logical_bytes, encode_tables, merge_edges};
 pub use delete::DeadEdges;
-pub use lists::{EdgeListBatch, EdgePredicate};
+pub use lists::{EdgeEvaluator, EdgeListBatch};
 pub use pattern::{EdgePattern, EdgePatternSet};
 pub use scan::{EdgeScan, EdgeScanner};
 

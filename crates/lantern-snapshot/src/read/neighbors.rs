@@ -8,7 +8,7 @@ use std::ops::Range;
 use foldhash::HashMap;
 use futures::future::try_join_all;
 use lantern_run::{
-    CompactString, Direction, EdgeListBatch, EdgePredicate, FilterUse, IdBatch, QUERY_READ_OPTIONS,
+    CompactString, Direction, EdgeEvaluator, EdgeListBatch, FilterUse, IdBatch, QUERY_READ_OPTIONS,
     RunError,
 };
 use lantern_threshold::Threshold;
@@ -22,7 +22,7 @@ use crate::{Part, PartId, RowLocation, Snapshot};
 
 /// The entries that one round reads, which bounds its memory and its time without a yield.
 const MAX_ROUND_ENTRIES: Threshold = Threshold::new(16_384, 1..=16);
-/// The edge fields that one round passes to a predicate.
+/// The edge fields that one round passes to an evaluator.
 const MAX_ROUND_FIELD_BYTES: usize = 128 << 10;
 /// The neighbor's id, its lookup and its location, for an entry without a hint.
 const ROUND_ENTRY_BYTES: usize = 160;
@@ -38,7 +38,7 @@ pub struct NeighborScan<'a> {
     parts: &'a [Part],
     part_indexes: HashMap<PartId, usize>,
     has_label: bool,
-    predicate: Option<&'a EdgePredicate<'a>>,
+    evaluator: Option<&'a EdgeEvaluator<'a>>,
     tables: Vec<TableLists<'a>>,
 }
 
@@ -54,15 +54,17 @@ struct TableLists<'a> {
     hints: HintTable<'a>,
 }
 
-/// The entries of one table that have no valid hint.
+/// The entries of one table that have to be read, for their fields or because they have no valid hint.
 #[derive(Default)]
 struct Misses {
     node_indexes: Vec<usize>,
     ordinals: Vec<u32>,
+    /// The location of each entry's neighbor, if a valid hint has it.
+    hinted_rows: Vec<Option<RowLocation>>,
 }
 
-/// The edge number and, for a live edge, the neighbor's id.
-type Neighbor = (u32, Option<CompactString>);
+/// The edge number and, for a live edge, the neighbor's id and the edge's weight.
+type Neighbor = (u32, Option<(CompactString, f64)>);
 
 fn select_filter_use(lookup_count: usize) -> FilterUse {
     if MIN_FILTERED_BATCH_SIZE.is_reached_by(lookup_count) {
@@ -130,7 +132,7 @@ impl Snapshot {
             part_indexes: parts.iter().map(|part| part.id).zip(0..).collect(),
             parts,
             has_label: label.is_some(),
-            predicate: None,
+            evaluator: None,
         };
         scan.remove_finished_lists();
         Ok(scan)
@@ -138,9 +140,9 @@ impl Snapshot {
 }
 
 impl<'a> NeighborScan<'a> {
-    /// Skips the edges that fail `predicate`. Hints have no fields, so such a scan does not use them.
-    pub fn with_predicate(self, predicate: Option<&'a EdgePredicate<'a>>) -> Self {
-        Self { predicate, ..self }
+    /// Has `evaluator` select and weigh edges. Hints have no fields, so they then save only the lookup.
+    pub fn with_evaluator(self, evaluator: Option<&'a EdgeEvaluator<'a>>) -> Self {
+        Self { evaluator, ..self }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -167,15 +169,16 @@ impl<'a> NeighborScan<'a> {
     }
 
     /// Reads up to `max_list_entries` more entries of each node in each part. Calls `visit` with the
-    /// index of the node and the neighbor's location for each live edge whose neighbor is a live row.
+    /// index of the node, the neighbor's location and the weight of each live edge whose neighbor is a
+    /// live row.
     pub async fn read_round(
         &mut self,
         max_list_entries: usize,
-        mut visit: impl FnMut(usize, RowLocation),
+        mut visit: impl FnMut(usize, RowLocation, f64),
     ) -> Result<(), RunError> {
         let mut remaining_count = MAX_ROUND_ENTRIES.get_value();
-        let predicate = self.predicate;
-        for table in self.tables.iter().filter(|_| predicate.is_some()) {
+        let evaluator = self.evaluator;
+        for table in self.tables.iter().filter(|_| evaluator.is_some()) {
             let edge_bytes = table.part.data.get_summary().max_edge_field_bytes.max(1);
             remaining_count =
                 remaining_count.min(MAX_ROUND_FIELD_BYTES.div_ceil(edge_bytes as usize));
@@ -195,24 +198,30 @@ impl<'a> NeighborScan<'a> {
         for ((table, chain), misses) in self.tables.iter().zip(&chains).zip(&misses) {
             let scanner = chain.create_scanner(&table.part.data);
             reads.push(async move {
-                scanner.read_neighbors(table.direction, &misses.ordinals, predicate).await
+                scanner.read_neighbors(table.direction, &misses.ordinals, evaluator).await
             });
         }
         let neighbors = try_join_all(reads).await?;
-        let mut locations = self.locate_neighbors(&neighbors).await?.into_iter();
+        let mut locations = self.locate_neighbors(&neighbors, &misses).await?.into_iter();
         let mut hints = Vec::new();
         for ((table, misses), neighbors) in self.tables.iter_mut().zip(&misses).zip(&neighbors) {
             hints.clear();
-            for (index, (edge_number, id)) in neighbors.iter().enumerate() {
-                let location = id.as_ref().and_then(|_| locations.next().flatten());
-                location.inspect(|location| visit(misses.node_indexes[index], *location));
-                let row =
-                    location.map(|location| (self.parts[location.part_index].id, location.ordinal));
-                hints.push((misses.ordinals[index], Hint { edge_number: *edge_number, row }));
+            for (index, (edge_number, edge)) in neighbors.iter().enumerate() {
+                let Some((_, weight)) = edge else {
+                    // The hint of a dead edge saves its read. One that `evaluator` skips may be live.
+                    let hint = Hint { edge_number: *edge_number, row: None };
+                    hints.extend(evaluator.is_none().then_some((misses.ordinals[index], hint)));
+                    continue;
+                };
+                let location = misses.hinted_rows[index].or_else(|| {
+                    let location = locations.next().flatten();
+                    let row = location.map(|row| (self.parts[row.part_index].id, row.ordinal));
+                    hints.push((misses.ordinals[index], Hint { edge_number: *edge_number, row }));
+                    location
+                });
+                location.inspect(|location| visit(misses.node_indexes[index], *location, *weight));
             }
-            if predicate.is_none() {
-                table.hints.store_hints(&hints);
-            }
+            table.hints.store_hints(&hints);
         }
         self.remove_finished_lists();
         Ok(())
@@ -224,7 +233,7 @@ impl<'a> NeighborScan<'a> {
         table_index: usize,
         lists: Vec<(usize, Range<u32>)>,
         chain: &MarkChain,
-        visit: &mut impl FnMut(usize, RowLocation),
+        visit: &mut impl FnMut(usize, RowLocation, f64),
     ) -> Misses {
         let table = &mut self.tables[table_index];
         let (own_id, own_index, own_dead_rows) =
@@ -245,19 +254,21 @@ impl<'a> NeighborScan<'a> {
         let mut dead_edges = BitmapCursor::new(&chain.resolved.outgoing);
         for (node_index, ordinals) in lists {
             for ordinal in ordinals {
+                let mut hinted_row = None;
                 // Only an edge's key can be checked against pending deletions.
                 if chain.batches.is_empty()
-                    && self.predicate.is_none()
                     && let Some(hint) = hints.get_hint(ordinal)
                 {
                     if dead_edges.contains(hint.edge_number) {
                         continue;
                     }
-                    if let Some(location) = hint.row.and_then(find_live_row) {
-                        visit(node_index, location);
+                    hinted_row = hint.row.and_then(find_live_row);
+                    if let Some(location) = hinted_row.filter(|_| self.evaluator.is_none()) {
+                        visit(node_index, location, 1.0);
                         continue;
                     }
                 }
+                misses.hinted_rows.push(hinted_row);
                 misses.node_indexes.push(node_index);
                 misses.ordinals.push(ordinal);
             }
@@ -265,15 +276,19 @@ impl<'a> NeighborScan<'a> {
         misses
     }
 
-    /// Returns the location of each id in `neighbors`, which has one element for each table.
+    /// Returns the location of each id in `neighbors` that `misses` has no hint for. Both have one
+    /// element for each table.
     async fn locate_neighbors(
         &self,
         neighbors: &[Vec<Neighbor>],
+        misses: &[Misses],
     ) -> Result<Vec<Option<RowLocation>>, RunError> {
         let (mut ids, mut id_ranges) = (Vec::new(), Vec::new());
-        for neighbors in neighbors {
+        for (neighbors, misses) in neighbors.iter().zip(misses) {
             let start = ids.len();
-            ids.extend(neighbors.iter().filter_map(|(_, id)| id.as_deref()));
+            let unhinted =
+                neighbors.iter().zip(&misses.hinted_rows).filter(|(_, row)| row.is_none());
+            ids.extend(unhinted.filter_map(|((_, edge), _)| Some(edge.as_ref()?.0.as_str())));
             id_ranges.push(start..ids.len());
         }
         let mut locations = vec![None; ids.len()];

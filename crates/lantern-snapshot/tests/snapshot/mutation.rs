@@ -136,7 +136,7 @@ pub async fn read_and_merge(fixture: &Fixture, snapshot: &Snapshot) -> Result<us
         }
         let mut scan = snapshot.open_neighbor_scan(&ids, &[direction], None).await?;
         while !scan.is_finished() {
-            scan.read_round(2, |_, _| {}).await?;
+            scan.read_round(2, |_, _, _| {}).await?;
             scan.skip_neighbors_above("row-5").await?;
         }
     }

@@ -6,6 +6,7 @@ mod aggregate;
 mod compare;
 mod declarations;
 mod field_updates;
+mod graph;
 mod nested_filters;
 mod patterns;
 mod query;

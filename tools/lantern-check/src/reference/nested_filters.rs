@@ -43,6 +43,7 @@ impl View<'_> {
             Query::Scan(scan) => self.check_filters(&scan.filter),
             Query::Count(count) => self.check_filters(&count.filter),
             Query::Aggregate(aggregate) => self.check_filters(&aggregate.filter),
+            Query::PageRank(pagerank) => self.check_filters(&pagerank.filter),
             Query::Traverse(traverse) => self.check_step_filters(&traverse.steps),
             Query::Get(_) | Query::Edges(_) => Ok(()),
         }

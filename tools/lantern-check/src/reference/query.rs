@@ -1,7 +1,7 @@
-//! Filters, scans, counts, edges and traversals, each a loop over every row or edge.
+//! Filters, scans and counts, each a loop over every row.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use lantern_api::*;
 use serde_json::Value;
@@ -26,7 +26,7 @@ pub(super) fn parse_cursor(cursor: &str) -> Result<(Position, usize), ApiError> 
 pub(super) struct View<'a> {
     pub state: &'a State,
     /// The rows that fail the request's top-level filter.
-    hidden_ids: BTreeSet<&'a str>,
+    pub hidden_ids: BTreeSet<&'a str>,
     earlier_results: Vec<QueryResult>,
     vector_encoding: VectorEncoding,
     position: Position,
@@ -68,15 +68,17 @@ impl<'a> View<'a> {
             Query::Count(count) => self.count_rows(count),
             Query::Aggregate(aggregate) => self.aggregate_rows(aggregate),
             Query::Edges(edges) => self.list_edges(edges),
-            Query::Traverse(traverse) => self.traverse_rows(traverse),
+            Query::Traverse(traverse) => self.traverse_rows(traverse, query.get_limit()),
+            Query::PageRank(pagerank) => self.rank_rows_by_walks(pagerank),
         };
         let offset = query.get_cursor().map(parse_cursor).transpose()?.map_or(0, |cursor| cursor.1);
         let limit = query.get_limit();
+        let edge_limit = if result.rows.is_some() { limits::MAX_RESULT_COUNT } else { limit };
         let has_more = cut_page(&mut result.rows, offset, limit)
-            | cut_page(&mut result.edges, offset, limit)
+            | cut_page(&mut result.edges, offset, edge_limit)
             | cut_page(&mut result.groups, offset, limit);
         match query {
-            Query::Search(_) => {}
+            Query::Search(_) | Query::PageRank(_) => {}
             Query::Scan(_) | Query::Edges(_) | Query::Aggregate(_) => {
                 result.next_cursor =
                     has_more.then(|| format!("{}:{}", self.position, offset + limit));
@@ -100,7 +102,7 @@ impl<'a> View<'a> {
             }
             Some(Filter::Not(negated)) => ids = &ids - &self.select_ids(Some(negated)),
             Some(Filter::Reachable(Reachable { start, steps })) => {
-                let paths = self.find_shortest_paths(start, steps);
+                let paths = self.follow_steps(start, steps, &mut Vec::new());
                 ids.retain(|id| paths.contains_key(*id));
             }
             Some(Filter::TextMatch { path, query }) => {
@@ -161,19 +163,11 @@ impl<'a> View<'a> {
 
     fn scan_rows(&self, query: &ScanQuery) -> QueryResult {
         let mut ids: Vec<_> = self.select_ids(query.filter.as_ref()).into_iter().collect();
-        if let Some(OrderBy { field, direction }) = &query.order_by {
+        if let Some(order @ OrderBy { field, .. }) = &query.order_by {
             // The sort is stable, so ties stay in id order.
             ids.sort_by(|left, right| {
                 let (left, right) = (self.get_scalars(left, field), self.get_scalars(right, field));
-                match (&left[..], &right[..], direction) {
-                    ([left, ..], [right, ..], SortDirection::Ascending) => {
-                        compare_at_path(field, left, right)
-                    }
-                    ([.., left], [.., right], SortDirection::Descending) => {
-                        compare_at_path(field, right, left)
-                    }
-                    _ => left.is_empty().cmp(&right.is_empty()),
-                }
+                compare_sorted_scalars(&left, &right, order)
             });
         }
         create_row_result(ids.into_iter().map(|id| self.project_row(id, &query.select)))
@@ -199,7 +193,7 @@ impl<'a> View<'a> {
         QueryResult { count: Some(ids.len() as u64), groups, ..QueryResult::default() }
     }
 
-    fn resolve_nodes(&self, nodes: &NodeSet) -> BTreeSet<String> {
+    pub fn resolve_nodes(&self, nodes: &NodeSet) -> BTreeSet<String> {
         match nodes {
             NodeSet::Ids(ids) => ids.iter().cloned().collect(),
             NodeSet::Query(index) => {
@@ -208,81 +202,16 @@ impl<'a> View<'a> {
             }
         }
     }
-
-    fn list_edges(&self, query: &EdgesQuery) -> QueryResult {
-        let sources = query.source.as_ref().map(|nodes| self.resolve_nodes(nodes));
-        let targets = query.target.as_ref().map(|nodes| self.resolve_nodes(nodes));
-        let is_allowed = |nodes: &Option<BTreeSet<String>>, id: &String| {
-            !self.hidden_ids.contains(id.as_str())
-                && nodes.as_ref().is_none_or(|ids| ids.contains(id))
-        };
-        let mut edges = Vec::new();
-        for ((source, label, target), fields) in self.state.edges.clone() {
-            if is_allowed(&sources, &source)
-                && is_allowed(&targets, &target)
-                && query.label.as_ref().is_none_or(|required| *required == label)
-                && satisfies_edge_filter(&fields, &query.edge_filter)
-            {
-                edges.push(ResultEdge { source, label, target, fields });
-            }
-        }
-        if sources.is_none() && targets.is_some() {
-            edges.sort_by_key(|edge| (edge.target.clone(), edge.label.clone()));
-        }
-        QueryResult { edges: Some(edges), ..QueryResult::default() }
-    }
-
-    fn traverse_rows(&self, query: &TraverseQuery) -> QueryResult {
-        let mut paths: Vec<_> =
-            self.find_shortest_paths(&query.start, &query.steps).into_iter().collect();
-        paths.sort_by_key(|(_, path)| path.len());
-        create_row_result(paths.into_iter().map(|(id, path)| ResultRow {
-            path: Some(path),
-            ..self.project_row(&id, &query.select)
-        }))
-    }
-
-    /// For each row at the end of `steps`, a shortest path to it.
-    fn find_shortest_paths(&self, start: &NodeSet, steps: &[TraversalStep]) -> Paths {
-        let start_ids = self.resolve_nodes(start).into_iter();
-        let visible_ids = start_ids.filter(|id| !self.hidden_ids.contains(id.as_str()));
-        let mut paths: Paths = visible_ids.map(|id| (id.clone(), vec![id])).collect();
-        for step in steps {
-            let allowed_ids = self.select_ids(step.filter.as_ref());
-            let mut frontier = std::mem::take(&mut paths);
-            for _ in 0..step.max_depth.unwrap_or(1) {
-                frontier = self.extend_paths(&frontier, step, &allowed_ids);
-                frontier.values().for_each(|path| keep_shorter_path(&mut paths, path.clone()));
-            }
-        }
-        paths
-    }
-
-    /// Every way to extend `paths` by exactly one hop, keeping the shortest to each row.
-    fn extend_paths(&self, paths: &Paths, step: &TraversalStep, allowed: &BTreeSet<&str>) -> Paths {
-        let mut extended = Paths::new();
-        for ((source, label, target), fields) in &self.state.edges {
-            let hops = match step.direction {
-                Direction::Out => vec![(source, target)],
-                Direction::In => vec![(target, source)],
-                Direction::Both => vec![(source, target), (target, source)],
-            };
-            for (from, to) in hops {
-                if let Some(path) = paths.get(from)
-                    && allowed.contains(to.as_str())
-                    && step.label.as_ref().is_none_or(|required| required == label)
-                    && satisfies_edge_filter(fields, &step.edge_filter)
-                {
-                    keep_shorter_path(&mut extended, [path, std::slice::from_ref(to)].concat());
-                }
-            }
-        }
-        extended
-    }
 }
 
-fn satisfies_edge_filter(fields: &Fields, filter: &Option<Filter>) -> bool {
-    filter.as_ref().is_none_or(|filter| satisfies_filter(&fields.clone().into(), filter))
+/// Compares two rows or edges by their ascending scalars in the field of `order`.
+pub(super) fn compare_sorted_scalars(left: &[Value], right: &[Value], order: &OrderBy) -> Ordering {
+    let OrderBy { field, direction } = order;
+    match (left, right, direction) {
+        ([left, ..], [right, ..], SortDirection::Ascending) => compare_at_path(field, left, right),
+        ([.., left], [.., right], SortDirection::Descending) => compare_at_path(field, right, left),
+        _ => left.is_empty().cmp(&right.is_empty()),
+    }
 }
 
 fn compare_at_path(path: &str, left: &Value, right: &Value) -> Ordering {
@@ -311,18 +240,6 @@ fn select_value(value: Value, path: &str, names: &[String]) -> Option<Value> {
         _ => return None,
     };
     (selected != serde_json::json!({}) && selected != serde_json::json!([])).then_some(selected)
-}
-
-/// Paths by their last id.
-type Paths = BTreeMap<String, Vec<String>>;
-
-/// Among equally short paths, prefers the one whose predecessors have the smallest ids.
-fn keep_shorter_path(paths: &mut Paths, path: Vec<String>) {
-    let kept = paths.entry(path[path.len() - 1].clone()).or_insert_with(|| path.clone());
-    let order = path.len().cmp(&kept.len()).then(path.iter().rev().cmp(kept.iter().rev()));
-    if order == Ordering::Less {
-        *kept = path;
-    }
 }
 
 pub(super) fn create_row_result(rows: impl Iterator<Item = ResultRow>) -> QueryResult {

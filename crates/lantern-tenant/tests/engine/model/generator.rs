@@ -150,7 +150,7 @@ impl Generator {
         }
     }
 
-    fn generate_value(&mut self) -> Value {
+    pub fn generate_value(&mut self) -> Value {
         match self.draw_below(10) {
             0 | 1 => self.generate_list(3, Self::generate_value),
             2 => json!({"k": self.generate_value()}),
@@ -264,7 +264,7 @@ impl Generator {
     }
 
     /// The first `row_result_count` queries of the request return rows.
-    fn generate_nodes(&mut self, row_result_count: usize) -> Value {
+    pub fn generate_nodes(&mut self, row_result_count: usize) -> Value {
         match self.draw_below(4) {
             0 if row_result_count > 0 => json!({"query": self.draw_below(row_result_count)}),
             1 => self.choose(&UNUSUAL_IDS).into(),

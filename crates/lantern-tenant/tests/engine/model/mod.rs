@@ -5,6 +5,7 @@
 //! `LANTERN_MODEL_SEEDS=100..200` runs other seeds; a failure names the seed that repeats it.
 
 mod generator;
+mod graph_queries;
 mod hubs;
 mod indexing;
 mod papers;
@@ -276,21 +277,25 @@ impl Comparison {
     async fn compare_pages(&mut self) {
         for query_type in ["scan", "scan", "edges", "aggregate", "aggregate", "aggregate"] {
             let query = self.generator.generate_query(query_type, 0);
-            let mut request = self.generator.generate_request(vec![query]);
-            let mut model_request = request.clone();
-            for _ in 0..MAX_PAGE_COUNT {
-                let Some([actual, expected]) = self.compare_query(&request, &model_request).await
-                else {
-                    break;
-                };
-                let Some(cursor) = &actual.results[0].next_cursor else { break };
-                request["queries"][0]["cursor"] = json!(cursor);
-                model_request["queries"][0]["cursor"] = json!(expected.results[0].next_cursor);
-                match self.generator.draw_below(20) {
-                    0..3 => self.compare_random_commit().await,
-                    3 => drop(self.owner.tenant.compact().await.unwrap()),
-                    _ => {}
-                }
+            self.compare_query_pages(query).await;
+        }
+    }
+
+    async fn compare_query_pages(&mut self, query: Value) {
+        let mut request = self.generator.generate_request(vec![query]);
+        let mut model_request = request.clone();
+        for _ in 0..MAX_PAGE_COUNT {
+            let Some([actual, expected]) = self.compare_query(&request, &model_request).await
+            else {
+                break;
+            };
+            let Some(cursor) = &actual.results[0].next_cursor else { break };
+            request["queries"][0]["cursor"] = json!(cursor);
+            model_request["queries"][0]["cursor"] = json!(expected.results[0].next_cursor);
+            match self.generator.draw_below(20) {
+                0..3 => self.compare_random_commit().await,
+                3 => drop(self.owner.tenant.compact().await.unwrap()),
+                _ => {}
             }
         }
     }
