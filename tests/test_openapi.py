@@ -99,7 +99,9 @@ def send_generated_requests(operation, mode, tenant_name):
         statuses.append(response.status_code)
         # A generated `timeout_ms` can be too short for any query, and 504 is then the specified reply.
         is_requested_timeout = response.status_code == 504 and "timeout_ms" in case.body
-        case.validate_response(response, checks=CHECKS[1:] if is_requested_timeout else CHECKS)
+        # Hypothesis takes header names from the SDK's constants, and 503 is the specified reply to a foreign id.
+        is_other_database = response.status_code == 503 and "Lantern-Database" in (case.headers or {})
+        case.validate_response(response, checks=CHECKS[1:] if is_requested_timeout or is_other_database else CHECKS)
 
     send_request()
     print(operation.label, {status: statuses.count(status) for status in set(statuses)})

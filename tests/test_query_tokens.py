@@ -66,6 +66,7 @@ def deployment(tmp_path_factory):
         deployment = Deployment(cluster.urls, key_path, client)
         deployment.create_tenant("shared", range(ROW_COUNT))
         deployment.create_tenant("visible", [index for index in range(ROW_COUNT) if index % 3])
+        deployment.create_tenant("other", [1, 2, 40])
         yield deployment
 
 
@@ -126,10 +127,36 @@ def test_keys_that_could_reveal_hidden_rows_are_refused(deployment, token, keys)
     assert (status, reply["error"]["code"]) == (403, "forbidden")
 
 
+@pytest.mark.parametrize("own_filter", [{}, {"index": {"$gt": 1}}, {"$or": [{}, {"readers": "bob"}]}])
+def test_search_of_several_tenants_equals_one_without_the_hidden_rows(deployment, token, own_filter):
+    searches = [query for query in QUERIES if query["type"] == "search" and "id" not in query.get("vector", {})]
+
+    def send_search(token, name):
+        body = {"tenants": [{"name": name, "filter": own_filter}, {"name": "other"}], "queries": searches}
+        return json.dumps(deployment.send_request(token, "POST", "/v1/query", body)[1]["results"]).replace(name, "")
+
+    assert send_search(token, "shared") == send_search(deployment.create_token(), "visible")
+
+
+def test_search_of_several_tenants_needs_the_right_to_query_each(deployment, token):
+    def find_status(token, *tenants):
+        return deployment.send_request(token, "POST", "/v1/query", {"tenants": tenants, "queries": []})[0]
+
+    def create_token(scope):
+        return run_lantern("token", "create", "--auth-keys", deployment.key_path, "--tenants=shared", "--scopes", scope)
+
+    for scope, status in [("read", 200), ("query", 200), ("write", 403)]:
+        assert find_status(create_token(scope), {"name": "shared"}) == status
+        assert find_status(create_token(scope), {"name": "shared"}, {"name": "visible"}) == 403
+        assert find_status(create_token(scope), {"name": "shared"}, {"name": "absent"}) == 403
+    assert find_status(token, {"name": "shared", "filter": {"$not": REACHABLE}}) == 403
+    assert find_status(None, {"name": "shared"}) == 401
+
+
 def test_every_other_route_is_refused(deployment, token):
     paths = deployment.send_request(token, "GET", "/openapi.json")[1]["paths"]
     routes = {(method.upper(), path) for path, methods in paths.items() for method in methods if method != "parameters"}
-    routes -= {("POST", "/v1/tenants/{tenant}/query"), ("POST", "/v1/commits")}
+    routes -= {("POST", "/v1/tenants/{tenant}/query"), ("POST", "/v1/commits"), ("POST", "/v1/query")}
     routes = {route for route in routes if route[1].startswith("/v1/")} | {("GET", "/metrics")}
     assert len(routes) > 25
     for method, path in routes:

@@ -27,7 +27,7 @@ OLDER_RELEASES = RELEASES[:-1]
 ENVIRONMENT = {"AWS_ACCESS_KEY_ID": "lantern", "AWS_SECRET_ACCESS_KEY": "lantern-secret", "AWS_REGION": "us-east-1"}
 TENANTS = [f"tenant-{index}" for index in range(6)]
 SCHEMA = {"vectors": {"point": {"dimensions": 2, "metric": "euclidean"}}, "text": {"body": {"language": "english"}}}
-QUERIES = [
+QUERIES: list[dict[str, Any]] = [
     {"type": "scan", "select": ["*"], "limit": 100},
     {"type": "search", "text": {"field": "body", "query": "fencing"}, "limit": 100},
     {"type": "search", "vector": {"field": "point", "value": [0, 0]}, "limit": 100},
@@ -247,6 +247,30 @@ def test_rolling_upgrade_and_rollback_keep_every_commit(deployment: Deployment) 
 
 
 F16_SCHEMA = {"vectors": {"point": {"dimensions": 2, "type": "f16"}}}
+
+
+def test_new_queries_are_answered_or_refused_beside_the_previous_release(deployment: Deployment) -> None:
+    old_node = deployment.start_node("2b5c4e4")
+    create_tenants(old_node)
+    node = deployment.start_node()
+    search = QUERIES[1]
+    status, body = node.send_request("POST", "/v1/query", {"tenants": [{"name": TENANTS[0]}], "queries": [search]})
+    assert (status, b"needs write version 5, but the cluster has 4" in body) == (400, True)
+    boost = {"field": "year", "origin": 0, "half_life": 1}
+    for tenant in TENANTS:
+        for key, query in [
+            ("min_score", search | {"text": search["text"] | {"min_score": 100}}),
+            ("boost", search | {"boost": [boost, boost], "filter": {"$id": "absent"}}),
+            ("diversify", search | {"diversify": {"field": "point"}, "filter": {"$id": "absent"}}),
+            ("target", QUERIES[3] | {"target": "absent"}),
+            ("pagerank", {"type": "pagerank", "start": "absent"}),
+        ]:
+            status, body = node.send_request("POST", f"/v1/tenants/{tenant}/query", {"queries": [query]})
+            # Either release may own the tenant. The previous one must not ignore the key.
+            if status == 200:
+                assert json.loads(body)["results"][0]["rows"] == []
+            else:
+                assert (status, key in json.loads(body)["error"]["message"]) == (400, True), body
 
 
 def test_f16_field_is_refused_at_write_version_4(deployment: Deployment) -> None:

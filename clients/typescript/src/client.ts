@@ -1,10 +1,11 @@
 /** The client of one cluster. */
 
 import { ConnectionPool } from "./connections.js";
+import { encodeJson, encodeQueryVector, rejectMissingRestrictions } from "./encoding.js";
 import { Router } from "./routing.js";
 import type { TenantSession } from "./sessions.js";
-import { Tenant } from "./tenant.js";
-import type { TenantList } from "./types.js";
+import { QUERY_TIMEOUT_MARGIN_MS, Tenant } from "./tenant.js";
+import type { MultiTenantOptions, MultiTenantResponse, SearchedTenant, SearchQuery, TenantList } from "./types.js";
 
 export interface ClientOptions {
   /** The bearer token. */
@@ -55,6 +56,28 @@ export class Client {
   listTenants(cursor?: string): Promise<TenantList> {
     const path = cursor ? `/v1/tenants?cursor=${encodeURIComponent(cursor)}` : "/v1/tenants";
     return this.#router.sendCall({ method: "GET", path, timeoutMs: this.timeoutMs });
+  }
+
+  /** Ranks the rows of up to 16 `tenants` together. Each is read at its tracked position or a later one. */
+  async queryTenants<const Searches extends readonly SearchQuery[]>(
+    tenants: readonly (string | SearchedTenant)[],
+    searches: Searches,
+    { linearizable, ...options }: MultiTenantOptions = {},
+  ): Promise<MultiTenantResponse<Searches>> {
+    const entries = tenants.map((entry): SearchedTenant => (typeof entry === "string" ? { name: entry } : { ...entry }));
+    [{ ...options, queries: searches }, ...entries].forEach(rejectMissingRestrictions);
+    for (const entry of linearizable ? [] : entries) {
+      entry.min_position = Math.max(entry.min_position ?? 0, this.getTenant(entry.name).position);
+    }
+    const reply = await this.#router.sendCall<MultiTenantResponse<Searches>>({
+      method: "POST",
+      path: "/v1/query",
+      body: encodeJson({ ...options, tenants: entries, queries: searches.map(encodeQueryVector) }),
+      timeoutMs: Math.max(this.timeoutMs, options.timeout_ms ? options.timeout_ms + QUERY_TIMEOUT_MARGIN_MS : 0),
+      isQuery: true,
+    });
+    for (const [name, position] of Object.entries(reply.positions)) this.getTenant(name).observePosition(position);
+    return reply;
   }
 
   /** Returns the nodes, the busiest tenants and the recent takeovers. */

@@ -14,7 +14,7 @@ import { generateRequestId, type Transaction } from "./transaction.js";
 import type * as api from "./types.js";
 
 /** A query's own `timeout_ms` must expire before the call does, so that the error names it. */
-const QUERY_TIMEOUT_MARGIN_MS = 1000;
+export const QUERY_TIMEOUT_MARGIN_MS = 1000;
 
 /** By tenant name, where the first commit of a transaction is recorded, so that other clients find that too. */
 const transactionRecords = new WeakMap<Transaction, Map<string, PendingRequests>>();

@@ -202,6 +202,21 @@ export interface QueryResponse<Queries extends readonly Query[]> extends Positio
   explain?: Explanation;
 }
 
+/** One tenant of `queryTenants`. */
+export interface SearchedTenant {
+  name: string;
+  /** Hides rows of this tenant, like the top-level filter of `query`. */
+  filter?: Filter;
+  min_position?: number;
+}
+
+export type MultiTenantOptions = Pick<QueryOptions, "linearizable" | "vector_encoding" | "timeout_ms">;
+
+export interface MultiTenantResponse<Searches extends readonly SearchQuery[]> {
+  positions: Record<string, number>;
+  results: { [Index in keyof Searches]: { rows: (Row & { tenant: string })[]; truncated?: boolean } };
+}
+
 export interface CommitResponse extends PositionResponse {
   epoch: number;
   replayed: boolean;

@@ -48,6 +48,18 @@ test("graph queries order edges, find a target with its edges, and rank rows", a
   assert.ok(Math.abs(results[2].rows[0].score - 1 / 1.85) <= results[2].error_bound);
 });
 
+test("queryTenants ranks the rows of several tenants, and tracks their positions", async () => {
+  const client = new Client(cluster.urls, { timeoutMs });
+  await client.getTenant("notes").putSchema({ vectors: { embedding: { dimensions: 2 } } });
+  await client.getTenant("notes").commit(new Transaction().upsert("2020", { embedding: [1, 30] }));
+  const search = { type: "search", vector: { field: "embedding", value: new Float32Array([1, 30]) } };
+  const { positions, results } = await client.queryTenants([{ name: "papers", filter: { $id: "2010" } }, "notes"], [search]);
+  assert.deepEqual(results[0].rows.map((row) => `${row.tenant}/${row.id}`), ["notes/2020", "papers/2010"]);
+  assert.deepEqual([positions.papers, client.getTenant("papers").position], [tenant.position, tenant.position]);
+  await assert.rejects(client.queryTenants([{ name: "papers", filter: undefined }], [search]), TypeError);
+  client.close();
+});
+
 test("an undefined edge_filter or condition is an error, and does not match every edge", async () => {
   for (const edgeFilter of [undefined, { page: undefined }]) {
     await assert.rejects(tenant.query([{ type: "edges", edge_filter: edgeFilter }]), TypeError);

@@ -8,6 +8,8 @@ pub const MAX_OPERATION_COUNT: usize = 10_000;
 pub const MAX_BATCH_COMMIT_COUNT: usize = 1000;
 /// The queries of one request.
 pub const MAX_QUERY_COUNT: usize = 32;
+/// The tenants of one `POST /v1/query`.
+pub const MAX_SEARCHED_TENANT_COUNT: usize = 16;
 /// The fields in `group_by` of an aggregate.
 pub const MAX_GROUP_FIELD_COUNT: usize = 4;
 /// The `metrics` of an aggregate.

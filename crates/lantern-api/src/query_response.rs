@@ -7,7 +7,8 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::{
-    ApiError, ErrorCode, Explanation, Fields, JsonText, Position, Snippet, is_default, parse_json,
+    ApiError, ErrorCode, Explanation, Fields, JsonText, Position, Snippet, TenantName, is_default,
+    parse_json,
 };
 
 /// One result for each query, all at `position`.
@@ -86,6 +87,9 @@ pub struct ResultRow {
     /// A shortest path of ids from a start of the traversal to this row.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub path: Option<Vec<String>>,
+    /// The row's tenant, in a search of several tenants.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<TenantName>,
 }
 
 impl Serialize for ResultRow {
@@ -107,6 +111,7 @@ impl Serialize for ResultRow {
             highlights,
             snippets,
             path,
+            tenant,
         } = self;
         let mut map = serializer.serialize_map(None)?;
         map.serialize_entry("id", id)?;
@@ -120,6 +125,7 @@ impl Serialize for ResultRow {
         write_optional(&mut map, "highlights", highlights)?;
         write_optional(&mut map, "snippets", snippets)?;
         write_optional(&mut map, "path", path)?;
+        write_optional(&mut map, "tenant", tenant)?;
         map.end()
     }
 }

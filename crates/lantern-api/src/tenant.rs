@@ -70,6 +70,21 @@ pub enum TenantOperation {
     /// Has no route. The target of a copy sends it to the source, from write version 5 on: takes
     /// [`crate::CopyRequest`]; returns [`PositionResponse`].
     RecordCopy,
+    /// Has no route, like the next two. The coordinator of `POST /v1/query` sends them from write
+    /// version 5 on. Takes [`crate::QueryRequest`], and keeps its snapshot instead of running it.
+    HoldSnapshot,
+    /// Runs one phase of a search on a held snapshot.
+    SearchSnapshot { id: u128 },
+    /// Ends a [`Self::HoldSnapshot`] before its timeout.
+    ReleaseSnapshot { id: u128 },
+}
+
+impl TenantOperation {
+    /// Returns whether this is a query, or a part of a search of several tenants.
+    pub fn is_query_work(&self) -> bool {
+        use TenantOperation::*;
+        matches!(self, Query | HoldSnapshot | SearchSnapshot { .. } | ReleaseSnapshot { .. })
+    }
 }
 
 /// The state of a tenant.

@@ -302,6 +302,39 @@ fn filters_on_text_elements_and_edges_are_limited() {
 }
 
 #[test]
+fn multi_tenant_requests_are_checked() {
+    use ErrorCode::{InvalidRequest, LimitExceeded};
+    let names = Vec::from_iter((0..17).map(|index| json!({"name": format!("t{index}")})));
+    let text = json!({"field": "t", "query": "q"});
+    let reachable = json!({"$reachable": {"start": "a", "steps": [{}]}});
+    for (key, value, code, fragment) in [
+        ("tenants", json!([]), InvalidRequest, "tenants"),
+        ("tenants", json!(names), LimitExceeded, "17"),
+        ("tenants", json!([names[0], names[0]]), InvalidRequest, "twice"),
+        ("tenants", json!([{"name": "t", "filter": null}]), InvalidRequest, "filter"),
+        ("tenants", json!([{"name": "t", "filter": {"$id": 1}}]), InvalidRequest, "tenants[0]"),
+        ("queries", json!([{"type": "count"}]), InvalidRequest, "only searches"),
+        ("queries", json!([{"type": "search"}]), InvalidRequest, "queries[0]"),
+        (
+            "queries",
+            json!([{"type": "search", "vector": {"field": "v", "id": "a"}}]),
+            InvalidRequest,
+            "vector.id",
+        ),
+        (
+            "queries",
+            json!([{"type": "search", "text": text, "filter": reachable}]),
+            InvalidRequest,
+            "$reachable",
+        ),
+        ("filter", json!({}), InvalidRequest, "filter"),
+    ] {
+        let request = json!({"tenants": names[..16], "queries": [], key: value}).to_string();
+        assert_error(parse_request::<MultiTenantRequest>(request.as_bytes()), code, fragment);
+    }
+}
+
+#[test]
 fn graph_options_are_checked() {
     for (query, key) in [
         (json!({"type": "edges", "order_by": {"field": "$id"}}), "order_by.field"),

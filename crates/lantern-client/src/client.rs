@@ -14,8 +14,8 @@ use std::{
 
 use bytes::Bytes;
 use lantern_api::{
-    ApiError, CLOCK_HEADER, ClockSample, DATABASE_HEADER, ErrorResponse, Outcome,
-    RequestConditions, TenantList, TenantName,
+    ApiError, CLOCK_HEADER, ClockSample, DATABASE_HEADER, ErrorResponse, MultiTenantRequest,
+    MultiTenantResponse, Outcome, RequestConditions, TenantList, TenantName,
 };
 use parking_lot::Mutex;
 use reqwest::{Certificate, Method, StatusCode, Url, header};
@@ -33,6 +33,7 @@ use crate::{
     hedging::{HedgeSchedule, MAX_HEDGE_COUNT, is_usable_hedge_status},
     probes::Probes,
     session::{ClockSamples, FollowedOwner, TenantSession},
+    tenant::{QUERY_TIMEOUT_MARGIN, encode_body},
 };
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
@@ -198,6 +199,33 @@ impl Client {
     pub async fn list_tenants(&self, cursor: Option<&str>) -> Result<TenantList, Error> {
         let parameters = Vec::from_iter(cursor.map(|cursor| ("cursor", cursor.to_owned())));
         self.send(Call { parameters, ..self.create_call(Method::GET, vec!["v1", "tenants"]) }).await
+    }
+
+    /// Ranks the rows of several tenants together. Each is read at its tracked position or later.
+    pub async fn query_tenants(
+        &self,
+        mut request: MultiTenantRequest,
+    ) -> Result<MultiTenantResponse, Error> {
+        for tenant in &mut request.tenants {
+            let position = self.get_tenant(tenant.name.clone()).get_position();
+            tenant.min_position = tenant.min_position.max(Some(position));
+        }
+        self.query_tenants_unchanged(&request).await
+    }
+
+    /// Runs `request` as it is. A tenant without `min_position` costs a bucket round trip.
+    pub async fn query_tenants_unchanged(
+        &self,
+        request: &MultiTenantRequest,
+    ) -> Result<MultiTenantResponse, Error> {
+        let mut call = self.create_call(Method::POST, vec!["v1", "query"]);
+        (call.kind, call.body) = (CallKind::Query, encode_body(request));
+        call.timeout = call.timeout.max(request.get_timeout() + QUERY_TIMEOUT_MARGIN);
+        let response: MultiTenantResponse = self.send(call).await?;
+        for (name, position) in &response.positions {
+            self.get_tenant(name.clone()).observe_position(*position);
+        }
+        Ok(response)
     }
 
     /// Returns the reply of `GET /v1/cluster`.

@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// A query's own `timeout_ms` must expire before the call does, so that the error names it.
-const QUERY_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
+pub(crate) const QUERY_TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 
 /// The handle of one tenant. All handles of a [`Client`] for one name share a position.
 #[derive(Clone)]
@@ -424,6 +424,6 @@ fn check_path_segment(parameter_name: &str, value: &str) -> Result<(), Error> {
     Ok(())
 }
 
-fn encode_body(request: &impl Serialize) -> Bytes {
+pub(crate) fn encode_body(request: &impl Serialize) -> Bytes {
     serde_json::to_vec(request).expect("request types have only string keys").into()
 }

@@ -31,6 +31,7 @@ mod listing;
 mod memory;
 mod message;
 mod metrics;
+mod multi_tenant;
 mod node;
 mod operation;
 mod options;

@@ -41,6 +41,7 @@ pub(crate) fn classify_operation(operation: &TenantOperation) -> OperationClass 
         }
         GetSettings | GetUsage | GetHistory | ListSnapshots => (Effect::None, CommitTimeout),
         Query | GetChanges | Checkpoint | Warm => (Effect::None, Unlimited),
+        HoldSnapshot | SearchSnapshot { .. } | ReleaseSnapshot { .. } => (Effect::None, Unlimited),
         Compact => (Effect::None, Detached),
         Commit | Resolve | RecordCopy => (Effect::Request, CommitTimeout),
         DropField { .. } | PutSettings => {

@@ -174,7 +174,12 @@ impl<'a> Coordinator<'a> {
         for shard in self.execution.shards {
             requests.push(shard.prepare(self.definition, selection, request));
         }
-        let local_request = self.searcher.prepare(&self.cache, selection, request);
+        let local_request = async {
+            match self.execution.tenants {
+                Some(_) => Ok(PrepareReply::default()),
+                None => self.searcher.prepare(&self.cache, selection, request).await,
+            }
+        };
         let (replies, mut total) = try_join(try_join_all(requests), local_request).await?;
         for reply in replies {
             total.row_count += reply.row_count;
@@ -204,7 +209,12 @@ impl<'a> Coordinator<'a> {
         for shard in self.execution.shards {
             requests.push(shard.score(self.definition, request));
         }
-        let local_request = self.searcher.score(&self.cache, request);
+        let local_request = async {
+            match self.execution.tenants {
+                Some(_) => Ok(ScoreReply::default()),
+                None => self.searcher.score(&self.cache, request).await,
+            }
+        };
         let (replies, mut total) = try_join(try_join_all(requests), local_request).await?;
         for reply in replies {
             total.text_hits.extend(reply.text_hits);

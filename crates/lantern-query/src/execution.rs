@@ -17,6 +17,7 @@ use tokio::sync::{OnceCell, SetOnce};
 
 use crate::budget::MemoryBudget;
 use crate::cursor::CursorScope;
+use crate::multi_tenant::TenantSet;
 use crate::page::Page;
 use crate::part_searcher::{
     FetchReply, FetchedColumns, PartSearcher, ResolvedFilter, RowCondition, RowSelection,
@@ -40,6 +41,8 @@ pub(crate) struct Execution<'a> {
     /// Covers all parts.
     pub local_searcher: PartSearcher<'a>,
     pub shards: &'a [Shard],
+    /// In a search of several tenants, each is one of `shards`, and `snapshot` has only their fields.
+    pub tenants: Option<&'a TenantSet>,
     /// Covers the parts that are in none of `shards`. It is `None` if there is no shard.
     unsharded_searcher: Option<PartSearcher<'a>>,
     /// The row ids of each query's result, for later queries that start from it.
@@ -87,6 +90,7 @@ impl<'a> Execution<'a> {
             permission_resolution: OnceCell::new(),
             local_searcher: PartSearcher::open(snapshot, budget).await?,
             shards: &[],
+            tenants: None,
             unsharded_searcher: None,
             result_ids: Vec::new(),
         })
@@ -215,7 +219,13 @@ impl<'a> Execution<'a> {
 
     /// See [`PartSearcher::get_row_batch_size`].
     pub fn get_row_batch_size(&self) -> usize {
-        self.local_searcher.get_row_batch_size()
+        self.tenants
+            .map_or_else(|| self.local_searcher.get_row_batch_size(), |set| set.row_batch_size)
+    }
+
+    /// Returns the number of rows that the phases search.
+    pub fn count_searched_rows(&self) -> u64 {
+        self.tenants.map_or_else(|| self.snapshot.get_row_count(), |set| set.row_count)
     }
 
     /// Returns the searcher of the parts that are in no shard.

@@ -26,6 +26,7 @@ mod get;
 mod highlights;
 mod hit;
 mod limit_per;
+mod multi_tenant;
 mod page;
 mod pagerank;
 mod part_searcher;
@@ -49,6 +50,7 @@ use lantern_api::{ApiError, Filter, QueryRequest, QueryResponse, TenantName};
 use lantern_snapshot::Snapshot;
 
 pub use cursor::get_cursor_position;
+pub use multi_tenant::{HeldSnapshot, TenantConnector, search_tenants};
 pub use shards::{RemoteSearcher, Shard, answer_phase};
 
 use crate::budget::MemoryBudget;

@@ -105,7 +105,7 @@ pub(crate) async fn rank_with_limit_per(
                 }
             }
         }
-        let row_count = execution.snapshot.get_row_count() as usize;
+        let row_count = execution.count_searched_rows() as usize;
         let rows_per_read = row_count.checked_div(skipped_array_count).unwrap_or(usize::MAX);
         walks_index = !WALKED_ROWS_PER_READ.is_exceeded_by(rows_per_read);
         if is_exhausted {

@@ -124,6 +124,8 @@ pub(crate) async fn run_search(
     let find_key = |location| exact_keys.iter().find(|key| key.0 == location).map(|key| key.1);
     let annotate = |(score, location), row: &Row, result: &mut ResultRow, size: &mut ItemSize| {
         result.score = Some(score);
+        result.tenant = execution.tenants.map(|tenants| tenants.get_tenant(location).clone());
+        result.tenant.iter().for_each(|name| size.add_text(name.as_str()));
         result.distance = match &fused_vector {
             Some((field, vector)) => find_key(location)
                 .or_else(|| Some(vector.compute_key(row.get_vector(field.id)?)))
@@ -152,7 +154,8 @@ pub(crate) async fn run_search(
         let mut rows = Vec::from_iter(keyed.into_iter().zip(keyed_rows));
         rows.extend(unkeyed.into_iter().zip(unkeyed_rows));
         rows.sort_by(|(a, left), (b, right)| {
-            compare_scores(&a.0, &b.0).then_with(|| left.id.cmp(&right.id))
+            // Rows of several tenants can have the same id.
+            compare_scores(&a.0, &b.0).then_with(|| (&left.id, a.1).cmp(&(&right.id, b.1)))
         });
         for (hit, row) in rows.into_iter().take(page.limit) {
             yield_if_due().await;

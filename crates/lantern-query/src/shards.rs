@@ -14,6 +14,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use lantern_api::{ApiError, ErrorCode};
+use lantern_run::VectorField;
 use lantern_snapshot::{Encoding, RowLocation, Snapshot};
 use serde::de::DeserializeOwned;
 
@@ -151,11 +152,19 @@ pub async fn answer_phase(
     request: &[u8],
     memory_limit: usize,
 ) -> Result<Bytes, ApiError> {
-    let PhaseRequest { vector, text, phase } = decode_message(request)?;
-    let vector = vector.as_ref().map(|(query, mode)| (&**query, *mode));
     snapshot.prefetch_headers().await?;
     let budget = MemoryBudget::new(memory_limit);
-    let searcher = PartSearcher::open(snapshot, &budget).await?;
+    run_phase(&PartSearcher::open(snapshot, &budget).await?, request, &|field| Some(*field)).await
+}
+
+/// `find_own_field` maps a vector field of the coordinator's schema to that of `searcher`, if it has one.
+pub(crate) async fn run_phase(
+    searcher: &PartSearcher<'_>,
+    request: &[u8],
+    find_own_field: &(dyn Fn(&VectorField) -> Option<VectorField> + Sync),
+) -> Result<Bytes, ApiError> {
+    let PhaseRequest { vector, text, phase } = decode_message(request)?;
+    let vector = vector.as_ref().map(|(query, mode)| (&**query, *mode));
     let cache = SearchCache::new(SearchDefinition { vector, text: text.as_deref() });
     match phase {
         Phase::Prepare {
@@ -200,19 +209,22 @@ pub async fn answer_phase(
             Ok(encode_message(&WireScoreReply::new(searcher.score(&cache, request).await?)))
         }
         Phase::Fetch { rows, vector_fields } => {
+            let pair_field = |field: &VectorField| Some((field.id, find_own_field(field)?));
+            let (ids, own_fields): (Vec<_>, Vec<_>) =
+                vector_fields.iter().flatten().filter_map(pair_field).unzip();
             let columns =
-                vector_fields.as_deref().map_or(FetchedColumns::Ids, FetchedColumns::Rows);
+                vector_fields.map_or(FetchedColumns::Ids, |_| FetchedColumns::Rows(&own_fields));
             let reply = searcher.fetch(&decode_locations(rows), columns).await?;
-            Ok(encode_message(&WireFetchReply::new(reply, &vector_fields.unwrap_or_default())))
+            Ok(encode_message(&WireFetchReply::new(reply, &own_fields, &ids)))
         }
     }
 }
 
-fn encode_message(message: &impl serde::Serialize) -> Bytes {
+pub(crate) fn encode_message(message: &impl serde::Serialize) -> Bytes {
     Encoding::Tagged.encode_value(&[], message, &[]).into()
 }
 
-fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
+pub(crate) fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
     Encoding::Tagged.decode_value(bytes).map_err(report_malformed_message)
 }
 

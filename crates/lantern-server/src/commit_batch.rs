@@ -23,17 +23,16 @@ use lantern_api::{
 };
 use lantern_node::{NodeReply, NodeRequest, RequestTimer};
 use lantern_runtime::yield_to_woken_task;
-use lantern_scheduler::{MemoryAccount, MemoryUse, TenantKey};
 
 use self::splitting::{SplitCommit, split_batch};
 use crate::{
     ServerState,
-    access::authenticate,
+    access::{authenticate, open_token_account},
     audit_log::AuditEntry,
     body::{attach_body, read_body},
     reply::{JSON_CONTENT_TYPE, create_response, report_handler_panic},
     route_table::Route,
-    token::{Claims, Scope, TenantSelection},
+    token::{Claims, Scope},
     traces::find_sampled_span_id,
 };
 
@@ -55,7 +54,7 @@ pub(crate) async fn execute_batch(
              `drop_generation`"
         )));
     }
-    let account = open_batch_account(state, claims);
+    let account = open_token_account(state, claims, lantern_api::COMMIT_BATCH_PATH);
     let body = read_body(body, MAX_REQUEST_BYTES, &account).await?;
     let arrival_time = state.runtime.now();
     // The commits are copies of parts of the body.
@@ -93,17 +92,6 @@ pub(crate) async fn execute_batch(
     }
     let response = create_response(JSON_CONTENT_TYPE, Body::empty());
     Ok(attach_body(response, encode_replies(&replies), account))
-}
-
-/// The tenants of a body are unknown until it has arrived. So the batches of tokens for the same first
-/// tenant, or for the same prefix, together have the memory share of one tenant.
-fn open_batch_account(state: &ServerState, claims: &Claims) -> MemoryAccount {
-    let name = match &claims.tenants {
-        TenantSelection::Names(names) => names.first().map_or("", |name| name.as_str()),
-        TenantSelection::Prefix(prefix) => prefix,
-    };
-    let key = TenantKey::from_name(&format!("/commits/{name}"));
-    state.node.get_ledger().open_account(key, MemoryUse::Request)
 }
 
 /// What the commits of one batch share.

@@ -17,6 +17,7 @@ mod history;
 mod listener;
 mod message_stream;
 mod metrics;
+mod multi_tenant;
 mod openapi;
 mod peer;
 mod peer_connections;

@@ -4,7 +4,8 @@ use std::{borrow::Cow, collections::BTreeMap};
 
 use lantern_api::{
     COMMIT_BATCH_PATH, ChangesRequest, ClusterStatus, CommitBatchRequest, CommitBatchResponse,
-    ErrorResponse, PurgeOptions, TenantList, TenantName,
+    ErrorResponse, MULTI_TENANT_QUERY_PATH, MultiTenantRequest, MultiTenantResponse, PurgeOptions,
+    TenantList, TenantName,
 };
 use serde_json::{Value, json};
 use utoipa::{
@@ -132,14 +133,31 @@ pub fn create_openapi_document() -> Value {
         paths[path][route.method.as_str().to_lowercase()] = operation;
     }
 
-    let response = SchemaReference::of::<CommitBatchResponse>().register(&mut schemas);
-    let summary = "Commit independent transactions of any tenants";
-    let mut operation = describe_operation("commit_batch", summary, JSON_CONTENT_TYPE, response);
-    operation["description"] = "Each commit needs the scope `write` for its tenant.".into();
-    let request = SchemaReference::of::<CommitBatchRequest>().register(&mut schemas);
-    operation["requestBody"] = describe_body("The request", JSON_CONTENT_TYPE, request);
-    operation["requestBody"]["required"] = true.into();
-    paths[COMMIT_BATCH_PATH]["post"] = operation;
+    for (path, name, summary, description, request, response) in [
+        (
+            COMMIT_BATCH_PATH,
+            "commit_batch",
+            "Commit independent transactions of any tenants",
+            "Each commit needs the scope `write` for its tenant.",
+            SchemaReference::of::<CommitBatchRequest>(),
+            SchemaReference::of::<CommitBatchResponse>(),
+        ),
+        (
+            MULTI_TENANT_QUERY_PATH,
+            "query_tenants",
+            "Rank the rows of several tenants together",
+            "Needs the scope `read` or `query` for each tenant.",
+            SchemaReference::of::<MultiTenantRequest>(),
+            SchemaReference::of::<MultiTenantResponse>(),
+        ),
+    ] {
+        let (request, response) = (request.register(&mut schemas), response.register(&mut schemas));
+        let mut operation = describe_operation(name, summary, JSON_CONTENT_TYPE, response);
+        operation["description"] = description.into();
+        operation["requestBody"] = describe_body("The request", JSON_CONTENT_TYPE, request);
+        operation["requestBody"]["required"] = true.into();
+        paths[path]["post"] = operation;
+    }
 
     let tenant_list = SchemaReference::of::<TenantList>().register(&mut schemas);
     let cluster_status = SchemaReference::of::<ClusterStatus>().register(&mut schemas);

@@ -38,6 +38,25 @@ struct RawResponse<'a> {
     results: Vec<BTreeMap<&'a str, &'a RawValue>>,
 }
 
+fn report_forbidden_key(key: &str) -> ApiError {
+    ApiError::new(ErrorCode::Forbidden, format!("a token with the scope query cannot use {key}"))
+}
+
+/// Joins the filter of `claims` with the permission `filter` that their holder has sent.
+pub(crate) fn restrict_filter(
+    claims: &Claims,
+    filter: &mut Option<Filter>,
+) -> Result<(), ApiError> {
+    if filter.as_ref().is_some_and(Filter::reads_edges) {
+        return Err(report_forbidden_key("$reachable in the top-level filter"));
+    }
+    *filter = match (claims.filter.clone(), filter.take()) {
+        (Some(token_filter), Some(filter)) => Some(Filter::And(vec![token_filter, filter])),
+        (token_filter, filter) => token_filter.or(filter),
+    };
+    Ok(())
+}
+
 impl<'a> RestrictedQuery<'a> {
     /// Replaces `body` by the request that `claims` allow.
     pub fn restrict_request(claims: &'a Claims, body: &mut Bytes) -> Result<Self, ApiError> {
@@ -64,19 +83,11 @@ impl<'a> RestrictedQuery<'a> {
             ("at_position", at_position.is_some()),
             ("at_time", at_time.is_some()),
             ("explain", *explain),
-            (
-                "$reachable in the top-level filter",
-                filter.as_ref().is_some_and(Filter::reads_edges),
-            ),
         ];
         if let Some((key, _)) = uses.iter().find(|(_, is_used)| *is_used) {
-            let message = format!("a token with the scope query cannot use {key}");
-            return Err(ApiError::new(ErrorCode::Forbidden, message));
+            return Err(report_forbidden_key(key));
         }
-        *filter = match (claims.filter.clone(), filter.take()) {
-            (Some(token_filter), Some(filter)) => Some(Filter::And(vec![token_filter, filter])),
-            (token_filter, filter) => token_filter.or(filter),
-        };
+        restrict_filter(claims, filter)?;
         let mut restricted_query = Self { claims, can_return_cursor: false };
         for cursor in queries.iter_mut().filter_map(|query| query.get_cursor_mut()) {
             restricted_query.can_return_cursor = true;

@@ -3,7 +3,9 @@
 use std::borrow::Cow;
 
 use axum::http::{HeaderValue, Method};
-use lantern_api::{ApiError, COMMIT_BATCH_PATH, TenantOperation, abbreviate_text};
+use lantern_api::{
+    ApiError, COMMIT_BATCH_PATH, MULTI_TENANT_QUERY_PATH, TenantOperation, abbreviate_text,
+};
 
 use crate::{
     console::{CONSOLE_FILES, ConsoleFile},
@@ -19,6 +21,7 @@ const TENANT_PREFIX: &str = "/v1/tenants/";
 pub(crate) enum Route {
     Tenant(&'static TenantRoute),
     CommitBatch,
+    MultiTenantQuery,
     TenantList,
     Cluster,
     Metrics,
@@ -50,6 +53,7 @@ impl Route {
         match self {
             Self::Tenant(route) => route.name,
             Self::CommitBatch => "commit_batch",
+            Self::MultiTenantQuery => "query_tenants",
             Self::TenantList => "list_tenants",
             Self::Cluster => "get_cluster",
             Self::Metrics => "get_metrics",
@@ -87,6 +91,7 @@ fn find_route(method: &Method, path: &str) -> Option<Route> {
     Some(match (method, path) {
         (&Method::POST, PEER_PATH) => Route::Peer,
         (&Method::POST, COMMIT_BATCH_PATH) => Route::CommitBatch,
+        (&Method::POST, MULTI_TENANT_QUERY_PATH) => Route::MultiTenantQuery,
         (&Method::GET, "/healthz") => Route::Health,
         (&Method::GET, "/readyz") => Route::Readiness,
         (&Method::GET, "/v1/tenants") => Route::TenantList,

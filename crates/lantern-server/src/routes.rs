@@ -29,6 +29,7 @@ use crate::{
     cors::serve_origin,
     history::{adapt_request, execute_long_poll},
     metrics,
+    multi_tenant::search_tenants,
     peer::handle_peer_request,
     reply::{
         convert_error, convert_reply, create_json_response, create_response, report_handler_panic,
@@ -221,6 +222,9 @@ async fn execute_route(
         }
         Route::CommitBatch => {
             Box::pin(execute_batch(state, request, body, &claims, trace_id)).await
+        }
+        Route::MultiTenantQuery => {
+            Box::pin(search_tenants(state, request, body, &claims, trace_id)).await
         }
         Route::TenantList => {
             let Query(page) = Query::try_from_uri(&request.uri).map_err(|rejection| {

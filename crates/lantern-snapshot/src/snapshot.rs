@@ -94,6 +94,12 @@ impl Snapshot {
         SnapshotState::new(store, position).into_snapshot()
     }
 
+    /// Returns a snapshot that has the fields of `schema`, and no data.
+    pub fn from_schema(store: RunStore, schema: TenantSchema) -> Self {
+        SnapshotState { schema: schema.into(), ..SnapshotState::new(store, Position(0)) }
+            .into_snapshot()
+    }
+
     pub fn get_position(&self) -> Position {
         self.0.position
     }

@@ -8,11 +8,13 @@ use std::{
     time::Duration,
 };
 
-use lantern_api::{ApiError, ErrorCode, Position, TenantName};
+use lantern_api::{
+    ApiError, ErrorCode, MultiTenantRequest, MultiTenantResponse, Position, TenantName,
+};
 use lantern_cache::{Cache, StoredObject};
 use lantern_encoding::Encoding;
 use lantern_log::SharedListing;
-use lantern_query::Shard;
+use lantern_query::{Shard, TenantConnector};
 use lantern_run::RunStore;
 use lantern_runtime::{Pool, Runtime};
 use lantern_scheduler::{CpuScheduler, MemoryLedger, MemoryUse, WorkContext};
@@ -176,6 +178,15 @@ impl TenantContext {
         let (request, completion) = oneshot::channel();
         drop(self.flush_requests.send(request));
         let _ = completion.await;
+    }
+
+    /// Coordinates a validated search of several tenants, which may be open on any nodes.
+    pub async fn search_tenants(
+        &self,
+        request: &MultiTenantRequest,
+        connector: &Arc<dyn TenantConnector>,
+    ) -> Result<MultiTenantResponse, ApiError> {
+        lantern_query::search_tenants(&self.store, request, connector).await
     }
 
     pub fn get_ledger(&self) -> &MemoryLedger {

@@ -19,6 +19,7 @@ use crate::{
     cursors::Cursors,
     error::{Result, verify_corruption},
     head::{Head, HeadState},
+    held_snapshots::HeldSnapshots,
     history::{History, Retention},
     maintenance::Maintenance,
     memory::open_reservation,
@@ -116,6 +117,7 @@ impl Engine {
             pins.clone(),
             cursors.clone(),
             SearchPages::new(scope.clone()),
+            HeldSnapshots::new(scope.clone()),
             retention.clone(),
         );
         let engine = Self {

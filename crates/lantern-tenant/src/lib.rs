@@ -36,6 +36,7 @@ mod feed;
 mod field_changes;
 mod fingerprint;
 mod head;
+mod held_snapshots;
 mod history;
 mod job;
 mod maintenance;
@@ -80,6 +81,7 @@ pub use history::{
     has_history, is_retaining_tombstone, may_have_inherited_history, parse_reminder_key,
     report_required_purge,
 };
+pub use lantern_query::TenantConnector;
 pub use options::TenantOptions;
 pub use policy::CompactionPolicy;
 pub use reader::Replicas;

@@ -19,6 +19,7 @@ use lantern_scheduler::StageTimer;
 use crate::{
     cursors::Cursors,
     error::{Result, verify_corruption},
+    held_snapshots::HeldSnapshots,
     history::Retention,
     mutation::Mutation,
     pins::Pins,
@@ -34,6 +35,7 @@ pub(crate) struct Reads {
     pins: Arc<Pins>,
     cursors: Arc<Cursors>,
     pub search_pages: SearchPages,
+    pub held_snapshots: Arc<HeldSnapshots>,
     retention: Arc<Retention>,
     query_count: AtomicU64,
     /// Excludes the queries that only wait for their barrier.
@@ -47,6 +49,7 @@ impl Reads {
         pins: Arc<Pins>,
         cursors: Arc<Cursors>,
         search_pages: SearchPages,
+        held_snapshots: Arc<HeldSnapshots>,
         retention: Arc<Retention>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -55,6 +58,7 @@ impl Reads {
             pins,
             cursors,
             search_pages,
+            held_snapshots,
             retention,
             query_count: 0.into(),
             running_query_count: 0.into(),
@@ -104,10 +108,12 @@ impl Reads {
 
     /// Counts the query as running from now on, so also while it waits for a thread.
     /// `barrier` was taken when the request arrived, if the request needs one in any case.
+    /// With a `hold_id`, the snapshot is held under that id, and the response has no results.
     pub fn start_query<B>(
         self: &Arc<Self>,
         request: QueryRequest,
         barrier: Option<B>,
+        hold_id: Option<u128>,
     ) -> impl Future<Output = Result<QueryResponse>> + use<B>
     where
         B: Future<Output = Result<(), lantern_log::LogError>>,
@@ -117,13 +123,14 @@ impl Reads {
             _ = reads.running_query_count.fetch_sub(1, Relaxed)
         });
         let reads = self.clone();
-        async move { reads.answer_query(&request, barrier, count_guard).await }
+        async move { reads.answer_query(&request, barrier, hold_id, count_guard).await }
     }
 
     async fn answer_query(
         &self,
         request: &QueryRequest,
         barrier: Option<impl Future<Output = Result<(), lantern_log::LogError>>>,
+        hold_id: Option<u128>,
         count_guard: impl Sized,
     ) -> Result<QueryResponse> {
         let view = self.select_view(request).await;
@@ -142,7 +149,7 @@ impl Reads {
         };
         let execute = async {
             let _count_guard = count_guard;
-            let result = self.execute_query(view, request).await;
+            let result = self.execute_query(view, request, hold_id).await;
             // Only the wait after the execution delays the reply.
             Ok((result, (!is_leased).then(|| StageTimer::start("barrier"))))
         };
@@ -155,8 +162,14 @@ impl Reads {
         &self,
         view: Result<View>,
         request: &QueryRequest,
+        hold_id: Option<u128>,
     ) -> Result<QueryResponse> {
         let view = view?;
+        if let Some(id) = hold_id {
+            let position = view.get_position();
+            Box::pin(self.held_snapshots.hold_snapshot(id, view, request)).await?;
+            return Ok(QueryResponse { position, ..QueryResponse::default() });
+        }
         let response = self.replica.execute_query(&view, request).await?;
         let has_cursor = response.results.iter().any(|result| result.next_cursor.is_some());
         if has_cursor && !request.has_fixed_position() {

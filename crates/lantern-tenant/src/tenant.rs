@@ -4,6 +4,7 @@ mod history;
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use lantern_api::{
     ApiError, CommitRequest, CommitResponse, CompactResponse, CopyRequest, DeletedPin,
     GenerationLookup, PinRequest, PinnedSnapshot, Position, QueryRequest, QueryResponse,
@@ -181,6 +182,41 @@ impl Tenant {
         request: QueryRequest,
         encode: fn(QueryResponse) -> Result<T>,
     ) -> Result<T> {
+        self.run_query(request, None, encode).await
+    }
+
+    /// Holds the snapshot that `request` would read for its `timeout_ms`, and describes it.
+    #[lantern_runtime::boxed_future]
+    pub async fn hold_snapshot(&self, request: QueryRequest) -> Result<Bytes> {
+        // An id of the sender's choice could name two snapshots, if its request arrived twice.
+        let id = self.engine.scope.get_runtime().random_u128();
+        self.run_query(request, Some(id), |_| Ok(())).await?;
+        Ok(self.engine.reads.held_snapshots.find_snapshot(id)?.get_description())
+    }
+
+    /// Runs the phase in `body` on the held snapshot `id`. That was current when it was taken, so
+    /// this needs no proof of ownership.
+    #[lantern_runtime::boxed_future]
+    pub async fn search_snapshot(&self, id: u128, body: Bytes) -> Result<Bytes> {
+        let (snapshot, log) =
+            (self.engine.reads.held_snapshots.find_snapshot(id)?, self.engine.log.clone());
+        let search = async move {
+            let result = snapshot.answer_phase(&body).await.map_err(Into::into);
+            crate::error::verify_corruption(&log, result).await
+        };
+        self.engine.scope.spawn_request_task(Class::Query, TaskSize::Unbounded, search).await
+    }
+
+    pub fn release_snapshot(&self, id: u128) {
+        self.engine.reads.held_snapshots.release_snapshot(id);
+    }
+
+    async fn run_query<T: Send + 'static>(
+        &self,
+        request: QueryRequest,
+        hold_id: Option<u128>,
+        encode: fn(QueryResponse) -> Result<T>,
+    ) -> Result<T> {
         self.engine.maintenance.request_indexes(&request);
         let size = classify_query(&request);
         self.admit_task(Class::Query, size)?;
@@ -192,7 +228,8 @@ impl Tenant {
             request.min_position.or(request.at_position).is_none() && !request.allow_stale;
         let barrier = needs_barrier.then(|| self.engine.log.take_barrier());
         let profiler = QueryProfiler::new(&self.engine.scope, &request);
-        let query = profiler.profile_query(self.engine.reads.start_query(request, barrier));
+        let query =
+            profiler.profile_query(self.engine.reads.start_query(request, barrier, hold_id));
         let query = async move { encode(query.await?) };
         let task = self.engine.scope.spawn_request_task(Class::Query, size, query);
         let result = tokio::time::timeout(remaining_time, task).await;

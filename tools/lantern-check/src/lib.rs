@@ -11,5 +11,5 @@ mod reference;
 pub mod reply;
 mod workload;
 
-pub use reference::{ReferenceTenant, compare_responses};
+pub use reference::{ReferenceTenant, compare_responses, search_tenants};
 pub use workload::{Call, Delivery, Workload};

@@ -19,6 +19,8 @@ from .types import (
     CompactResponse,
     DeletedPin,
     HistoryRange,
+    MultiTenantOptions,
+    MultiTenantResponse,
     Pin,
     PositionResponse,
     Query,
@@ -26,6 +28,8 @@ from .types import (
     QueryResponse,
     RequestStatus,
     Schema,
+    SearchedTenant,
+    SearchQuery,
     SettingsUpdate,
     SnapshotList,
     TenantDescription,
@@ -128,6 +132,30 @@ class BaseClient(ABC):
     def list_tenants(self, cursor: str | None = None) -> Call[TenantList]:
         """Returns one page of the tenant names that the token covers."""
         return Call("GET", "/v1/tenants" + (f"?{urlencode({'cursor': cursor})}" if cursor else ""), self.timeout)
+
+    @define_method
+    def query_tenants(
+        self, tenants: Sequence[str | SearchedTenant], *searches: SearchQuery, **options: Unpack[MultiTenantOptions]
+    ) -> Call[MultiTenantResponse]:
+        """Ranks the rows of up to 16 `tenants` together. Each is read at its tracked position or a later one."""
+        if isinstance(tenants, str):
+            raise TypeError("tenants is a string, expected a list")
+        entries: list[SearchedTenant] = [{"name": entry} if isinstance(entry, str) else {**entry} for entry in tenants]
+        handles = {entry["name"]: BaseTenant(self, entry["name"]) for entry in entries}
+        if not options.pop("linearizable", False):
+            for entry in entries:
+                entry["min_position"] = max(entry.get("min_position") or 0, handles[entry["name"]].position)
+        request = {**options, "tenants": entries, "queries": [*map(encode_query_vector, searches)]}
+        reject_missing_restrictions(request, *entries)
+
+        def record_positions(reply: dict[str, Any]) -> None:
+            for name, position in reply["positions"].items():
+                handles[name].observe_position(position)
+
+        timeout = self.timeout
+        if timeout_ms := options.get("timeout_ms"):
+            timeout = max(timeout, timeout_ms / 1000 + QUERY_TIMEOUT_MARGIN_SECONDS)
+        return Call("POST", "/v1/query", timeout, encode_json(request), kind="query", record_reply=record_positions)
 
     @define_method
     def get_cluster_status(self) -> Call[dict[str, Any]]:

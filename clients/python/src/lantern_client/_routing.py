@@ -127,7 +127,7 @@ def is_valid_result(call: Call[Any], body: Mapping[str, Any]) -> bool:
             return "quotas" in body
         case _, ["resolve"]:
             return "outcome" in body
-    return "position" in body
+    return ("positions" if call.path == "/v1/query" else "position") in body
 
 
 def is_valid_url(url: str) -> bool:

@@ -226,6 +226,22 @@ class QueryOptions(TypedDict, total=False):
     allow_stale: bool
 
 
+class SearchedTenant(TypedDict, total=False):
+    """One tenant of `query_tenants`. `filter` hides rows of this tenant, like the top-level filter of `query`."""
+
+    name: Required[str]
+    filter: Filter
+    min_position: int
+
+
+class MultiTenantOptions(TypedDict, total=False):
+    """`linearizable` omits the tracked positions."""
+
+    linearizable: bool
+    vector_encoding: Literal["array", "base64"]
+    timeout_ms: int
+
+
 class Snippet(TypedDict):
     text: str
     highlights: list[list[int]]
@@ -240,6 +256,7 @@ class Row(TypedDict):
     highlights: NotRequired[dict[str, list[list[int]]]]
     snippets: NotRequired[dict[str, Snippet]]
     path: NotRequired[list[str]]
+    tenant: NotRequired[str]
 
 
 class Edge(TypedDict):
@@ -293,6 +310,11 @@ class QueryResponse(PositionResponse):
     results: list[QueryResult]
     stale: NotRequired[bool]
     explain: NotRequired[Explanation]
+
+
+class MultiTenantResponse(TypedDict):
+    positions: dict[str, int]
+    results: list[QueryResult]
 
 
 class CommitResponse(PositionResponse):

@@ -78,11 +78,7 @@ impl Executor {
             .has_commit_timeout()
             .then(|| arrival_time + self.context.options.commit_timeout);
         let context = WorkContext {
-            class: if request.operation == TenantOperation::Query {
-                Class::Query
-            } else {
-                Class::Commit
-            },
+            class: if request.operation.is_query_work() { Class::Query } else { Class::Commit },
             tenant: TenantKey::from_name(open.name.as_str()),
             deadline: reply_deadline.map(|time| time.min(write_deadline.unwrap_or(time))),
         };
@@ -144,9 +140,11 @@ impl Executor {
                 context.attach_to(self.dispatch_request(open, request, arrival_time, &staleness))
             });
             let execution = match request.operation {
-                TenantOperation::Query => (open.query_cancellation.run_until_cancelled(execution))
-                    .map(|result| result.unwrap_or(Err(TenantError::NotOwner)))
-                    .left_future(),
+                ref operation if operation.is_query_work() => {
+                    (open.query_cancellation.run_until_cancelled(execution))
+                        .map(|result| result.unwrap_or(Err(TenantError::NotOwner)))
+                        .left_future()
+                }
                 _ => execution.right_future(),
             };
             match execution.await {
@@ -168,8 +166,11 @@ impl Executor {
     ) -> Result<Bytes, TenantError> {
         match request.operation {
             TenantOperation::Commit => self.execute_commit(open, request).await,
-            TenantOperation::Query => {
+            TenantOperation::Query | TenantOperation::HoldSnapshot => {
                 Box::pin(self.execute_query(open, request, arrival_time, staleness)).await
+            }
+            TenantOperation::SearchSnapshot { id } => {
+                open.tenant.search_snapshot(id, request.body.clone()).await
             }
             // A client's first commit waits for this, so it must not queue behind other requests.
             TenantOperation::GetIncarnation => {
@@ -207,7 +208,10 @@ impl Executor {
         let query_timeout = query.get_timeout();
         let deadline = Some(arrival_time.saturating_add(query_timeout));
         let proof = query.allow_stale.then(|| staleness.start_proof(tenant, &query).boxed());
-        let execution = self.dispatcher.dispatch_query(tenant, query, &request.body);
+        let execution = match request.operation {
+            TenantOperation::HoldSnapshot => tenant.hold_snapshot(query).left_future(),
+            _ => self.dispatcher.dispatch_query(tenant, query, &request.body).right_future(),
+        };
         let result =
             WorkContext { deadline, ..WorkContext::get_current() }.attach_to(execution).await;
         if let Some(proof) = proof.filter(|_| has_answer(&result)) {
@@ -247,13 +251,20 @@ impl Executor {
         let drop_generation = request.conditions.drop_generation.unwrap_or(u64::MAX);
         let key = request.conditions.idempotency_key.as_deref();
         match &request.operation {
-            TenantOperation::Commit | TenantOperation::Query => {
+            TenantOperation::Commit
+            | TenantOperation::Query
+            | TenantOperation::HoldSnapshot
+            | TenantOperation::SearchSnapshot { .. } => {
                 unreachable!("dispatch_request executes these")
             }
             TenantOperation::Resolve => {
                 let (resolve, _reservation) =
                     self.admission.parse_body::<ResolveRequest>(request)?;
                 encode_response(&tenant.resolve(&resolve.request_id).await?)
+            }
+            TenantOperation::ReleaseSnapshot { id } => {
+                tenant.release_snapshot(*id);
+                Ok(Bytes::new())
             }
             TenantOperation::RecordCopy => {
                 let (copy, _reservation) = self.admission.parse_body(request)?;

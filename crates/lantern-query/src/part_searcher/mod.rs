@@ -66,6 +66,8 @@ pub(crate) struct PartSearcher<'a> {
     budget: &'a MemoryBudget,
     /// The rows that pass the top-level filter, evaluated by the first query that needs them.
     visible_rows: OnceCell<Vec<FixedBitSet>>,
+    /// The result of a top-level filter that was evaluated earlier, and that requests do not repeat.
+    pub fixed_visible_rows: Option<&'a [FixedBitSet]>,
     recent_rows: RecentRows,
 }
 
@@ -93,7 +95,7 @@ impl<'a> PartSearcher<'a> {
     pub async fn open(snapshot: &'a Snapshot, budget: &'a MemoryBudget) -> Result<Self, ApiError> {
         let parts = snapshot.load_parts().await?;
         let (visible_rows, recent_rows) = Default::default();
-        Ok(Self { snapshot, parts, budget, visible_rows, recent_rows })
+        Ok(Self { snapshot, parts, budget, visible_rows, fixed_visible_rows: None, recent_rows })
     }
 
     /// Evaluates `selection`, and returns what `request` selects.

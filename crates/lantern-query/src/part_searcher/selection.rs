@@ -111,7 +111,7 @@ impl<'a> PartSearcher<'a> {
         &self,
         permission_filter: Option<ResolvedFilter<'_>>,
     ) -> Result<Option<&[FixedBitSet]>, ApiError> {
-        let Some(filter) = permission_filter else { return Ok(None) };
+        let Some(filter) = permission_filter else { return Ok(self.fixed_visible_rows) };
         let evaluate = || async {
             let _timer = StageTimer::start("filter");
             let mut rows =

@@ -424,12 +424,12 @@ pub(super) struct WireFetchReply {
 }
 
 impl WireFetchReply {
-    /// Omits the vectors that are not of `vector_fields`.
-    pub fn new(reply: FetchReply, vector_fields: &[VectorField]) -> Self {
+    /// Has only the vectors of `vector_fields`, each under the corresponding one of `field_ids`.
+    pub fn new(reply: FetchReply, vector_fields: &[VectorField], field_ids: &[FieldId]) -> Self {
         let encode_row = |row: &Arc<Row>| {
-            let mut vectors = row.vectors.to_vec();
-            vectors.retain(|(id, _)| vector_fields.iter().any(|field| field.id == *id));
-            (row.id.to_string(), row.version, row.fields.clone(), vectors)
+            let vectors = (vector_fields.iter().zip(field_ids))
+                .filter_map(|(field, id)| Some((*id, row.get_vector(field.id)?.clone())));
+            (row.id.to_string(), row.version, row.fields.clone(), vectors.collect())
         };
         let ids = reply.ids.into_iter().map(String::from).collect();
         Self { ids, rows: reply.rows.iter().map(encode_row).collect() }

@@ -36,10 +36,12 @@ fn are_results_equal(actual: &QueryResult, expected: &QueryResult) -> bool {
     let expected_rows = expected.rows.as_deref().unwrap_or_default();
     are_equal(&actual_rest, &expected_rest)
         && actual_rows.iter().zip(expected_rows).enumerate().all(|(index, (row, counterpart))| {
-            if row.id == counterpart.id {
+            if (&row.id, &row.tenant) == (&counterpart.id, &counterpart.tenant) {
                 return are_rows_equal(row, counterpart);
             }
-            let same_id = expected_rows.iter().find(|other| other.id == row.id);
+            let same_id = expected_rows
+                .iter()
+                .find(|other| (&other.id, &other.tenant) == (&row.id, &row.tenant));
             is_reordered_by_rounding(index, actual_rows, expected_rows)
                 && same_id.is_none_or(|same_id| are_rows_equal(row, same_id))
         })

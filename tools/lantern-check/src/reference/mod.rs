@@ -7,6 +7,7 @@ mod compare;
 mod declarations;
 mod field_updates;
 mod graph;
+mod multi_tenant;
 mod nested_filters;
 mod patterns;
 mod query;
@@ -21,6 +22,7 @@ use std::collections::BTreeMap;
 use lantern_api::*;
 
 pub use compare::compare_responses;
+pub use multi_tenant::search_tenants;
 use query::View;
 use state::State;
 

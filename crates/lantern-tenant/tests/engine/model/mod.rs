@@ -8,6 +8,7 @@ mod generator;
 mod graph_queries;
 mod hubs;
 mod indexing;
+mod multi_tenant;
 mod papers;
 mod ranking_controls;
 mod shards;

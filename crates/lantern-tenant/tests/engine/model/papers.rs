@@ -36,7 +36,7 @@ impl Generator {
         }
     }
 
-    fn generate_paper_filter(&mut self) -> Value {
+    pub fn generate_paper_filter(&mut self) -> Value {
         match self.draw_below(12) {
             0 | 1 => json!({"$and": [self.generate_paper_filter(), self.generate_paper_filter()]}),
             2 => json!({"$or": [self.generate_paper_filter(), self.generate_filter()]}),

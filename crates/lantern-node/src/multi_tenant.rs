@@ -1,0 +1,109 @@
+//! Coordinates a search of several tenants on the node that has received it.
+//!
+//! Each step for a tenant is routed like a client's request, so it follows the tenant's owner and waits
+//! through a takeover. The module `multi_tenant` of `lantern-query` explains the steps.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use lantern_api::{
+    ApiError, ErrorCode, ErrorResponse, Gate, MULTI_TENANT_QUERY_PATH, MultiTenantRequest,
+    RELEASE_0_4_WRITE_VERSION, TenantName, TenantOperation,
+};
+use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
+use lantern_tenant::{TenantConnector, TenantError};
+
+use crate::{Node, NodeRequest, encoding::encode_query_response};
+
+struct Connector {
+    node: Node,
+    trace_id: u128,
+}
+
+impl Connector {
+    fn route_operation(
+        &self,
+        tenant: &TenantName,
+        operation: TenantOperation,
+        body: Bytes,
+    ) -> impl Future<Output = Result<Bytes, ApiError>> + use<> {
+        let request = NodeRequest::new(tenant.clone(), operation, body);
+        let (node, request) =
+            (self.node.clone(), NodeRequest { trace_id: self.trace_id, ..request });
+        async move {
+            let account = node.reserve_request(&request.tenant, request.body.len())?;
+            let reply = account.attach_to(node.handle_request(request)).await;
+            if reply.status == 200 {
+                return Ok(reply.body);
+            }
+            Err(match serde_json::from_slice::<ErrorResponse>(&reply.body) {
+                Ok(response) => response.error,
+                Err(cause) => {
+                    let message = format!("its owner's error reply is malformed: {cause}");
+                    ApiError::new(ErrorCode::Internal, message)
+                }
+            })
+        }
+    }
+}
+
+/// The coordinator runs on a compute thread, so each operation gets a task on the I/O threads.
+impl TenantConnector for Connector {
+    fn call_owner(
+        &self,
+        tenant: &TenantName,
+        operation: TenantOperation,
+        body: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, ApiError>> {
+        let runtime = &self.node.0.context.runtime;
+        runtime.spawn(self.route_operation(tenant, operation, body)).abort_on_drop().boxed()
+    }
+
+    fn notify_owner(&self, tenant: &TenantName, operation: TenantOperation) {
+        self.node.0.context.runtime.spawn(self.route_operation(tenant, operation, Bytes::new()));
+    }
+}
+
+impl Node {
+    /// Returns the JSON response to a validated `request`. The merging counts toward the CPU share of its
+    /// first tenant, and toward the current memory account.
+    #[lantern_runtime::boxed_future]
+    pub async fn search_tenants(
+        &self,
+        request: MultiTenantRequest,
+        trace_id: u128,
+    ) -> Result<Bytes, ApiError> {
+        let (context, timeout) = (self.0.context.tenant_context.clone(), request.get_timeout());
+        let write_version = context.get_write_version();
+        if write_version < RELEASE_0_4_WRITE_VERSION {
+            return Err(ApiError::invalid_request(format!(
+                "{MULTI_TENANT_QUERY_PATH} needs write version {RELEASE_0_4_WRITE_VERSION}, but the \
+                 cluster has {write_version}; the write version rises ten minutes after the last \
+                 node is upgraded"
+            )));
+        }
+        let work = WorkContext {
+            deadline: Some(self.0.context.runtime.now().saturating_add(timeout)),
+            ..WorkContext::new(Class::Query, TenantKey::from_name(request.tenants[0].name.as_str()))
+        };
+        let cpu = self.0.context.tenant_context.get_cpu_scheduler();
+        if !cpu.admit_task(work, TaskSize::Unbounded) {
+            let error = Class::Query.report_exceeded_share(Gate::Cpu);
+            self.0.context.counters.record_refusal(&error);
+            return Err(error);
+        }
+        let connector: Arc<dyn TenantConnector> =
+            Arc::new(Connector { node: self.clone(), trace_id });
+        let search = async move {
+            match encode_query_response(context.search_tenants(&request, &connector).await?) {
+                Ok(body) => Ok(body),
+                Err(TenantError::Api(error)) => Err(error),
+                Err(TenantError::NotOwner) => unreachable!("encoding does not involve a tenant"),
+            }
+        };
+        let search = Box::pin(MemoryAccount::get_current().attach_to(search));
+        let task = cpu.spawn(work, TaskSize::Unbounded, search).abort_on_drop();
+        tokio::time::timeout(timeout, task).await.map_err(|_| ApiError::query_timeout(timeout))?
+    }
+}

@@ -1,0 +1,177 @@
+//! Searches several tenants as if their visible rows were one tenant.
+//!
+//! Scores of separate searches cannot be merged: each tenant has its own BM25 statistics, and a fused
+//! score is only a rank within its tenant. So the tenants become the [`Shard`]s of one search, whose
+//! coordinator has no parts of its own. It sums their statistics and ranks their hits with the code that
+//! it uses for one tenant, which gives every option of a search its usual meaning.
+//!
+//! 1. Each tenant's owner *holds* a snapshot, under the rules that make a query's snapshot current. It
+//!    evaluates the tenant's permission filter once, and describes its fields and parts.
+//! 2. The coordinator checks that the searched fields agree, and builds a schema for all tenants.
+//! 3. The phases of the searches run on the held snapshots. A row's location identifies its tenant.
+//! 4. The coordinator releases the snapshots. An owner also drops one when the request's timeout ends.
+//!
+//! If a tenant changes its owner meanwhile, its snapshot is gone, and the request starts again.
+
+mod held_snapshot;
+mod schema;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, try_join_all};
+use lantern_api::{
+    ApiError, ErrorCode, MultiTenantRequest, MultiTenantResponse, Query, QueryRequest,
+    SearchedTenant, TenantName, TenantOperation,
+};
+use lantern_run::RunStore;
+use lantern_snapshot::{RowLocation, Snapshot};
+
+pub use self::held_snapshot::HeldSnapshot;
+use self::held_snapshot::{SnapshotDescription, TenantPhase};
+use self::schema::{FieldIdPairs, combine_schemas, pair_vector_fields};
+use crate::DEFAULT_MEMORY_LIMIT;
+use crate::budget::MemoryBudget;
+use crate::execution::Execution;
+use crate::shards::{RemoteSearcher, Shard, decode_message, encode_message};
+
+/// A request starts at most this often, since each restart follows a change of an owner.
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+/// Carries operations to the owners of tenants.
+pub trait TenantConnector: Send + Sync {
+    /// Returns the body of the reply.
+    fn call_owner(
+        &self,
+        tenant: &TenantName,
+        operation: TenantOperation,
+        body: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, ApiError>>;
+
+    /// Sends an operation without a body, and does not wait for its reply.
+    fn notify_owner(&self, tenant: &TenantName, operation: TenantOperation);
+}
+
+/// What the coordinator knows about the data that its shards have.
+pub(crate) struct TenantSet {
+    /// The name of each tenant, and the end of its range of part indexes.
+    part_ends: Vec<(TenantName, usize)>,
+    pub row_count: u64,
+    pub row_batch_size: usize,
+}
+
+impl TenantSet {
+    pub fn get_tenant(&self, row: RowLocation) -> &TenantName {
+        &self.part_ends[self.part_ends.partition_point(|(_, end)| *end <= row.part_index)].0
+    }
+}
+
+/// Reaches a held snapshot, and releases it when it is dropped.
+struct TenantSearcher {
+    connector: Arc<dyn TenantConnector>,
+    tenant: TenantName,
+    snapshot_id: u128,
+    vector_field_ids: FieldIdPairs,
+}
+
+impl RemoteSearcher for TenantSearcher {
+    fn send_phase(&self, request: Bytes) -> BoxFuture<'_, Result<Bytes, ApiError>> {
+        let phase = TenantPhase { vector_field_ids: self.vector_field_ids.clone(), request };
+        let operation = TenantOperation::SearchSnapshot { id: self.snapshot_id };
+        let reply = self.connector.call_owner(&self.tenant, operation, encode_message(&phase));
+        Box::pin(async { reply.await.map_err(|error| name_tenant(error, &self.tenant)) })
+    }
+}
+
+impl Drop for TenantSearcher {
+    fn drop(&mut self) {
+        let operation = TenantOperation::ReleaseSnapshot { id: self.snapshot_id };
+        self.connector.notify_owner(&self.tenant, operation);
+    }
+}
+
+fn name_tenant(error: ApiError, tenant: &TenantName) -> ApiError {
+    error.with_location(format_args!("tenant {tenant}")).with_detail("tenant", tenant.as_str())
+}
+
+/// Runs a validated `request`. The caller applies its timeout.
+#[lantern_runtime::boxed_future]
+pub async fn search_tenants(
+    store: &RunStore,
+    request: &MultiTenantRequest,
+    connector: &Arc<dyn TenantConnector>,
+) -> Result<MultiTenantResponse, ApiError> {
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        match run_attempt(store, request, connector).await {
+            Err(error) if error.code == ErrorCode::SnapshotExpired => {}
+            result => return result,
+        }
+    }
+    let message = format!("a tenant changed its owner during each of {MAX_ATTEMPT_COUNT} attempts");
+    Err(ApiError::new(ErrorCode::Unavailable, message))
+}
+
+#[lantern_runtime::boxed_future]
+async fn run_attempt(
+    store: &RunStore,
+    request: &MultiTenantRequest,
+    connector: &Arc<dyn TenantConnector>,
+) -> Result<MultiTenantResponse, ApiError> {
+    let query_request = &request.to_query_request();
+    let mut holds = Vec::new();
+    for tenant in &request.tenants {
+        holds.push(hold_snapshot(connector, tenant, query_request));
+    }
+    let (searchers, descriptions): (Vec<_>, Vec<_>) =
+        try_join_all(holds).await?.into_iter().unzip();
+    let names = Vec::from_iter(request.tenants.iter().map(|tenant| &tenant.name));
+    let schema = combine_schemas(&names, &descriptions, query_request)?;
+
+    let mut tenants = TenantSet { part_ends: Vec::new(), row_count: 0, row_batch_size: usize::MAX };
+    let (mut shards, mut response) = (Vec::new(), MultiTenantResponse::default());
+    for (mut searcher, description) in searchers.into_iter().zip(&descriptions) {
+        let start = tenants.part_ends.last().map_or(0, |(_, end)| *end);
+        let end = start + description.part_count;
+        tenants.part_ends.push((searcher.tenant.clone(), end));
+        tenants.row_count += description.row_count;
+        tenants.row_batch_size = tenants.row_batch_size.min(description.row_batch_size);
+        response.positions.insert(searcher.tenant.clone(), description.position);
+        searcher.vector_field_ids = pair_vector_fields(&schema, description);
+        shards.push(Shard { part_indexes: (start..end).collect(), searcher: Box::new(searcher) });
+    }
+    let snapshot = &Snapshot::from_schema(store.clone(), schema);
+    let budget = MemoryBudget::new(DEFAULT_MEMORY_LIMIT);
+    let mut execution = Execution::for_request(snapshot, query_request, &budget).await?;
+    (execution.shards, execution.tenants) = (&shards, Some(&tenants));
+    // Only cursors are bound to a tenant's name, and a search has none.
+    response.results = execution.run_queries(query_request, names[0]).await?;
+    budget.transfer_to_account();
+    Ok(response)
+}
+
+async fn hold_snapshot(
+    connector: &Arc<dyn TenantConnector>,
+    SearchedTenant { name, filter, min_position }: &SearchedTenant,
+    request: &QueryRequest,
+) -> Result<(TenantSearcher, SnapshotDescription), ApiError> {
+    let mut request =
+        QueryRequest { filter: filter.clone(), min_position: *min_position, ..request.clone() };
+    // An `offset` would make the owner keep the snapshot for pages that cannot name it.
+    for query in &mut request.queries {
+        if let Query::Search(search) = query {
+            search.offset = None;
+        }
+    }
+    let body = serde_json::to_vec(&request).expect("a request has only string keys").into();
+    drop(request);
+    let reply = connector.call_owner(name, TenantOperation::HoldSnapshot, body).await;
+    let description: SnapshotDescription =
+        decode_message(&reply.map_err(|error| name_tenant(error, name))?)?;
+    let searcher = TenantSearcher {
+        connector: connector.clone(),
+        tenant: name.clone(),
+        snapshot_id: description.id,
+        vector_field_ids: Vec::new(),
+    };
+    Ok((searcher, description))
+}
