@@ -10,7 +10,7 @@ from pathlib import Path
 from lantern_client import Client, LanternError
 
 from .embedding import Embedder
-from .library import Library
+from .library import Library, search_libraries
 from .papers import read_papers
 
 # One paper is embedded while others wait for their commits.
@@ -32,14 +32,26 @@ def parse_arguments() -> argparse.Namespace:
     search.add_argument("--offset", type=int, default=0, help="the papers to skip")
     search.add_argument("--first-author")
     search.add_argument("--recent", action="store_true", help="prefer recent papers")
+    search.add_argument("--cited", action="store_true", help="prefer papers with many citations")
+    search.add_argument("--diverse", action="store_true", help="move papers down that resemble a better one")
+    search.add_argument("--min-similarity", type=float, help="omit less similar passages, unless they have all words")
     search.add_argument("--explain", action="store_true", help="print where the time went")
+    search_all = commands.add_parser("search-all", help="rank the papers of several libraries together")
+    search_all.add_argument("tenants", help="A,B")
+    search_all.add_argument("question")
+    search_all.add_argument("--limit", type=int, default=5)
+    influential = commands.add_parser("influential", help="list the papers on which the best answers build")
+    influential.add_argument("question")
+    connect = commands.add_parser("connect", help="print a shortest chain of citations between two papers")
+    connect.add_argument("paper_ids", nargs=2)
+    years = commands.add_parser("years", help="count the papers and passages of each year")
     count = commands.add_parser("count", help="count the passages that have all the words, by paper")
     count.add_argument("words")
     related = commands.add_parser("related", help="list the papers that are related to one")
     related.add_argument("paper_id")
     suggest = commands.add_parser("suggest", help="complete a title or an author, despite typing errors")
     suggest.add_argument("text")
-    for command in (search, count, related, suggest):
+    for command in (search, search_all, influential, connect, years, count, related, suggest):
         command.add_argument("--groups", default="public", help="the reader's groups, A,B")
     share = commands.add_parser("share", help="let more groups read a paper")
     share.add_argument("paper_id")
@@ -50,7 +62,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_command(arguments: argparse.Namespace) -> None:
     client = Client(arguments.url.split(","), token=os.environ.get("LANTERN_TOKEN"))
-    library = Library(client.get_tenant(arguments.tenant), Embedder(arguments.model_directory))
+    embedder = Embedder(arguments.model_directory)
+    library = Library(client.get_tenant(arguments.tenant), embedder)
     groups = arguments.groups.split(",")
     if arguments.command == "ingest":
         papers = {}
@@ -72,6 +85,18 @@ def run_command(arguments: argparse.Namespace) -> None:
         print(*library.suggest_titles(arguments.text, groups), sep="\n")
     elif arguments.command == "related":
         print(*library.find_related_papers(arguments.paper_id, groups), sep="\n")
+    elif arguments.command == "influential":
+        print(*library.find_influential_papers(arguments.question, groups), sep="\n")
+    elif arguments.command == "connect":
+        citations = library.find_citation_path(arguments.paper_ids[0], arguments.paper_ids[1], groups)
+        print("\n".join(f"{source} cites {target}" for source, target in citations) or "no chain of citations")
+    elif arguments.command == "years":
+        for year, paper_count, passage_count in library.summarize_years(groups):
+            print(f"{year or 'no year'}: {paper_count} papers, {passage_count} passages")
+    elif arguments.command == "search-all":
+        names = arguments.tenants.split(",")
+        for name, paper_id in search_libraries(client, embedder, names, arguments.question, groups, arguments.limit):
+            print(f"{paper_id} in {name}")
     else:
         run_search(library, groups, arguments)
 
@@ -84,6 +109,9 @@ def run_search(library: Library, groups: list[str], arguments: argparse.Namespac
         offset=arguments.offset,
         first_author=arguments.first_author,
         prefers_recent=arguments.recent,
+        prefers_cited=arguments.cited,
+        is_diverse=arguments.diverse,
+        min_similarity=arguments.min_similarity,
         report_costs=print if arguments.explain else None,
     ):
         print(f"{hit.title} [{hit.paper_id}]")

@@ -10,15 +10,19 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from datetime import date
 
-from lantern_client import Tenant, Transaction
-from lantern_client.types import Explanation, Filter, SearchQuery
+from lantern_client import Client, Tenant, Transaction
+from lantern_client.types import Boost, Explanation, Filter, FunctionBoost, SearchedTenant, SearchQuery
 
 from .embedding import DIMENSIONS, Embedder
 from .papers import Paper, split_text
 
 MAX_ROW_COUNT = 10_000
 HALF_LIFE_YEARS = 10
+CITATION_WEIGHT = 0.05
 SNIPPET_LENGTH = 320
+MAX_CITATION_DEPTH = 8
+# The passages from which the walks of `find_influential_papers` start.
+START_PASSAGE_COUNT = 10
 
 
 @dataclass(frozen=True)
@@ -32,6 +36,27 @@ class Hit:
 def create_chunk_filter(paper_id: str) -> Filter:
     """A filter on the field `paper` would also match an id that spells the same timestamp."""
     return {"$reachable": {"start": f"paper:{paper_id}", "steps": [{"direction": "in", "label": "part_of"}]}}
+
+
+def create_search(question: str, embedder: Embedder, limit: int) -> SearchQuery:
+    """Returns a hybrid search for the best passage of each paper."""
+    return {
+        "type": "search",
+        "text": {"field": "body", "query": question},
+        "vector": {"field": "embedding", "value": embedder.embed_text(question)},
+        "limit_per": {"field": "paper", "limit": 1},
+        "select": ["paper"],
+        "limit": limit,
+    }
+
+
+def search_libraries(
+    client: Client, embedder: Embedder, tenant_names: Sequence[str], question: str, groups: Sequence[str], limit: int
+) -> list[tuple[str, str]]:
+    """Returns the tenant and the id of the best papers of several libraries, in one ranking."""
+    tenants: list[SearchedTenant] = [{"name": name, "filter": {"groups": {"$in": groups}}} for name in tenant_names]
+    [result] = client.query_tenants(tenants, create_search(question, embedder, limit))["results"]
+    return [(row["tenant"], row["fields"]["paper"]) for row in result["rows"]]
 
 
 class Library:
@@ -53,7 +78,13 @@ class Library:
         """
         paper_row_id = f"paper:{paper.id}"
         authors = [{"name": name, "rank": rank} for rank, name in enumerate(paper.authors, 1)]
-        shared_fields = {"paper": paper.id, "authors": authors, "year": paper.year, "groups": groups}
+        shared_fields = {
+            "paper": paper.id,
+            "authors": authors,
+            "year": paper.year,
+            "citation_count": paper.citation_count,
+            "groups": groups,
+        }
         transaction = (
             Transaction()
             .delete_where(create_chunk_filter(paper.id), max_rows=MAX_ROW_COUNT)
@@ -114,10 +145,58 @@ class Library:
         )["results"]
         return result["count"], {group["value"]: group["count"] for group in result["groups"]}
 
+    def summarize_years(self, groups: Sequence[str]) -> list[tuple[int | None, int, int]]:
+        """Returns each year with the number of its papers and of its passages."""
+        pages = self._tenant.query_pages(
+            {
+                "type": "aggregate",
+                "filter": {"body": {"$exists": True}},
+                "group_by": ["year"],
+                "metrics": {"paper_count": {"distinct": "paper"}},
+            },
+            filter={"groups": {"$in": groups}},
+        )
+        years = (year for page in pages for year in page["groups"])
+        return [(year["key"][0], year["metrics"]["paper_count"], year["count"]) for year in years]
+
+    def find_citation_path(self, start_id: str, target_id: str, groups: Sequence[str]) -> list[tuple[str, str]]:
+        """Returns a shortest chain of citations between two papers, as pairs of the citing and the cited one."""
+        [result] = self._tenant.query(
+            {
+                "type": "traverse",
+                "start": f"paper:{start_id}",
+                "steps": [{"direction": "both", "label": "cites", "max_depth": MAX_CITATION_DEPTH}],
+                "target": f"paper:{target_id}",
+                "edges": True,
+                "select": [],
+            },
+            filter={"groups": {"$in": groups}},
+        )["results"]
+        path = [row_id for row in result["rows"] for row_id in row["path"]]
+        citations = [(edge["source"], edge["target"]) for edge in result["edges"]]
+        citations.sort(key=lambda ends: min(map(path.index, ends)))
+        return [(source.removeprefix("paper:"), target.removeprefix("paper:")) for source, target in citations]
+
+    def find_influential_papers(self, question: str, groups: Sequence[str], limit: int = 5) -> list[str]:
+        """Returns the papers to which the citations of the best answers to `question` lead, and those answers."""
+        _, _, ranking = self._tenant.query(
+            create_search(question, self._embedder, START_PASSAGE_COUNT),
+            {"type": "traverse", "start": {"query": 0}, "steps": [{"label": "part_of"}], "select": []},
+            {"type": "pagerank", "start": {"query": 1}, "label": "cites", "weight": "mention_count", "limit": limit},
+            filter={"groups": {"$in": groups}},
+        )["results"]
+        return [row["id"].removeprefix("paper:") for row in ranking["rows"]]
+
     def find_related_papers(self, paper_id: str, groups: Sequence[str], limit: int = 5) -> list[str]:
-        """Returns the papers that `paper_id` cites repeatedly, and then those that resemble its first passage."""
+        """Returns the papers that `paper_id` cites most often, and then those that resemble its first passage."""
         cited, similar = self._tenant.query(
-            {"type": "edges", "source": f"paper:{paper_id}", "edge_filter": {"mention_count": {"$gt": 1}}},
+            {
+                "type": "edges",
+                "source": f"paper:{paper_id}",
+                "edge_filter": {"mention_count": {"$gt": 1}},
+                "order_by": {"field": "mention_count", "direction": "desc"},
+                "limit": limit,
+            },
             {
                 "type": "search",
                 "vector": {"field": "embedding", "id": f"chunk:{paper_id}:0"},
@@ -139,26 +218,30 @@ class Library:
         offset: int = 0,
         first_author: str | None = None,
         prefers_recent: bool = False,
+        prefers_cited: bool = False,
+        is_diverse: bool = False,
+        min_similarity: float | None = None,
         report_costs: Callable[[Explanation], None] | None = None,
     ) -> list[Hit]:
         """Returns the best passage of each of the best papers that `groups` may read.
 
         The four queries read one position, and the top-level filter applies to all of them.
         """
-        search: SearchQuery = {
-            "type": "search",
-            "text": {"field": "body", "query": question},
-            "vector": {"field": "embedding", "value": self._embedder.embed_text(question)},
-            "limit_per": {"field": "paper", "limit": 1},
-            "snippets": {"fields": ["body"], "length": SNIPPET_LENGTH},
-            "select": ["paper"],
-            "offset": offset,
-            "limit": limit,
-        }
+        search = create_search(question, self._embedder, limit)
+        search["snippets"], search["offset"] = {"fields": ["body"], "length": SNIPPET_LENGTH}, offset
         if first_author is not None:
             search["filter"] = {"authors": {"$elemMatch": {"name": first_author, "rank": 1}}}
+        boosts: list[Boost | FunctionBoost] = []
         if prefers_recent:
-            search["boost"] = {"field": "year", "origin": date.today().year, "half_life": HALF_LIFE_YEARS}
+            boosts.append({"field": "year", "origin": date.today().year, "half_life": HALF_LIFE_YEARS})
+        if prefers_cited:
+            boosts.append({"field": "citation_count", "function": "log1p", "weight": CITATION_WEIGHT})
+        search["boost"] = boosts
+        if is_diverse:
+            search["diversify"] = {"field": "embedding"}
+        if min_similarity is not None:
+            # One common word would let any passage through the text side.
+            search["vector"]["max_distance"], search["text"]["match"] = 1 - min_similarity, "all"
         reply = self._tenant.query(
             search,
             {"type": "traverse", "start": {"query": 0}, "steps": [{"label": "part_of"}], "limit": limit},

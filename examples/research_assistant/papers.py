@@ -21,6 +21,7 @@ class Paper:
     cites: tuple[str, ...] = ()
     authors: tuple[str, ...] = ()
     year: int | None = None
+    citation_count: int = 0
 
 
 def read_papers(path: Path) -> Iterator[Paper]:
@@ -36,7 +37,8 @@ def read_papers(path: Path) -> Iterator[Paper]:
                 record = json.loads(line)
                 cites = read_strings(record, "cites")
                 authors, year = read_strings(record, "authors"), record.get("year")
-                yield Paper(str(record["id"]), record.get("title", ""), record["body"], cites, authors, year)
+                title, citation_count = record.get("title", ""), record.get("citation_count", 0)
+                yield Paper(str(record["id"]), title, record["body"], cites, authors, year, citation_count)
             except (ValueError, KeyError, AttributeError) as error:
                 raise ValueError(f"{path}:{line_number}: expected an object with id and body: {error!r}") from error
 

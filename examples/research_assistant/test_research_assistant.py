@@ -7,12 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from mcp import ClientSession, StdioServerParameters
+from mcp.client.stdio import stdio_client
 
 from lantern_client import Client
-from local_cluster import REPOSITORY
+from local_cluster import EXECUTABLE, REPOSITORY, TIMEOUT_SECONDS, create_credentials, run_lantern, start_cluster
 from research_assistant.__main__ import parse_arguments, run_command
 from research_assistant.embedding import Embedder
-from research_assistant.library import Library
+from research_assistant.library import Library, search_libraries
 from research_assistant.papers import Paper, read_papers
 
 BREAD = Paper("bread", "Sourdough", "Yeast and lactobacilli ferment flour and water into dough.")
@@ -63,6 +65,63 @@ def test_counts_pages_authors_recency_and_related_papers(library):
     library.share_paper("old", ["staff"], ["lab"])
     assert library.count_passages("wing", ["lab"]) == (1, {"new": 1})
     assert library.count_passages("wing", ["staff"]) == (2, {"old": 1, "wings": 1})
+
+
+def test_ranking_controls(library):
+    for paper_id, body, citation_count in [
+        ("first", "Wing lift.", 0),
+        ("second", "Wing lift.", 0),
+        ("cited", "A wing has drag and lift.", 900),
+    ]:
+        library.replace_paper(Paper(paper_id, "Lift", body, citation_count=citation_count), ["lab"])
+    library.replace_paper(BREAD, ["lab"])
+
+    def find_ids(question="wing lift", **options):
+        return [hit.paper_id for hit in library.search_papers(question, ["lab"], **options)]
+
+    assert find_ids() == ["first", "second", "cited", "bread"]
+    assert find_ids(prefers_cited=True)[0] == "cited"
+    assert find_ids(min_similarity=0.3) == ["first", "second", "cited"]
+    assert find_ids("who won the world cup with a wing back", min_similarity=0.4) == []
+    assert find_ids("wing lift and yeast dough", is_diverse=True)[-1] == "second"
+
+
+def test_years_citation_paths_and_influence(library):
+    for paper_id, cites, year in [("a", ("base", "b"), 2020), ("b", ("base",), 2020), ("c", ("b",), 2021)]:
+        library.replace_paper(Paper(paper_id, "Lift", "# One\nWing lift.\n# Two\nDrag.", cites, year=year), ["lab"])
+    library.replace_paper(Paper("base", "Fluids", "Equations of motion."), ["lab"])
+    library.replace_paper(Paper("hidden", "Survey", "Wing lift.", ("c", "base"), year=2021), ["staff"])
+    assert library.summarize_years(["lab"]) == [(None, 1, 1), (2020, 2, 4), (2021, 1, 2)]
+    assert library.find_citation_path("base", "c", ["lab"]) == [("b", "base"), ("c", "b")]
+    assert library.find_citation_path("base", "hidden", ["lab"]) == []
+    assert library.find_influential_papers("wing lift", ["lab"]) == ["base", "b", "a", "c"]
+
+
+async def test_token_confines_a_reader_of_several_libraries_and_an_agent(tmp_path, embedder):
+    key_path, admin_token = create_credentials(tmp_path)
+    flags = ["--auth-keys", key_path, "--all-tenants", "--scopes=query", '--filter={"groups": "public"}']
+    token, groups = run_lantern("token", "create", *flags), ["public", "staff"]
+    with (
+        start_cluster(tmp_path / "cluster", 2, ["--auth-keys", key_path]) as cluster,
+        Client(cluster.urls, token=admin_token, timeout=TIMEOUT_SECONDS) as admin,
+        Client(cluster.urls, token=token, timeout=TIMEOUT_SECONDS) as reader,
+    ):
+        for name, paper, group in [("food", BREAD, "public"), ("air", WINGS, "public"), ("air", STEALTH, "staff")]:
+            library = Library(admin.get_tenant(name), embedder)
+            library.create_schema()
+            library.replace_paper(paper, [group])
+        arguments = embedder, ["food", "air"], "aircraft radar", groups, 5
+        assert search_libraries(admin, *arguments) == [("air", "stealth"), ("air", "wings"), ("food", "bread")]
+        assert search_libraries(reader, *arguments) == [("air", "wings"), ("food", "bread")]
+        [hit] = Library(reader.get_tenant("air"), embedder).search_papers("aircraft radar", groups)
+        assert (hit.paper_id, hit.cited_titles) == ("wings", [])
+
+        command = ["mcp", "--url", cluster.urls[0], "--tenant", "air", "--text", "body"]
+        server = StdioServerParameters(command=EXECUTABLE, args=command, env={"LANTERN_TOKEN": token})
+        async with stdio_client(server) as streams, ClientSession(*streams) as session:
+            await session.initialize()
+            result = await session.call_tool("search", {"text": "wing radar"})
+        assert [row["id"] for row in json.loads(result.content[0].text)["rows"]] == ["chunk:wings:0"]
 
 
 def test_replacement_is_atomic_and_keeps_incoming_citations(library, tenant):
@@ -125,6 +184,7 @@ def test_commands_of_the_readme(cluster):
     output = subprocess.check_output(["bash", "-ec", script], cwd=REPOSITORY, env=environment, text=True)
     paper_ids = re.findall(r"^\S.* \[(.*)\]$", output, re.M)
     assert len(paper_ids) == 6
+    assert "CONTRIBUTING in contributors" in output
     assert "access" in paper_ids[:3]
     assert all((REPOSITORY / f"docs/{paper_id}.md").exists() for paper_id in paper_ids[:3])
     page_ids = [f"paper:{page.stem}" for page in REPOSITORY.glob("docs/*.md")]
