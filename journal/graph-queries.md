@@ -32,4 +32,6 @@ Medians and maxima in ms of 30 requests from the Python SDK (`scripts/benchmark-
 | The same with weights | 7.9; 14 | 67; 81 | 34; 62 |
 | The same from the largest hub | 8.2; 15 | 90; 145 | 46; 75 |
 
+On a million rows, the heaviest edges took a median of 5.6 ms, a shortest path 9.9 ms (at most 89), and weighted PageRank 93 ms (at most 160).
+
 On 45,000 rows, five weighted queries found 19 or 20 of the exact best 20. The largest error among those scores was 0.0015, while `error_bound` was 0.25 to 0.33.

@@ -26,9 +26,10 @@ shared three cores of an overloaded machine, so little work ran in parallel.
 | Rows | Tenants | Text | Vector | Hybrid |
 |---|---|---|---|---|
 | 1,000 | 3 | 5.2; 2.0 | 5.0; 2.7 | 7.7; 3.0 |
+| A million | 3 | 7.3; 2.8 | 9.4; 4.3 | 13; 4.1 |
 | 40,000 | 16 | 13; 2.7 | 14; 3.0 | 21; 3.4 |
 
-A further tenant costs about 0.7 ms of CPU time for one side, and 1.1 ms for both. An approximate hybrid search ranks its lower vector candidates by estimates, which depend on the runs. So its
+A further tenant costs about 0.7 ms for one side, and 1.1 ms for both. An approximate hybrid search ranks its lower vector candidates by estimates, which depend on the runs. So its
 top ten had a Jaccard index of 0.90 with that of one tenant, and 1 with `"exact": true`.
 
 **Not done.** The first phase could share a message with the holding of the snapshot, and the phases of tenants with one owner could share a message.
