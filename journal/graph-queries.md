@@ -16,7 +16,7 @@ before any iteration. So the algorithm has to be local, and can afford about 100
 | Starts that are no rows | Allowed, as in `traverse`; ignored | Ignored. Otherwise a missing id would take a share of the probability and a hidden one would not, and the scores would reveal which it is |
 | The error | A stated constant; returned | Both. `error_bound` is 1 minus the sum of the scores, which is exact but loose for one row. `max_error` buys more |
 
-**What failed.** With 2^62 as the probability 1, the sum of all arrivals overflowed, because a walk visits 6.7 rows. The model test found it.
+**What failed.** With 2^62 as the probability 1, the sum of all arrivals overflowed, because a walk visits 6.7 rows. The model test found it. Under `both`, a self-loop counted twice in the engine and in the reference model alike, which only a comparison with NetworkX showed.
 
 Weighted PageRank first took 66 ms, and id lookups led its profile, because a scan that reads edge fields used no hints. It now takes the neighbor's location from the hint.
 Refinements now also halve the threshold instead of quartering it, and stop at 16,000 edges instead of 20,000. The two changes were measured only together.

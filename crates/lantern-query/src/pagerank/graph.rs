@@ -143,13 +143,16 @@ impl<'a> Graph<'a> {
             (get_directions(self.query.direction), self.query.label.as_deref());
         let scan = execution.snapshot.open_neighbor_scan(&ids, directions, label).await?;
         let mut reserved_node_count = self.rows.len();
-        let add_edge = |index: usize, row, weight| {
+        let add_edge = |index: usize, row, weight: f64| {
             if is_visible(self.visible_rows, row) {
                 let neighbor = *self.node_indexes.entry(row).or_insert_with(|| {
                     self.rows.push(row);
                     self.rows.len() as u32 - 1
                 });
-                edges.push((index as u32, neighbor, weight));
+                // A self-loop is one edge, although the lists of both directions have it.
+                let copy_count =
+                    if neighbor as usize == nodes[index] { directions.len() } else { 1 };
+                edges.push((index as u32, neighbor, weight / copy_count as f64));
                 if edges.len() % RESERVED_EDGE_COUNT == 0 {
                     let node_count = self.rows.len() - reserved_node_count;
                     reserved_node_count = self.rows.len();

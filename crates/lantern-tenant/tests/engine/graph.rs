@@ -150,3 +150,21 @@ async fn neighbor_hints_into_a_run_without_live_rows_are_ignored() {
     owner.commit(json!([deletion, create_row(7)])).await;
     assert_eq!(owner.count_rows(filter).await, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn pagerank_in_both_directions_counts_a_self_loop_once() {
+    let owner = Owner::create().await;
+    owner
+        .commit(json!([
+            upsert("a", json!({})),
+            upsert("b", json!({})),
+            create_edge("a", "cites", "a"),
+            create_edge("a", "cites", "b")
+        ]))
+        .await;
+    let result =
+        owner.query_one(json!({"type": "pagerank", "start": "a", "direction": "both"})).await;
+    // Half of the walks that leave `a` go to `b`, so the scores are in the ratio 1 to 0.425.
+    let error = 1.0 / 1.425 - result.rows.unwrap()[0].score.unwrap();
+    assert!((0.0..=result.error_bound.unwrap()).contains(&error), "{error}");
+}

@@ -145,6 +145,7 @@ impl View<'_> {
             let ends = match step.direction {
                 Direction::Out => vec![(source, target)],
                 Direction::In => vec![(target, source)],
+                Direction::Both if source == target => vec![(source, target)],
                 Direction::Both => vec![(source, target), (target, source)],
             };
             for (from, to) in ends {
