@@ -79,6 +79,11 @@ pub(crate) fn compute_overdue_delay(
         + Duration::from_secs_f64(size as f64 / MIN_BYTES_PER_SECOND)
 }
 
+/// Returns the longest overdue delay for `size` bytes on a store whose own latency is below 1 s.
+pub(crate) fn compute_max_usual_overdue_delay(size: u64) -> Duration {
+    compute_overdue_delay(size, MAX_OVERDUE_DELAY + MAX_SLOW_TRANSFER_TIME, Duration::ZERO)
+}
+
 /// Returns how much of the window a transfer of `size` bytes occupies.
 pub(crate) fn get_charged_bytes(size: u64) -> u64 {
     (size + HEADER_BYTES).min(MAX_CHARGED_BYTES)

@@ -4,13 +4,21 @@ use std::{collections::BTreeSet, time::Duration};
 
 use lantern_runtime::Runtime;
 use lantern_scheduler::{Class, TenantKey};
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 use crate::{
     BackendError, Bucket, ErrorKind, Priority, RequestKind,
-    congestion::{RoundTrip, SMALL_TRANSFER_BYTES, TransferSample},
+    congestion::{
+        RoundTrip, SMALL_TRANSFER_BYTES, TransferSample, compute_max_usual_overdue_delay,
+    },
     scheduler::{BucketUsage, Demand, Grant, Scheduler},
 };
+
+/// How often an overdue delay that assumes a slow store is compared with the current latencies.
+const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Bucket {
     /// Returns the runtime whose clock and executor the attempts use.
@@ -116,6 +124,38 @@ impl Permit {
         self.grant.overdue_delay
     }
 
+    /// Returns a future that ends after [`Self::get_overdue_delay`], or sooner if that delay assumes a
+    /// slow store and later responses show that the store is fast again. It returns the time that it took.
+    pub fn wait_until_overdue(&self) -> impl Future<Output = Duration> + use<> {
+        let (bucket, Grant { demand, size, overdue_delay, .. }) = (self.bucket.clone(), self.grant);
+        async move {
+            let usual_delay = demand.service_time + compute_max_usual_overdue_delay(size);
+            let mut elapsed_time = overdue_delay.min(usual_delay);
+            sleep(elapsed_time).await;
+            while elapsed_time < overdue_delay {
+                let current_delay = bucket
+                    .0
+                    .scheduler
+                    .lock()
+                    .get_budget(demand.kind)
+                    .get_overdue_delay(demand, size);
+                if elapsed_time >= demand.service_time + current_delay {
+                    break;
+                }
+                let interval = OVERDUE_CHECK_INTERVAL.min(overdue_delay - elapsed_time);
+                sleep(interval).await;
+                elapsed_time += interval;
+            }
+            elapsed_time
+        }
+    }
+
+    /// Returns whether [`Self::wait_until_overdue`] may end before [`Self::get_overdue_delay`].
+    pub fn assumes_slow_store(&self) -> bool {
+        let Grant { demand, size, overdue_delay, .. } = self.grant;
+        overdue_delay > demand.service_time + compute_max_usual_overdue_delay(size)
+    }
+
     /// Says that the attempt repeats another, so that one stuck key does not stall the whole link.
     pub fn mark_as_duplicate(&mut self) {
         self.is_duplicate = true;
@@ -127,11 +167,12 @@ impl Permit {
         min_timeout: Duration,
         mut attempt: impl Future<Output = Result<T, BackendError>> + Unpin,
     ) -> Result<T, BackendError> {
-        let overdue_delay = self.grant.overdue_delay;
         let result = 'attempt: {
-            if let Ok(result) = timeout(overdue_delay, &mut attempt).await {
-                break 'attempt result;
-            }
+            let overdue_delay = tokio::select! {
+                biased;
+                result = &mut attempt => break 'attempt result,
+                delay = self.wait_until_overdue() => delay,
+            };
             self.record_overdue();
             let remaining_time = min_timeout.saturating_sub(overdue_delay).max(overdue_delay);
             timeout(remaining_time, attempt).await.unwrap_or_else(|_| {

@@ -60,13 +60,20 @@ impl Bucket {
             let permit = self.acquire_permit_unless_stalled(demand).await.map_err(report_error)?;
             let start_time = runtime.now();
             let deadline = *deadline.get_or_insert(start_time + retry_timeout);
-            let hedge_delay = permit.get_overdue_delay().max(min_hedge_delay);
+            let overdue = permit.wait_until_overdue();
+            let wait_for_hedge = async move {
+                let overdue_delay = overdue.await;
+                if overdue_delay < min_hedge_delay {
+                    sleep(min_hedge_delay - overdue_delay).await;
+                }
+                overdue_delay.max(min_hedge_delay)
+            };
             let cause = {
                 let attempt = pin!(start_attempt());
                 let result = tokio::select! {
                     biased;
                     result = permit.run_attempt(retry_timeout, attempt) => result,
-                    result = self.run_hedges(key, demand, hedge_delay, &start_attempt) => result,
+                    result = self.run_hedges(key, demand, wait_for_hedge, &start_attempt) => result,
                 };
                 match result {
                     Err(cause) if cause.kind.is_retryable() && runtime.now() < deadline => cause,
@@ -103,16 +110,16 @@ impl Bucket {
         }
     }
 
-    /// After `delay`, sends one hedge after another until one has a final result.
+    /// After `wait_for_hedge`, which returns its duration, sends one hedge after another until one has a final result.
     async fn run_hedges<T, F: Future<Output = Result<T, BackendError>>>(
         &self,
         key: &str,
         mut demand: Demand,
-        delay: Duration,
+        wait_for_hedge: impl Future<Output = Duration>,
         start_attempt: &impl Fn() -> F,
     ) -> Result<T, BackendError> {
         let start_time = self.0.runtime.now();
-        sleep(delay).await;
+        let delay = wait_for_hedge.await;
         if demand.priority != Priority::Log
             && demand.size.is_none_or(|size| size > SMALL_TRANSFER_BYTES)
         {

@@ -57,6 +57,10 @@ enum Event {
         latency: Duration,
         result: Result<CreateOutcome, BucketError>,
     },
+    /// The PUT was sent while the store was slow, and the latencies since then make it overdue sooner.
+    PutOverdue {
+        index: PutIndex,
+    },
     /// `header` is `None` after a 404 or an error. `follows_rejection` if a 412 caused the probe.
     ProbeReturned {
         header: Option<Bytes>,
@@ -227,6 +231,10 @@ impl Upload<'_> {
                 self.overdue_times.remove(&index);
                 self.handle_failure(index, error.get_kind());
             }
+            Event::PutOverdue { index } => {
+                let now = self.writer.log.0.runtime.now();
+                self.overdue_times.entry(index).and_modify(|time| *time = now.min(*time));
+            }
             Event::ProbeReturned { header: Some(header), .. } => {
                 return Some(self.classify_header(&header));
             }
@@ -316,6 +324,11 @@ impl Upload<'_> {
         let backoff =
             (self.transfer_time * 8u32.pow(self.overdue_count.min(8))).min(MAX_RESEND_BACKOFF);
         self.overdue_times.insert(index, start_time + delay.max(backoff));
+        if permit.assumes_slow_store() {
+            self.events.push(
+                permit.wait_until_overdue().map(move |_| Event::PutOverdue { index }).boxed(),
+            );
+        }
         let put = async move {
             let result = permit.try_create(key, payload).await;
             Event::PutReturned { index, latency: runtime.now().saturating_sub(start_time), result }

@@ -12,6 +12,7 @@ mod gate;
 mod harness;
 mod lost_objects;
 mod newer_formats;
+mod outdated_latencies;
 mod packs;
 mod random_faults;
 mod reads;

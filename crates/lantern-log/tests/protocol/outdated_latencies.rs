@@ -1,0 +1,60 @@
+//! A period of long latencies must not delay the resends of segments that a later outage has lost.
+
+use std::time::Duration;
+
+use lantern_bucket::simulated::{Connectivity, FaultProfile, Latency, MemoryBucket};
+use lantern_log::TenantLog;
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+async fn append_for_seconds(log: &TenantLog, seconds: u64) {
+    for _ in 0..20 * seconds {
+        append_text(log, "a");
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Ends the outage of `node` after 3 s. Half of the requests that it has held get no response.
+async fn assert_confirmation_after_outage(bucket: &MemoryBucket, node: &TestNode, log: &TenantLog) {
+    append_for_seconds(log, 3).await;
+    bucket.set_profile(FaultProfile::STANDARD);
+    node.backend.bucket.set_connectivity(Connectivity::Connected);
+    assert!(!is_blocked(log.wait_confirmed(log.get_last_position())).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn writer_resumes_soon_after_a_pause_and_an_outage() {
+    for seed in 1..=8 {
+        let bucket = MemoryBucket::new(FaultProfile::STANDARD, seed);
+        let [node] = start_nodes(&bucket);
+        let log = node.create_tenant("t").await;
+        // The responses to many segments arrive during the pause.
+        let write_latency = Latency { median_ms: 250.0, sigma: 0.0, min_ms: 0.0, max_ms: 250.0 };
+        bucket.set_profile(FaultProfile { write_latency, ..FaultProfile::STANDARD });
+        for _ in 0..200 {
+            append_text(&log, "a");
+            sleep(Duration::from_millis(10)).await;
+        }
+        node.process.pause();
+        sleep(Duration::from_secs(15)).await;
+        node.backend.bucket.set_connectivity(Connectivity::Unreachable);
+        node.process.resume();
+        assert_confirmation_after_outage(&bucket, &node, &log).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writer_resumes_soon_after_a_slow_store_and_an_outage() {
+    for seed in 1..=8 {
+        let bucket = MemoryBucket::new(FaultProfile::STANDARD, seed);
+        let [node] = start_nodes(&bucket);
+        let log = node.create_tenant("t").await;
+        let write_latency = Latency { median_ms: 8000.0, sigma: 0.0, min_ms: 0.0, max_ms: 8000.0 };
+        bucket.set_profile(FaultProfile { write_latency, ..FaultProfile::STANDARD });
+        append_for_seconds(&log, 120).await;
+        node.backend.bucket.set_connectivity(Connectivity::Unreachable);
+        append_for_seconds(&log, 9).await;
+        assert_confirmation_after_outage(&bucket, &node, &log).await;
+    }
+}

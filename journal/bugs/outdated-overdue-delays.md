@@ -1,0 +1,15 @@
+# A pause and an outage stalled a writer for 18 s
+
+**Found by** a simulation seed, as a liveness violation on a build with unrelated changes. The faults ended at 36.6 s, and the next segment was confirmed at 51.5 s.
+
+**Cause.** An attempt is resent once it is overdue, which takes twice the store's own latency if that is above 1 s. The node had been paused for 10 s with many PUTs in flight. It read their responses
+afterwards, and took 10 s for the store's latency. Its next segments were lost in an outage, with an overdue delay of over 20 s. The first response after the outage corrected the estimate, but each delay had been computed when its PUT was sent.
+
+**Fix.** A delay that assumes a slow store is compared with the current estimate every 0.5 s. That holds for segments and for the hedges of all other requests. Shorter delays are as they were.
+
+| Option | Verdict |
+|---|---|
+| Ignore a sample whose attempt passed its overdue delay unnoticed | Not built. It covers the pause, but not a store that was really slow before the outage |
+| Compute every delay again | Not built. The delays of large transfers on a slow link fluctuate, so their minimum would cause more duplicates |
+
+**Tests.** `writer_resumes_soon_after_a_pause_and_an_outage` and `writer_resumes_soon_after_a_slow_store_and_an_outage` both failed before the fix. The seed itself was not replayed with it, since any change of timing alters a seed.
