@@ -45,3 +45,13 @@ The worst tenant committed 2.1 s after the crash, 3.6 s after the pause and 2.5 
 3. The nodes take 22.1 cores instead of 32.6, which is 1,130 commits a CPU-second instead of 770, on other machines. Queries take 43%, the I/O threads 37% and builds 17%. A quarter of all time is in the kernel.
    Scrapes of the metrics took 1.7%, because each one measured the headers of every run.
 4. **A lost zone still fails commits,** nearly all of them the largest tenant's. The gate `checkpoints` refused nothing this time. The only refusals came from the gates `cpu` and `bucket_reads`.
+
+## Questions for the second run, written before it
+
+The collapse of commits after the loss of a zone did not reproduce on one machine, and the planner's model was wrong about real machines once. So only the full size can answer these:
+
+1. Does a lost zone still fail commits, now that [small commits are never refused for CPU time](commits-before-queries.md), and how many queries fail with the [new ranking of its payload](zone-loss-at-full-size.md)?
+2. Is the planner still, and what are the latencies with generators that keep up?
+3. What does the larger memory cache gain, and does a node stay within its memory limit?
+
+The cluster is the same, but the generators have 6 cores and 4 sending threads. The rolling restart is left out, to keep the run short.
