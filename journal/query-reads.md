@@ -48,7 +48,8 @@ The second build had the first three decisions and the kept rows, and borrowed 2
 The last row showed a mistake. Code, stacks and the allocator took 0.5 GB there, so the node stayed above the 90% at which it returns every free page to the kernel. A margin of 512 MiB in the ledger was not enough either:
 in the eight-node model, with 2,500 MiB, the nodes' peaks averaged 97% of the limit, and **one reached 116%**, above the promised 115%. I had let the cache shrink gradually as the ledger grew. But evicting a part of its
 small values probably frees few whole pages of the allocator, and large buffers cannot use the rest. So the cache now borrows all 20% or nothing, only with a margin of 1 GiB, and is emptied when it has to return them. A node below about 3 GiB
-borrows nothing, which includes both of these models. At full size the ledger never came near the 20% that would empty the cache.
+borrows nothing, which includes both of these models. At full size the ledger never came near the 20% that would empty the cache. With a limit of 4 GiB, a cache that was full at 50%, and then a ledger that unfinished
+bodies filled to 59%, the peak resident memory was 87% of the limit, in one run.
 
 With 2,200 MiB, where everything fitted before too, reading rows took 299 µs a query instead of 373, and the whole query as long as before, within the noise. Decoding new runs and the changes for the device were not measured alone,
 since the development machine reads everything from its page cache.

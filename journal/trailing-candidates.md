@@ -20,19 +20,21 @@ The others have the distribution of `lantern bench`. Recall is the agreement of 
 | 120,000 rows | 559 / 210 / 0.998 | 512 / 196 / 0.998 | 505 / 195 / 0.998 |
 | The same under a filter of 1/8 | 3,132 / 242 / 0.993 | 3,132 / 208 / 0.993 | 3,133 / 202 / 0.993 |
 
-On real embeddings, the node's CPU time for a hybrid search fell from 3.8, 4.0 and 3.2 ms to 2.7, 3.1 and 2.6, on a loaded machine. **On the benchmark's data the gain is within the noise.** I had expected half of the fine codes
+On real embeddings, the node's CPU time for a hybrid search fell from 3.8, 4.0 and 3.2 ms to 2.7, 3.1 and 2.6, on a loaded machine. In six later pairs of both builds on the same runs, the means were 4.1 and 3.3. **On the benchmark's data the gain is within the noise.** I had expected half of the fine codes
 there too, but its clusters are so distinct that a search already refined only two codes for each candidate. A vector search with a `limit` up to 20 is unchanged.
 
 ## Other changes to the scan
 
-- **Runs with equal quantizers** share one query and one order of their lists, which were prepared for each run.
-- **Under a very selective filter**, with fewer than 16 allowed rows in a list, a scan that passes a sixth of the lists takes all others without ranking or bounding them.
-- **An exhaustive scan**, as for `offset`, refined 24,000 fine codes of *real* in 460 batches, because it sized them for ten rows. It now sizes them for 128.
+- **Runs with equal quantizers** share one query and one order of their lists, which were prepared for each run. I did not measure that alone.
+- **Under a very selective filter**, with fewer than 16 allowed rows in a list, a scan that passes a sixth of the lists takes all others without ranking or bounding them. Switched within one build, that took 0 to 17% from
+  a search under a 1% filter. Between two builds, the gain was within the noise.
 
 ## Not kept
 
 - **Skipping heads once a third of them pass.** I expected that to repair `offset`, whose heads reject little at 8 standard errors. On *real* it changed nothing (8.0 to 9.7 ms against 8.4 to 9.1), since fine codes take the time.
   On the `latent` distribution it took 5.3 to 5.6 ms instead of 2.9 to 3.2, because the nearest lists, which come first, are no sample of the others.
+- **Larger batches for `offset`.** It refines 24,000 fine codes of *real* in 460 batches. The commit "Read fewer codes for the last rows of a long vector shortlist" made those 13 times as large, and on the same
+  runs a search took 8.0 to 10.8 ms against 7.5 to 11.3. The time goes to each code and not to each batch: 2.2 ms for sign codes, 2.0 for selecting and sorting their matches, and 2.1 for fine codes. So `offset` is as slow as before.
 - **A smaller margin.** With 0.7, 0.5 and 0.3 of the calibrated alignment, a vector search of *real* visited 70%, 60% and 50% of the rows instead of 84%, at a recall of 0.997, 0.996 and 0.992 instead of 0.998. That saved
   at most a fifth of its time, lowered the agreement of hybrid searches from 0.977 to 0.967, and spends the slack that bags of words do not have.
 - **Fewer standard errors for `offset`.** Six instead of eight would remove most of its fine codes, but pages promise the exact ranking.

@@ -46,9 +46,6 @@ const QUEUE_LENGTH_FACTOR: Threshold = Threshold::new(16, 1..=2);
 const DEFERRED_MATCH_FACTOR: usize = 6;
 /// Records are read once there are this many, so that their loads overlap.
 const RECORD_BATCH_SIZE: usize = 128;
-/// An exhaustive scan may refine a quarter of all vectors, whatever its threshold is. So it sizes its queue
-/// and its batches as for a shortlist of at least this many rows.
-const MIN_EXHAUSTIVE_BATCH_SIZE: usize = 128;
 
 /// A vector whose fine code the cascade needs.
 #[derive(Clone, Copy)]
@@ -85,8 +82,6 @@ pub struct Cascade<'q> {
     key_unit: f64,
     /// The capacity of the shortlist.
     limit: usize,
-    /// The number of matches that are refined first after a list has been added.
-    batch_size: usize,
     lists: Vec<ListState<'q>>,
     has_taken_seeds: bool,
     stored_groups: Vec<StoredGroup>,
@@ -100,12 +95,7 @@ impl<'q> Cascade<'q> {
     /// Every list must belong to one of `queries`, the first of which should be that of the largest part.
     pub fn new(queries: &[RunQuery], shortlist: &Shortlist) -> Self {
         let limit = shortlist.get_capacity();
-        let batch_size = match queries.iter().any(RunQuery::is_exhaustive) {
-            true => limit.max(MIN_EXHAUSTIVE_BATCH_SIZE),
-            false => limit,
-        };
         Self {
-            batch_size,
             key_base: queries.first().map_or(0.0, |query| query.key_base),
             key_unit: queries.iter().map(|query| query.key_unit).fold(0.0, f64::max),
             limit,
@@ -173,14 +163,14 @@ impl<'q> Cascade<'q> {
         if self.pending_records.length >= RECORD_BATCH_SIZE {
             self.scan_pending_records(limits);
         }
-        self.take_count = if self.has_taken_seeds { self.batch_size } else { self.limit };
+        self.take_count = self.limit;
     }
 
     /// Whether the caller should refine matches before it adds another list.
     pub fn is_full(&self) -> bool {
         let stored_count = self.stored_groups.len() * size_of::<GroupBounds>() / size_of::<f32>();
         SEED_POOL_FACTOR.is_reached_by(stored_count / self.limit)
-            || QUEUE_LENGTH_FACTOR.is_reached_by(self.queue.length / self.batch_size)
+            || QUEUE_LENGTH_FACTOR.is_reached_by(self.queue.length / self.limit)
     }
 
     fn scan_pending_records(&mut self, limits: BoundLimits) {
@@ -280,7 +270,7 @@ impl<'q> Cascade<'q> {
         self.scan_pending_records(limits);
 
         let start = select_best_matches(&mut self.queue, limits, self.take_count);
-        let deferred_count = if is_last { 0 } else { DEFERRED_MATCH_FACTOR * self.batch_size };
+        let deferred_count = if is_last { 0 } else { DEFERRED_MATCH_FACTOR * self.limit };
         if !takes_seeds {
             if self.queue.length <= deferred_count {
                 if is_last {

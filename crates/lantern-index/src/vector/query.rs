@@ -180,7 +180,7 @@ impl<'a> RunQuery<'a> {
     }
 
     /// Whether the scan must miss no row: see [`QueryVector::deviation_factor`].
-    pub(super) fn is_exhaustive(&self) -> bool {
+    fn is_exhaustive(&self) -> bool {
         self.deviation_factor > 1.0
     }
 
