@@ -9,11 +9,6 @@ use crate::vector::VectorIndex;
 use crate::{MemoryPart, QUERY_READ_OPTIONS, Run, RunError, TenantSchema};
 
 impl MemoryPart {
-    /// Returns whether [`Self::prepare_for_search`] has started.
-    pub fn is_prepared(&self) -> bool {
-        self.field_caches.is_prepared.load(Relaxed)
-    }
-
     /// Fills the caches of terms, vector codes and attribute keys. The next checkpoint reuses the
     /// terms and the keys.
     pub async fn prepare_for_search(&self, schema: &TenantSchema) -> Result<(), RunError> {

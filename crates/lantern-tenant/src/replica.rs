@@ -8,7 +8,6 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use lantern_api::{Position, Query, QueryRequest, QueryResponse};
 use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request};
 use lantern_run::{Destination, PartData};
@@ -17,7 +16,6 @@ use lantern_scheduler::{
     Class, CriticalSection, MemoryUse, Reservation, StageTimer, TaskSize, WorkContext, yield_if_due,
 };
 use lantern_snapshot::{Change, MergeOutput, PartId, PartKind};
-use lantern_threshold::Threshold;
 use parking_lot::Mutex;
 use tokio::sync::MutexGuard;
 
@@ -33,9 +31,6 @@ const MAX_POINT_READ_ROW_COUNT: usize = 100;
 /// background task would cost more than the search that does this work itself.
 const MIN_PREPARED_RECORD_COUNT: u64 = 64;
 const MIN_PREPARED_RECORD_BYTES: usize = 256 << 10;
-
-/// Preparing this many bytes of rows takes about 30 ms, which is worth a task of its own.
-const PREPARATION_TASK_BYTES: Threshold = Threshold::new(4 << 20, 64..=1024);
 
 pub(crate) fn classify_query(request: &QueryRequest) -> TaskSize {
     let count_ids =
@@ -257,34 +252,15 @@ impl Replica {
         }
     }
 
-    /// A bulk load adds rows in bursts that would take one core a second, so it gets several.
     async fn prepare_rows(self: Arc<Self>) -> Result<()> {
-        let (view, scope) = (self.get_view(), self.scope.clone());
+        let view = self.get_view();
         let prepare = async move {
-            let parts =
-                view.snapshot.load_parts().await?.iter().filter_map(|part| match part.get_data() {
-                    PartData::Memory(rows) if !rows.is_prepared() => Some(rows.clone()),
-                    _ => None,
-                });
-            let parts = Vec::from_iter(parts);
-            let byte_count: u64 = parts.iter().map(|part| part.get_summary().byte_count).sum();
-            let task_count = (byte_count as usize
-                / PREPARATION_TASK_BYTES.get_limit_for(byte_count as usize))
-            .min(scope.get_runtime().get_core_count());
-            // Each task skips the parts that another has started.
-            let prepare_parts = || {
-                let (parts, schema) = (parts.clone(), view.snapshot.get_schema().clone());
-                async move {
-                    for part in parts {
-                        part.prepare_for_search(&schema).await?;
-                    }
-                    Ok(())
+            for part in view.snapshot.load_parts().await? {
+                if let PartData::Memory(rows) = part.get_data() {
+                    rows.prepare_for_search(view.snapshot.get_schema()).await?;
                 }
-            };
-            let start_task = |_| scope.spawn_task(Class::Query, prepare_parts()).abort_on_drop();
-            let tasks = Vec::from_iter((1..task_count).map(start_task));
-            prepare_parts().await?;
-            try_join_all(tasks).await.map(drop)
+            }
+            Ok(())
         };
         // Searches may wait for it, so it has their class.
         self.scope.spawn_task(Class::Query, prepare).abort_on_drop().await
