@@ -42,6 +42,32 @@ part of it that happens to point towards its centroid. The limit is now 0.06, wi
 Recall does not rest on this test alone. Each run still measures its own [alignment](probe-margins.md), from a sample of its fine codes. In 2, 8, 24 and 100 dimensions, that gave 1.18, 1.01, 1.02 and 1.00 times the value from
 exact vectors. The tests overwrite 30,000 rows three times without drift and under four kinds of it, with and without a 5% filter. The lowest recall@10 of their 72 measurements was above 0.99.
 
+## Measured
+
+These are single profiles of 62 s on a loaded machine, of `lantern bench customer` on one node with 100 tenants, 450,000 rows and 2,500 commits/s. "After" also has postings as 64-bit words, and other changes
+of the same day outside builds. Zstandard's code is unchanged, so its row shows how much slower the machine was in the second run.
+
+| Samples | Before | After |
+|---|---|---|
+| All builds | 21,100 | 12,900 |
+| Encoding, training and calibrating vectors | 5,500 | 1,600 |
+| Reading and unpacking rows | 2,800 | 600 |
+| Text | 4,900 | 3,300 |
+| Zstandard | 1,700 | 2,000 |
+
+So builds take 39% less, and the goal was 50%. The second run is no evidence about queries: 12% of them failed while the node used 1.1 cores. Other processes probably starved its query threads, which was not confirmed.
+Alternating runs on an idle machine exceeded their time limit and gave no figures.
+
+## Other ways to save bytes and time, not built
+
+| Idea | Why not |
+|---|---|
+| A Zstandard dictionary | In a Python experiment, one of 16 KiB shrank fields of 1.2 kB from 741 to 549 bytes, and real ones from 550 to 390, in a fifth to a third less time. That is 5% of a stored row, and each erasure would have to compress all rows again |
+| Checkpoints of 128 MiB | By arithmetic they save about 3% of builds, and they double the rows that a search scans in memory |
+
+In an hour of simulated churn at a twentieth of the size, before these changes, the runs of the largest tenant were 1.35 times its live data on average and at most 1.45. For 30 Zipf tenants they were 1.34 and 1.47.
+Uploads without hedges were 5.4 and 6.3 times the committed data, and inheriting does not lower them.
+
 ## What it costs
 
 - **Erasure.** The centroid of a list of one vector is that vector, and an inherited one can outlive its rows. So such a run is never clean: `compact`, a purge and a copy rewrite it, even in a tenant that

@@ -132,6 +132,8 @@ impl Checkpointer {
         start_time: Duration,
         may_overlap: bool,
     ) -> Result<()> {
+        // The searches of a bulk load need the idle cores (journal/overlapped-checkpoints.md).
+        let may_overlap = may_overlap && !self.scope.is_recently_searched();
         let mut builds = pin!(builds);
         let (merges, next_flush) = tokio::select! {
             biased;
