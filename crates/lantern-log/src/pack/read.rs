@@ -32,9 +32,13 @@ const MAX_SCALED_GROUP_COUNT: u64 = 16;
 /// Gaps are read only as far as all successors together would otherwise need more ranges than this.
 const TARGET_RANGE_COUNT: usize = 300;
 
-/// When all nodes restart, they share the bucket's limit on reads. So a sole successor also reads the
-/// shortest further gaps, up to this sum and up to the sum of the payloads. It then reads most packs once.
+/// When all nodes restart, they share the bucket's limit on reads. While that throttles them, a sole
+/// successor also reads the shortest further gaps, up to this sum and up to the sum of the payloads. It
+/// then reads most packs once. Otherwise its link is the limit, and the gaps would double its download.
 const MAX_SOLE_SUCCESSOR_GAP_BYTES: u64 = 4 << 20;
+
+/// The share of 503 responses above which the bucket counts as throttling.
+const MAX_UNTHROTTLED_RATIO: f64 = 0.1;
 
 /// A range is at most this multiple of the longest gap. On a slow link, small requests queue behind it.
 const MAX_RANGE_FACTOR: u64 = 8;
@@ -69,10 +73,11 @@ fn find_longest_read_gap(payloads: &[(Slot, u32, Range<u64>)], spare_bytes: u64)
 }
 
 impl PackedTail {
-    fn new(index: PackIndex, is_sole_successor: bool) -> Self {
+    /// `joins_groups` says that this process needs every group, and that reads are scarcer than bytes.
+    fn new(index: PackIndex, joins_groups: bool) -> Self {
         let mut payloads = Vec::new();
         for tenant in &index.tenants {
-            let group = if is_sole_successor { 0 } else { tenant.group };
+            let group = if joins_groups { 0 } else { tenant.group };
             let ranges = tenant.fragments.iter().filter_map(Fragment::get_payload_range);
             payloads.extend(ranges.map(|(pack, range)| (pack, group, range)));
         }
@@ -83,7 +88,7 @@ impl PackedTail {
         payloads.sort_by_key(|(pack, _, range)| (*pack, range.start));
         let payload_bytes: u64 = payloads.iter().map(|(_, _, range)| range.end - range.start).sum();
         let spare_bytes =
-            if is_sole_successor { payload_bytes.min(MAX_SOLE_SUCCESSOR_GAP_BYTES) } else { 0 };
+            if joins_groups { payload_bytes.min(MAX_SOLE_SUCCESSOR_GAP_BYTES) } else { 0 };
         let max_read_gap_bytes = max_gap_bytes.min(find_longest_read_gap(&payloads, spare_bytes));
         payloads.dedup_by(|(pack, group, range), (previous_pack, previous_group, previous)| {
             let is_joined = (pack, group) == (previous_pack, previous_group)
@@ -120,7 +125,9 @@ impl SealedStream {
         let stream = self.clone();
         let download = async move {
             let index = stream.find_index(pack).await?.unwrap_or_default();
-            Ok(Arc::new(PackedTail::new(index, stream.is_sole_successor.load(Ordering::Relaxed))))
+            let joins_groups = stream.is_sole_successor.load(Ordering::Relaxed)
+                && stream.store.bucket.get_health().read_throttle_ratio > MAX_UNTHROTTLED_RATIO;
+            Ok(Arc::new(PackedTail::new(index, joins_groups)))
         };
         self.share_read(|reads| &mut reads.indexes, pack, download).await
     }
