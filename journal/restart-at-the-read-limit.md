@@ -64,6 +64,9 @@ warmed at full speed. So background reads yield on every node, and queries only 
 **Standbys** save 12 of about 150 reads before the first searches in `standbys_shorten_the_first_searches_after_a_takeover`, since each search still reads its rows. That is 0.3 s at the test's limit, less than the
 0.5 s that it requires and than the variation of the seal. Its three cases are 0.3 s slower to 0.7 s faster than without standbys. Only caching payload on standbys would close that, at four times their downloads.
 
+**A slow link.** `tail_of_distinct_rows_is_short_enough_for_a_restart_of_all_nodes` then took 10.07 s with one seed. I blamed the gaps of packs, which are now read only while the store throttles, but the time stayed the same.
+A restarted node had never seen its predecessor fail, so it sealed nothing until a request or the collector came. It now starts at once, and twelve seeds take 7.1 to 8.6 s. The test at the read limit then took 8.6 to 9.3 s on four seeds.
+
 **Not changed.** The 27 probes after a possible end guard against a lost segment, and are half of the remaining headers.
 
 ## On an idle machine of 32 cores

@@ -156,6 +156,8 @@ pub(crate) struct State {
     restart_expiry: Duration,
     /// When this process first joined the member list.
     join_time: Option<Duration>,
+    /// The earlier process at this node's address, and its shared stream.
+    predecessor: Option<(Peer, String)>,
     /// The members at that time from which no probe has arrived yet.
     pub silent_members: BTreeSet<NodeId>,
     /// [`SILENT_MEMBER_TIMEOUT`] after this process last joined or rejoined.
@@ -249,6 +251,11 @@ impl Cluster {
 
     pub fn get_local(&self) -> &Peer {
         &self.0.local
+    }
+
+    /// Returns the process that this one has replaced at its address, and the shared stream of that one.
+    pub fn find_predecessor(&self) -> Option<(Peer, String)> {
+        self.0.state.lock().predecessor.clone()
     }
 
     pub fn get_view(&self) -> Arc<ClusterView> {
@@ -395,6 +402,13 @@ impl Cluster {
         let is_supported = self.0.options.versions.contains(list.write_version);
         if !is_supported || list.version <= state.list.version || state.is_stopped {
             return;
+        }
+        if state.join_time.is_none()
+            && let Some(member) = list.members.iter().find(|member| {
+                member.peer.address == self.0.local.address && member.peer != self.0.local
+            })
+        {
+            state.predecessor = member.stream.clone().map(|stream| (member.peer.clone(), stream));
         }
         let is_replaced = |known: &Peer| {
             let mut peers = list.members.iter().map(|member| &member.peer);

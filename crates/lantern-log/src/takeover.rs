@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::{
     Binding, DeferredRecords, Extent, Log, LogError, Manifest, ManifestState, StoredManifest,
-    Stream, TenantLog,
+    Stream, StreamId, TenantLog,
     barrier::LEASE_WAIT,
     deferred::RecordSummary,
     get_manifest_key,
@@ -117,9 +117,7 @@ impl Log {
         };
         let stream = self.0.tails.get_stream(binding.stream);
         if manifest.owner.as_ref().is_some_and(|owner| owner.address == self.0.identity.address) {
-            stream.is_sole_successor.store(true, Ordering::Relaxed);
-            // No other successor would share a delegate's search.
-            stream.delegation.cancel();
+            self.record_sole_successor(binding.stream);
         }
         stream.start_sealing(binding.first_slot);
         let claimed = Manifest {
@@ -130,6 +128,14 @@ impl Log {
         };
         let manifest = self.replace_manifest(Some(&manifest), claimed).await?;
         Ok(Claim { log: self.clone(), manifest, epoch, stream: Some(stream) })
+    }
+
+    /// Records that this process has replaced the writer of `stream`, and so recovers all its tenants.
+    pub fn record_sole_successor(&self, stream: StreamId) {
+        let stream = self.0.tails.get_stream(stream);
+        stream.is_sole_successor.store(true, Ordering::Relaxed);
+        // No other successor would share a delegate's search.
+        stream.delegation.cancel();
     }
 
     pub(crate) async fn replace_manifest(

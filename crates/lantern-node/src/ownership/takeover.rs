@@ -40,6 +40,12 @@ impl Ownership {
         if !previous.evicted_nodes.is_empty() {
             bucket.prioritize_takeover_reads();
         }
+        if let Some((peer, stream)) = self.context.cluster.find_predecessor()
+            && let Ok(stream) = stream.parse()
+        {
+            self.context.log.record_sole_successor(stream);
+            self.context.runtime.spawn(self.clone().take_over_tail(peer, stream, Slot(0)));
+        }
         while views.changed().await.is_ok() {
             let view = views.borrow_and_update().clone();
             for member in view.iterate_new_failures(&previous) {
