@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use lantern_api::{ApiError, Epoch, ErrorCode, QueryRequest, TakeoverStatus, TenantName};
 use lantern_cluster::{Health, NodeId, Peer};
 use lantern_log::{LogError, ManifestState, StoredManifest, Stream};
@@ -229,7 +230,11 @@ impl Ownership {
         let recover = async {
             let claim = self.context.log.claim(manifest).await?;
             let claim_time = runtime.now();
-            let mut recovered = claim.recover_or_defer().await?;
+            // With deferred records, a damaged tenant would open, and then stop during its requests.
+            let mut recovered = match self.unavailable.is_corrupt(&tenant) {
+                true => claim.recover().boxed().await?,
+                false => claim.recover_or_defer().await?,
+            };
             let (context, position) = (&self.context.tenant_context, recovered.checkpoint_position);
             let state = recovered.checkpoint_state.clone();
             let records = std::mem::take(&mut recovered.records);
