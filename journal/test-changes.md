@@ -15,6 +15,7 @@ The check read the code and its history, and ran nothing.
 | The audit turns Python's garbage collector off | Yes. In both gaps above 10 s, the audit itself sent nothing and no timeout of its own fired | The same: no limit, load or seed changed |
 | The mirrored tenant's text search is compared with the model without a limit | Yes. Rounding decides which of two equal scores is inside a limit | Stricter: the model checks every rank, and a limited result must be an exact prefix of the unlimited one |
 | TypeScript's SIGSTOP test waits until the owner has stopped before its last commit | Probably. SIGSTOP is asynchronous, so the old owner could still acknowledge that commit with the old epoch. This cause is not proven | Yes. But in 19 of 24 trials only the last commit reached the new owner, so the test covers few commits in flight |
+| The test of accepted values waits 6 s after it has created its tenant | Yes. Its backup has a `listing_lag` of 0 on a store that lags by 5 s, and slow takeovers had hidden that. The command waits 30 s, and copied eight tenants that had just been created | Yes. A first version waited just before the backup, which let a checkpoint precede it |
 | The command that must report an untrusted certificate has a timeout of 3 s, not 100 ms | Yes. It timed a TLS handshake. The client could also report an interrupted last retry instead of the cause, which is fixed and has its own test | The same error is required |
 
 The import tests (`crates/lantern/tests/interface/transfer.rs`) have one version in the history, so only

@@ -80,6 +80,8 @@ async fn accepted_values_survive_patches_checkpoints_takeovers_the_feed_and_back
         let generate_value = || generate_value(&random, 3);
         let description =
             tenant.call_operation(PutSchema, json!({"text": {"value.text": {}}})).await;
+        // The backup below has no `listing_lag`, and this store lists a tenant after 5 s.
+        crate::harness::sleep_seconds(6).await;
         let edge_fields = json!({"value": generate_value()});
         let mut rows =
             Vec::from_iter((0..ROW_COUNT).map(|_| json!({"value": generate_value(), "draft": 1})));
