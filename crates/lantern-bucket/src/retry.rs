@@ -26,6 +26,9 @@ const MAX_CONFLICT_DELAY: Duration = Duration::from_secs(3);
 /// log, so their hedges wait this many overdue delays.
 const BULK_HEDGE_FACTOR: u32 = 4;
 
+/// The link's estimated capacity delays a hedge by at most this long, since an idle node underestimates it.
+const MAX_UPLOAD_HEDGE_DELAY: Duration = Duration::from_secs(8);
+
 /// The least time between two reads that check whether overdue transfers still saturate the link.
 const SATURATION_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -185,7 +188,7 @@ impl Bucket {
                 (budget.get_overdue_delay(demand, size), budget.window.is_stalled() && has_queued)
             };
             let delay = if demand.priority >= Priority::Checkpoint {
-                delay * BULK_HEDGE_FACTOR
+                (delay * BULK_HEDGE_FACTOR).max(self.compute_min_upload_delay(demand.kind, size))
             } else {
                 delay
             };
@@ -196,6 +199,18 @@ impl Bucket {
             }
             sleep(remaining_time.max(SATURATION_PROBE_INTERVAL)).await;
         }
+    }
+
+    /// Returns the time before which a bulk upload of `size` bytes gets no hedge. Small requests can be
+    /// fast on a slow link, so their latency does not show that the upload is still moving. A hedge would
+    /// then halve its bandwidth (journal/bugs/hedges-starve-a-slow-upload.md).
+    fn compute_min_upload_delay(&self, kind: RequestKind, size: u64) -> Duration {
+        let capacity = self.estimate_upload_capacity();
+        if kind != RequestKind::Put || capacity == 0.0 {
+            return Duration::ZERO;
+        }
+        let seconds = f64::from(BULK_HEDGE_FACTOR) * size as f64 / capacity;
+        Duration::from_secs_f64(seconds.min(MAX_UPLOAD_HEDGE_DELAY.as_secs_f64()))
     }
 
     /// Sleeps for a randomized, exponentially growing time after `failure_count` earlier failures.
