@@ -84,7 +84,34 @@ These verdicts come from the diffs since `e09a8d91`. Every change is as strict a
 | Two tests of warm shards | They use larger runs since they failed. Their assertions are the same, but no test requires hits from shards of objects under 512 KiB |
 | `test_generated_requests_get_conforming_replies` | It allows 503 only with a generated `Lantern-Database`, which is the specified reply |
 
+## The check after the last fixes
+
+These runs followed the changes of restarts and packs, and chose mostly restarts as their faults.
+
+| Run | Build | Faults | Commits | Queries | Violations |
+|---|---|---|---|---|---|
+| Model, `hostile`, with deleted and recreated tenants | `db32962f` | 16 | 23,895 | 45,073 | 0 |
+| Model, two zones | `f3236555` | 18 | 17,568 | 37,210 | **1**, explained below |
+| The same options, with the corrected load script | `f3236555` | 18 | 17,784 | 41,940 | 0 |
+| Model, upgrade from 0.3.0 with a rollback, at write version 4 | `f3236555` | 10, and 5 replacements | 8,361 | 10,108 | 0 |
+| Busy, `hostile`. The longest gap was 7.1 s | `f3236555` | 18 | 104,104 | 9,570 | 0 |
+| Search, sharded over six nodes, with a restore and `POST /v1/query` | `f3236555` | 9 | 1,708 | 1,044 | 0 |
+| Stepped wall clocks, on shared streams | `f3236555` | 13 | 1,462 | 4,386 | 0 |
+| Busy, after the change of hedges. The longest gap was 4.6 s | `0ef90f22` | 7 | 73,064 | 5,605 | 0 |
+| Bulk load, with 17 full scans | `0ef90f22` | 4 | 1,072 | | 0 |
+
+On `f3236555`, 1,500 further bodies were equal on both commit paths, and the races and the bulk load held again. On `db32962f`, the loss of an index object of a sharded tenant, or of a base of dead marks,
+gave only right answers or `corruption`, and `verify` named the object. The model runs again had gaps of up to 26 s for single kinds of writer, during pauses, an outage of the bucket or a tenant's deletion.
+
+**The violation came from the load script.** A tenant reported 2,176 commits, and the model had 2,056. The script resolves an abandoned commit 25 s later, but did not wait for one that a resumed node refused after the load had ended.
+The replay then stopped before that commit, and its state was compared with the final usage. That record was not saved, so the cause is inferred from the tenant's unchecked final reads and from a reproduction.
+A pause across the end of the load gave the same violation in two tenants, each with one unresolved commit, and with a `commit_count` that equalled its acknowledged commits.
+The script now resolves all abandoned commits before the final read, and reports any request without an outcome. A second reader found that stricter, and the reproduction passes with it.
+
+The test of accepted values now waits 6 s for the store's listing. **That test was wrong, and the backup is right.** It sets no `listing_lag`, whereas the command waits 30 s, and copied all of eight tenants that had just been created.
+With `--listing-lag 0s` on that store, it found none. The wait first preceded the backup, where it could have let a checkpoint in. `b03f538d` has it at the start, which is as strict as before.
+
 ## Not checked
 
-The Rust SDK's batches, a hung cache disk, damaged runs of a sharded tenant, a lost base of dead marks, the erasure of centroids, Azure, traces, the 24 hours of request ids,
+The Rust SDK's batches, a hung cache disk, the erasure of centroids, Azure, traces, the 24 hours of request ids,
 a wrong clock of the bucket or a stopped monotonic one, a flood over HTTP/2, and the memory that a killed coordinator of `POST /v1/query` leaves behind.
