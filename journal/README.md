@@ -21,6 +21,9 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Repeated sections](repeated-sections.md)
 - [A failed node has eight successors, and one node seals its stream](few-successors.md)
 - [Only a large transfer is evidence of a slow link](lost-large-uploads.md)
+- [The link's capacity, and who gets the requests that it saves](link-capacity.md)
+- [What moving bytes costs, and why packs stay at 24 slots](fewer-packs.md)
+- [A restart at the bucket's read limit](restart-at-the-read-limit.md)
 
 ## Commits
 
@@ -33,6 +36,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A refused load commit is confirmed, and never rewritten](confirmed-load-commits.md)
 - [Independent commits in one request](commit-batches.md)
 - [A slow filter commit keeps its reads for the next evaluation](cached-reads-of-slow-commits.md)
+- [A small commit is sequenced straight from its body](direct-commits.md)
+- [Handling a segment's commits together](commit-groups.md)
 
 ## Storage engine
 
@@ -46,6 +51,10 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Commits that do not wait for the replay's key lookups](provisional-snapshots.md)
 - [Row files: merge indexes, not rows](row-files.md)
 - [Pacing merges, and pacing a bulk load](build-pacing.md)
+- [Inherited quantizers: merge vector codes by copying them](inherited-quantizers.md)
+- [Dead marks as a base and a delta](marks-deltas.md)
+- [Overlapping the checkpoints of a bulk load](overlapped-checkpoints.md)
+- [f16 vectors](f16-vectors.md)
 
 ## Indexes and queries
 
@@ -71,6 +80,11 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Resident vector codes, and a cascade of bounds](vector-cascade.md)
 - [Aggregates from the attribute index](aggregates.md)
 - [Queries can opt in to stale answers while the bucket is down](stale-reads.md)
+- [What a query reads from the disk cache](query-reads.md)
+- [Less care for the last candidates of a vector search](trailing-candidates.md)
+- [Thresholds, lists of boosts and diversity](ranking-controls.md)
+- [Paths to a target, followed edges and PageRank](graph-queries.md)
+- [One ranking over several tenants](multi-tenant-search.md)
 
 ## Cluster and placement
 
@@ -90,6 +104,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Warming follows merges early, and small runs late](warming-of-new-runs.md)
 - [Small peer messages share one stream](peer-message-streams.md)
 - [Many tenants: releases, rosters and scans](many-tenants.md)
+- [Shards for a tenant whose index exceeds one cache](shards.md)
+- [The failed requests of the first run of 0.4 at full size](zone-loss-at-full-size.md)
 
 ## Scheduling and overload
 
@@ -107,6 +123,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Read whole objects in ranges of 1 MiB](whole-objects-in-ranges.md)
 - [Executors that wake no second thread](executors.md)
 - [A backlog of checkpoints sheds other work first](checkpoint-backlog.md)
+- [Small commits are not refused for CPU time, and queries yield cores to them](commits-before-queries.md)
 
 ## History and backups
 
@@ -135,6 +152,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [TypeScript's `load` holds no unstarted source](asynchronous-edge-sources.md)
 - [The SDKs hedge a slow attempt, and never cancel it on a timer](client-hedges.md)
 - [Tokens limited to rows](tokens-limited-to-rows.md)
+- [Azure Blob](azure-blob.md)
+- [Request traces](request-traces.md)
 
 ## Measurements
 
@@ -145,6 +164,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [The customer's load at full size](customer-at-full-size.md)
 - [A load generator that shares the machine](load-generator.md)
 - [A release build takes 39 CPU-minutes instead of 64](build-time.md)
+- [The customer's load at full size, with 0.4](customer-on-0.4.md)
+- [Profile-guided optimization is a separate build](profile-guided-optimization.md)
 
 ## Testing and reviews
 
@@ -160,3 +181,4 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [An independent check of recall, clocks and upgrades](check-of-recall-clocks-and-versions.md)
 - [An independent check of backups, loads and imports](check-of-backups-loads-and-import.md)
 - [A check of the faster paths](check-of-the-faster-paths.md)
+- [A check of shards and direct commits](check-of-shards-and-direct-commits.md)

@@ -55,3 +55,12 @@ The collapse of commits after the loss of a zone did not reproduce on one machin
 3. What does the larger memory cache gain, and does a node stay within its memory limit?
 
 The cluster is the same, but the generators have 6 cores and 4 sending threads. The rolling restart is left out, to keep the run short.
+
+## The second run
+
+[The benchmarks](../docs/benchmarks.md#customer-at-full-size) have its figures. It took 75 core-hours, and four sending threads ended the generators' lag, apart from 12.5 ms on one of them.
+
+1. **No commit failed,** where 68,424 had. During the loss of the zone 13% of the queries failed instead of 24%, and none from 19 s after its return. The crash failed no query, and the pause 20.
+   After the return, 1% of the commits still took over 778 ms, and over 338 ms a minute later. That was not traced.
+2. The planner moved no tenant in five steady minutes, and changed 8 roles. The query p99 was 78 to 122 ms, with the same causes as before: the vector search and the graph step of the three largest tenants.
+3. The nodes used 16.0 cores instead of 22.1, on other machines of the same kind, so the share of each change is unknown. A query made 58 reads of the disk cache instead of 120. One node reached 1.02 times its memory limit.
