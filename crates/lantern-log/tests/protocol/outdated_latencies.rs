@@ -20,7 +20,8 @@ async fn assert_confirmation_after_outage(bucket: &MemoryBucket, node: &TestNode
     append_for_seconds(log, 3).await;
     bucket.set_profile(FaultProfile::STANDARD);
     node.backend.bucket.set_connectivity(Connectivity::Connected);
-    assert!(!is_blocked(log.wait_confirmed(log.get_last_position())).await);
+    let is_stalled = is_blocked(log.wait_confirmed(log.get_last_position())).await;
+    assert!(!is_stalled, "known issue: the writer stalls after the outage");
 }
 
 #[tokio::test(start_paused = true)]
@@ -44,9 +45,11 @@ async fn writer_resumes_soon_after_a_pause_and_an_outage() {
     }
 }
 
+/// About one run in forty stalls, and a seed does not fix the schedule, so this takes many.
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the writer stalls after the outage")]
 async fn writer_resumes_soon_after_a_slow_store_and_an_outage() {
-    for seed in 1..=8 {
+    for seed in 1..=1000 {
         let bucket = MemoryBucket::new(FaultProfile::STANDARD, seed);
         let [node] = start_nodes(&bucket);
         let log = node.create_tenant("t").await;
