@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lantern_bucket::simulated::{Connectivity, FaultProfile, Latency, MemoryBucket};
 use lantern_log::TenantLog;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::*;
 
@@ -16,12 +16,15 @@ async fn append_for_seconds(log: &TenantLog, seconds: u64) {
 }
 
 /// Ends the outage of `node` after 3 s. Half of the requests that it has held get no response.
-async fn assert_confirmation_after_outage(bucket: &MemoryBucket, node: &TestNode, log: &TenantLog) {
+/// Returns whether the confirmation of all records then takes longer than [`SETTLE_TIME`].
+async fn is_stalled_after_outage(bucket: &MemoryBucket, node: &TestNode, log: &TenantLog) -> bool {
     append_for_seconds(log, 3).await;
     bucket.set_profile(FaultProfile::STANDARD);
     node.backend.bucket.set_connectivity(Connectivity::Connected);
     let is_stalled = is_blocked(log.wait_confirmed(log.get_last_position())).await;
-    assert!(!is_stalled, "known issue: the writer stalls after the outage");
+    let confirmation = log.wait_confirmed(log.get_last_position());
+    timeout(Duration::from_secs(60), confirmation).await.unwrap().unwrap();
+    is_stalled
 }
 
 #[tokio::test(start_paused = true)]
@@ -41,23 +44,37 @@ async fn writer_resumes_soon_after_a_pause_and_an_outage() {
         sleep(Duration::from_secs(15)).await;
         node.backend.bucket.set_connectivity(Connectivity::Unreachable);
         node.process.resume();
-        assert_confirmation_after_outage(&bucket, &node, &log).await;
+        assert!(!is_stalled_after_outage(&bucket, &node, &log).await, "seed {seed}");
     }
+}
+
+async fn is_stalled_after_a_slow_store_and_an_outage(seed: u64) -> bool {
+    let bucket = MemoryBucket::new(FaultProfile::STANDARD, seed);
+    let [node] = start_nodes(&bucket);
+    let log = node.create_tenant("t").await;
+    let write_latency = Latency { median_ms: 8000.0, sigma: 0.0, min_ms: 0.0, max_ms: 8000.0 };
+    bucket.set_profile(FaultProfile { write_latency, ..FaultProfile::STANDARD });
+    append_for_seconds(&log, 120).await;
+    node.backend.bucket.set_connectivity(Connectivity::Unreachable);
+    append_for_seconds(&log, 9).await;
+    is_stalled_after_outage(&bucket, &node, &log).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn writer_rarely_stalls_after_a_slow_store_and_an_outage() {
+    let mut stall_count = 0;
+    for seed in 1..=100 {
+        stall_count += u32::from(is_stalled_after_a_slow_store_and_an_outage(seed).await);
+    }
+    assert!(stall_count < 15, "stall_count is {stall_count} of 100");
 }
 
 /// About one run in forty stalls, and a seed does not fix the schedule, so this takes many.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the writer stalls after the outage")]
+#[should_panic(expected = "known issue: ")]
 async fn writer_resumes_soon_after_a_slow_store_and_an_outage() {
     for seed in 1..=1000 {
-        let bucket = MemoryBucket::new(FaultProfile::STANDARD, seed);
-        let [node] = start_nodes(&bucket);
-        let log = node.create_tenant("t").await;
-        let write_latency = Latency { median_ms: 8000.0, sigma: 0.0, min_ms: 0.0, max_ms: 8000.0 };
-        bucket.set_profile(FaultProfile { write_latency, ..FaultProfile::STANDARD });
-        append_for_seconds(&log, 120).await;
-        node.backend.bucket.set_connectivity(Connectivity::Unreachable);
-        append_for_seconds(&log, 9).await;
-        assert_confirmation_after_outage(&bucket, &node, &log).await;
+        let is_stalled = is_stalled_after_a_slow_store_and_an_outage(seed).await;
+        assert!(!is_stalled, "known issue: the writer stalls with seed {seed}");
     }
 }
