@@ -64,3 +64,11 @@ The cluster is the same, but the generators have 6 cores and 4 sending threads. 
    After the return, 1% of the commits still took over 778 ms, and over 338 ms a minute later. That was not traced.
 2. The planner moved no tenant in five steady minutes, and changed 8 roles. The query p99 was 78 to 122 ms, with the same causes as before: the vector search and the graph step of the three largest tenants.
 3. The nodes used 16.0 cores instead of 22.1, on other machines of the same kind, so the share of each change is unknown. A query made 58 reads of the disk cache instead of 120. One node reached 1.02 times its memory limit.
+
+## Questions for the third run, written before it
+
+1. Do the slowest queries wait for the cache disk, and behind what? The second run recorded no statistics of the disks, and one machine's page cache hides the wait.
+2. Does a rolling restart still fail queries when each node is back before the next one stops? It fails none on one machine.
+3. Which requests fail after a restart of all nodes on their disks?
+
+The cluster is the same. The run is short, and precedes the last changes, so that they can act on it.
