@@ -31,6 +31,10 @@ build_rust() {
 
 lint_rust() {
   cargo fmt --all --check
+  if grep --recursive --line-number --include '*.rs' 'tokio::test(.*start_paused' crates tools; then
+    echo "These tests have an unseeded scheduler. Declare them with #[lantern_virtual_time::test]." >&2
+    return 1
+  fi
   # Cargo locks a target directory, so sharing one with `build_rust` would serialize the two steps.
   cargo clippy --locked --workspace --all-targets --target-dir target/clippy -- -D warnings
 }

@@ -129,6 +129,8 @@ impl Cache {
         range: Range<u64>,
         may_block: bool,
     ) -> io::Result<Option<Bytes>> {
+        // A simulation must not depend on what the page cache of its machine holds.
+        let may_block = may_block || self.0.runtime.is_simulated();
         if let Some(disk) = &self.0.disk
             && let Some(bytes) = disk.read(object, range.clone(), may_block)?
         {

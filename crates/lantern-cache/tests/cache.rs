@@ -74,7 +74,7 @@ impl TestObject {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn small_object_is_downloaded_once_with_or_without_a_disk() {
     for (disk_limit, block_count) in [(0, 100), (1 << 30, 52)] {
         let (fixture, last_index) = (Fixture::new(), block_count - 1);
@@ -95,7 +95,7 @@ async fn small_object_is_downloaded_once_with_or_without_a_disk() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn nearby_blocks_of_a_large_object_share_a_download() {
     let fixture = Fixture::new();
     let (cache, object) = (fixture.open_cache(1 << 30), fixture.store_object("large", 1000));
@@ -110,7 +110,7 @@ async fn nearby_blocks_of_a_large_object_share_a_download() {
     assert_eq!(fixture.count_downloads(), download_count, "a restart keeps complete objects");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_reads_extend_a_download_only_until_it_is_sent() {
     let fixture = Fixture::new();
     let (cache, object) = (fixture.open_cache(1 << 30), fixture.store_object("key", 100));
@@ -123,7 +123,7 @@ async fn concurrent_reads_extend_a_download_only_until_it_is_sent() {
     assert!(fixture.store.get_statistics().bytes_out < 300_000);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backlog_lasts_while_queries_wait_for_many_bytes() {
     let fixture = Fixture::new();
     let (cache, object) = (fixture.open_cache(0), fixture.store_object("key", 4000));
@@ -135,7 +135,7 @@ async fn backlog_lasts_while_queries_wait_for_many_bytes() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_disk_copy_is_replaced() {
     let damages: [fn(&PathBuf); 3] = [
         |path| fs::write(path, vec![0; 52 * (PAYLOAD_SIZE + 4)]).unwrap(),
@@ -159,7 +159,7 @@ async fn damaged_disk_copy_is_replaced() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn file_with_the_content_of_another_object_is_not_adopted() {
     let fixture = Fixture::new();
     let objects = ["first", "second"].map(|key| fixture.store_object(key, 10));
@@ -176,7 +176,7 @@ async fn file_with_the_content_of_another_object_is_not_adopted() {
     assert_eq!(fixture.count_downloads(), 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn intact_blocks_of_another_file_or_offset_are_fetched_again() {
     const BLOCK_SIZE: usize = PAYLOAD_SIZE + 4;
     type Damage = fn(&mut [u8], &[u8]);
@@ -206,7 +206,7 @@ async fn intact_blocks_of_another_file_or_offset_are_fetched_again() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_bucket_object_is_reported() {
     let fixture = Fixture::new();
     let TestObject { handle, content, ranges } = fixture.store_object("key", 10);
@@ -224,7 +224,7 @@ async fn damaged_bucket_object_is_reported() {
     assert!(matches!(read(ranges[0]).await, Err(CacheError::NotFound { .. })));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn random_reads_are_correct_within_the_limits_and_survive_cancellation() {
     let fixture = Fixture::new();
     fixture.store.set_profile(FaultProfile::HOSTILE);
@@ -254,7 +254,7 @@ async fn random_reads_are_correct_within_the_limits_and_survive_cancellation() {
     assert_eq!(fixture.list_files().len(), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn unusable_directory_leaves_a_working_cache() {
     let fixture = Fixture::new();
     fs::write(fixture.directory.path().join("objects"), "not a directory").unwrap();
@@ -264,7 +264,7 @@ async fn unusable_directory_leaves_a_working_cache() {
     assert_eq!(fixture.count_downloads(), 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn retained_object_is_evicted_only_if_no_other_is_left() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(250_000);
@@ -290,7 +290,7 @@ async fn retained_object_is_evicted_only_if_no_other_is_left() {
     assert_eq!(list_cached(), [false, true, true]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn retained_objects_yield_neither_to_another_object_nor_to_their_own_cached_pages() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(2_200_000);
@@ -307,7 +307,7 @@ async fn retained_objects_yield_neither_to_another_object_nor_to_their_own_cache
     assert_eq!(missing_bytes, [0, 0, size]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn capacity_excludes_a_disk_that_is_disabled_or_accepts_no_writes() {
     let fixture = Fixture::new();
     let (cache, path) = (fixture.open_cache(1 << 30), fixture.directory.path().join("objects"));
@@ -329,7 +329,7 @@ async fn capacity_excludes_a_disk_that_is_disabled_or_accepts_no_writes() {
     assert_eq!(cache.get_capacity(), 1 << 30);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn payload_is_evicted_while_the_retained_index_of_its_object_stays() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(1_500_000);
@@ -348,7 +348,7 @@ async fn payload_is_evicted_while_the_retained_index_of_its_object_stays() {
     assert_eq!((fixture.count_downloads(), cache.get_metrics().disk_error_count), (1, 0));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn index_without_its_payload_is_reused_after_a_restart() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(1_900_000);
@@ -371,7 +371,7 @@ async fn index_without_its_payload_is_reused_after_a_restart() {
     assert_eq!(cache.get_metrics().disk_error_count, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn small_index_is_downloaded_in_one_request_without_its_payload() {
     let fixture = Fixture::new();
     let cache = fixture.open_cache(10 << 20);
@@ -384,7 +384,7 @@ async fn small_index_is_downloaded_in_one_request_without_its_payload() {
     assert!(!cache.is_block_cached(&run.handle, run.ranges[90]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn payload_from_the_page_cache_enters_memory_on_its_second_read() {
     let fixture = Fixture::new();
     let (cache, mut object) = (fixture.open_cache(1 << 30), fixture.store_object("run", 4));

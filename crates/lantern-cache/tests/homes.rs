@@ -70,7 +70,7 @@ fn open_cache(seed: Option<u64>, home_reply: Bytes) -> (Cache, TempDir) {
     (cache, directory)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn home_block_counts_only_if_its_checksum_proves_object_and_offset() {
     let [requested_block, next_block] = create_blocks([1, 2], Some(7));
     let [other_object_block, _] = create_blocks([3, 4], Some(8));
@@ -95,7 +95,7 @@ async fn home_block_counts_only_if_its_checksum_proves_object_and_offset() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn builder_keeps_only_the_newest_objects_that_have_another_home() {
     let (cache, _directory) = open_cache(None, Bytes::new());
     for index in 0..20 {

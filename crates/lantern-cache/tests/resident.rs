@@ -32,7 +32,7 @@ fn load_values(cache: &Cache, table: &ResidentTable<usize>, indexes: Range<usize
     indexes.filter(load_value).count()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tables_and_blocks_share_the_limit_and_a_dropped_table_returns_its_share() {
     let cache = create_cache();
     let insert_blocks = || {
@@ -53,7 +53,7 @@ async fn tables_and_blocks_share_the_limit_and_a_dropped_table_returns_its_share
     assert!(insert_blocks() >= 300);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn values_with_long_retention_outlast_others_and_yield_once_they_are_unused() {
     let cache = create_cache();
     let [long, short] = [Retention::Long, Retention::Short].map(|r| ResidentTable::new(2000, r));
@@ -66,7 +66,7 @@ async fn values_with_long_retention_outlast_others_and_yield_once_they_are_unuse
     assert_eq!(hit_counts[19], 170, "{hit_counts:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn extra_memory_holds_more_values_and_blocks_until_it_is_taken_back() {
     let cache = create_cache();
     cache.set_extra_memory(MEMORY_LIMIT);
@@ -87,7 +87,7 @@ async fn extra_memory_holds_more_values_and_blocks_until_it_is_taken_back() {
     assert!(cache.get_metrics().memory_bytes <= MEMORY_LIMIT);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn rejected_and_evicted_values_are_freed() {
     let (cache, value) = (create_cache(), Arc::new(()));
     let table = ResidentTable::new(2, Retention::Short);
@@ -102,7 +102,7 @@ async fn rejected_and_evicted_values_are_freed() {
     assert!(table.read().contains(1));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_readers_evictions_and_drops_keep_the_size_exact() {
     let cache = create_cache();
     let shared_table = ResidentTable::new(300, Retention::Long);

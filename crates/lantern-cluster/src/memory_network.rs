@@ -195,7 +195,7 @@ mod tests {
 
     const MESSAGE: Bytes = Bytes::from_static(b"message");
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn missing_listener_is_not_sent_and_killed_listener_is_unknown() {
         let network = MemoryNetwork::new(1);
         let transport = network.get_transport("a");
@@ -207,7 +207,7 @@ mod tests {
         assert!(matches!(transport.send("b", MESSAGE).await, Err(TransportError::Unknown(_))));
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn abandoned_message_is_delivered_when_the_link_heals() {
         let network = MemoryNetwork::new(1);
         let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();

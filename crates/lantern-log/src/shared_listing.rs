@@ -102,7 +102,7 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn each_prefix_gets_exactly_its_keys_across_page_boundaries() {
         let store = MemoryBucket::default();
         let listing = SharedListing::new(store.open_bucket(&Runtime::new_simulated(1)), "runs/");
@@ -125,7 +125,7 @@ mod tests {
     }
 
     /// Both faults are MinIO's.
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn no_prefix_is_answered_from_a_page_that_omits_its_keys() {
         let store = MemoryBucket::default();
         store.set_listing_fault(|request, page| {

@@ -110,7 +110,7 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn cache_borrows_from_an_empty_ledger_and_not_within_a_minute_of_a_burst() {
         let (limit, runtime) = (MemoryLimit(10_000_000_000), Runtime::new_simulated(1));
         let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1).open_bucket(&runtime);

@@ -76,7 +76,7 @@ fn no_small_commit_is_refused_while_they_saturate_the_io_thread() {
 }
 
 /// The pool has 300 polls a second, and is offered 300 commits of 20 KB that each take several.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backlog_refuses_only_the_excess_of_larger_commits_and_no_small_one() {
     let process = SimulatedProcess::new(1);
     let (runtime, large_fields) = (process.get_runtime(), json!({"text": "a".repeat(20_000)}));

@@ -42,7 +42,7 @@ mod tests {
     use super::*;
     use crate::{SimulatedProcess, ThreadPools};
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn only_a_critical_panic_kills_a_simulated_process() {
         let process = SimulatedProcess::new(1);
         process.get_runtime().spawn(async { panic!("request") });

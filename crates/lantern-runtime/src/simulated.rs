@@ -290,7 +290,7 @@ mod tests {
         tick_count
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn pause_stops_tasks_but_not_the_clock() {
         let process = SimulatedProcess::new(1);
         let start_time = process.get_runtime().now();
@@ -304,7 +304,7 @@ mod tests {
         assert_eq!(tick_count.load(Relaxed), 4);
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn kill_drops_present_and_future_tasks() {
         let process = SimulatedProcess::new(1);
         let earlier_count = spawn_counter(&process);
@@ -316,7 +316,7 @@ mod tests {
         assert_eq!(Arc::strong_count(&earlier_count) + Arc::strong_count(&later_count), 2);
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn panic_of_a_detached_task_is_recorded() {
         let process = SimulatedProcess::new(1);
         process.get_runtime().spawn(async { panic!("invariant violated") });

@@ -122,7 +122,7 @@ mod tests {
         (ledger.clone(), ledger.open_account(TenantKey::NODE, MemoryUse::Request))
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn stalled_request_body_times_out_and_releases_its_memory() {
         let (ledger, account) = open_account();
         let chunks = stream::iter([Ok::<_, io::Error>(vec![0; 9000])]).chain(stream::pending());
@@ -136,7 +136,7 @@ mod tests {
         assert_eq!((start_time.elapsed(), ledger.get_total_bytes()), (STALL_TIMEOUT, 0));
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn unread_reply_is_freed_after_the_stall_timeout_and_ends_with_an_error() {
         let (ledger, account) = open_account();
         let response = attach_body(Response::default(), vec![7; 8 << 20].into(), account);
@@ -148,7 +148,7 @@ mod tests {
         assert_eq!(ledger.get_total_bytes(), 0);
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn slow_reader_gets_the_whole_reply() {
         let (ledger, account) = open_account();
         let expected: Vec<u8> = (0..1_000_000).map(|index| (index % 251) as u8).collect();

@@ -61,7 +61,7 @@ impl TestClock {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn range_spans_all_clocks_whatever_the_majority_shows() {
     for (store_offset, wall_offset, peer_offsets, expected) in [
         (0, 600, &[][..], [0, 600]),
@@ -109,7 +109,7 @@ async fn range_spans_all_clocks_whatever_the_majority_shows() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn range_contains_the_true_time_at_every_phase_of_the_date() {
     for index in 0..20 {
         let test = TestClock::new();
@@ -119,7 +119,7 @@ async fn range_contains_the_true_time_at_every_phase_of_the_date() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn responses_narrow_the_estimate_of_a_skewed_node() {
     let test = TestClock::new();
     for _ in 0..20 {
@@ -130,7 +130,7 @@ async fn responses_narrow_the_estimate_of_a_skewed_node() {
     assert!(test.clock.get_store_time().abs_diff(test.get_time(0)) <= Duration::from_millis(150));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn jump_of_the_monotonic_clock_widens_the_range_until_the_next_readings() {
     for peer_offsets in [&[][..], &[0]] {
         let test = TestClock::new();
@@ -142,7 +142,7 @@ async fn jump_of_the_monotonic_clock_widens_the_range_until_the_next_readings() 
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn wrong_date_of_one_server_widens_the_range_until_the_next_response() {
     let test = TestClock::new();
     for _ in 0..10 {
@@ -153,7 +153,7 @@ async fn wrong_date_of_one_server_widens_the_range_until_the_next_response() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn clock_of_a_stopped_peer_ceases_to_count() {
     for offset in [-YEAR, -1200, -870, 600] {
         let test = TestClock::new();
@@ -165,7 +165,7 @@ async fn clock_of_a_stopped_peer_ceases_to_count() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn clock_of_a_peer_counts_after_a_pause_of_this_node() {
     let test = TestClock::new();
     test.read_clocks(600, 600, &[0]).await;
@@ -174,7 +174,7 @@ async fn clock_of_a_peer_counts_after_a_pause_of_this_node() {
     assert_eq!(test.measure_cutoff(), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn peer_that_the_store_rejects_counts_while_it_sends_probes() {
     for (offset, expected) in [(899, [0, 900]), (7200, [0, 7200]), (-7200, [-7200, 0])] {
         let test = TestClock::new();
@@ -188,7 +188,7 @@ async fn peer_that_the_store_rejects_counts_while_it_sends_probes() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn peer_that_the_store_rejects_counts_although_the_date_has_stopped() {
     let test = TestClock::new();
     test.read_clocks(-60, -7200, &[]).await;
@@ -196,7 +196,7 @@ async fn peer_that_the_store_rejects_counts_although_the_date_has_stopped() {
     assert_eq!(test.measure_range(), [-7200, 0]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn delayed_messages_of_right_clocks_leave_the_time_exact() {
     let test = TestClock::new();
     let delay = Duration::from_secs(30);
@@ -206,7 +206,7 @@ async fn delayed_messages_of_right_clocks_leave_the_time_exact() {
     test.assert_time_is_exact();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn jump_that_all_clocks_share_reaches_the_cutoff_after_a_day() {
     let test = TestClock::new();
     test.read_clocks(0, 0, &[0]).await;
@@ -220,7 +220,7 @@ async fn jump_that_all_clocks_share_reaches_the_cutoff_after_a_day() {
     assert_eq!(test.measure_cutoff(), YEAR);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_that_is_a_year_from_the_store_has_an_upper_bound_only_from_an_earlier_agreement() {
     for (store_offset, wall_offset) in [(0, YEAR), (0, -YEAR), (YEAR, 0), (-YEAR, 0)] {
         let test = TestClock::new();
@@ -236,7 +236,7 @@ async fn node_that_is_a_year_from_the_store_has_an_upper_bound_only_from_an_earl
 
 /// In each round, the clock of the store, the node or its first peer is right. The others jump at
 /// random, and further peers join and leave.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn one_right_clock_bounds_the_time_whatever_the_others_do() {
     for seed in 0..2000 {
         let (test, random) = (TestClock::new(), Runtime::new_simulated(seed));

@@ -126,7 +126,7 @@ mod tests {
         }
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn unresponsive_source_delays_no_request_until_the_credential_expires() {
         let (source, runtime) =
             (Arc::new(MockSource(Some("old").into())), Runtime::new_simulated(1));

@@ -106,7 +106,7 @@ mod tests {
         }
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn connections_share_lookups_and_outlast_failed_or_slow_ones() {
         let resolver = CachingResolver {
             look_up_host: |_| look_up_scripted_host().boxed(),

@@ -12,7 +12,7 @@ fn empty_first_page(request: &ListRequest, page: &mut ListPage) {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn first_object_is_found_behind_an_empty_page_and_deleted_keys() {
     let profile = FaultProfile { listing_lag_ms: 5000.0, ..FaultProfile::NONE };
     let (store, bucket) = open_bucket(profile, 1);

@@ -22,7 +22,7 @@ fn open_bucket(profile: FaultProfile, seed: u64) -> (MemoryBucket, Bucket) {
 }
 
 /// Each swap appends its nonce to the object, so the final content shows which swaps took effect.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn swap_outcomes_agree_with_the_stored_history() {
     let profile = FaultProfile {
         lost_response_probability: 0.2,
@@ -64,7 +64,7 @@ async fn swap_outcomes_agree_with_the_stored_history() {
     assert!(outcome_counts.iter().all(|count| *count > 20), "{outcome_counts:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn creates_listings_and_deletes_complete_on_the_hostile_profile() {
     let (store, bucket) = open_bucket(FaultProfile::HOSTILE, 1);
     let keys: Vec<_> = (0..2500).map(|index| format!("objects/{index:04}")).collect();
@@ -83,7 +83,7 @@ async fn creates_listings_and_deletes_complete_on_the_hostile_profile() {
     assert_eq!(bucket.list("objects/", Priority::Query).await.unwrap().len(), 2500, "listings lag");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn operation_completes_soon_after_a_partition_heals_and_fails_if_it_does_not() {
     for seed in 0..20 {
         let (store, bucket) = open_bucket(FaultProfile::STANDARD, seed);
@@ -103,7 +103,7 @@ async fn operation_completes_soon_after_a_partition_heals_and_fails_if_it_does_n
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn late_response_does_not_hide_a_loss_of_the_bucket() {
     let mut profile = FaultProfile::NONE;
     (profile.read_latency.min_ms, profile.read_latency.max_ms) = (8000.0, 8000.0);
@@ -116,7 +116,7 @@ async fn late_response_does_not_hide_a_loss_of_the_bucket() {
     assert_eq!(bucket.get_health().time_since_success.as_secs(), 5);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn background_writes_yield_to_the_log_under_throttling() {
     let profile = FaultProfile { max_writes_per_second: 200.0, ..FaultProfile::STANDARD };
     let (_, bucket) = open_bucket(profile, 1);
@@ -136,7 +136,7 @@ async fn background_writes_yield_to_the_log_under_throttling() {
     assert!(log_failure_ratios.iter().all(|ratio| *ratio < 0.25), "{log_failure_ratios:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn latencies_follow_the_profiles() {
     let correlated = FaultProfile { latency_correlation: 0.9, ..FaultProfile::STANDARD };
     for (profile, expected_p50, expected_p99, is_correlated) in [
@@ -164,7 +164,7 @@ async fn latencies_follow_the_profiles() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn correlated_profile_applies_a_write_in_the_last_tenth_of_its_latency() {
     let profile = FaultProfile { throttle_probability: 0.0, ..FaultProfile::CORRELATED };
     let store = MemoryBucket::new(profile, 1);
@@ -183,7 +183,7 @@ async fn correlated_profile_applies_a_write_in_the_last_tenth_of_its_latency() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn correlated_profile_counts_each_deleted_key_as_a_write() {
     let keys = Vec::from_iter((0..1000).map(|index| format!("key{index}")));
     for (profile, expected_counts) in
@@ -231,7 +231,7 @@ impl Backend for LenientStore {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn probe_refuses_exactly_the_stores_that_ignore_a_condition() {
     for seed in 0..200 {
         let probe = async |is_ignored| {
@@ -251,7 +251,7 @@ async fn probe_refuses_exactly_the_stores_that_ignore_a_condition() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn abandoned_write_still_takes_effect() {
     let profile = FaultProfile { held_write_probability: 1.0, ..FaultProfile::NONE };
     let (store, bucket) = open_bucket(profile, 1);
@@ -262,7 +262,7 @@ async fn abandoned_write_still_takes_effect() {
     assert_eq!(store.inspect_object("key"), Some(Bytes::from("value")));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn swap_repeats_only_its_get_if_the_connection_closes_after_412() {
     let profile = FaultProfile { close_after_412_probability: 1.0, ..FaultProfile::NONE };
     let (store, bucket) = open_bucket(profile, 1);
@@ -274,7 +274,7 @@ async fn swap_repeats_only_its_get_if_the_connection_closes_after_412() {
     bucket.probe_conditional_writes().await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn every_object_is_copied_although_copies_succeed_without_an_effect() {
     for empty_copy_probability in [0.0, 0.5, 1.0] {
         let profile = FaultProfile { empty_copy_probability, ..FaultProfile::HOSTILE };

@@ -70,7 +70,7 @@ async fn run_readers(
     rates
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn queries_and_warming_of_other_nodes_leave_requests_for_a_recovery() {
     let (store, [successor, others @ ..]) = open_nodes::<4>(LIMITED_READS);
     let run_on_others = |priority| {
@@ -91,7 +91,7 @@ async fn queries_and_warming_of_other_nodes_leave_requests_for_a_recovery() {
     assert!(statistics.throttled < statistics.requests.get / 5, "{statistics:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn every_priority_keeps_a_floor_under_a_backlog_of_queries() {
     for profile in [LIMITED_READS, SLOW_LINK] {
         let (_, [bucket]) = open_nodes(profile);
@@ -111,7 +111,7 @@ async fn every_priority_keeps_a_floor_under_a_backlog_of_queries() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn misses_of_one_tenant_take_only_its_fair_share() {
     for (profile, capacity) in [(LIMITED_READS, 1500.0), (SLOW_LINK, 12.5e6 / PAGE_BYTES as f64)] {
         let (_, [bucket]) = open_nodes(profile);
@@ -126,7 +126,7 @@ async fn misses_of_one_tenant_take_only_its_fair_share() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reads_of_one_tenant_are_sent_in_the_order_of_their_deadlines() {
     let (_, [bucket]) = open_nodes(SLOW_LINK);
     let run_query = |deadline_seconds| {
@@ -141,7 +141,7 @@ async fn reads_of_one_tenant_are_sent_in_the_order_of_their_deadlines() {
     assert!(early_end_time + Duration::from_secs(1) < late_end_time);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn bulk_reads_fill_a_link_without_duplicates_or_a_long_queue() {
     for link_bytes_per_second in [2e6, 100e6, 1.25e9] {
         let (store, [bucket]) = open_nodes(FaultProfile { link_bytes_per_second, ..SLOW_LINK });
@@ -157,7 +157,7 @@ async fn bulk_reads_fill_a_link_without_duplicates_or_a_long_queue() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn whole_object_reads_are_not_hedged_before_their_transfer_can_have_ended() {
     let (_, [bucket]) =
         open_nodes(FaultProfile { bytes_per_second: 15e6, ..FaultProfile::STANDARD });
@@ -168,7 +168,7 @@ async fn whole_object_reads_are_not_hedged_before_their_transfer_can_have_ended(
     assert_eq!(bucket.get_metrics().hedge_count, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn sporadic_503_responses_do_not_slow_queries() {
     for (profile, min_reads_per_second) in
         [(FaultProfile::STANDARD, 4500.0), (FaultProfile::HOSTILE, 2000.0)]
@@ -183,7 +183,7 @@ async fn sporadic_503_responses_do_not_slow_queries() {
 }
 
 /// The link stands for the I/O threads, through which the successor's commits pass too.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tail_reads_do_not_saturate_a_fast_link() {
     let (_, [bucket]) = open_nodes(FaultProfile { link_bytes_per_second: 1e9, ..SLOW_LINK });
     let tail = run_readers(&bucket, Priority::Segment, "t", 1200, 320 << 10).await;
@@ -191,7 +191,7 @@ async fn tail_reads_do_not_saturate_a_fast_link() {
 }
 
 /// A simulated node has two cores.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn bulk_transfers_of_a_node_have_a_steady_pace_from_the_first_second() {
     for (priority, expected_rate) in
         [(Priority::Query, 85e6), (Priority::Warming, 170e6), (Priority::Background, 85e6)]
@@ -209,7 +209,7 @@ async fn bulk_transfers_of_a_node_have_a_steady_pace_from_the_first_second() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn warming_and_merges_keep_their_pace_while_cache_misses_exhaust_the_read_limit() {
     let (_, nodes) = open_nodes::<4>(LIMITED_READS);
     let run_node = async |bucket: &Bucket| {
@@ -252,13 +252,13 @@ async fn check_query_admission(tenant_count: u64, is_marked_cold: bool) {
     assert!(latencies.iter().all(|latency| latency.as_secs() < 2), "{latencies:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn queries_beyond_the_read_limit_are_refused_and_the_admitted_ones_finish() {
     check_query_admission(1, true).await;
     check_query_admission(1, false).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn admitted_queries_also_finish_if_each_is_the_only_one_of_its_tenant() {
     check_query_admission(2000, true).await;
 }
@@ -279,18 +279,18 @@ async fn measure_merge_reads(log_rate: f64) -> f64 {
     tokio::join!(merges, upload_segments).0.bytes_per_second
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn merges_keep_up_with_a_log_of_40_megabytes_a_second() {
     assert!(measure_merge_reads(40e6).await >= 90e6);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn merges_keep_up_with_a_log_of_80_megabytes_a_second() {
     let rate = measure_merge_reads(80e6).await;
     assert!(rate >= 180e6, "merges read {rate} bytes a second");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn store_latency_above_2_seconds_does_not_stall_the_link() {
     const CONCURRENCY: usize = 100;
     // The result is 1 if no read waits for anything but the store.
@@ -312,7 +312,7 @@ async fn store_latency_above_2_seconds_does_not_stall_the_link() {
 }
 
 /// A successor reads the packs of a tail like this, before it has measured its link.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn first_reads_that_saturate_a_slow_link_are_not_delayed_by_their_hedges() {
     let profile = FaultProfile { link_bytes_per_second: 500e3, ..FaultProfile::STANDARD };
     let sizes = [160_000, 640_000, 480_000, 480_000, 480_000];

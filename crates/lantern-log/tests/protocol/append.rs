@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{gate::Stage, harness::*};
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn lone_commit_is_sent_at_once_and_an_idle_stream_sends_nothing() {
     let [node] = start_nodes(&MemoryBucket::default());
     let log = node.create_tenant("t").await;
@@ -29,7 +29,7 @@ async fn lone_commit_is_sent_at_once_and_an_idle_stream_sends_nothing() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn one_segment_carries_the_records_of_many_tenants() {
     let [node, successor] = start_nodes(&MemoryBucket::default());
     let logs = [node.create_tenant("t").await, node.create_tenant("u").await];
@@ -43,7 +43,7 @@ async fn one_segment_carries_the_records_of_many_tenants() {
     assert_eq!(successor.take_over("u").await.1, expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn stored_segment_is_not_acknowledged_before_an_earlier_one() {
     let bucket = MemoryBucket::default();
     let [node] = start_nodes(&bucket);
@@ -58,7 +58,7 @@ async fn stored_segment_is_not_acknowledged_before_an_earlier_one() {
     second.wait_confirmed(Position(1)).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn segment_whose_response_is_lost_is_confirmed_by_a_probe() {
     let [node] = start_nodes(&MemoryBucket::default());
     let log = node.create_tenant("t").await;
@@ -67,7 +67,7 @@ async fn segment_whose_response_is_lost_is_confirmed_by_a_probe() {
     assert!(node.log.get_counters().probe_count > 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn f3_ambiguous_and_retried_uploads_commit_each_record_once() {
     let bucket = MemoryBucket::new(FaultProfile::HOSTILE, 7);
     let [node, successor] = start_nodes(&bucket);
@@ -82,7 +82,7 @@ async fn f3_ambiguous_and_retried_uploads_commit_each_record_once() {
     assert_eq!(successor.take_over("t").await.1, expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn conflicts_are_retried_while_earlier_copies_hang() {
     let profile = FaultProfile {
         held_write_probability: 0.1,
@@ -98,7 +98,7 @@ async fn conflicts_are_retried_while_earlier_copies_hang() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn request_rate_follows_the_budget_and_falls_under_throttling() {
     let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
     let [node] = start_nodes(&bucket);
@@ -120,7 +120,7 @@ async fn request_rate_follows_the_budget_and_falls_under_throttling() {
     log.wait_confirmed(log.get_last_position()).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn writer_resumes_soon_after_a_long_partition() {
     let [node] = start_nodes(&MemoryBucket::new(FaultProfile::STANDARD, 1));
     let log = node.create_tenant("t").await;
@@ -135,7 +135,7 @@ async fn writer_resumes_soon_after_a_long_partition() {
     assert_eq!(log.get_confirmed_position(), Position(600));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn large_record_delays_only_its_own_tenant() {
     let bucket = MemoryBucket::default();
     let [node, successor] = start_nodes(&bucket);
@@ -158,7 +158,7 @@ async fn large_record_delays_only_its_own_tenant() {
     assert_eq!(bucket.inspect_keys("blobs/"), [""; 0]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backlog_is_refused_without_a_position_and_spares_the_neighbours() {
     let options = LogOptions { max_tenant_unconfirmed_bytes: 10, ..LogOptions::default() };
     let node = TestNode::start(&MemoryBucket::default(), 1, options);
@@ -170,7 +170,7 @@ async fn backlog_is_refused_without_a_position_and_spares_the_neighbours() {
     assert_eq!(node.stream.get_tail().unconfirmed_bytes, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn checkpoint_waits_for_its_position_to_be_confirmed() {
     let [node, successor] = start_nodes(&MemoryBucket::default());
     let log = node.create_tenant("t").await;
@@ -180,7 +180,7 @@ async fn checkpoint_waits_for_its_position_to_be_confirmed() {
     assert_eq!(successor.take_over("t").await.0.get_last_position(), Position(0));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn invalid_positions_are_rejected() {
     let [node] = start_nodes(&MemoryBucket::default());
     let log = node.create_tenant("t").await;

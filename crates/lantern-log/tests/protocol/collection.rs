@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::{gate::Stage, harness::*};
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn own_stream_is_trimmed_up_to_the_oldest_uncovered_batch() {
     let bucket = MemoryBucket::default();
     let [node, successor] = start_nodes(&bucket);
@@ -29,7 +29,7 @@ async fn own_stream_is_trimmed_up_to_the_oldest_uncovered_batch() {
     assert_eq!(successor.take_over("idle").await.1, [""; 0]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn collected_stream_keeps_the_seal_that_fences_a_paused_writer() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -57,7 +57,7 @@ async fn collected_stream_keeps_the_seal_that_fences_a_paused_writer() {
     assert_eq!(bucket.inspect_keys(&id.get_prefix()), expected_keys);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copies_that_land_in_collected_slots_of_a_live_stream_are_swept() {
     let bucket = MemoryBucket::new(FaultProfile::HOSTILE, 1);
     let [node] = start_nodes(&bucket);
@@ -81,7 +81,7 @@ async fn cover_four_slots(node: &TestNode) -> [TenantLog; 2] {
     logs
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn seal_in_a_collected_slot_is_detected_and_repeated() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let trim_write = old.backend.add_gate(RequestKind::Put, "/trim", Stage::BeforeEffect);
@@ -97,7 +97,7 @@ async fn seal_in_a_collected_slot_is_detected_and_repeated() {
     assert_deposed(commit_text(&log, "stale").await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn trim_alone_reveals_a_seal_in_a_collected_slot() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let trim_write = old.backend.add_gate(RequestKind::Put, "/trim", Stage::BeforeEffect);
@@ -112,7 +112,7 @@ async fn trim_alone_reveals_a_seal_in_a_collected_slot() {
     assert_deposed(commit_text(&log, "stale").await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn nothing_is_deleted_before_the_trim_is_published() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let trim_write = old.backend.add_gate(RequestKind::Put, "/trim", Stage::BeforeEffect);
@@ -122,7 +122,7 @@ async fn nothing_is_deleted_before_the_trim_is_published() {
     assert_deposed(commit_text(&log, "stale").await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn batches_of_a_recreated_tenant_pin_the_stream() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     old.create_tenant("t").await.delete().await.unwrap();
@@ -132,7 +132,7 @@ async fn batches_of_a_recreated_tenant_pin_the_stream() {
     assert_eq!(new.take_over("t").await.1, ["a"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn dedicated_streams_are_collected_after_a_takeover_and_after_a_release() {
     let bucket = MemoryBucket::default();
     let [mut old, mut new] = start_nodes(&bucket);
@@ -149,7 +149,7 @@ async fn dedicated_streams_are_collected_after_a_takeover_and_after_a_release() 
     assert_eq!(keys, [old.get_slot_key(2)]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn sweep_deletes_the_unlogged_blob_and_keeps_the_referenced_ones() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -166,7 +166,7 @@ async fn sweep_deletes_the_unlogged_blob_and_keeps_the_referenced_ones() {
     assert_eq!(bucket.inspect_keys("blobs/"), [""; 0]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn replaced_writer_deletes_the_blob_that_it_stores_after_the_sweep_of_its_successor() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -181,7 +181,7 @@ async fn replaced_writer_deletes_the_blob_that_it_stores_after_the_sweep_of_its_
 }
 
 /// A tombstone lands although its write fails, so no manifest names the tenant's dedicated stream.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn stream_is_collected_after_a_delete_with_an_unknown_outcome() {
     let bucket = MemoryBucket::default();
     let [mut node] = start_nodes(&bucket);
@@ -199,7 +199,7 @@ async fn stream_is_collected_after_a_delete_with_an_unknown_outcome() {
 }
 
 /// The PUT of the barrier's empty segment is answered, but its confirmation waits for the end record.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn dedicated_stream_that_stops_with_an_unconfirmed_segment_is_collected() {
     for is_deleted in [false, true] {
         let bucket = MemoryBucket::default();
@@ -226,7 +226,7 @@ async fn dedicated_stream_that_stops_with_an_unconfirmed_segment_is_collected() 
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn running_writer_replaces_its_damaged_trim() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -239,7 +239,7 @@ async fn running_writer_replaces_its_damaged_trim() {
 }
 
 /// A collector has raised the trim further, so the writer's value would expose collected slots.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn sealed_writer_does_not_replace_a_damaged_trim() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);

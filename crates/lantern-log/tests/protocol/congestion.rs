@@ -41,7 +41,7 @@ async fn measure_puts(node: &TestNode, log: &TenantLog, seconds: u64) -> (f64, f
     (goodput, (after.0 - before.0) as f64 / (after.1 - before.1) as f64)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backlog_drains_through_a_link_of_twice_the_commit_rate() {
     for (record_bytes, outage_seconds) in [(1000, 5), (20_000, 5), (20_000, 0)] {
         let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
@@ -80,7 +80,7 @@ async fn backlog_drains_through_a_link_of_twice_the_commit_rate() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn link_that_is_slower_than_the_commits_carries_records_and_few_duplicates() {
     for capacity in [0.5, 0.05] {
         let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
@@ -98,7 +98,7 @@ async fn link_that_is_slower_than_the_commits_carries_records_and_few_duplicates
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_on_a_slow_link_downloads_the_tail_once() {
     let (link_bytes_per_second, tail_bytes) = (12.5e6, 96 << 20);
     for segment_bytes in [256 << 10, 8 << 20] {
@@ -128,7 +128,7 @@ async fn takeover_on_a_slow_link_downloads_the_tail_once() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn each_segment_takes_one_put_on_any_store() {
     let correlated = FaultProfile { latency_correlation: 0.98, ..FaultProfile::STANDARD };
     for profile in [FaultProfile::STANDARD, MUTUAL_CONFLICTS, KEY_WRITE_LIMIT, correlated] {
@@ -140,7 +140,7 @@ async fn each_segment_takes_one_put_on_any_store() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_successors_seal_a_stream_although_their_puts_interfere() {
     let mut slow_conflicts = MUTUAL_CONFLICTS;
     (slow_conflicts.write_latency.median_ms, slow_conflicts.write_latency.max_ms) =
@@ -167,7 +167,7 @@ async fn concurrent_successors_seal_a_stream_although_their_puts_interfere() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repeat_count_bounds_the_uploaded_bytes() {
     for (max_repeat_count, expected_ratios) in [(0, 1.0..1.1), (1, 1.8..2.1), (2, 2.2..3.1)] {
         let (bucket, mut options) =
@@ -181,7 +181,7 @@ async fn repeat_count_bounds_the_uploaded_bytes() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn commits_that_were_held_during_a_takeover_do_not_delay_other_tenants() {
     let [node] = start_nodes(&MemoryBucket::new(FaultProfile::STANDARD, 1));
     let names: Vec<String> = (0..=100).map(|index| format!("t{index}")).collect();

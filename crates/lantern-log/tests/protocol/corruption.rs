@@ -29,7 +29,7 @@ async fn assert_corruption(node: &TestNode, tenant: &str, expected_key: &str) {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn every_damaged_byte_of_the_last_segment_is_reported() {
     for index in 0.. {
         let bucket = MemoryBucket::default();
@@ -43,7 +43,7 @@ async fn every_damaged_byte_of_the_last_segment_is_reported() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_payload_affects_only_its_tenant() {
     let bucket = MemoryBucket::default();
     let [old, new] = write_five_slots(&bucket).await;
@@ -53,7 +53,7 @@ async fn damaged_payload_affects_only_its_tenant() {
     assert_eq!(new.take_over("u").await.1, ["record 1", "record 3"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn missing_or_empty_segment_is_not_the_end() {
     for (slot, tenant, unaffected_tenant) in
         [(0, "t", "u"), (2, "t", "u"), (1, "u", "t"), (3, "u", "t")]
@@ -70,7 +70,7 @@ async fn missing_or_empty_segment_is_not_the_end() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn segment_lost_from_a_closed_extent_is_reported() {
     let bucket = MemoryBucket::default();
     let [old, new] = write_five_slots(&bucket).await;
@@ -80,7 +80,7 @@ async fn segment_lost_from_a_closed_extent_is_reported() {
     assert_corruption(&third, "t", &old.get_slot_key(4)).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_blob_and_manifest_are_reported() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);

@@ -14,7 +14,7 @@ fn delegate_seals(node: &TestNode, delegate: &TestNode) {
     }));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn successor_fences_the_writer_through_its_delegate_or_without_it() {
     for is_delegate_paused in [false, true] {
         let [old, delegate, new] = start_nodes(&MemoryBucket::default());
@@ -33,7 +33,7 @@ async fn successor_fences_the_writer_through_its_delegate_or_without_it() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn delegate_does_not_seal_the_slot_of_a_lost_segment_that_the_successor_knows_of() {
     let bucket = MemoryBucket::default();
     let [old, delegate, new] = start_nodes(&bucket);
@@ -45,7 +45,7 @@ async fn delegate_does_not_seal_the_slot_of_a_lost_segment_that_the_successor_kn
     assert_eq!(bucket.inspect_object(&old.get_slot_key(9)), None);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn successor_seals_the_stream_if_its_delegate_stops_after_creating_the_seal() {
     let [old, delegate, new] = start_nodes(&MemoryBucket::default());
     let log = old.create_tenant("t").await;
@@ -60,7 +60,7 @@ async fn successor_seals_the_stream_if_its_delegate_stops_after_creating_the_sea
     assert_deposed(commit_text(&log, "stale").await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn successor_does_not_wait_for_its_put_of_an_end_record_that_another_has_sealed() {
     let [old, first, second] = start_nodes(&MemoryBucket::default());
     let _logs = [old.create_tenant("t").await, old.create_tenant("u").await];

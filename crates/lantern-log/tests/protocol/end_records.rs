@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::{gate::Stage, harness::*, lost_objects::*};
 
 /// Later objects are neither listed nor near, so only the end record reveals them.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn long_gap_before_unlisted_segments_is_found() {
     let bucket = MemoryBucket::new(EMPTY_LISTINGS, 1);
     let [old, new] = start_nodes(&bucket);
@@ -25,7 +25,7 @@ async fn long_gap_before_unlisted_segments_is_found() {
 }
 
 /// The stream has no object left under its prefix, and the binding starts at slot 0.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn writer_of_a_stream_that_has_lost_its_only_object_is_fenced() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -37,7 +37,7 @@ async fn writer_of_a_stream_that_has_lost_its_only_object_is_fenced() {
     assert!(is_safe);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn writer_stays_fenced_after_the_loss_of_its_seal() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -52,7 +52,7 @@ async fn writer_stays_fenced_after_the_loss_of_its_seal() {
 }
 
 /// No listed segment leads to this stream, so only the binding record does.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn erasure_without_a_manifest_fences_a_fully_trimmed_dedicated_stream() {
     let bucket = MemoryBucket::default();
     let [mut old, new] = start_nodes(&bucket);
@@ -65,7 +65,7 @@ async fn erasure_without_a_manifest_fences_a_fully_trimmed_dedicated_stream() {
     assert!(commit_text(&log, "stale").await.is_err());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn long_gap_is_found_while_listings_fail() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -77,7 +77,7 @@ async fn long_gap_is_found_while_listings_fail() {
 }
 
 /// No header counts the slow segment as confirmed.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn loss_of_a_slow_segment_is_found_if_its_writer_crashed_at_once() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -92,7 +92,7 @@ async fn loss_of_a_slow_segment_is_found_if_its_writer_crashed_at_once() {
 }
 
 /// The second successor finds a later end, which must not let the writer confirm the first one's.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn writer_stays_fenced_if_a_second_successor_passes_its_lost_seal() {
     let bucket = MemoryBucket::default();
     let [old, first, second] = start_nodes(&bucket);
@@ -107,7 +107,7 @@ async fn writer_stays_fenced_if_a_second_successor_passes_its_lost_seal() {
     assert_deposed(log.wait_confirmed(position).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_starts_again_if_its_seal_is_lost_within_the_append_lease() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -121,7 +121,7 @@ async fn takeover_starts_again_if_its_seal_is_lost_within_the_append_lease() {
     assert_deposed(commit_text(&log, "stale").await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn busy_writer_waits_for_no_request_on_its_end_record() {
     let [node] = start_nodes(&MemoryBucket::default());
     let log = node.create_tenant("t").await;
@@ -135,7 +135,7 @@ async fn busy_writer_waits_for_no_request_on_its_end_record() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn quiet_writer_waits_for_no_stalled_read_of_its_end_record() {
     let [node] = start_nodes(&MemoryBucket::default());
     let log = node.create_tenant("t").await;
@@ -146,7 +146,7 @@ async fn quiet_writer_waits_for_no_stalled_read_of_its_end_record() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn missing_or_damaged_end_record_fails_no_request_and_is_replaced() {
     for content in [None, Some(Bytes::from("damaged"))] {
         let bucket = MemoryBucket::default();
@@ -183,7 +183,7 @@ fn end_record_of_version_1_keeps_its_bytes() {
     assert_eq!(decode_end_record(id, &object), Ok(record));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn open_that_loses_its_race_keeps_the_winner_in_the_binding_record() {
     let bucket = MemoryBucket::new(EMPTY_LISTINGS, 1);
     let [mut winner, loser] = start_nodes(&bucket);
@@ -199,7 +199,7 @@ async fn open_that_loses_its_race_keeps_the_winner_in_the_binding_record() {
     assert_deposed(commit_text(&log, "stale").await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn loss_of_the_last_segment_of_an_idle_stream_is_found() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);

@@ -25,7 +25,7 @@ async fn erase_damaged_manifest(node: &TestNode, owner: &TestNode) -> StoredMani
     claim.erase_tenant(Epoch(0), [owner.stream.get_id()].into(), Default::default()).await.unwrap()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn erasure_fences_a_live_writer_whatever_is_damaged() {
     for index in 0..5 {
         let bucket = MemoryBucket::default();
@@ -67,7 +67,7 @@ async fn erasure_fences_a_live_writer_whatever_is_damaged() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn manifest_that_is_lost_repeatedly_never_repeats_a_position_or_an_epoch() {
     let bucket = MemoryBucket::default();
     let nodes: [_; 4] = start_nodes(&bucket);
@@ -84,7 +84,7 @@ async fn manifest_that_is_lost_repeatedly_never_repeats_a_position_or_an_epoch()
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_segment_stays_while_a_neighbour_needs_it() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -101,7 +101,7 @@ async fn damaged_segment_stays_while_a_neighbour_needs_it() {
     assert_eq!(third.take_over("u").await.1, ["kept"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn intact_or_newer_manifest_is_not_claimed_as_damaged() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes_at_version_4(&bucket);
@@ -129,7 +129,7 @@ async fn erase_tenant(node: &TestNode, log: &TenantLog, has_manifest: bool) -> S
     tombstone
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repeated_erasures_of_a_restored_name_stay_behind_the_clock() {
     let nodes: [_; 5] = start_nodes(&MemoryBucket::default());
     let (position, epoch) = nodes[0].log.get_recovery_origin();
@@ -146,7 +146,7 @@ async fn repeated_erasures_of_a_restored_name_stay_behind_the_clock() {
 }
 
 /// A restore by a host with a wrong clock has put the name ahead, or the clock has stepped back.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn name_ahead_of_the_clock_repeats_no_position_and_gains_no_lead() {
     for lead in [3_600_000_000, 3 * Log::POSITIONS_PER_ERA] {
         let [old, new] = start_nodes(&MemoryBucket::default());
@@ -168,7 +168,7 @@ async fn write_unrecorded_tombstone(node: &TestNode, position: u64) {
     node.log.write_unowned_manifest(Some(&reserved), tombstone).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn erasure_passes_the_eras_that_an_earlier_release_has_entered() {
     for era_count in 1..=3 {
         let bucket = MemoryBucket::default();
@@ -183,7 +183,7 @@ async fn erasure_passes_the_eras_that_an_earlier_release_has_entered() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn checkpoint_that_passes_a_multiple_of_five_million_is_recorded() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let position = (old.log.get_recovery_origin().0.0 + 3_600_000_000).next_multiple_of(5_000_000);

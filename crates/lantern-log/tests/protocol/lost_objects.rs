@@ -102,7 +102,7 @@ async fn check_lost_slots(
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn no_run_of_lost_segments_ends_a_stream() {
     for is_dedicated in [false, true] {
         for (start, end) in (1..28).flat_map(|end| (0..end).map(move |start| (start, end))) {
@@ -112,7 +112,7 @@ async fn no_run_of_lost_segments_ends_a_stream() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn probes_find_lost_segments_without_a_listing() {
     for length in 1..=64 {
         check_lost_slots(EMPTY_LISTINGS, false, length + 33, 32..length + 32).await;
@@ -120,7 +120,7 @@ async fn probes_find_lost_segments_without_a_listing() {
     check_lost_slots(EMPTY_LISTINGS, true, 16, 8..10).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn lost_trim_loses_no_record() {
     for trimmed_slot_count in [40, 6000] {
         let bucket = MemoryBucket::default();
@@ -139,7 +139,7 @@ async fn lost_trim_loses_no_record() {
 }
 
 /// A seal in the binding's first slot would not fence the writer, which is further ahead.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn lost_trim_of_a_stream_without_segments_is_reported() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -156,7 +156,7 @@ async fn lost_trim_of_a_stream_without_segments_is_reported() {
     assert_deposed(commit_text(&logs[0], "stale").await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn binding_overrides_an_earlier_end_that_the_collector_has_found() {
     let bucket = MemoryBucket::new(EMPTY_LISTINGS, 1);
     let [old, new] = start_nodes(&bucket);
@@ -169,7 +169,7 @@ async fn binding_overrides_an_earlier_end_that_the_collector_has_found() {
     assert_eq!(recover_records(&new, "t").await, Some(expected));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn sweep_keeps_the_segments_that_are_listed_only_after_the_seal() {
     let profile = FaultProfile { listing_lag_ms: 60_000.0, ..FaultProfile::NONE };
     let [old, new] = start_nodes(&MemoryBucket::new(profile, 1));
@@ -182,7 +182,7 @@ async fn sweep_keeps_the_segments_that_are_listed_only_after_the_seal() {
     assert_eq!(recover_records(&new, "u").await, Some(expected));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn segments_that_only_a_closed_extent_confirms_are_kept() {
     let bucket = MemoryBucket::default();
     let [old, second, third] = start_nodes(&bucket);
@@ -199,7 +199,7 @@ async fn segments_that_only_a_closed_extent_confirms_are_kept() {
     assert_eq!(recover_records(&third, "t").await.unwrap_or_default(), ["a", "b", "c"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn seal_reveals_the_loss_of_the_last_segments() {
     let bucket = MemoryBucket::default();
     let [old, second, third] = start_nodes(&bucket);
@@ -209,7 +209,7 @@ async fn seal_reveals_the_loss_of_the_last_segments() {
     assert_eq!(recover_records(&third, "t").await, None);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn last_segments_count_again_if_they_replace_the_seal_before_a_takeover() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -221,7 +221,7 @@ async fn last_segments_count_again_if_they_replace_the_seal_before_a_takeover() 
     assert_eq!(recover_records(&new, "t").await, Some(expected));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_stream_is_kept_for_a_tenant_whose_manifest_is_not_listed() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -237,7 +237,7 @@ async fn damaged_stream_is_kept_for_a_tenant_whose_manifest_is_not_listed() {
     assert_eq!(recover_records(&third, "t").await, Some(expected));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn last_segment_of_a_deleted_database_damages_no_name() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -254,7 +254,7 @@ async fn last_segment_of_a_deleted_database_damages_no_name() {
     assert_eq!(bucket.inspect_object(&old.get_slot_key(40)), None);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn one_idle_segment_reveals_the_loss_of_a_slow_segment() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -271,7 +271,7 @@ async fn one_idle_segment_reveals_the_loss_of_a_slow_segment() {
     assert_eq!(old.log.get_counters().segment_count, 4);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reported_slot_reveals_a_lost_newest_segment_and_never_an_intact_one() {
     for (reported_slot, is_lost) in [(10, true), (10, false), (7, false), (2, false)] {
         let bucket = MemoryBucket::default();

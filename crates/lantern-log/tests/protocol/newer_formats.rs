@@ -22,7 +22,7 @@ fn assert_newer_format<T>(result: Result<T, LogError>, expected_key: &str) {
     assert!(error.to_string().contains("needs a newer Lantern"), "{error}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn newer_segment_is_neither_skipped_nor_trimmed() {
     for slot in 0..3 {
         let bucket = MemoryBucket::default();
@@ -39,7 +39,7 @@ async fn newer_segment_is_neither_skipped_nor_trimmed() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn newer_blob_and_trim_are_reported() {
     let bucket = MemoryBucket::default();
     let [old, new, third] = start_nodes(&bucket);
@@ -54,7 +54,7 @@ async fn newer_blob_and_trim_are_reported() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn manifests_are_written_in_version_2_and_a_newer_one_covers_nothing() {
     let bucket = MemoryBucket::default();
     let ([old, new], key) = (start_nodes_at_version_4(&bucket), "tenants/t/manifest");

@@ -27,7 +27,7 @@ async fn is_stalled_after_outage(bucket: &MemoryBucket, node: &TestNode, log: &T
     is_stalled
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn writer_resumes_soon_after_a_pause_and_an_outage() {
     for seed in 1..=8 {
         let bucket = MemoryBucket::new(FaultProfile::STANDARD, seed);
@@ -60,7 +60,7 @@ async fn is_stalled_after_a_slow_store_and_an_outage(seed: u64) -> bool {
     is_stalled_after_outage(&bucket, &node, &log).await
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn writer_rarely_stalls_after_a_slow_store_and_an_outage() {
     let mut stall_count = 0;
     for seed in 1..=100 {
@@ -70,7 +70,7 @@ async fn writer_rarely_stalls_after_a_slow_store_and_an_outage() {
 }
 
 /// About one run in forty stalls, and a seed does not fix the schedule, so this takes many.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: ")]
 async fn writer_resumes_soon_after_a_slow_store_and_an_outage() {
     for seed in 1..=1000 {

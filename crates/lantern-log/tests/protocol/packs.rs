@@ -37,7 +37,7 @@ async fn commit_in_turn(logs: &[TenantLog], round_count: usize) -> Vec<Vec<Strin
     texts
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn fourteen_successors_recover_a_full_tail_in_few_reads() {
     let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
     let [old, successors @ ..] = start_nodes::<15>(&bucket);
@@ -65,7 +65,7 @@ async fn fourteen_successors_recover_a_full_tail_in_few_reads() {
     assert!(read_count <= 1500, "{read_count}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn missing_or_damaged_pack_changes_no_record() {
     let original = MemoryBucket::default();
     let old = start_node(&original, 1);
@@ -92,7 +92,7 @@ async fn missing_or_damaged_pack_changes_no_record() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pack_that_the_store_never_returns_changes_no_record() {
     let bucket = MemoryBucket::default();
     let [old, new] = [1, 2].map(|id| start_node(&bucket, id));
@@ -106,7 +106,7 @@ async fn pack_that_the_store_never_returns_changes_no_record() {
     assert!(start_time.elapsed().as_secs() < 20, "{:?}", start_time.elapsed());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn merged_fragments_and_closed_extents_are_read_from_packs_alone() {
     let bucket = MemoryBucket::default();
     let [old, second, third] = [1, 2, 3].map(|id| start_node(&bucket, id));
@@ -120,7 +120,7 @@ async fn merged_fragments_and_closed_extents_are_read_from_packs_alone() {
     assert_eq!(third.take_over("u").await.1, expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn earlier_pack_is_found_when_the_newest_ones_never_land() {
     let bucket = MemoryBucket::default();
     let [old, new] = [1, 2].map(|id| start_node(&bucket, id));
@@ -133,7 +133,7 @@ async fn earlier_pack_is_found_when_the_newest_ones_never_land() {
     assert!(new.bucket.get_metrics().requests.get < 200);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn no_pack_spans_an_unconfirmed_slot() {
     let bucket = MemoryBucket::default();
     let [old, new] = [1, 2].map(|id| start_node(&bucket, id));
@@ -150,7 +150,7 @@ async fn no_pack_spans_an_unconfirmed_slot() {
     assert_eq!(new.take_over("t").await.1, expected[0]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pack_lists_a_tenant_whose_release_has_not_landed() {
     let bucket = MemoryBucket::default();
     let [old, new] = [1, 2].map(|id| start_node(&bucket, id));
@@ -163,7 +163,7 @@ async fn pack_lists_a_tenant_whose_release_has_not_landed() {
     assert_eq!(new.take_over("t").await.1, ["a"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_that_fills_the_segments_is_not_copied() {
     let bucket = MemoryBucket::default();
     let [old, new] = [1, 2].map(|id| start_node(&bucket, id));
@@ -176,7 +176,7 @@ async fn tenant_that_fills_the_segments_is_not_copied() {
     assert!(new.take_over("t").await.1 == texts);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn writer_and_collector_delete_packs_with_their_slots() {
     let bucket = MemoryBucket::default();
     let [old, new] = [1, 2].map(|id| start_node(&bucket, id));
@@ -200,7 +200,7 @@ async fn writer_and_collector_delete_packs_with_their_slots() {
 }
 
 /// With a damaged trim, a seal can take a collected slot below the packs that remain.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn collector_deletes_a_pack_that_ends_after_the_seal() {
     let bucket = MemoryBucket::default();
     let [old, new] = [1, 2].map(|id| start_node(&bucket, id));
@@ -215,7 +215,7 @@ async fn collector_deletes_a_pack_that_ends_after_the_seal() {
     assert_eq!(list_packs(&bucket, &old), [""; 0]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pack_that_lands_after_its_tenant_was_deleted_is_swept() {
     let bucket = MemoryBucket::default();
     let node = start_node(&bucket, 1);
@@ -232,7 +232,7 @@ async fn pack_that_lands_after_its_tenant_was_deleted_is_swept() {
 }
 
 /// Probes would use up the reads that the recoveries need.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn writer_sends_few_probes_while_reads_are_throttled() {
     let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
     let mut options = LogOptions::default();
@@ -245,7 +245,7 @@ async fn writer_sends_few_probes_while_reads_are_throttled() {
     assert!(counters.probe_count < counters.segment_count, "{counters:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn records_are_not_deferred_past_a_damaged_segment() {
     for is_damaged in [false, true] {
         let bucket = MemoryBucket::default();
@@ -279,7 +279,7 @@ async fn records_are_not_deferred_past_a_damaged_segment() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn second_takeover_uses_the_pack_that_ends_after_its_closed_extent() {
     let bucket = MemoryBucket::default();
     let [old, first, second] = [1, 2, 3].map(|id| start_node(&bucket, id));
@@ -291,7 +291,7 @@ async fn second_takeover_uses_the_pack_that_ends_after_its_closed_extent() {
     assert_eq!(second.take_over("t").await.1, expected[0]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_does_not_open_with_a_key_hash_from_a_damaged_blob() {
     for is_damaged in [false, true] {
         let bucket = MemoryBucket::default();
@@ -319,7 +319,7 @@ async fn tenant_does_not_open_with_a_key_hash_from_a_damaged_blob() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn segment_gives_the_key_hashes_of_its_blobs_and_the_download_finds_their_damage() {
     for is_damaged in [false, true] {
         let bucket = MemoryBucket::default();
@@ -350,7 +350,7 @@ async fn segment_gives_the_key_hashes_of_its_blobs_and_the_download_finds_their_
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_with_most_of_the_bytes_is_not_copied_from_half_the_size() {
     for (neighbour_bytes, is_copied) in [(10 << 10, false), (100 << 10, true)] {
         let bucket = MemoryBucket::default();

@@ -156,7 +156,7 @@ async fn run_seed(seed: u64) -> usize {
     tenants.iter().map(|tenant| tenant.acknowledged.lock().len() / RECORD_BYTES).sum()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn histories_only_grow_under_random_takeovers_pauses_and_crashes() {
     let seed_count = std::env::var("LANTERN_LOG_SEEDS").map_or(SEED_COUNT, |n| n.parse().unwrap());
     let mut record_count = 0;

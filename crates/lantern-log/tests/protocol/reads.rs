@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::{gate::Stage, harness::*};
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn barriers_on_a_busy_stream_cost_no_request() {
     let [node] = start_nodes(&MemoryBucket::new(FaultProfile::STANDARD, 1));
     let (busy_log, log) = (node.create_tenant("busy").await, node.create_tenant("t").await);
@@ -28,7 +28,7 @@ async fn barriers_on_a_busy_stream_cost_no_request() {
     assert!(counters.manifest_barrier_count == 0 && counters.segment_count <= 60, "{counters:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn idle_stream_reads_the_manifest_for_a_few_barriers_and_shares_a_segment_among_many() {
     let [node] = start_nodes(&MemoryBucket::default());
     let log = node.create_tenant("t").await;
@@ -40,7 +40,7 @@ async fn idle_stream_reads_the_manifest_for_a_few_barriers_and_shares_a_segment_
     assert_eq!((counters.manifest_barrier_count, counters.segment_count), (10, 1));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn slow_manifest_read_makes_barriers_use_segments_for_5_seconds() {
     let [node] = start_nodes(&MemoryBucket::default());
     let log = node.create_tenant("t").await;
@@ -56,7 +56,7 @@ async fn slow_manifest_read_makes_barriers_use_segments_for_5_seconds() {
     assert_eq!(count_proofs().await, (2, 2));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn segment_issued_before_the_read_is_no_barrier() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let log = old.create_tenant("t").await;
@@ -71,7 +71,7 @@ async fn segment_issued_before_the_read_is_no_barrier() {
     assert_deposed(barrier.await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn p4_deposed_owner_fails_the_barrier_although_its_next_slot_is_empty() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let log = old.create_tenant("t").await;
@@ -83,7 +83,7 @@ async fn p4_deposed_owner_fails_the_barrier_although_its_next_slot_is_empty() {
     assert_deposed(log.take_barrier().await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn lease_lasts_while_reads_continue_and_then_expires() {
     let [node] = start_nodes(&MemoryBucket::new(FaultProfile::STANDARD, 1));
     let log = node.create_tenant("t").await;
@@ -99,7 +99,7 @@ async fn lease_lasts_while_reads_continue_and_then_expires() {
     assert!(!log.holds_read_lease());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn successor_opens_only_after_the_lease_has_expired() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let log = old.create_tenant("t").await;
@@ -111,7 +111,7 @@ async fn successor_opens_only_after_the_lease_has_expired() {
     assert!(!log.holds_read_lease());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn segment_after_the_seal_does_not_renew_the_lease() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -132,7 +132,7 @@ async fn segment_after_the_seal_does_not_renew_the_lease() {
     assert!(!log.holds_read_lease());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn owner_serves_nothing_while_the_outcome_of_its_release_is_unknown() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let (log, neighbour) = (old.create_tenant("t").await, old.create_tenant("u").await);

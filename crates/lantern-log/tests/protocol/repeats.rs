@@ -27,7 +27,7 @@ async fn is_any_commit_acknowledged(log: &TenantLog) -> bool {
     matches!(timeout(SETTLE_TIME, log.wait_confirmed(position)).await, Ok(Ok(())))
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn section_is_confirmed_and_replayed_from_either_of_the_next_two_segments() {
     for held_count in 1..=3 {
         let [old, new] = start_nodes(&MemoryBucket::default());
@@ -39,7 +39,7 @@ async fn section_is_confirmed_and_replayed_from_either_of_the_next_two_segments(
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn lone_commit_is_hedged_by_one_segment() {
     let [node] = start_nodes(&MemoryBucket::default());
     let (log, slot) = create_repeating_tenant(&node).await;
@@ -50,7 +50,7 @@ async fn lone_commit_is_hedged_by_one_segment() {
     assert_eq!((counters.segment_count, counters.hedge_count), (slot + 2, 0));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn segment_that_beats_a_later_seal_of_the_fence_counts() {
     for offset in [1, 2] {
         let bucket = MemoryBucket::default();
@@ -76,7 +76,7 @@ async fn segment_that_beats_a_later_seal_of_the_fence_counts() {
 }
 
 /// The end record is removed, since it would stop the writer too.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn fence_stops_a_writer_that_finds_none_of_its_seals_also_after_a_collection() {
     for (held_count, is_collected) in [(1, false), (2, false), (1, true), (2, true)] {
         let bucket = MemoryBucket::default();
@@ -92,7 +92,7 @@ async fn fence_stops_a_writer_that_finds_none_of_its_seals_also_after_a_collecti
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repeated_section_needs_the_append_lease_of_its_own_slot() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -104,7 +104,7 @@ async fn repeated_section_needs_the_append_lease_of_its_own_slot() {
     assert!(!is_any_commit_acknowledged(&log).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_starts_again_if_its_second_seal_is_lost_within_the_append_lease() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -120,7 +120,7 @@ async fn takeover_starts_again_if_its_second_seal_is_lost_within_the_append_leas
 }
 
 /// Release 0.3.0 reads only version 1 of each object, and ends a stream with one seal.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn no_section_is_repeated_while_the_previous_release_could_seal_the_stream() {
     for (write_version, is_record_held, repeats) in
         [(4, false, false), (5, true, false), (5, false, true)]
@@ -142,7 +142,7 @@ async fn no_section_is_repeated_while_the_previous_release_could_seal_the_stream
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_or_lost_copy_of_a_section_affects_no_tenant() {
     let bucket = MemoryBucket::default();
     let [old] = start_nodes(&bucket);
@@ -162,7 +162,7 @@ async fn damaged_or_lost_copy_of_a_section_affects_no_tenant() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_downloads_little_more_than_one_copy_of_each_section() {
     let (bucket, record_count, record_bytes) =
         (MemoryBucket::new(FaultProfile::STANDARD, 1), 2000, 10_000);

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{gate::Stage, harness::*};
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn p1_acknowledged_records_survive_a_chain_of_crashes_without_checkpoints() {
     let nodes: [TestNode; 4] = start_nodes(&MemoryBucket::new(FaultProfile::STANDARD, 1));
     let mut log = nodes[0].create_tenant("t").await;
@@ -35,7 +35,7 @@ async fn p1_acknowledged_records_survive_a_chain_of_crashes_without_checkpoints(
     assert_eq!(recovered.records, [(Position(3), Bytes::from("2"))]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn f1_p2_paused_writer_uploads_after_its_replacement_and_nothing_counts() {
     let [old, new, reader] = start_nodes(&MemoryBucket::default());
     let old_log = old.create_tenant("t").await;
@@ -52,7 +52,7 @@ async fn f1_p2_paused_writer_uploads_after_its_replacement_and_nothing_counts() 
     assert_eq!(reader.take_over("t").await.1, ["a", "b"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn segment_that_beat_the_seal_is_recovered_and_may_be_acknowledged_late() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let log = old.create_tenant("t").await;
@@ -65,7 +65,7 @@ async fn segment_that_beat_the_seal_is_recovered_and_may_be_acknowledged_late() 
     log.wait_confirmed(position).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn segment_after_a_hole_never_counts_for_any_successor() {
     let [old, first, second] = start_nodes(&MemoryBucket::default());
     let log = old.create_tenant("t").await;
@@ -80,7 +80,7 @@ async fn segment_after_a_hole_never_counts_for_any_successor() {
     assert_deposed(later_log.wait_confirmed(Position(1)).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn successor_that_dies_after_any_poll_leaves_a_recoverable_tenant() {
     let mut observed_states = Vec::new();
     for poll_count in 0..120 {
@@ -105,7 +105,7 @@ async fn successor_that_dies_after_any_poll_leaves_a_recoverable_tenant() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn outraced_claimant_cannot_open() {
     let [old, slow, fast] = start_nodes(&MemoryBucket::default());
     commit_text(&old.create_tenant("t").await, "a").await.unwrap();
@@ -118,7 +118,7 @@ async fn outraced_claimant_cannot_open() {
     assert_eq!(slow.take_over("t").await.1, ["a", "b"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn claimant_whose_records_were_collected_is_superseded_not_corrupt() {
     let [old, slow, fast] = start_nodes(&MemoryBucket::default());
     let old_log = old.create_tenant("t").await;
@@ -129,7 +129,7 @@ async fn claimant_whose_records_were_collected_is_superseded_not_corrupt() {
     assert!(matches!(claim.recover().await, Err(LogError::Superseded { .. })));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn claimed_owner_cannot_checkpoint_and_stops_the_stream_that_it_cannot_trim() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let log = old.create_tenant("t").await;
@@ -140,7 +140,7 @@ async fn claimed_owner_cannot_checkpoint_and_stops_the_stream_that_it_cannot_tri
     assert!(log.is_deposed() && old.stream.is_stopped());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn sealer_outruns_a_writer_at_full_speed() {
     for seed in 0..5 {
         let [old, new] = start_nodes(&MemoryBucket::new(FaultProfile::STANDARD, seed));
@@ -162,7 +162,7 @@ async fn sealer_outruns_a_writer_at_full_speed() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn f2_two_hundred_tenants_share_one_tail_read_and_open_within_two_seconds() {
     for seed in 0..3 {
         let [old, new] = start_nodes(&MemoryBucket::new(FaultProfile::STANDARD, seed));
@@ -185,7 +185,7 @@ async fn f2_two_hundred_tenants_share_one_tail_read_and_open_within_two_seconds(
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn failed_tail_reads_neither_fail_nor_slow_the_next_recovery() {
     let [old, new] = start_nodes(&MemoryBucket::new(FaultProfile::STANDARD, 1));
     let log = old.create_tenant("t").await;
@@ -204,7 +204,7 @@ async fn failed_tail_reads_neither_fail_nor_slow_the_next_recovery() {
     assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tail_that_takes_longer_than_its_retention_is_read_once() {
     let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
     let [old, new] = start_nodes(&bucket);
@@ -223,7 +223,7 @@ async fn tail_that_takes_longer_than_its_retention_is_read_once() {
     assert!(requests.get < 600 + 200, "{requests:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn released_tenant_moves_with_one_write_and_no_seal() {
     let [old, new] = start_nodes(&MemoryBucket::default());
     let (log, neighbour) = (old.create_tenant("t").await, old.create_tenant("u").await);
@@ -239,7 +239,7 @@ async fn released_tenant_moves_with_one_write_and_no_seal() {
     commit_text(&neighbour, "b").await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recreated_tenant_continues_the_epochs_and_positions_but_not_the_records() {
     let bucket = MemoryBucket::default();
     let [node, successor] = [1, 2].map(|id| TestNode::start(&bucket, id, LogOptions::default()));
@@ -256,7 +256,7 @@ async fn recreated_tenant_continues_the_epochs_and_positions_but_not_the_records
     assert_eq!(successor.take_over("t").await.1, ["new"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn second_creation_is_superseded_and_a_stopped_stream_is_refused() {
     let [first, second] = start_nodes(&MemoryBucket::default());
     let _log = first.create_tenant("t").await;
@@ -268,7 +268,7 @@ async fn second_creation_is_superseded_and_a_stopped_stream_is_refused() {
 }
 
 /// Quadratic work would take this many tenants hours.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn every_tenant_of_a_large_stream_can_be_abandoned() {
     let [node] = start_nodes(&MemoryBucket::default());
     let mut logs = Vec::new();
@@ -285,7 +285,7 @@ async fn every_tenant_of_a_large_stream_can_be_abandoned() {
     assert!(node.stream.is_stopped());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn writer_finds_its_seal_without_a_resend_if_connections_close_after_412() {
     let profile = FaultProfile { close_after_412_probability: 1.0, ..FaultProfile::NONE };
     let [old, new] = start_nodes(&MemoryBucket::new(profile, 1));

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use crate::{gate::Stage, harness::*, lost_objects::*};
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_finishes_while_listings_hang_or_fail() {
     for rejects_listings in [false, true] {
         let [old, new] = start_nodes(&MemoryBucket::default());
@@ -22,7 +22,7 @@ async fn takeover_finishes_while_listings_hang_or_fail() {
 }
 
 /// The search for an index lists the packs once the newest ones are all missing.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn long_tail_without_packs_is_recovered_while_listings_hang_or_fail() {
     for rejects_listings in [false, true] {
         let [old, new] = start_nodes(&MemoryBucket::default());
@@ -33,7 +33,7 @@ async fn long_tail_without_packs_is_recovered_while_listings_hang_or_fail() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_without_listings_reports_a_gap_of_up_to_one_pipeline() {
     for length in 1..=64 {
         let bucket = MemoryBucket::default();
@@ -50,7 +50,7 @@ async fn takeover_without_listings_reports_a_gap_of_up_to_one_pipeline() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn collector_reports_and_keeps_the_segments_that_a_takeover_has_missed() {
     let bucket = MemoryBucket::default();
     let [old, new, third] = start_nodes(&bucket);

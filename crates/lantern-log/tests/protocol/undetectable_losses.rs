@@ -8,7 +8,7 @@ use lantern_log::{Slot, format::encode_seal};
 use crate::{harness::*, lost_objects::*};
 
 /// The intact bucket belongs to a writer that crashed before its last PUT had landed.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn loss_of_the_newest_segment_without_a_report_leaves_the_earlier_records() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -19,7 +19,7 @@ async fn loss_of_the_newest_segment_without_a_report_leaves_the_earlier_records(
 }
 
 /// In the intact bucket, that seal is a surplus one, which landed before the seal in slot 9.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn loss_of_the_segment_before_a_seal_of_release_0_2_leaves_the_earlier_records() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
@@ -31,7 +31,7 @@ async fn loss_of_the_segment_before_a_seal_of_release_0_2_leaves_the_earlier_rec
 }
 
 /// The writer gets the same responses as one that was never replaced.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn writer_without_either_fence_acknowledges_records_that_its_successors_never_show() {
     for stops_clock in [false, true] {
         let bucket = MemoryBucket::default();
@@ -56,7 +56,7 @@ async fn writer_without_either_fence_acknowledges_records_that_its_successors_ne
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn new_tenant_without_its_manifest_is_absent_until_its_stream_is_collected() {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);

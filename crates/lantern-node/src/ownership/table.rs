@@ -253,7 +253,7 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn waiters_of_a_transition_wake_in_arrival_order() {
         let name = TenantName::new("lab").unwrap();
         let Opening::Started(transition) = TenantTable::default().begin_opening(&name) else {

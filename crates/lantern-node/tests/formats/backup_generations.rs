@@ -73,7 +73,7 @@ async fn check_generations(backup: &MemoryBucket, runtime: &Runtime) {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn each_generation_of_a_format_4_backup_is_restorable() {
     check_generations(&load_backup(), &create_process().get_runtime()).await;
 }
@@ -90,7 +90,7 @@ async fn run_backup(
     result.map(drop).map_err(|error| error.to_string())
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn format_4_backup_is_not_converted_until_its_hold_has_expired_or_is_deleted() {
     for is_deleted in [false, true] {
         let (source, backup) = (load_fixture("format-4-generations-source"), load_backup());
@@ -120,7 +120,7 @@ async fn format_4_backup_is_not_converted_until_its_hold_has_expired_or_is_delet
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn killed_conversion_of_a_format_4_backup_keeps_each_generation() {
     let (source, runtime) =
         (load_fixture("format-4-generations-source"), &create_process().get_runtime());
@@ -144,7 +144,7 @@ async fn killed_conversion_of_a_format_4_backup_keeps_each_generation() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn conversion_keeps_the_clock_range_of_a_format_4_generation() {
     let (source, backup) = (load_fixture("format-4-generations-source"), load_backup());
     source.overwrite_object("cluster/restores", None);
@@ -163,7 +163,7 @@ async fn conversion_keeps_the_clock_range_of_a_format_4_generation() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn state_without_a_recorded_time_is_never_selected_before_it_was_written() {
     for write_delay_ms in [0, 450, 999] {
         let (runtime, backup) = (&create_process().get_runtime(), MemoryBucket::default());
@@ -192,7 +192,7 @@ async fn state_without_a_recorded_time_is_never_selected_before_it_was_written()
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn each_flipped_bit_of_a_format_4_record_is_detected() {
     let original = load_backup().inspect_object("backup.json").unwrap();
     for bit_index in 0..8 * original.len() {

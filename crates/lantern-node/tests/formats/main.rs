@@ -103,7 +103,7 @@ async fn open_fixture(name: &str) -> Node {
     start_node(&load_fixture(name), Duration::ZERO).await
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn released_buckets_are_readable_before_and_after_compaction() {
     for fixture in ["0.1", "format-2", "format-3", "format-4"] {
         let node = open_fixture(fixture).await;
@@ -158,7 +158,7 @@ async fn check_archive(node: &Node) {
     assert!(description["schema"]["text"]["title"].is_object(), "{description}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn released_large_layouts_are_readable_before_and_after_compaction() {
     for fixture in ["0.1-archive", "format-2-archive", "format-3-archive", "format-4-archive"] {
         let node = open_fixture(fixture).await;
@@ -169,7 +169,7 @@ async fn released_large_layouts_are_readable_before_and_after_compaction() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn vector_searches_have_an_uncalibrated_run_rewritten_once() {
     for fixture in ["0.1-archive", "format-2-archive", "format-3-archive", "format-4-archive"] {
         let store = load_fixture(fixture);
@@ -196,7 +196,7 @@ async fn vector_searches_have_an_uncalibrated_run_rewritten_once() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn released_runs_accept_a_bulk_patch() {
     for fixture in ["0.1-archive", "format-2-archive", "format-3-archive", "format-4-archive"] {
         let node = open_fixture(fixture).await;
@@ -215,7 +215,7 @@ async fn released_runs_accept_a_bulk_patch() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn released_runs_answer_patterns_and_get_the_latest_analyzer_in_place() {
     for fixture in ["0.1-archive", "format-2-archive"] {
         let node = open_fixture(fixture).await;
@@ -234,7 +234,7 @@ async fn released_runs_answer_patterns_and_get_the_latest_analyzer_in_place() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn released_runs_compare_instants_and_row_versions() {
     for fixture in ["0.1-times", "format-2-times"] {
         let node = open_fixture(fixture).await;
@@ -269,7 +269,7 @@ async fn released_runs_compare_instants_and_row_versions() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn compaction_rewrites_a_single_run_of_version_0_1() {
     let store = load_fixture("0.1-times");
     let node = start_node(&store, Duration::ZERO).await;
@@ -280,7 +280,7 @@ async fn compaction_rewrites_a_single_run_of_version_0_1() {
 }
 
 /// These runs do not store the size of each row.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deleted_rows_of_format_2_count_with_their_own_size() {
     let node = open_fixture("format-2-times").await;
     let send = async |operation, body| send_request(&node, "times", operation, body).await;
@@ -292,7 +292,7 @@ async fn deleted_rows_of_format_2_count_with_their_own_size() {
     assert_eq!(usage["logical_bytes"].as_u64().unwrap(), expected["logical_bytes"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn text_field_of_format_2_accepts_arrays_after_it_is_declared_again() {
     let node = open_fixture("format-2").await;
     let send = async |operation, body| send_request(&node, "library", operation, body).await;
@@ -313,7 +313,7 @@ async fn text_field_of_format_2_accepts_arrays_after_it_is_declared_again() {
 }
 
 /// Only version 1 of the analyzer reads `C++` as `C`.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn text_fields_of_version_0_1_keep_their_analyzer() {
     // The first field is declared in a checkpoint state, and the second in a log record.
     for (fixture, tenant, old_field) in
@@ -338,7 +338,7 @@ async fn text_fields_of_version_0_1_keep_their_analyzer() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn rows_with_the_reserved_key_are_readable_and_writable() {
     let key = "$serde_json::private::RawValue";
     let text = Value::from("[".repeat(67) + &"]".repeat(67));

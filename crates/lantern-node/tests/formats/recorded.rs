@@ -48,7 +48,7 @@ async fn check_replies(node: &Node, file_name: &str) {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn inline_overlays_of_releases_are_readable() {
     for format in FORMATS {
         check_replies(
@@ -59,7 +59,7 @@ async fn inline_overlays_of_releases_are_readable() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn lazily_loaded_overlays_of_releases_are_readable() {
     for format in FORMATS {
         check_replies(
@@ -70,7 +70,7 @@ async fn lazily_loaded_overlays_of_releases_are_readable() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn packs_of_releases_are_readable() {
     for format in FORMATS {
         // A successor replaces an unreadable pack by its segments, so one segment of each is damaged.
@@ -85,7 +85,7 @@ async fn packs_of_releases_are_readable() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn history_of_releases_is_readable_and_restorable() {
     for format in FORMATS {
         let node = &open_fixture(&format!("{format}-history")).await;
@@ -112,7 +112,7 @@ async fn history_of_releases_is_readable_and_restorable() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reminders_of_releases_erase_a_deleted_tenant() {
     for format in FORMATS {
         let store = load_fixture(&format!("{format}-history"));
@@ -123,7 +123,7 @@ async fn reminders_of_releases_erase_a_deleted_tenant() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_of_releases_is_restorable() {
     for format in FORMATS {
         let (store, runtime) = (MemoryBucket::default(), &Runtime::new_simulated(1));
@@ -139,7 +139,7 @@ async fn backup_of_releases_is_restorable() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_of_format_2_is_continued_only_by_its_own_database() {
     for (fixture, is_own) in [("format-2-history", true), ("format-2", false), ("0.1", false)] {
         let (store, runtime) = (load_fixture(fixture), &Runtime::new_simulated(1));
@@ -155,7 +155,7 @@ async fn backup_of_format_2_is_continued_only_by_its_own_database() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pending_and_activated_fields_of_releases_are_readable() {
     for format in &FORMATS[1..] {
         let node = &open_fixture(&format!("{format}-indexing")).await;
@@ -174,7 +174,7 @@ async fn pending_and_activated_fields_of_releases_are_readable() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn preconditions_pin_calls_and_field_sizes_of_format_4_are_readable() {
     let node = &open_fixture("format-4-conditions").await;
     // The manifest records this call, so its repetition must leave the later pin of that id.

@@ -10,7 +10,7 @@ use crate::{load_fixture, send_request, start_node};
 /// The store's Unix time when the fixture's writer started.
 const START_TIME_MS: u64 = 1_798_761_600_000;
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn time_ranges_of_format_4_are_readable_in_the_log_and_in_the_history() {
     let node = &start_node(&load_fixture("format-4-time-ranges"), Duration::from_mins(5)).await;
     let send = async |operation, body| send_request(node, "ranges", operation, body).await;

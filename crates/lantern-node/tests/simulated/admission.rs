@@ -10,7 +10,7 @@ use crate::{
     traffic::Traffic,
 };
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn flooding_tenant_is_refused_and_its_neighbours_are_not() {
     const MEMORY_LIMIT: u64 = 32 << 20;
     let options = NodeOptions { memory_limit: MEMORY_LIMIT, ..create_options(Layout::Shared) };
@@ -84,7 +84,7 @@ pub async fn start_with_damaged_tenants(tenants: &[&str]) -> TestCluster {
     cluster
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_commits_stay_within_the_memtable_limit_and_a_quiet_tenant_is_admitted() {
     let cluster = start_small_node().await;
     let tenants = ["first", "second", "third", "fourth"];
@@ -111,7 +111,7 @@ async fn concurrent_commits_stay_within_the_memtable_limit_and_a_quiet_tenant_is
     tokio::join!(biased; join_all(tenants.map(load_tenant)), probe);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenants_that_cannot_checkpoint_do_not_block_small_commits_of_a_neighbour() {
     let tenants = ["first", "second", "third", "fourth"];
     let cluster = start_with_damaged_tenants(&tenants).await;
@@ -127,7 +127,7 @@ async fn tenants_that_cannot_checkpoint_do_not_block_small_commits_of_a_neighbou
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn commit_above_a_tenants_share_is_refused_before_it_is_logged() {
     let cluster = start_small_node().await;
     cluster.create_tenant(0, "lab").await;
@@ -136,7 +136,7 @@ async fn commit_above_a_tenants_share_is_refused_before_it_is_logged() {
     assert_eq!(commit_text(&cluster, "lab", 120).await.body["position"], 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn idle_tenants_are_checkpointed_for_a_large_commit() {
     let cluster = start_small_node().await;
     for tenant in ["first", "second", "third"] {
@@ -148,7 +148,7 @@ async fn idle_tenants_are_checkpointed_for_a_large_commit() {
     assert_eq!(commit_text(&cluster, "first", 120).await.status, 200);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_whose_recovered_backlog_exceeds_the_ledger_can_be_deleted() {
     let mut cluster = start_with_damaged_tenants(&["damaged"]).await;
     cluster.kill_node(0);
@@ -168,7 +168,7 @@ async fn tenant_whose_recovered_backlog_exceeds_the_ledger_can_be_deleted() {
     assert_eq!(commit_text(&cluster, "healthy", 120).await.status, 200);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn large_commit_without_a_text_field_is_not_charged_for_terms() {
     let options =
         NodeOptions { memory_limit: SMALL_MEMORY_LIMIT, ..create_options(Layout::Shared) };
@@ -186,7 +186,7 @@ async fn large_commit_without_a_text_field_is_not_charged_for_terms() {
     assert_eq!(statuses, [200, 200]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn large_commit_of_a_quiet_tenant_passes_beside_busy_ones() {
     for neighbour_count in [0, 8] {
         let options =

@@ -67,7 +67,7 @@ fn list_tenant_counts(cluster: &TestCluster) -> Vec<u64> {
     indexes.map(|index| cluster.get_metrics(index).open_tenant_count).collect()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_sheds_the_tenants_that_do_not_fit_its_cache_and_no_more() {
     let (cluster, _directory) = start_cluster(2, 20 << 20).await;
     describe_tenants(&cluster).await;
@@ -76,7 +76,7 @@ async fn node_sheds_the_tenants_that_do_not_fit_its_cache_and_no_more() {
     scan_tenants(&cluster).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn emptied_cache_directory_is_used_again() {
     let (cluster, directory) = start_cluster(1, 100 << 20).await;
     let object_directory = directory.path().join("node0/objects");
@@ -99,7 +99,7 @@ async fn scan_tenants(cluster: &TestCluster) {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn downloads_and_moves_end_after_a_takeover_without_standbys() {
     let (cluster, _directory) = start_cluster(9, 40 << 20).await;
     let count_downloaded_bytes = || cluster.sum_metric(|metrics| metrics.bucket.downloaded_bytes);
@@ -126,7 +126,7 @@ async fn downloads_and_moves_end_after_a_takeover_without_standbys() {
     assert_eq!(cluster.sum_metric(|metrics| metrics.cache.miss_count), miss_count);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn target_of_a_move_reports_a_tenant_that_does_not_fit_its_cache_as_cold() {
     const WARM: u8 = 0;
     const INCOMPLETE: u8 = 3;
@@ -149,7 +149,7 @@ async fn target_of_a_move_reports_a_tenant_that_does_not_fit_its_cache_as_cold()
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn crashed_node_gets_its_tenants_back_and_downloads_none_of_them() {
     let (cluster, _directory) = start_cluster(2, 20 << 20).await;
     describe_tenants(&cluster).await;
@@ -168,7 +168,7 @@ async fn crashed_node_gets_its_tenants_back_and_downloads_none_of_them() {
     assert!(metrics.bucket.downloaded_bytes < 1 << 20, "{:?}", metrics.bucket);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_with_an_unusable_disk_is_not_given_the_tenants_that_the_disk_would_hold() {
     let (mut cluster, directory) = start_cluster(1, 20 << 20).await;
     std::fs::write(directory.path().join("node1"), "not a directory").unwrap();

@@ -42,26 +42,26 @@ async fn assert_prompt_commit(mut patch: Value, expected_filter: Value) {
     assert_eq!(reply.body["results"][0]["count"], ROW_COUNT, "{reply:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn removal_from_many_rows_meets_the_bound_after_a_takeover() {
     let patch = json!({"filter": {"readers": "b"}, "remove": {"readers": ["a"]}});
     assert_prompt_commit(patch, json!({"readers": {"$ne": "a"}})).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn rewrite_of_many_rows_meets_the_bound_after_a_takeover() {
     let patch = json!({"filter": {"readers": "b"}, "set": {"body": "text", "state": 1}});
     assert_prompt_commit(patch, json!({"state": 1})).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn element_filter_of_many_rows_meets_the_bound_after_a_takeover() {
     let filter = json!({"links": {"$elemMatch": {"x": 1, "y": 2}}});
     assert_prompt_commit(json!({"filter": filter, "set": {"state": 1}}), json!({"state": 1})).await;
 }
 
 /// Each tenant's run is small, or has a small index. Whole, they would take over 15 s to download.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn first_commits_after_a_takeover_download_only_the_blocks_that_they_read() {
     let patch = json!({"op": "patch", "id": "7", "increment": {"count": 1}});
     for (tenant_count, row_count, has_disk) in [(20, 1500, true), (8, 8000, true), (8, 8000, false)]

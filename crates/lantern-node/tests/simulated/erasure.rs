@@ -104,7 +104,7 @@ async fn assert_erasure(cluster: &TestCluster, node_index: usize) {
     cluster.list_running_nodes().into_iter().for_each(|index| cluster.kill_node(index));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_with_a_damaged_or_missing_object_is_erased() {
     for layout in LAYOUTS {
         for prefix in ["streams/", "blobs/", "runs/", "tenants/"] {
@@ -123,7 +123,7 @@ async fn tenant_with_a_damaged_or_missing_object_is_erased() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_with_a_damaged_checkpoint_state_is_erased() {
     for layout in LAYOUTS {
         let cluster = start_cluster(layout).await;
@@ -134,7 +134,7 @@ async fn tenant_with_a_damaged_checkpoint_state_is_erased() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn erasure_outlasts_stale_and_failing_listings() {
     for (is_damaged, outage_seconds) in [(false, 0), (false, 1200), (true, 0), (true, 1200)] {
         println!("damaged: {is_damaged}");
@@ -166,7 +166,7 @@ async fn erasure_outlasts_stale_and_failing_listings() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn streams_that_only_a_damaged_member_list_named_are_erased() {
     for layout in LAYOUTS {
         let cluster = start_cluster(layout).await;
@@ -176,7 +176,7 @@ async fn streams_that_only_a_damaged_member_list_named_are_erased() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn erasure_that_was_pending_outlasts_the_loss_of_the_member_list() {
     for layout in LAYOUTS {
         let cluster = start_cluster(layout).await;
@@ -192,7 +192,7 @@ async fn erasure_that_was_pending_outlasts_the_loss_of_the_member_list() {
 }
 
 /// S3 accepts a request for 15 minutes after it was signed.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn run_that_lands_while_its_signature_is_valid_is_erased() {
     for (landing_seconds, erasure_seconds) in [(780, 900), (900, 1140)] {
         let cluster = start_cluster(Layout::Shared).await;
@@ -207,7 +207,7 @@ async fn run_that_lands_while_its_signature_is_valid_is_erased() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn running_owner_stops_when_its_damaged_manifest_is_erased() {
     for layout in LAYOUTS {
         for node_index in 0..2 {
@@ -222,7 +222,7 @@ async fn running_owner_stops_when_its_damaged_manifest_is_erased() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn owner_accepts_a_deletion_that_was_looked_up_in_the_damaged_manifest() {
     let cluster = start_cluster(Layout::Shared).await;
     cluster.start_nodes([1]).await;
@@ -235,7 +235,7 @@ async fn owner_accepts_a_deletion_that_was_looked_up_in_the_damaged_manifest() {
     assert_eq!(commit_secret(&cluster, "late", 1).await.status, 404);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_with_a_newer_state_is_reported_and_keeps_its_objects() {
     for format in ["checkpoint state", "snapshot state"] {
         let cluster = start_cluster(Layout::Shared).await;
@@ -260,7 +260,7 @@ async fn tenant_with_a_newer_state_is_reported_and_keeps_its_objects() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn late_deletion_does_not_make_a_damaged_tenant_look_absent() {
     let cluster = start_cluster(Layout::Shared).await;
     let generation = cluster.call_operation(0, "lab", GetGeneration).await.body;
@@ -286,7 +286,7 @@ async fn late_deletion_does_not_make_a_damaged_tenant_look_absent() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn running_writer_collects_a_stream_whose_trim_is_damaged() {
     let cluster = start_cluster(Layout::Shared).await;
     damage_objects(&cluster, "/trim");
@@ -300,7 +300,7 @@ async fn running_writer_collects_a_stream_whose_trim_is_damaged() {
     assert_eq!(cluster.call_operation(0, "neighbour", Describe).await.body["row_count"], 94);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_trims_delay_and_move_none_of_many_tenants() {
     let mut options = create_options(Layout::Shared);
     options.max_tail_segment_count = 100;
@@ -327,7 +327,7 @@ async fn damaged_trims_delay_and_move_none_of_many_tenants() {
 }
 
 /// No seal can be placed: the stream has no segment, and its trim or its only manifest is damaged.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn owner_that_was_paused_during_an_erasure_serves_nothing() {
     for (layout, damaged_keys) in [
         (Layout::Shared, &["/trim"][..]),
@@ -369,7 +369,7 @@ async fn owner_that_was_paused_during_an_erasure_serves_nothing() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn objects_that_land_an_hour_after_a_deletion_are_erased_on_the_next_day() {
     for layout in LAYOUTS {
         let cluster = start_cluster(layout).await;

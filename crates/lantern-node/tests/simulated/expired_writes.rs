@@ -39,7 +39,7 @@ async fn count_rows(cluster: &TestCluster, index: usize, value: &str) -> Value {
     reply.body["results"][0]["count"].take()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn f1_p2_resumed_writer_does_not_forward_its_batch_over_newer_rows() {
     for stops_clock in [false, true] {
         let (cluster, owner, other) = start_cluster(3).await;
@@ -63,7 +63,7 @@ async fn f1_p2_resumed_writer_does_not_forward_its_batch_over_newer_rows() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn commit_that_waited_in_a_paused_node_expires_at_any_step() {
     for is_owner_paused in [true, false] {
         // After no poll, the request is still in the socket buffer.
@@ -85,7 +85,7 @@ async fn commit_that_waited_in_a_paused_node_expires_at_any_step() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn buffered_commit_is_as_old_as_all_pauses_that_may_have_delayed_it() {
     // The last node runs long enough between its pauses to read its sockets.
     for (pause_count, running_seconds, expected_status) in [(1, 1, 200), (3, 1, 503), (3, 4, 200)] {
@@ -105,7 +105,7 @@ async fn buffered_commit_is_as_old_as_all_pauses_that_may_have_delayed_it() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn forwarded_commit_expires_in_the_network() {
     let (cluster, owner, other) = start_cluster(3).await;
     // The forwarder stops before it can send the commit on another path.
@@ -123,7 +123,7 @@ async fn forwarded_commit_expires_in_the_network() {
     assert_eq!(count_rows(&cluster, owner, "new").await, 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn resumed_node_refuses_no_commit_once_it_is_ready() {
     for layout in LAYOUTS {
         let (cluster, traffic) = start_loaded_cluster(3, 1, layout).await;
@@ -143,7 +143,7 @@ async fn resumed_node_refuses_no_commit_once_it_is_ready() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn throttled_node_refuses_no_commit() {
     let (cluster, owner, _) = start_cluster(1).await;
     let process = cluster.get_node(owner).process;
@@ -158,7 +158,7 @@ async fn throttled_node_refuses_no_commit() {
 }
 
 /// The node cannot tell a new commit from one that has waited in its sockets since the first pause.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: ")]
 async fn node_that_keeps_pausing_for_seconds_accepts_a_new_commit() {
     let (cluster, _, other) = start_cluster(1).await;

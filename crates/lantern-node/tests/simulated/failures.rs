@@ -39,7 +39,7 @@ pub async fn finish_traffic(cluster: &TestCluster, traffic: Traffic) -> Summary 
     summary
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn crash_moves_200_tenants_to_all_other_nodes_within_3_seconds() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     let traffic = Traffic::start(&cluster, 200).await;
@@ -58,7 +58,7 @@ async fn crash_moves_200_tenants_to_all_other_nodes_within_3_seconds() {
     assert_eq!(summary.0.iter().map(|record| record.owners[1]).collect::<BTreeSet<_>>().len(), 5);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn paused_node_is_replaced_and_takes_nothing_back() {
     for layout in LAYOUTS {
         let (cluster, traffic) = start_loaded_cluster(3, 1, layout).await;
@@ -75,7 +75,7 @@ async fn paused_node_is_replaced_and_takes_nothing_back() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn short_pauses_and_a_pause_of_all_nodes_cause_no_takeover() {
     let (cluster, traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
     // Some of these start while a node waits for the bucket, which must not count as its loss.
@@ -90,7 +90,7 @@ async fn short_pauses_and_a_pause_of_all_nodes_cause_no_takeover() {
     assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_that_loses_its_peers_in_one_or_both_directions_is_replaced() {
     for (blocks_outgoing, blocks_incoming) in [(true, true), (true, false), (false, true)] {
         let (cluster, traffic) = start_loaded_cluster(3, 1, Layout::Shared).await;
@@ -109,7 +109,7 @@ async fn node_that_loses_its_peers_in_one_or_both_directions_is_replaced() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn isolated_node_sends_its_clients_away_and_moves_no_tenant_back() {
     for layout in LAYOUTS {
         let (cluster, traffic) = start_loaded_cluster(3, 0, layout).await;
@@ -129,7 +129,7 @@ async fn isolated_node_sends_its_clients_away_and_moves_no_tenant_back() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn one_broken_link_is_bridged_by_a_third_node() {
     let (cluster, traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
     cluster.network.block_link(&get_address(0), &get_address(1));
@@ -140,7 +140,7 @@ async fn one_broken_link_is_bridged_by_a_third_node() {
     summary.assert_no_errors(3.0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn even_split_with_clients_on_both_sides_moves_the_tenants_of_one_side_once() {
     let (cluster, traffic) = start_loaded_cluster(2, 0, Layout::Shared).await;
     cluster.network.isolate_address(&get_address(0));
@@ -156,7 +156,7 @@ async fn even_split_with_clients_on_both_sides_moves_the_tenants_of_one_side_onc
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn even_split_moves_nothing_while_clients_reach_the_owner() {
     let cluster = TestCluster::start(2, create_options(Layout::Shared)).await;
     let owner = cluster.create_tenant(0, "lab").await;
@@ -169,7 +169,7 @@ async fn even_split_moves_nothing_while_clients_reach_the_owner() {
 }
 
 /// A loop whose panic the node survived would leave it ready, but without that loop.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn every_task_that_outlives_all_tenants_is_critical() {
     let options = NodeOptions { is_rebalancing_enabled: true, ..create_options(Layout::Shared) };
     let cluster = TestCluster::start(2, options).await;
@@ -180,7 +180,7 @@ async fn every_task_that_outlives_all_tenants_is_critical() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_that_loses_only_the_bucket_gives_up_its_tenants_and_still_forwards() {
     for layout in LAYOUTS {
         let (cluster, traffic) = start_loaded_cluster(3, 0, layout).await;
@@ -194,7 +194,7 @@ async fn node_that_loses_only_the_bucket_gives_up_its_tenants_and_still_forwards
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn bucket_brown_out_starts_no_takeover() {
     for throttle_probability in [0.7, 0.95, 1.0] {
         let (cluster, traffic) = start_loaded_cluster(5, 0, Layout::Shared).await;
@@ -206,7 +206,7 @@ async fn bucket_brown_out_starts_no_takeover() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn successor_dies_at_each_phase_of_a_takeover() {
     for delay_milliseconds in [80, 200, 500, 1500, 1800] {
         let (cluster, traffic) = start_loaded_cluster(4, 2, Layout::Shared).await;
@@ -219,7 +219,7 @@ async fn successor_dies_at_each_phase_of_a_takeover() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn three_nodes_lose_power_with_and_without_a_surviving_majority() {
     for (node_count, max_seconds) in [(7, 5.0), (4, 10.0)] {
         let (cluster, traffic) = start_loaded_cluster(node_count, 3, Layout::Shared).await;
@@ -231,7 +231,7 @@ async fn three_nodes_lose_power_with_and_without_a_surviving_majority() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn all_nodes_restart_with_empty_disks_at_old_or_new_addresses() {
     for (layout, indexes) in
         [(Layout::Dedicated, 0..3), (Layout::Shared, 0..3), (Layout::Shared, 3..6)]
@@ -246,7 +246,7 @@ async fn all_nodes_restart_with_empty_disks_at_old_or_new_addresses() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn each_of_fifteen_nodes_that_restart_together_keeps_its_tenants() {
     let (cluster, traffic) = start_loaded_cluster(15, 0, Layout::Shared).await;
     (0..15).for_each(|index| cluster.kill_node(index));
@@ -256,7 +256,7 @@ async fn each_of_fifteen_nodes_that_restart_together_keeps_its_tenants() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tails_of_a_dead_node_are_collected_without_any_request() {
     for layout in LAYOUTS {
         let (cluster, traffic) = start_loaded_cluster(3, 0, layout).await;
@@ -276,7 +276,7 @@ async fn tails_of_a_dead_node_are_collected_without_any_request() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn hostile_bucket_and_connection_resets_lose_and_repeat_nothing() {
     for layout in LAYOUTS {
         let (cluster, traffic) = start_loaded_cluster(4, 1, layout).await;
@@ -297,7 +297,7 @@ async fn hostile_bucket_and_connection_resets_lose_and_repeat_nothing() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn failing_writes_replace_one_node_but_not_all() {
     let profile = FaultProfile { cut_upload_probability: 1.0, ..FaultProfile::STANDARD };
     let (cluster, traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
@@ -315,7 +315,7 @@ async fn failing_writes_replace_one_node_but_not_all() {
     finish_traffic(&cluster, traffic).await.assert_taken_over(&[0], 6.0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn congested_network_lengthens_the_timeout_instead_of_moving_tenants() {
     let (cluster, traffic) = start_loaded_cluster(5, 0, Layout::Shared).await;
     for milliseconds in [400, 1500] {
@@ -333,7 +333,7 @@ async fn congested_network_lengthens_the_timeout_instead_of_moving_tenants() {
     assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn majority_that_pauses_after_congestion_is_replaced_well_within_10_seconds() {
     let (cluster, traffic) = start_loaded_cluster(4, 3, Layout::Shared).await;
     cluster.get_node(0).process.pause();

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::slow_link::{LINK_BYTES_PER_SECOND, SlowLinkCluster, create_blind_write};
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn drain_with_many_memtables_fails_no_commit() {
     let mut fixture = SlowLinkCluster::start(8, 3600).await;
     // The link is slower than the tail bound assumes.
@@ -21,7 +21,7 @@ async fn drain_with_many_memtables_fails_no_commit() {
     assert!(errors.is_empty(), "commits failed with {errors:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn drain_with_uncached_edge_tables_fails_no_commit() {
     let fixture = SlowLinkCluster::start(1, 0).await;
     let create_edge = |_| json!({"op": "upsert_edge", "source": fixture.create_random_text(200), "label": "x", "target": "y"});
@@ -34,7 +34,7 @@ async fn drain_with_uncached_edge_tables_fails_no_commit() {
     assert!(errors.is_empty(), "commits failed with {errors:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_of_a_long_replay_fails_no_commit() {
     let fixture = SlowLinkCluster::start(1, 3600).await;
     fixture.write_tail(8_000_000).await;
@@ -76,7 +76,7 @@ pub async fn restore_under_steady_writes(seed: u64) -> (Duration, usize) {
     (duration, statuses.iter().filter(|status| **status != 200).count())
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_under_steady_writes_ends_within_a_minute() {
     let (duration, failure_count) = restore_under_steady_writes(crate::harness::read_seed()).await;
     assert!(duration < Duration::from_secs(60), "{duration:?}, {failure_count} failed commits");
@@ -133,7 +133,7 @@ async fn run_under_steady_writes(
     tokio::join!(connections, delayed_action).0.concat()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn drain_under_steady_writes_moves_the_tenant() {
     let fixture = start_steady_write_cluster(STEADY_LINK_BYTES_PER_SECOND).await;
     let node = fixture.cluster.get_node(0).node;
@@ -143,7 +143,7 @@ async fn drain_under_steady_writes_moves_the_tenant() {
     assert_eq!(node.get_metrics().moves_total, 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_under_steady_writes_of_eight_connections_fails_no_commit() {
     let fixture = start_steady_write_cluster(STEADY_LINK_BYTES_PER_SECOND).await;
     let position = fixture.call_each_tenant(Describe, json!({})).await["position"].take();
@@ -161,7 +161,7 @@ async fn restore_under_steady_writes_of_eight_connections_fails_no_commit() {
 mod drain_under_steady_writes_on_a_slow_link_moves_the_tenant {
     macro_rules! test_seed_pairs {
         ($($name:ident: $offset:literal),*) => {$(
-            #[tokio::test(start_paused = true)]
+            #[lantern_virtual_time::test]
             async fn $name() {
                 super::check_drains_on_a_slow_link($offset).await;
             }

@@ -7,9 +7,10 @@ use lantern_bucket::{FaultProfile, MemoryBucket};
 use lantern_cluster::MemoryNetwork;
 use lantern_node::{Layout, Node, NodeMetrics, NodeOptions, NodeRequest};
 use lantern_runtime::{Runtime, SimulatedProcess};
+pub use lantern_virtual_time::run_with_seed;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::{runtime::RngSeed, sync::oneshot, time::sleep};
+use tokio::{sync::oneshot, time::sleep};
 
 pub const LAYOUTS: [Layout; 2] = [Layout::Dedicated, Layout::Shared];
 
@@ -62,14 +63,6 @@ pub async fn sleep_seconds(seconds: u64) {
 /// The environment variable `LANTERN_TEST_SEED` selects other latencies and faults.
 pub fn read_seed() -> u64 {
     std::env::var("LANTERN_TEST_SEED").map_or(1, |seed| seed.parse().unwrap())
-}
-
-/// Runs `future` on virtual time. `seed` also fixes the order in which a `watch` channel wakes its
-/// receivers, which Tokio otherwise draws anew in each run.
-pub fn run_with_seed<F: Future>(seed: u64, future: F) -> F::Output {
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    builder.enable_all().start_paused(true).rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()));
-    builder.build().unwrap().block_on(future)
 }
 
 impl TestCluster {

@@ -14,7 +14,7 @@ use crate::{
     harness::{TestCluster, create_options, get_address, sleep_seconds},
 };
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn requests_that_wait_for_the_bucket_leave_a_node_that_has_lost_it() {
     let patch = json!({"op": "patch", "id": "row", "set": {"title": "new"}});
     let requests = [
@@ -49,7 +49,7 @@ async fn requests_that_wait_for_the_bucket_leave_a_node_that_has_lost_it() {
     assert!(results.is_empty(), "{results:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn creation_leaves_a_node_that_has_lost_the_bucket() {
     let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
     sleep_seconds(5).await;
@@ -68,7 +68,7 @@ async fn creation_leaves_a_node_that_has_lost_the_bucket() {
     replies.iter().for_each(|reply| assert!(matches!(reply.status, 200 | 201), "{reply:?}"));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_that_reaches_its_peers_but_cannot_be_reached_stays_evicted() {
     for node_count in [3, 2] {
         let (cluster, traffic) = start_loaded_cluster(node_count, 1, Layout::Shared).await;
@@ -90,7 +90,7 @@ async fn node_that_reaches_its_peers_but_cannot_be_reached_stays_evicted() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn partition_without_a_majority_ends_with_the_tenants_where_the_clients_are() {
     for (node_count, max_seconds) in [(2, 7.0), (3, 10.0)] {
         let (cluster, traffic) = start_loaded_cluster(node_count, 0, Layout::Shared).await;
@@ -113,7 +113,7 @@ async fn partition_without_a_majority_ends_with_the_tenants_where_the_clients_ar
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn commit_outlasts_a_successor_that_pauses_at_any_phase_of_the_takeover() {
     let mut latencies = Vec::new();
     for node_count in [3, 4] {
@@ -132,7 +132,7 @@ async fn commit_outlasts_a_successor_that_pauses_at_any_phase_of_the_takeover() 
     assert!(latencies.iter().all(|latency| latency.as_secs() < 10));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn hold_timeout_includes_the_attempt_that_a_partition_interrupts() {
     let cluster = TestCluster::start(4, create_options(Layout::Shared)).await;
     let index = (cluster.create_tenant(0, "lab").await + 1) % 4;

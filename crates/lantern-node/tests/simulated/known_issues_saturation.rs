@@ -69,7 +69,7 @@ async fn measure_outage_after_load(interval_ms: u32) -> Duration {
     join_all(commits).await.into_iter().max().unwrap()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: ")]
 async fn takeover_meets_the_bound_after_commits_have_saturated_the_link() {
     let outage = measure_outage_after_load(16).await;

@@ -1,6 +1,6 @@
 //! Failures and moves that still stop commits for too long. Each test is expected to fail.
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: a restore under steady writes")]
 async fn restore_under_steady_writes_fails_no_commit() {
     // A few seeds pass, so one seed could pass by chance after an unrelated change.

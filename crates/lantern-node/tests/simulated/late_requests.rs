@@ -65,7 +65,7 @@ impl TestCluster {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn change_that_names_a_deleted_incarnation_leaves_the_new_one_alone() {
     let (cluster, owner, _) = start_cluster().await;
     let conditions = cluster.look_up_generation(owner).await;
@@ -80,7 +80,7 @@ async fn change_that_names_a_deleted_incarnation_leaves_the_new_one_alone() {
     cluster.assert_unchanged(owner, &position).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repeated_delete_has_the_first_reply_and_a_late_put_creates_nothing() {
     let (cluster, owner, other) = start_cluster().await;
     cluster.commit_row(owner, TENANT, "a").await;
@@ -93,7 +93,7 @@ async fn repeated_delete_has_the_first_reply_and_a_late_put_creates_nothing() {
     assert_eq!(cluster.call_operation(other, TENANT, Delete).await.status, 404);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn creation_succeeds_if_the_deleted_tenant_expires_after_its_lookup() {
     let mut options = create_options(Layout::Shared);
     options.tenant.default_retention = std::time::Duration::from_secs(60);
@@ -115,7 +115,7 @@ async fn creation_succeeds_if_the_deleted_tenant_expires_after_its_lookup() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repeated_schema_changes_do_not_undo_later_ones_even_after_a_takeover() {
     let (cluster, owner, other) = start_cluster().await;
     let conditions = cluster.look_up_generation(other).await;
@@ -132,7 +132,7 @@ async fn repeated_schema_changes_do_not_undo_later_ones_even_after_a_takeover() 
     assert_eq!(cluster.call_operation(other, TENANT, create_drop()).await.body["position"], 3);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn unconditional_change_that_waited_through_a_pause_does_nothing() {
     for (is_owner_paused, stops_clock) in [(false, false), (true, false), (false, true)] {
         for change in list_changes() {
@@ -170,7 +170,7 @@ async fn unconditional_change_that_waited_through_a_pause_does_nothing() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn owner_with_a_stopped_clock_gives_no_stale_answer_to_a_client_that_echoes_it() {
     let (cluster, owner, other) = start_cluster().await;
     let read_position = async |clock_echoes| {
@@ -212,7 +212,7 @@ async fn owner_with_a_stopped_clock_gives_no_stale_answer_to_a_client_that_echoe
     assert_eq!((with_sample.0, without_sample.0), (Position(1), Position(1)));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn replaced_owner_reports_no_outcome_of_a_deleted_incarnation() {
     for request in [
         (Commit, create_commit("erased")),
@@ -232,7 +232,7 @@ async fn replaced_owner_reports_no_outcome_of_a_deleted_incarnation() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn resumed_owner_refuses_an_unconditional_commit_only_after_a_recreation() {
     for layout in LAYOUTS {
         for is_recreated in [false, true] {
@@ -253,7 +253,7 @@ async fn resumed_owner_refuses_an_unconditional_commit_only_after_a_recreation()
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn first_forwarded_commit_after_a_recreation_survives_the_pause_of_the_owner() {
     let (cluster, owner, other) = start_cluster().await;
     cluster.commit_row(other, TENANT, "erased").await;

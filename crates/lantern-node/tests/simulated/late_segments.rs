@@ -6,7 +6,7 @@ use lantern_api::TenantOperation::{Checkpoint, Describe};
 
 use crate::harness::*;
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn daily_sweep_erases_only_the_trimmed_segments_of_a_running_stream() {
     for layout in LAYOUTS {
         let cluster = TestCluster::start(1, create_options(layout)).await;

@@ -76,7 +76,7 @@ fn create_matching_write() -> Value {
     json!({"op": "upsert", "id": "0", "fields": {"group": 1, "count": 100}})
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn retries_finish_a_patch_that_outlasts_the_commit_timeout() {
     let fixture = create_uncached_rows().await;
     assert_eq!(send_increment(&fixture, 1).await.status, 504);
@@ -86,7 +86,7 @@ async fn retries_finish_a_patch_that_outlasts_the_commit_timeout() {
     assert_eq!(count_rows(&fixture, 1).await, ROW_COUNT);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn resumed_patch_keeps_a_write_between_its_attempts() {
     let fixture = create_uncached_rows().await;
     assert_eq!(send_increment(&fixture, 1).await.status, 504);
@@ -96,7 +96,7 @@ async fn resumed_patch_keeps_a_write_between_its_attempts() {
     assert_eq!(count_rows(&fixture, 101).await, 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn resumed_patch_stays_aborted_after_a_resolve() {
     let fixture = create_uncached_rows().await;
     assert_eq!(send_increment(&fixture, 1).await.status, 504);
@@ -108,7 +108,7 @@ async fn resumed_patch_stays_aborted_after_a_resolve() {
     assert_eq!(count_rows(&fixture, 0).await, ROW_COUNT);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn request_id_with_other_content_resumes_no_evaluation() {
     let fixture = create_uncached_rows().await;
     assert_eq!(send_increment(&fixture, 1).await.status, 504);
@@ -116,7 +116,7 @@ async fn request_id_with_other_content_resumes_no_evaluation() {
     assert_eq!(count_rows(&fixture, 2).await, ROW_COUNT);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn commit_that_reads_one_row_passes_abandoned_evaluations() {
     let fixture = create_uncached_rows().await;
     let abandon_patch = async |index: usize| {
@@ -133,7 +133,7 @@ async fn commit_that_reads_one_row_passes_abandoned_evaluations() {
     assert!(start_time.elapsed() < Duration::from_secs(10), "{:?}", start_time.elapsed());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn patch_that_outlasts_the_commit_timeout_finishes_while_its_rows_are_written() {
     let fixture = create_uncached_rows().await;
     let reply = retry_increment_beside(&fixture, create_matching_write()).await;
@@ -141,7 +141,7 @@ async fn patch_that_outlasts_the_commit_timeout_finishes_while_its_rows_are_writ
     assert_eq!(count_rows(&fixture, 1).await, ROW_COUNT - 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repeated_evaluation_sees_every_kind_of_write_to_its_rows() {
     let upsert = |id: &str, group: u64| json!({"op": "upsert", "id": id, "fields": {"group": group, "count": 100}});
     let bulk_patch = json!({"op": "patch_where", "filter": {"$id": {"$gte": "9"}}, "set": {"group": 2}, "max_rows": ROW_COUNT});
@@ -162,7 +162,7 @@ async fn repeated_evaluation_sees_every_kind_of_write_to_its_rows() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn hedges_of_a_long_patch_do_not_read_its_rows_again() {
     let fixture = create_uncached_rows().await;
     let (start_time, get_bytes) =
@@ -230,7 +230,7 @@ fn create_row_filter() -> Value {
     json!({"items": {"$elemMatch": {"x": 1, "y": 1}}})
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn slow_search_after_another_operation_finishes_while_its_rows_are_written() {
     let fixture = create_uncached_rows_with_fields(json!({"items": [{"x": 1, "y": 1}]})).await;
     let operations = json!([
@@ -245,7 +245,7 @@ async fn slow_search_after_another_operation_finishes_while_its_rows_are_written
     assert_eq!(reply.body["affected"], json!([ROW_COUNT - 1 + earlier_count]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: ")]
 async fn slow_search_with_a_traversal_finishes_while_its_rows_are_written() {
     let fixture = create_uncached_rows_with_fields(json!({"items": [{"x": 1, "y": 1}]})).await;

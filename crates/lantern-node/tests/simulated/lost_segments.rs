@@ -20,7 +20,7 @@ async fn start_cluster(node_count: usize) -> (TestCluster, usize) {
     (cluster, owner)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn loss_of_a_segment_that_was_acknowledged_just_before_a_crash_is_found() {
     // The restarted process has had no probe from its predecessor.
     for (node_count, is_restarted) in [(3, false), (2, false), (2, true), (3, true)] {
@@ -45,7 +45,7 @@ async fn loss_of_a_segment_that_was_acknowledged_just_before_a_crash_is_found() 
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn report_of_an_earlier_stream_is_no_evidence_for_the_next_one() {
     let (cluster, owner) = start_cluster(3).await;
     let store = cluster.get_node(owner).store;

@@ -26,6 +26,7 @@ mod placement;
 mod quota_takeover;
 mod quotas;
 mod readers;
+mod repeatability;
 mod request_budget;
 mod rolling_updates;
 mod slow_link;

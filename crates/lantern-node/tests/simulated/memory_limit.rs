@@ -10,7 +10,7 @@ use crate::{
     harness::{TestCluster, create_options, sleep_seconds},
 };
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn survivor_of_many_nodes_stays_within_its_memory_limit() {
     let options =
         NodeOptions { memory_limit: SMALL_MEMORY_LIMIT, ..create_options(Layout::Shared) };
@@ -32,7 +32,7 @@ async fn survivor_of_many_nodes_stays_within_its_memory_limit() {
     assert!(peak_bytes <= SMALL_MEMORY_LIMIT, "tails exceed the memory limit: {peak_bytes}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn several_damaged_tenants_leave_space_for_a_large_commit_of_a_neighbour() {
     let cluster = start_with_damaged_tenants(&["first", "second"]).await;
     for (tenant, row_count) in [("first", 125), ("second", 44)] {
@@ -57,7 +57,7 @@ async fn several_damaged_tenants_leave_space_for_a_large_commit_of_a_neighbour()
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: ")]
 async fn idle_cursors_of_other_tenants_expire_before_a_recent_one() {
     let mut options = create_options(Layout::Shared);

@@ -33,7 +33,7 @@ async fn assert_blob_is_erased(trigger: impl AsyncFnOnce(&TestCluster)) {
     assert_eq!(cluster.store.inspect_keys("blobs/"), [""; 0]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn compaction_erases_an_orphaned_blob() {
     assert_blob_is_erased(async |cluster| {
         assert_eq!(cluster.call_operation(0, "lab", Compact).await.status, 200);
@@ -41,7 +41,7 @@ async fn compaction_erases_an_orphaned_blob() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn opening_a_released_tenant_erases_an_orphaned_blob() {
     assert_blob_is_erased(async |cluster| {
         cluster.drain_and_stop_node(0).await;
@@ -50,7 +50,7 @@ async fn opening_a_released_tenant_erases_an_orphaned_blob() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn daily_sweep_erases_an_orphaned_blob() {
     assert_blob_is_erased(async |cluster| {
         let next_day = cluster.runtime.get_unix_time() + Duration::from_secs(86_400);

@@ -115,7 +115,7 @@ async fn check_isolation(cluster: &TestCluster, overload: impl Future<Output = V
     assert_served(&commits, 500);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn excess_queries_are_refused_at_once_and_delay_no_other_request() {
     let cluster = start_cluster(1).await;
     measure_request(&cluster, 0, "busy", Query, create_scan(1)).await;
@@ -125,7 +125,7 @@ async fn excess_queries_are_refused_at_once_and_delay_no_other_request() {
     check_isolation(&cluster, overload).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn excess_commits_are_refused_at_once_and_delay_no_other_request() {
     const OPERATION_COUNT: usize = 100;
     let cluster = start_cluster(1).await;
@@ -137,7 +137,7 @@ async fn excess_commits_are_refused_at_once_and_delay_no_other_request() {
         .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn timeout_covers_queueing_and_routing_and_names_the_callers_value() {
     let cluster = start_cluster(3).await;
     let owner =
@@ -161,7 +161,7 @@ async fn timeout_covers_queueing_and_routing_and_names_the_callers_value() {
     check_timeout(forwarder).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn timeout_of_a_large_query_covers_the_wait_for_a_takeover() {
     let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
     let owner = cluster.create_tenant(0, "lab").await;
@@ -229,20 +229,20 @@ async fn run_cold_queries(arrival_interval: Duration) -> [usize; 2] {
     [200, 504].map(|status| busy_results.iter().filter(|(reply, _)| reply.status == status).count())
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cold_queries_finish_in_order_and_delay_no_other_tenant() {
     // The rate allows 200 of them within the timeout. With equal shares of it, none would finish.
     let [served_count, _] = run_cold_queries(Duration::from_millis(2)).await;
     assert!((160..300).contains(&served_count), "{served_count}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn excess_cold_queries_are_refused_instead_of_timing_out() {
     let [_, timeout_count] = run_cold_queries(Duration::from_millis(2)).await;
     assert_eq!(timeout_count, 0, "admitted queries time out");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn simultaneous_cold_queries_share_their_gets_and_delay_no_other_tenant() {
     let [served_count, timeout_count] = run_cold_queries(Duration::ZERO).await;
     assert!(served_count >= 300 && timeout_count == 0, "{served_count}, {timeout_count}");

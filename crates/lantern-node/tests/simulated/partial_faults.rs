@@ -19,7 +19,7 @@ async fn measure_max_latency(traffic: Traffic) -> Duration {
     traffic.finish().await.0.iter().map(|record| record.max_latency).max().unwrap()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn owner_with_slow_bucket_reads_commits_or_is_replaced() {
     let measure_outage = async |latency_ms, slow_node_count| {
         let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
@@ -52,7 +52,7 @@ async fn owner_with_slow_bucket_reads_commits_or_is_replaced() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_without_outbound_connections_serves_every_tenant_or_is_unready() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.create_tenant(0, "lab").await;
@@ -65,7 +65,7 @@ async fn node_without_outbound_connections_serves_every_tenant_or_is_unready() {
     assert!(reply.status == 200 || !is_ready, "a ready node answers {reply:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_without_outbound_connections_evicts_no_healthy_node() {
     let (cluster, _traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
     let get_readiness = || [1, 2].map(|index| cluster.get_node(index).node.is_ready());
@@ -77,7 +77,7 @@ async fn node_without_outbound_connections_evicts_no_healthy_node() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restarted_node_becomes_ready_despite_one_blocked_link() {
     let is_ready_after_restart = async |is_link_blocked| {
         let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
@@ -100,7 +100,7 @@ async fn restarted_node_becomes_ready_despite_one_blocked_link() {
     assert!(is_ready_after_restart(true).await, "the node is unready after 120 s");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn brownout_of_delayed_writes_starts_no_takeover() {
     let count_takeovers = async |profile| {
         let (cluster, _traffic) = start_loaded_cluster(5, 0, Layout::Shared).await;
@@ -117,7 +117,7 @@ async fn brownout_of_delayed_writes_starts_no_takeover() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn full_restart_meets_the_bound_with_one_write_a_second_to_each_key() {
     let measure_outage = async |key_write_interval_ms, seed| {
         let cluster = TestCluster::start_with_seed(15, create_options(Layout::Shared), seed).await;
@@ -135,7 +135,7 @@ async fn full_restart_meets_the_bound_with_one_write_a_second_to_each_key() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn evicted_node_rejoins_after_a_lost_database_id_was_replaced() {
     for pause_seconds in [12, 600] {
         let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;

@@ -40,7 +40,7 @@ async fn delete_first_row_and_compact(cluster: &TestCluster) -> Value {
     send_body(cluster, Compact, json!({})).await["retained_by"].take()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repeated_and_late_calls_harm_no_other_holder() {
     let cluster = start_cluster().await;
     let kept = create_pin(&cluster, "kept", 7 * 86_400).await;
@@ -65,7 +65,7 @@ async fn repeated_and_late_calls_harm_no_other_holder() {
     assert!(!is_first_position_readable(&cluster).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pins_of_one_position_are_renewed_and_expire_separately() {
     let cluster = start_cluster().await;
     create_pin(&cluster, "expiring", 100).await;
@@ -79,7 +79,7 @@ async fn pins_of_one_position_are_renewed_and_expire_separately() {
     assert!(!is_first_position_readable(&cluster).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn expired_pin_frees_its_runs_without_a_request_after_a_restart() {
     for is_drained in [false, true] {
         let cluster = start_cluster().await;
@@ -98,7 +98,7 @@ async fn expired_pin_frees_its_runs_without_a_request_after_a_restart() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn compaction_names_the_pins_and_cursors_that_hold_erased_data() {
     let cluster = start_cluster().await;
     let mut pin = create_pin(&cluster, "backup", 3600).await;
@@ -117,7 +117,7 @@ async fn compaction_names_the_pins_and_cursors_that_hold_erased_data() {
     assert_eq!(delete_first_row_and_compact(&cluster).await, json!([]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn late_creation_does_not_recreate_a_pin_with_a_generated_id() {
     let id = "_snapshot_01a2f4e8-33dd-7137-b0b7-295495a43e9a";
     for removal in [DeletePin { id: id.into() }, Purge] {
@@ -145,7 +145,7 @@ async fn send_with_key(cluster: &TestCluster, operation: &TenantOperation, key: 
     reply.await.unwrap().body
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pin_call_with_an_idempotency_key_takes_effect_once() {
     for (creation, removal) in [
         (CreatePin { id: "nightly".into() }, DeletePin { id: "nightly".into() }),
@@ -184,7 +184,7 @@ async fn read_unix_seconds(cluster: &TestCluster) -> u64 {
     expires_at - 2
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn resent_creation_neither_extends_nor_recreates_a_single_use_pin() {
     let cluster = start_cluster().await;
     cluster.start_nodes([1]).await;
@@ -227,19 +227,19 @@ async fn send_forgotten_removal(
     has_pin
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn forgotten_pin_call_with_a_uuidv7_key_does_not_run_again() {
     assert!(send_forgotten_removal(create_uuid, RenewPin { id: "nightly".into() }).await);
     assert!(send_forgotten_removal(create_uuid, CreatePin { id: "nightly".into() }).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn renewals_displace_no_removal_with_any_key() {
     let renewal = RenewPin { id: "nightly".into() };
     assert!(send_forgotten_removal(|_, index| format!("key-{index}"), renewal).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn forgotten_single_use_pin_is_not_recreated_and_a_wrong_clock_blocks_no_new_one() {
     let cluster = start_cluster().await;
     let start_seconds = read_unix_seconds(&cluster).await;
@@ -256,20 +256,20 @@ async fn forgotten_single_use_pin_is_not_recreated_and_a_wrong_clock_blocks_no_n
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn forgotten_pin_call_with_any_key_does_not_run_again() {
     let creation = CreatePin { id: "nightly".into() };
     let has_pin = send_forgotten_removal(|_, index| format!("key-{index}"), creation).await;
     assert!(has_pin, "a late removal ends a later pin");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn forgotten_pin_call_with_a_key_from_the_future_does_not_run_again() {
     let create_key = |time_seconds, index| create_uuid(time_seconds + 86_400, index);
     assert!(send_forgotten_removal(create_key, CreatePin { id: "nightly".into() }).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn many_pins_use_no_commit_quota_and_keep_the_manifest_bounded() {
     let cluster = start_cluster().await;
     let reply =
@@ -296,7 +296,7 @@ async fn many_pins_use_no_commit_quota_and_keep_the_manifest_bounded() {
     assert_eq!(create_pin(&cluster, &id, 3600).await["id"], id);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn single_use_pin_is_not_recreated_after_its_record_has_expired() {
     let cluster = start_cluster().await;
     let old_seconds = read_unix_seconds(&cluster).await - 2 * 86_400;
@@ -310,7 +310,7 @@ async fn single_use_pin_is_not_recreated_after_its_record_has_expired() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn unpin_by_position_keeps_the_pins_that_have_an_id() {
     let cluster = start_cluster().await;
     let kept = create_pin(&cluster, &format!("_snapshot_{}", create_uuid(1, 0)), 3600).await;
@@ -319,7 +319,7 @@ async fn unpin_by_position_keeps_the_pins_that_have_an_id() {
     assert_eq!(list_pins(&cluster).await, json!([kept]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn client_with_a_slow_clock_can_create_a_single_use_pin() {
     let cluster = start_cluster().await;
     let start_seconds = read_unix_seconds(&cluster).await;
@@ -336,7 +336,7 @@ async fn client_with_a_slow_clock_can_create_a_single_use_pin() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn many_pins_of_an_idle_tenant_reach_no_limit_and_end_no_cursor() {
     let cluster = start_cluster().await;
     let position = cluster.commit_row(0, "lab", "second").await.body["position"].take();
@@ -366,7 +366,7 @@ async fn many_pins_of_an_idle_tenant_reach_no_limit_and_end_no_cursor() {
     assert_eq!(send_body(&cluster, Query, query).await["error"]["code"], "snapshot_expired");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pin_beyond_the_position_limit_joins_the_newest_only_without_a_later_write() {
     let cluster = start_cluster().await;
     for index in 0..40 {
@@ -378,7 +378,7 @@ async fn pin_beyond_the_position_limit_joins_the_newest_only_without_a_later_wri
     assert_eq!(create_pin(&cluster, "last", 3600).await["error"]["code"], "limit_exceeded");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pins_and_keys_with_a_past_time_take_no_position() {
     let cluster = start_cluster().await;
     cluster.start_nodes([1]).await;
@@ -391,7 +391,7 @@ async fn pins_and_keys_with_a_past_time_take_no_position() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn unpin_of_an_expired_pin_by_position_keeps_the_pins_that_have_an_id() {
     let cluster = start_cluster().await;
     let kept = create_pin(&cluster, &format!("_snapshot_{}", create_uuid(1, 0)), 3600).await;

@@ -12,7 +12,7 @@ use crate::{
     traffic::Traffic,
 };
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn rolling_restart_fails_no_commit_and_needs_no_takeover() {
     for layout in LAYOUTS {
         let cluster = TestCluster::start(3, create_options(layout)).await;
@@ -31,7 +31,7 @@ async fn rolling_restart_fails_no_commit_and_needs_no_takeover() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn nodes_that_restart_seconds_apart_keep_their_tenants() {
     let cluster = TestCluster::start(5, create_options(Layout::Shared)).await;
     Traffic::start(&cluster, 30).await.finish().await;
@@ -74,7 +74,7 @@ async fn measure_outage_in_restarts(node_count: usize, restart_indexes: [usize; 
     outages.into_iter().max().unwrap()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn p5_staggered_restarts_and_crash_loops_block_commits_for_at_most_10_seconds() {
     let outages = [
         measure_outage_in_restarts(10, [1, 2, 3, 4, 5, 6, 7, 8, 9]).await,
@@ -83,7 +83,7 @@ async fn p5_staggered_restarts_and_crash_loops_block_commits_for_at_most_10_seco
     assert!(outages.iter().all(|outage| outage.as_secs() < 10), "{outages:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn new_nodes_take_their_share_and_give_it_back() {
     let options = NodeOptions { is_rebalancing_enabled: true, ..create_options(Layout::Shared) };
     let cluster = TestCluster::start(3, options).await;
@@ -104,7 +104,7 @@ async fn new_nodes_take_their_share_and_give_it_back() {
     assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn drained_cluster_restarts_without_a_takeover() {
     let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
     Traffic::start(&cluster, 12).await.finish().await;
@@ -119,7 +119,7 @@ async fn drained_cluster_restarts_without_a_takeover() {
     assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn shared_tail_stays_bounded_by_evenly_spread_checkpoints() {
     let options = NodeOptions { max_tail_segment_count: 400, ..create_options(Layout::Shared) };
     let cluster = TestCluster::start(1, options).await;
@@ -139,7 +139,7 @@ async fn shared_tail_stays_bounded_by_evenly_spread_checkpoints() {
     traffic.finish().await.assert_no_errors(1.0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn layout_override_gives_one_tenant_its_own_stream() {
     let layout_overrides = [("hot".parse().unwrap(), Layout::Dedicated)].into();
     let options = NodeOptions { layout_overrides, ..create_options(Layout::Shared) };
@@ -153,7 +153,7 @@ async fn layout_override_gives_one_tenant_its_own_stream() {
     assert_eq!(streams.chunk_by(PartialEq::eq).count(), 2);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn released_tenant_reopens_at_the_address_of_its_last_owner() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     Traffic::start(&cluster, 12).await.finish().await;
@@ -164,7 +164,7 @@ async fn released_tenant_reopens_at_the_address_of_its_last_owner() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn uneven_but_light_load_moves_nothing() {
     let options = NodeOptions { is_rebalancing_enabled: true, ..create_options(Layout::Shared) };
     let cluster = TestCluster::start(2, options).await;
@@ -180,7 +180,7 @@ async fn uneven_but_light_load_moves_nothing() {
     assert_eq!(cluster.sum_metric(|metrics| metrics.moves_total), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn slow_node_ends_with_fewer_tenants_and_then_nothing_moves() {
     let options = NodeOptions { is_rebalancing_enabled: true, ..create_options(Layout::Shared) };
     let cluster = TestCluster::start(3, options).await;

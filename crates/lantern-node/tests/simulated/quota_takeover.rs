@@ -33,7 +33,7 @@ async fn patch_readers(fixture: &SlowLinkCluster) {
     fixture.commit_operations([patch]).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_near_the_storage_quota_reads_no_patched_rows() {
     let fixture = create_rows().await;
     set_quota(&fixture, 97).await;
@@ -58,7 +58,7 @@ async fn measure_outage_of_overwrite(fixture: SlowLinkCluster) -> Duration {
     fixture.measure_outage(json!({"op": "upsert", "id": "7", "fields": fields})).await
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_of_a_full_tenant_right_after_a_patch_reads_no_patched_rows() {
     let fixture = create_rows().await;
     set_quota(&fixture, 100).await;
@@ -66,7 +66,7 @@ async fn takeover_of_a_full_tenant_right_after_a_patch_reads_no_patched_rows() {
     assert_short_outage(fixture).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_reads_no_rows_that_were_patched_before_the_quota_was_set() {
     let fixture = create_rows().await;
     patch_readers(&fixture).await;
@@ -75,7 +75,7 @@ async fn takeover_reads_no_rows_that_were_patched_before_the_quota_was_set() {
     assert_short_outage(fixture).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_reads_no_rows_that_were_patched_during_a_merge() {
     let fixture = create_rows().await;
     set_quota(&fixture, 100).await;
@@ -94,7 +94,7 @@ async fn takeover_reads_no_rows_that_were_patched_during_a_merge() {
     assert_short_outage(fixture).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn patch_near_the_quota_does_not_wait_for_a_long_checkpoint() {
     let fixture = SlowLinkCluster::start(1, 0).await;
     let fields = json!({"readers": "a".repeat(200), "group": 1});
@@ -152,7 +152,7 @@ async fn measure_outage_after_patch_during_checkpoint(checkpoint_seconds: f64) -
     measure_outage_of_overwrite(fixture).await
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: ")]
 async fn takeover_reads_no_rows_that_were_patched_during_a_long_checkpoint() {
     let outage = measure_outage_after_patch_during_checkpoint(1.0).await;

@@ -56,7 +56,7 @@ fn create_upsert(index: usize, size: usize) -> Value {
     json!({"op": "upsert", "id": format!("{index:02}"), "fields": {"text": text, "vector": [1, 2]}})
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn settings_change_by_key_and_survive_in_the_log_and_in_a_checkpoint() {
     let cluster = start_cluster().await;
     assert_eq!(read_route(&cluster, GetSettings).await, create_settings([None; 3]));
@@ -75,7 +75,7 @@ async fn settings_change_by_key_and_survive_in_the_log_and_in_a_checkpoint() {
     assert_eq!(set_quotas(&cluster, Value::Null).await.body, create_settings([None; 3]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn late_copy_of_a_settings_change_does_not_undo_a_later_change() {
     let cluster = start_cluster().await;
     let generation: TenantGeneration =
@@ -96,7 +96,7 @@ async fn late_copy_of_a_settings_change_does_not_undo_a_later_change() {
     assert_eq!(read_route(&cluster, GetSettings).await, create_settings([None; 3]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn rate_quota_admits_a_burst_of_one_second_and_then_its_rate() {
     let cluster = start_cluster().await;
     for (operation, name, quota, expected_count) in [
@@ -121,7 +121,7 @@ async fn rate_quota_admits_a_burst_of_one_second_and_then_its_rate() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn four_ticket_refusals_for_each_commit_use_no_rate_quota() {
     let cluster = start_cluster().await;
     set_quotas(&cluster, json!({"commits_per_second": 1})).await;
@@ -139,7 +139,7 @@ async fn four_ticket_refusals_for_each_commit_use_no_rate_quota() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_commits_fill_the_storage_quota_exactly_and_deletions_always_work() {
     let cluster = start_cluster().await;
     set_quotas(&cluster, json!({"logical_bytes": 2000})).await;
@@ -167,7 +167,7 @@ async fn concurrent_commits_fill_the_storage_quota_exactly_and_deletions_always_
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn usage_counts_live_data_and_commits_through_a_compaction_and_a_crash() {
     let cluster = start_cluster().await;
     let create_edge = |source, fields| json!({"op": "upsert_edge", "source": source, "label": "to", "target": "02", "fields": fields});
@@ -208,7 +208,7 @@ async fn usage_counts_live_data_and_commits_through_a_compaction_and_a_crash() {
     assert_eq!(read_route(&cluster, GetUsage).await, expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn quotas_survive_the_deletion_of_a_damaged_tenant() {
     for (damaged_prefix, is_set_by_older_release) in
         [("tenants/", false), ("streams/", false), ("tenants/", true)]
@@ -242,7 +242,7 @@ async fn quotas_survive_the_deletion_of_a_damaged_tenant() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn resolve_counts_as_a_commit_if_it_writes_a_record() {
     let cluster = start_cluster().await;
     set_quotas(&cluster, json!({"commits_per_second": 5})).await;
@@ -254,7 +254,7 @@ async fn resolve_counts_as_a_commit_if_it_writes_a_record() {
     assert_eq!(join_all([0; 20].map(resolve)).await, [200; 20]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn description_of_a_past_position_counts_as_a_query() {
     let cluster = start_cluster().await;
     let settings = json!({"retention_seconds": 3600, "quotas": {"queries_per_second": 5}});
@@ -266,7 +266,7 @@ async fn description_of_a_past_position_counts_as_a_query() {
     assert_eq!(join_all((0..20).map(describe)).await, [vec![200; 5], vec![429; 15]].concat());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn resolve_aborts_one_id_a_second_under_a_commit_quota_of_zero() {
     let cluster = start_cluster().await;
     set_quotas(&cluster, json!({"commits_per_second": 0})).await;

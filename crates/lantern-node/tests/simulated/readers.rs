@@ -118,7 +118,7 @@ impl HotTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn four_nodes_answer_three_times_the_queries_of_one_and_readers_leave_with_the_load() {
     let single = HotTenant::start(1).await.run_load(10).await;
     let tenant = HotTenant::start(4).await;
@@ -156,7 +156,7 @@ async fn check_reader_fault(
     assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn dead_reader_fails_no_request() {
     check_reader_fault(
         |cluster, _, reader| cluster.kill_node(reader),
@@ -168,7 +168,7 @@ async fn dead_reader_fails_no_request() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn paused_reader_fails_no_request() {
     check_reader_fault(
         |cluster, _, reader| cluster.get_node(reader).process.pause(),
@@ -177,7 +177,7 @@ async fn paused_reader_fails_no_request() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn slow_reader_fails_no_request() {
     check_reader_fault(
         |cluster, _, reader| cluster.get_node(reader).process.set_poll_time(100 * POLL_TIME),
@@ -186,7 +186,7 @@ async fn slow_reader_fails_no_request() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reader_that_is_partitioned_from_the_owner_fails_no_request() {
     check_reader_fault(
         |cluster, owner, reader| {
@@ -197,7 +197,7 @@ async fn reader_that_is_partitioned_from_the_owner_fails_no_request() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reader_that_is_partitioned_from_the_bucket_fails_no_request() {
     check_reader_fault(
         |cluster, _, reader| {
@@ -210,7 +210,7 @@ async fn reader_that_is_partitioned_from_the_bucket_fails_no_request() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cursors_and_pins_keep_their_snapshots_while_readers_move_on() {
     let tenant = HotTenant::start(4).await;
     let position = tenant.acknowledged_position.get();
@@ -234,7 +234,7 @@ async fn cursors_and_pins_keep_their_snapshots_while_readers_move_on() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deletion_of_the_tenant_empties_the_memory_and_the_caches_of_its_readers() {
     let tenant = HotTenant::start(4).await;
     let (cluster, reader) = (&tenant.cluster, (tenant.owner + 1) % 4);
@@ -252,7 +252,7 @@ async fn deletion_of_the_tenant_empties_the_memory_and_the_caches_of_its_readers
     assert_eq!(cluster.sum_metric(|metrics| metrics.cache.memory_bytes), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn readers_never_show_the_rows_of_a_deleted_tenant_to_its_successor() {
     let tenant = HotTenant::start(4).await;
     let (cluster, owner) = (&tenant.cluster, tenant.owner);
@@ -269,7 +269,7 @@ async fn readers_never_show_the_rows_of_a_deleted_tenant_to_its_successor() {
     assert!(cluster.sum_metric(|metrics| metrics.reader_queries_total) > query_count);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn owner_without_the_bucket_releases_no_answer_of_its_readers() {
     let HotTenant { cluster, owner, .. } = HotTenant::start(4).await;
     cluster.get_node(owner).store.set_connectivity(Connectivity::Unreachable);

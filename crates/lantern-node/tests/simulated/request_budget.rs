@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::harness::{TestCluster, create_options, sleep_seconds};
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn budget_bounds_the_bill_and_is_shared_by_load() {
     let options = NodeOptions { request_budget: Some(1.2), ..create_options(Layout::Shared) };
     let cluster = TestCluster::start(3, options).await;

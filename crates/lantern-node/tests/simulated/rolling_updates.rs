@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::harness::{TestCluster, create_options, get_address, sleep_seconds};
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restarted_node_is_ready_only_once_every_member_reaches_it() {
     for (node_count, blocked_count) in [(2, 1), (3, 1), (3, 2)] {
         let cluster = TestCluster::start(node_count, create_options(Layout::Shared)).await;
@@ -29,7 +29,7 @@ async fn restarted_node_is_ready_only_once_every_member_reaches_it() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn drain_after_a_slow_restart_leaves_no_node_with_all_tenants() {
     let directory = tempfile::tempdir().unwrap();
     let cache_directory = Some(directory.path().into());

@@ -51,7 +51,7 @@ async fn crash_owner_of_tail(has_pin: bool) -> TestCluster {
     cluster
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn blind_write_passes_the_download_and_all_other_requests_see_its_records() {
     let (cluster, start_time) = (crash_owner_of_long_tail().await, Instant::now());
     let reply = cluster.commit_row(1, "tenant", "blind").await;
@@ -77,7 +77,7 @@ async fn blind_write_passes_the_download_and_all_other_requests_see_its_records(
     assert!(start_time.elapsed() > Duration::from_secs(11), "{:?}", start_time.elapsed());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn retry_of_the_last_commit_before_the_crash_passes_the_download() {
     let cluster = crash_owner_of_long_tail().await;
     let replay = send_commit(&cluster, 1, create_large_commit(ROW_COUNT - 1)).await;
@@ -88,7 +88,7 @@ async fn retry_of_the_last_commit_before_the_crash_passes_the_download() {
     assert_eq!(cluster.get_metrics(1).tenant.memtable_bytes, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn manifest_is_written_during_the_download() {
     let cluster = crash_owner_of_tail(true).await;
     let reply = cluster.call_operation(1, "tenant", UnpinSnapshot { position: Position(0) }).await;
@@ -98,7 +98,7 @@ async fn manifest_is_written_during_the_download() {
     assert_eq!(description.body["row_count"], ROW_COUNT, "{description:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn crash_during_the_download_loses_neither_the_tail_nor_a_blind_write() {
     let cluster = crash_owner_of_long_tail().await;
     assert_eq!(cluster.commit_row(1, "tenant", "blind").await.status, 200);
@@ -110,7 +110,7 @@ async fn crash_during_the_download_loses_neither_the_tail_nor_a_blind_write() {
     assert_eq!(description.body["row_count"], ROW_COUNT + 1, "{description:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn records_that_turn_out_to_be_lost_are_reported_as_corruption() {
     let cluster = crash_owner_of_long_tail().await;
     for key in cluster.store.inspect_keys("streams/") {
@@ -133,7 +133,7 @@ async fn records_that_turn_out_to_be_lost_are_reported_as_corruption() {
 }
 
 /// The records of a tenant with a retention are never deferred, and a precondition needs them.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tail_is_short_enough_for_two_successors_on_the_slowest_supported_link() {
     let (link_bytes_per_second, mut options) = (2e6, create_options(Layout::Shared));
     options.min_link_bytes_per_second = link_bytes_per_second;
@@ -240,22 +240,22 @@ async fn check_blind_write_passes(content: TailContent) {
     assert_eq!(cluster.store.inspect_keys("blobs/"), Vec::<String>::new());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn blind_write_passes_a_tail_with_timestamps() {
     check_blind_write_passes(TailContent::Timestamps).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn blind_write_passes_a_tail_with_a_schema_change() {
     check_blind_write_passes(TailContent::SchemaChange).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn blind_write_passes_a_tail_with_blobs() {
     check_blind_write_passes(TailContent::Blobs).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn blind_write_passes_a_tail_that_a_congested_link_left_unpacked() {
     check_blind_write_passes(TailContent::UnpackedSegments { link_bytes_per_second: 100e3 }).await;
 }

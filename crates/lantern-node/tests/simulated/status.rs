@@ -17,7 +17,7 @@ async fn get_status(cluster: &TestCluster) -> ClusterStatus {
     cluster.get_node(1).node.get_cluster_status().await
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn failure_lists_every_tenant_with_the_outage_that_its_client_saw() {
     let faults: [(fn(&TestCluster), _); 3] = [
         (|cluster| cluster.kill_node(0), FailureCause::Unresponsive),
@@ -63,7 +63,7 @@ async fn failure_lists_every_tenant_with_the_outage_that_its_client_saw() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn outage_of_an_idle_tenant_starts_with_its_first_request() {
     let cluster = TestCluster::start(1, create_options(Layout::Dedicated)).await;
     cluster.create_tenant(0, "idle").await;
@@ -78,7 +78,7 @@ async fn outage_of_an_idle_tenant_starts_with_its_first_request() {
     assert!(Duration::from_millis(status.failures[0].takeovers[0].outage_ms) <= wait, "{status:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn failed_node_is_listed_until_it_returns_and_a_drained_one_is_not() {
     let cluster = TestCluster::start(4, create_options(Layout::Shared)).await;
     cluster.drain_and_stop_node(3).await;
@@ -96,7 +96,7 @@ async fn failed_node_is_listed_until_it_returns_and_a_drained_one_is_not() {
     assert_eq!(status.verdict.level, VerdictLevel::Healthy);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cluster_is_down_while_no_node_reaches_the_bucket() {
     let (cluster, traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
     for (connectivity, expected_level) in [
@@ -117,7 +117,7 @@ async fn cluster_is_down_while_no_node_reaches_the_bucket() {
     assert_eq!(tenants.iter().map(|tenant| tenant.commits_per_second).reduce(f64::max), Some(0.0));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn traffic_covers_all_nodes_and_only_the_latest_seconds() {
     let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
     let nodes = [0, 1, 2].map(|index| cluster.get_node(index).node);
@@ -142,7 +142,7 @@ async fn traffic_covers_all_nodes_and_only_the_latest_seconds() {
     assert_eq!(get_status(&cluster).await.traffic.commits, Default::default());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_and_tenant_rates_count_only_acknowledged_commits() {
     let (cluster, _traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
     (0..3).for_each(|index| {
@@ -160,7 +160,7 @@ async fn node_and_tenant_rates_count_only_acknowledged_commits() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cluster_is_not_healthy_while_the_bucket_refuses_most_requests() {
     let (cluster, traffic) = start_loaded_cluster(3, 0, Layout::Shared).await;
     for throttle_probability in [0.5, 0.8, 0.01] {
@@ -179,7 +179,7 @@ async fn cluster_is_not_healthy_while_the_bucket_refuses_most_requests() {
     traffic.finish().await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn stopped_node_is_no_failure_and_makes_earlier_ones_partial() {
     let cluster = TestCluster::start(3, create_options(Layout::Dedicated)).await;
     cluster.kill_node(0);
@@ -198,7 +198,7 @@ async fn stopped_node_is_no_failure_and_makes_earlier_ones_partial() {
     assert_eq!(status.verdict.level, VerdictLevel::Healthy);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn evicted_node_reports_an_outage_once_the_other_nodes_have_died() {
     let (cluster, _traffic) = start_loaded_cluster(3, 1, Layout::Shared).await;
     let reporter = cluster.get_node(0);
@@ -212,7 +212,7 @@ async fn evicted_node_reports_an_outage_once_the_other_nodes_have_died() {
     assert_eq!(status.verdict.level, VerdictLevel::Down, "{:?}", status.verdict);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cluster_is_down_after_its_bucket_was_emptied() {
     let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
     cluster.create_tenant(0, "lab").await;
@@ -225,7 +225,7 @@ async fn cluster_is_down_after_its_bucket_was_emptied() {
     assert_eq!(status.verdict.level, VerdictLevel::Down, "{status:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn isolated_node_reports_an_outage_only_while_its_requests_fail() {
     let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
     cluster.network.isolate_address(&get_address(1));
@@ -240,7 +240,7 @@ async fn isolated_node_reports_an_outage_only_while_its_requests_fail() {
     assert_eq!(get_status(&cluster).await.verdict.level, VerdictLevel::Down);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn drained_node_reports_a_healthy_cluster_until_it_exits() {
     let (cluster, _traffic) = start_loaded_cluster(3, 2, Layout::Shared).await;
     let reporter = cluster.get_node(1);

@@ -11,7 +11,7 @@ use crate::{
     harness::{TestCluster, create_options, sleep_seconds},
 };
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn failed_node_is_reported_after_a_rolling_restart_of_the_others() {
     let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
     let get_summary = async || {
@@ -43,7 +43,7 @@ async fn failed_node_is_reported_after_a_rolling_restart_of_the_others() {
     assert_eq!(get_summary().await, (VerdictLevel::Healthy, 1));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenants_that_successors_serve_are_not_unavailable_after_a_pause() {
     let (cluster, _traffic) = start_loaded_cluster(3, 1, Layout::Shared).await;
     let list_unavailable_tenants =

@@ -19,7 +19,7 @@ async fn send_message(cluster: &TestCluster, header: Value) -> Bytes {
     transport.send(&get_address(0), ENVELOPE.encode_message(&header, &[])).await.unwrap()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn unknown_field_of_a_message_is_skipped() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.create_tenant(0, "lab").await;
@@ -28,7 +28,7 @@ async fn unknown_field_of_a_message_is_skipped() {
     assert_eq!(ENVELOPE.decode_message(&reply), Ok((true, Bytes::new())));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn unknown_message_gets_an_unsupported_reply_that_names_it() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     let reply = send_message(&cluster, json!({"LaterMessage": {"tenant": "lab"}})).await;
@@ -36,7 +36,7 @@ async fn unknown_message_gets_an_unsupported_reply_that_names_it() {
     assert!(reply[3..].starts_with(b"unknown variant `LaterMessage`"), "{reply:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn rewrite_of_the_member_list_drops_unknown_fields_and_keeps_the_members() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     let read_list = || -> Value {
@@ -73,7 +73,7 @@ async fn commit_and_restart(cluster: &mut TestCluster, row_id: &str) {
     cluster.start_nodes([0]).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn objects_are_tagged_only_after_the_write_version_has_risen_to_5() {
     let mut options = create_options(Layout::Shared);
     options.cluster.versions.max = 4;
@@ -91,7 +91,7 @@ async fn objects_are_tagged_only_after_the_write_version_has_risen_to_5() {
     assert_eq!(cluster.call_operation(0, "lab", Describe).await.body["row_count"], 3);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_opens_with_an_unknown_field_in_its_checkpoint_state() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.create_tenant(0, "lab").await;

@@ -27,7 +27,7 @@ async fn create_large_key_table() -> (SlowLinkCluster, Vec<Value>) {
     (fixture, upserts)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_after_scattered_overwrites_downloads_few_key_blocks() {
     let (fixture, upserts) = create_large_key_table().await;
     for chunk in upserts.chunks(10) {
@@ -39,7 +39,7 @@ async fn takeover_after_scattered_overwrites_downloads_few_key_blocks() {
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn scattered_overwrites_start_no_checkpoint() {
     let (fixture, upserts) = create_large_key_table().await;
     let read_manifest = || fixture.cluster.store.inspect_object("tenants/tenant0/manifest");
@@ -49,7 +49,7 @@ async fn scattered_overwrites_start_no_checkpoint() {
     assert_eq!(read_manifest(), manifest);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_right_after_a_burst_of_scattered_overwrites_meets_the_bound() {
     let (fixture, upserts) = create_large_key_table().await;
     fixture.commit_operations(upserts).await;
@@ -58,7 +58,7 @@ async fn takeover_right_after_a_burst_of_scattered_overwrites_meets_the_bound() 
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reads_of_commits_overtake_the_key_blocks_of_a_replay() {
     for uses_filter in [false, true] {
         let (fixture, mut upserts) = create_large_key_table().await;
@@ -76,7 +76,7 @@ async fn reads_of_commits_overtake_the_key_blocks_of_a_replay() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_after_a_bulk_patch_of_scattered_rows_meets_the_bound() {
     let (fixture, upserts) = create_large_key_table().await;
     let ids = Vec::from_iter(upserts.iter().map(|upsert| &upsert["id"]));
@@ -98,7 +98,7 @@ async fn overwrite_row(fixture: &SlowLinkCluster, byte_count: usize) {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tail_is_short_enough_for_a_single_successor() {
     let fixture = SlowLinkCluster::start(1, 0).await;
     fixture.limit_links(6).await;
@@ -108,7 +108,7 @@ async fn tail_is_short_enough_for_a_single_successor() {
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tail_is_short_enough_for_a_restart_of_all_nodes() {
     let fixture = SlowLinkCluster::start(20, 0).await;
     fixture.limit_links(6).await;
@@ -120,7 +120,7 @@ async fn tail_is_short_enough_for_a_restart_of_all_nodes() {
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn failed_uploads_do_not_raise_the_tail_bound() {
     let fixture = SlowLinkCluster::start(1, 0).await;
     fixture.limit_links(1).await;
@@ -166,7 +166,7 @@ async fn limit_links_after_fast_uploads() -> SlowLinkCluster {
     fixture
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tail_bound_falls_after_the_link_has_become_slower() {
     let fixture = limit_links_after_fast_uploads().await;
     fixture.call_each_tenant(Checkpoint, json!({})).await;
@@ -176,7 +176,7 @@ async fn tail_bound_falls_after_the_link_has_become_slower() {
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: the outage was")]
 async fn takeover_meets_the_bound_right_after_the_link_has_become_slower() {
     let fixture = limit_links_after_fast_uploads().await;
@@ -191,7 +191,7 @@ fn shrink_thresholds() -> ShrunkThresholds {
     ShrunkThresholds::new(Shrinking::All)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tail_of_distinct_rows_is_short_enough_for_a_single_successor() {
     let fixture = SlowLinkCluster::start(1, 0).await;
     fixture.limit_links(6).await;
@@ -202,7 +202,7 @@ async fn tail_of_distinct_rows_is_short_enough_for_a_single_successor() {
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tail_of_distinct_rows_is_short_enough_for_a_restart_of_all_nodes() {
     let fixture = SlowLinkCluster::start(20, 0).await;
     fixture.limit_links(6).await;
@@ -215,7 +215,7 @@ async fn tail_of_distinct_rows_is_short_enough_for_a_restart_of_all_nodes() {
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn blind_write_passes_retained_blobs_with_large_patches() {
     let mut fixture = SlowLinkCluster::start(1, 3600).await;
     // The link is slower than the tail bound assumes.
@@ -232,7 +232,7 @@ async fn blind_write_passes_retained_blobs_with_large_patches() {
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn merges_of_a_successor_follow_the_download_of_the_tail() {
     let mut fixture = SlowLinkCluster::start(1, 0).await;
     let options = &mut fixture.cluster.options;

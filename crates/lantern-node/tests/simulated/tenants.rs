@@ -18,7 +18,7 @@ use crate::harness::{
     LAYOUTS, TestCluster, create_commit, create_options, get_address, sleep_seconds,
 };
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn every_node_serves_a_tenant_through_creation_deletion_and_recreation() {
     for layout in LAYOUTS {
         let cluster = TestCluster::start(3, create_options(layout)).await;
@@ -39,7 +39,7 @@ async fn every_node_serves_a_tenant_through_creation_deletion_and_recreation() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_creations_have_one_winner() {
     let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
     let creations = (0..12).map(|index| cluster.call_operation(index % 3, "lab", PutSchema));
@@ -49,7 +49,7 @@ async fn concurrent_creations_have_one_winner() {
     assert_eq!(statuses, [[200; 11].as_slice(), &[201]].concat());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn listing_pages_through_the_tenants_that_exist() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     for name in ["a", "a-b", "a.c", "ab", "b", "c"] {
@@ -73,7 +73,7 @@ async fn listing_pages_through_the_tenants_that_exist() {
 }
 
 /// No node gets a reply from another, so no side is large enough to take over.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn unanswered_forward_is_unknown_and_an_unsent_one_is_refused() {
     let cluster = TestCluster::start(4, create_options(Layout::Shared)).await;
     let owner = cluster.create_tenant(0, "lab").await;
@@ -92,7 +92,7 @@ async fn unanswered_forward_is_unknown_and_an_unsent_one_is_refused() {
     assert_eq!(cluster.commit_row(owner, "lab", "unsent").await.body["replayed"], false);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn delayed_delete_and_commit_do_not_reach_a_recreated_tenant() {
     let cluster = TestCluster::start(2, create_options(Layout::Shared)).await;
     let owner = cluster.create_tenant(0, "lab").await;
@@ -120,7 +120,7 @@ async fn delayed_delete_and_commit_do_not_reach_a_recreated_tenant() {
     assert_eq!(cluster.call_operation(other, "lab", Describe).await.body["row_count"], 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deleted_tenant_leaves_the_bucket_although_its_owner_exits() {
     let cluster = TestCluster::start(2, create_options(Layout::Shared)).await;
     let owner = cluster.create_tenant(0, "lab").await;
@@ -133,7 +133,7 @@ async fn deleted_tenant_leaves_the_bucket_although_its_owner_exits() {
     assert_eq!(cluster.store.inspect_keys("runs/"), Vec::<String>::new());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cache_keeps_the_runs_of_an_open_tenant_and_drops_those_of_a_former_one() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.create_tenant(0, "lab").await;
@@ -148,7 +148,7 @@ async fn cache_keeps_the_runs_of_an_open_tenant_and_drops_those_of_a_former_one(
     assert_eq!(cluster.get_metrics(0).cache.memory_bytes, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn sparse_queries_on_a_quiet_node_keep_the_read_lease() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.create_tenant(0, "lab").await;
@@ -168,7 +168,7 @@ async fn sparse_queries_on_a_quiet_node_keep_the_read_lease() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn corrupt_manifest_affects_only_its_tenant() {
     let cluster = TestCluster::start(2, create_options(Layout::Shared)).await;
     let key = get_manifest_key(&TenantName::new("damaged").unwrap());
@@ -182,7 +182,7 @@ async fn corrupt_manifest_affects_only_its_tenant() {
     cluster.assert_settled().await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn idle_tenants_with_large_schemas_are_released_early() {
     let options = NodeOptions { memory_limit: 128 << 20, ..create_options(Layout::Shared) };
     let cluster = TestCluster::start(1, options).await;
@@ -197,7 +197,7 @@ async fn idle_tenants_with_large_schemas_are_released_early() {
     assert_eq!(cluster.commit_row(0, "tenant0", "first").await.status, 200);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn idle_tenants_are_released_and_cost_no_requests() {
     let options = NodeOptions { max_open_tenant_count: 10, ..create_options(Layout::Shared) };
     let cluster = TestCluster::start(3, options).await;
@@ -224,7 +224,7 @@ async fn idle_tenants_are_released_and_cost_no_requests() {
     assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn small_tenants_share_their_listings_after_a_takeover() {
     const TENANT_COUNT: u64 = 300;
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;

@@ -58,13 +58,13 @@ async fn get_versions(cluster: &TestCluster) -> (u8, Vec<u8>) {
     (status.write_version, status.nodes.iter().map(|node| node.max_protocol_version).collect())
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn new_database_starts_at_the_highest_version() {
     let cluster = TestCluster::start(2, create_options(Layout::Shared)).await;
     assert_eq!(get_versions(&cluster).await.0, VersionRange::CURRENT.max);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn two_rolling_upgrades_and_a_rollback_fail_no_commit() {
     let mut cluster = TestCluster::start(3, create_options_of_version(4)).await;
     let traffic = Traffic::start(&cluster, 4).await;
@@ -89,7 +89,7 @@ async fn two_rolling_upgrades_and_a_rollback_fail_no_commit() {
     finish_traffic(&cluster, traffic).await.assert_no_errors(2.0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_that_skips_a_release_joins_only_after_all_others_have_stopped() {
     // With a highest version of 4, the nodes run the previous release, but still at write version 3.
     for max in [3, 4] {
@@ -115,7 +115,7 @@ async fn node_that_skips_a_release_joins_only_after_all_others_have_stopped() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_evicts_no_running_member_of_an_older_release_that_it_cannot_reach() {
     let mut cluster = TestCluster::start(2, create_options_of_version(3)).await;
     let traffic = Traffic::start(&cluster, 12).await;
@@ -130,7 +130,7 @@ async fn node_evicts_no_running_member_of_an_older_release_that_it_cannot_reach(
     summary.assert_no_errors(1.0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn paused_node_of_an_older_release_refuses_requests_after_it_resumes() {
     let mut cluster = TestCluster::start(1, create_options_of_version(3)).await;
     cluster.create_tenant(0, "lab").await;
@@ -145,7 +145,7 @@ async fn paused_node_of_an_older_release_refuses_requests_after_it_resumes() {
     assert_eq!(cluster.commit_row(1, "lab", "second").await.body["position"], 2);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_that_was_paused_during_an_upgrade_refuses_requests_and_changes_nothing() {
     let mut cluster = TestCluster::start(3, create_options_of_version(4)).await;
     cluster.create_tenant(0, "lab").await;
@@ -162,7 +162,7 @@ async fn node_that_was_paused_during_an_upgrade_refuses_requests_and_changes_not
     assert_eq!(get_versions(&cluster).await, (5, vec![5, 5]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn member_list_of_a_newer_format_fails_running_and_starting_nodes() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     store_member_list(&cluster, 4, &[]);
@@ -172,7 +172,7 @@ async fn member_list_of_a_newer_format_fails_running_and_starting_nodes() {
     assert!(error.contains("member list format 4 needs a newer Lantern"), "{error}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn message_of_an_unknown_version_or_kind_gets_the_supported_versions() {
     let cluster = TestCluster::start(1, create_options_of_version(4)).await;
     let transport = cluster.network.get_transport("other");
@@ -202,7 +202,7 @@ fn start_member_of_version_1(cluster: &TestCluster) -> SimulatedProcess {
     process
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn member_of_version_1_is_evicted_only_after_it_has_stopped() {
     let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
     let old_process = start_member_of_version_1(&cluster);
@@ -223,7 +223,7 @@ async fn member_of_version_1_is_evicted_only_after_it_has_stopped() {
     cluster.assert_settled().await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn member_of_version_1_that_resumes_disturbs_no_tenant() {
     let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
     let old_process = start_member_of_version_1(&cluster);
@@ -290,7 +290,7 @@ fn list_format_versions(key: &str, object: &Bytes) -> Vec<(String, u8)> {
     versions
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn no_newer_format_is_stored_while_the_write_version_is_4() {
     let mut options = create_options_of_version(4);
     options.log.pack_slot_count = 2;

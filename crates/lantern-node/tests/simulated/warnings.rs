@@ -12,7 +12,7 @@ use crate::{
     harness::{TestCluster, create_options},
 };
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn slow_query_log_has_10_lines_in_each_second() {
     let mut options = create_options(Layout::Shared);
     options.tenant.slow_query_threshold = Duration::ZERO;
@@ -29,7 +29,7 @@ async fn slow_query_log_has_10_lines_in_each_second() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn takeover_warns_of_a_damaged_pack_but_not_of_a_missing_one() {
     for is_missing in [false, true] {
         let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;

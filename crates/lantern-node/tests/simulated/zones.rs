@@ -22,7 +22,7 @@ async fn list_zones(cluster: &TestCluster) -> Vec<String> {
     status.nodes.into_iter().map(|node| node.zone.unwrap_or_default()).collect()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn zones_appear_at_write_version_5_and_survive_an_eviction() {
     let mut options = create_options(Layout::Shared);
     options.cluster.versions.max = 4;
@@ -42,7 +42,7 @@ async fn zones_appear_at_write_version_5_and_survive_an_eviction() {
     assert_eq!(list_zones(&cluster).await, ZONES);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn standby_in_another_zone_takes_each_tenant_of_a_lost_zone() {
     let options = NodeOptions { is_rebalancing_enabled: true, ..create_options(Layout::Shared) };
     let mut cluster = TestCluster::start(0, options).await;

@@ -55,7 +55,7 @@ async fn spawn_backlog(
     tasks
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backlog_delays_neither_a_neighbour_nor_a_short_task_of_its_tenant() {
     let cpu = create_scheduler();
     spawn_backlog(&cpu, Class::Query, TaskSize::Unbounded, 1).await;
@@ -66,14 +66,14 @@ async fn backlog_delays_neither_a_neighbour_nor_a_short_task_of_its_tenant() {
     assert_eq!(spawn_polls(&cpu, create_context(Class::Query, 0), TaskSize::Short, 1).await, 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tasks_of_a_tenant_finish_in_order_on_all_cores() {
     let (cpu, context) = (create_scheduler(), create_context(Class::Query, 0));
     let latencies = join_all((0..6).map(|_| spawn_polls(&cpu, context, TaskSize::Unbounded, 10)));
     assert_eq!(latencies.await, [10, 10, 20, 20, 30, 30]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn merge_keeps_a_fifth_of_the_pool_against_bulk_commits_and_against_queries() {
     for (class, size) in [(Class::Commit, TaskSize::Bulk), (Class::Query, TaskSize::Unbounded)] {
         let cpu = create_scheduler();
@@ -87,7 +87,7 @@ async fn merge_keeps_a_fifth_of_the_pool_against_bulk_commits_and_against_querie
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn merges_use_all_cores_only_without_queries() {
     for (query_poll_count, expected_range) in [(1, 95..105), (1000, 190..210)] {
         let cpu = create_scheduler();
@@ -103,7 +103,7 @@ async fn merges_use_all_cores_only_without_queries() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn critical_section_is_not_queued_but_is_charged() {
     let cpu = create_scheduler();
     spawn_backlog(&cpu, Class::Query, TaskSize::Unbounded, 30).await;
@@ -120,7 +120,7 @@ async fn critical_section_is_not_queued_but_is_charged() {
     assert!(total_time > 200 * POLL_TIME, "{total_time:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cancelled_and_panicking_tasks_release_their_threads() {
     let (cpu, context) = (create_scheduler(), create_context(Class::Query, 0));
     spawn_backlog(&cpu, Class::Query, TaskSize::Unbounded, 5)
@@ -134,7 +134,7 @@ async fn cancelled_and_panicking_tasks_release_their_threads() {
     assert_eq!(latencies.await, [10, 10]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn burst_is_admitted_and_overload_is_refused_at_full_goodput() {
     let (cpu, context) = (create_scheduler(), create_context(Class::Query, 0));
     // The capacity is 500 tasks a second, and 1,000 are offered.
@@ -152,7 +152,7 @@ async fn burst_is_admitted_and_overload_is_refused_at_full_goodput() {
     assert!(latencies.iter().all(|latency| *latency < 270), "{latencies:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn immediate_retries_of_refusals_do_not_lower_goodput() {
     let (cpu, context) = (create_scheduler(), create_context(Class::Commit, 0));
     // The capacity is 500 tasks a second. From the first refusal on, 50,000 are offered.
@@ -176,7 +176,7 @@ async fn immediate_retries_of_refusals_do_not_lower_goodput() {
 }
 
 /// Five refusals cost as much as one commit, on an I/O thread that the scheduler cannot delay.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn commits_get_all_cpu_time_that_the_retries_of_refusals_leave() {
     // The capacity is 500 commits a second. Of 1,000 offered, 375 and the refusals of the others
     // fill both cores. From 1,500 on, the I/O thread is saturated and one core is left.
@@ -204,7 +204,7 @@ async fn commits_get_all_cpu_time_that_the_retries_of_refusals_leave() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn bulk_tasks_leave_a_thread_to_a_small_commit() {
     let cpu = create_scheduler();
     spawn_backlog(&cpu, Class::Commit, TaskSize::Bulk, 5).await;
@@ -214,7 +214,7 @@ async fn bulk_tasks_leave_a_thread_to_a_small_commit() {
     assert_eq!(task.await, 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn queries_get_only_a_quarter_of_the_cores_that_the_io_threads_need() {
     let process = SimulatedProcess::new(1);
     process.set_poll_time(POLL_TIME);
@@ -231,7 +231,7 @@ async fn queries_get_only_a_quarter_of_the_cores_that_the_io_threads_need() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backlog_of_the_io_threads_does_not_delay_checkpoints() {
     let process = SimulatedProcess::new(1);
     process.set_poll_time(POLL_TIME);

@@ -68,7 +68,7 @@ fn buffer_reserves_for_received_bytes_and_not_for_the_expected_length() {
     assert_eq!((buffer.get_length(), ledger.get_total_bytes()), (5000, 8192));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn one_checkpoint_runs_on_a_full_ledger_and_others_wait_for_it_or_for_memory() {
     let ledger = MemoryLedger::new(1_000_000);
     let replies = open_request(&ledger, "a").record_bytes(1_000_000);
@@ -85,7 +85,7 @@ async fn one_checkpoint_runs_on_a_full_ledger_and_others_wait_for_it_or_for_memo
     assert_eq!(ledger.get_bytes(MemoryUse::Checkpoint), 2000);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn build_that_did_not_fit_takes_memory_that_is_freed_later_but_never_all() {
     for (build_bytes, expected_request_count) in [(400_000, 300), (5_000_000, 111)] {
         let ledger = MemoryLedger::new(1_000_000);

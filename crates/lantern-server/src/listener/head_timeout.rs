@@ -218,7 +218,7 @@ mod tests {
         Some(start_time.elapsed())
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn only_an_incomplete_head_times_out() {
         let (mut client, server) = duplex(64);
         let mut server = HeadTimeoutStream::new(server, TIMEOUT, None);
@@ -231,7 +231,7 @@ mod tests {
         assert_eq!(measure_failure_time(&mut server).await, Some(TIMEOUT));
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn only_bytes_beyond_the_body_start_the_next_head() {
         for (body_length, last_bytes, expected) in [
             (Some(4), "cd", None),
@@ -252,7 +252,7 @@ mod tests {
         }
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn blank_line_may_be_split_between_reads() {
         for (text, body_length, expected) in [
             ("GET\r\n\r\nGET", Some(0), Some(TIMEOUT)),
@@ -273,7 +273,7 @@ mod tests {
         }
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn frames_after_an_answered_preface_are_not_a_head() {
         let (mut client, server) = duplex(64);
         let mut server = HeadTimeoutStream::new(server, TIMEOUT, None);
@@ -284,7 +284,7 @@ mod tests {
         assert_eq!(measure_failure_time(&mut server).await, None);
     }
 
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn incomplete_head_without_a_permit_fails_at_once() {
         let (mut client, server) = duplex(64);
         let mut server = HeadTimeoutStream::new(server, TIMEOUT, Some(Semaphore::new(0).into()));

@@ -75,7 +75,7 @@ fn open_stream() -> TestStream {
     TestStream { client, ledger, shutdown, completions, chunk_count, receiver }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_messages_share_chunks_and_none_waits_for_a_slower_one() {
     let stream = open_stream();
     let start_time = tokio::time::Instant::now();
@@ -90,7 +90,7 @@ async fn concurrent_messages_share_chunks_and_none_waits_for_a_slower_one() {
     assert_eq!(stream.ledger.get_total_bytes(), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn large_reply_is_reserved_and_its_refusal_leaves_the_stream_usable() {
     let stream = open_stream();
     let account = stream.ledger.open_account(TenantKey::from_name("tenant"), MemoryUse::Request);
@@ -104,7 +104,7 @@ async fn large_reply_is_reserved_and_its_refusal_leaves_the_stream_usable() {
     assert_eq!(stream.ledger.get_total_bytes(), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn small_reply_precedes_the_rest_of_an_earlier_large_one() {
     let mut request = Vec::new();
     for (id, length) in [(1, 3 << 20), (2, 7)] {
@@ -128,7 +128,7 @@ async fn small_reply_precedes_the_rest_of_an_earlier_large_one() {
     assert_eq!(Vec::from_iter(frames.map(|frame| frame.id)), [1, 2, 1]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cancelled_message_is_dropped_and_a_panic_fails_only_its_own() {
     let mut stream = open_stream();
     assert!(stream.client.send_message(create_message(0, 1)).now_or_never().is_none());
@@ -143,7 +143,7 @@ async fn cancelled_message_is_dropped_and_a_panic_fails_only_its_own() {
     assert!(stream.completions.is_empty());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn shutdown_answers_accepted_messages_and_reports_the_others_as_not_sent() {
     let mut stream = open_stream();
     let send_late_message = async {
@@ -161,7 +161,7 @@ async fn shutdown_answers_accepted_messages_and_reports_the_others_as_not_sent()
     assert_eq!(stream.completions.recv().await, None);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn broken_stream_leaves_only_sent_messages_unknown_and_cancels_their_handlers() {
     let mut stream = open_stream();
     let break_stream = async {

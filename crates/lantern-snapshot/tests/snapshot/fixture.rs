@@ -82,8 +82,7 @@ impl Fixture {
 }
 
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    builder.enable_time().start_paused(true).build().unwrap().block_on(future)
+    lantern_virtual_time::run_with_seed(0, future)
 }
 
 pub fn list_part_ids(snapshot: &Snapshot) -> Vec<PartId> {

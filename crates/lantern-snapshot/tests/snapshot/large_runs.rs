@@ -17,7 +17,7 @@ async fn count_edges(snapshot: &Snapshot, direction: Direction, node: &str) -> u
     snapshot.scan_edges(&create_scan(direction, Some(node), usize::MAX)).await.unwrap().len()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn hub_costs_only_what_is_taken_of_it() {
     const DEGREE: u32 = 1_000_000;
     let fixture = Fixture::new();
@@ -51,7 +51,7 @@ async fn hub_costs_only_what_is_taken_of_it() {
     assert!(count_downloads(&snapshot).1 < 500_000, "{:?}", count_downloads(&snapshot));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn large_marks_are_stored_apart_and_read_on_first_use() {
     const ROW_COUNT: u32 = 300_000;
     let fixture = Fixture::new();
@@ -83,7 +83,7 @@ async fn large_marks_are_stored_apart_and_read_on_first_use() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn successive_checkpoints_store_deltas_of_large_marks() {
     const ROW_COUNT: u32 = 400_000;
     let fixture = Fixture::new();
@@ -142,7 +142,7 @@ async fn successive_checkpoints_store_deltas_of_large_marks() {
     assert!(encode_state(&fixture.compact(&snapshot, 0).await, base).await.marks_base.is_none());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn written_run_is_read_from_the_cache() {
     let fixture = Fixture::new();
     let snapshot = commit(&fixture.create_snapshot(), vec![put_row("a", "{}")]).await;
@@ -154,7 +154,7 @@ async fn written_run_is_read_from_the_cache() {
     assert_eq!(count_downloads(&snapshot), (0, 0));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn many_small_applies_keep_few_parts_and_free_their_pending_deletions() {
     let fixture = Fixture::new();
     let snapshot = commit(&fixture.create_snapshot(), vec![put_edge("a", "x", "b")]).await;
@@ -172,7 +172,7 @@ async fn many_small_applies_keep_few_parts_and_free_their_pending_deletions() {
     assert_eq!(snapshot.get_row_count(), 50_000);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn large_batch_is_divided_into_parts() {
     let fields = format!(r#"{{"text":"{}"}}"#, "x".repeat(1 << 19));
     let mut effects: Vec<Effect> = (0..40).map(|id| put_row(&format_id(id), &fields)).collect();
@@ -183,7 +183,7 @@ async fn large_batch_is_divided_into_parts() {
     assert_eq!(count_edges(&snapshot, Direction::Outgoing, "a").await, 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn short_scans_leave_edge_deletions_to_the_checkpoint() {
     let fixture = Fixture::new();
     let ids: Vec<String> = (0..300).map(format_id).collect();

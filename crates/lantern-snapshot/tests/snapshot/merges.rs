@@ -12,7 +12,7 @@ use crate::fixture::{
     Fixture, commit, create_scan, delete_edges, list_part_ids, put_edge, put_row,
 };
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn merge_decompresses_few_large_patched_rows_at_a_time() {
     let fixture = Fixture::new();
     let ids: Vec<CompactString> = (100..200).map(|index| index.to_string().into()).collect();
@@ -29,7 +29,7 @@ async fn merge_decompresses_few_large_patched_rows_at_a_time() {
 
 /// A run without edges once inherited pending deletions but got no newer ones, and a later merge
 /// took its stale chain for the complete one.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn edge_deleted_during_a_merge_with_an_edgeless_run_stays_deleted() {
     let fixture = Fixture::new();
     let options = || fixture.create_build_options(0);
@@ -66,7 +66,7 @@ async fn edge_deleted_during_a_merge_with_an_edgeless_run_stays_deleted() {
     assert_eq!(merged.scan_edges(&scan).await.unwrap().len(), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn row_files_need_write_version_5_and_survive_a_request_for_the_positional_encoding() {
     for (write_version, expected_encoding) in [(4, Encoding::Positional), (5, Encoding::Tagged)] {
         let fixture = Fixture::new();

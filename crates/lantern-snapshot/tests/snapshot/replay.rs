@@ -48,7 +48,7 @@ async fn assert_linear_work(size: u64, measure_work: impl AsyncFn(u64) -> usize)
     assert!(large_work < 6 * small_work, "the work rose from {small_work} to {large_work}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn bulk_patches_between_edge_writes_take_linear_work() {
     assert_linear_work(200, async |change_count| {
         let rows = (0..10).map(|number| put_row(&format_id(number), "{}")).collect();
@@ -64,7 +64,7 @@ async fn bulk_patches_between_edge_writes_take_linear_work() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn field_drops_between_row_writes_take_linear_work() {
     assert_linear_work(100, async |change_count| {
         let (snapshot, mut schema) = (Fixture::new().create_snapshot(), TenantSchema::default());
@@ -78,7 +78,7 @@ async fn field_drops_between_row_writes_take_linear_work() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn edge_deletions_without_a_label_take_linear_work() {
     assert_linear_work(500, async |deletion_count| {
         let fixture = Fixture::new();
@@ -94,7 +94,7 @@ async fn edge_deletions_without_a_label_take_linear_work() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn bulk_patches_and_schema_changes_share_their_round_trips() {
     let fixture = Fixture::new();
     let rows = (0..130_000).map(|number| put_row(&format_id(number), "{}")).collect();
@@ -117,7 +117,7 @@ async fn bulk_patches_and_schema_changes_share_their_round_trips() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn large_rows_among_small_ones_do_not_enlarge_a_batch() {
     let (fixture, large_fields) = (Fixture::new(), json!({"a": "x".repeat(100_000)}).to_string());
     let get_fields = |number| if (9000..9800).contains(&number) { &large_fields[..] } else { "{}" };

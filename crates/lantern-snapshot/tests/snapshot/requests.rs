@@ -15,7 +15,7 @@ async fn log_requests(snapshot: &Snapshot, ids: impl Iterator<Item = String>) ->
     snapshot.apply(&changes).await.unwrap()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn fresh_uuid_is_ruled_out_without_a_read() {
     let fixture = Fixture::new();
     let snapshot = log_requests(&fixture.create_snapshot(), (100..200).map(format_uuid)).await;
@@ -27,7 +27,7 @@ async fn fresh_uuid_is_ruled_out_without_a_read() {
     assert_eq!(count_downloads(&snapshot), (0, 0));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn horizon_is_the_newest_dropped_timestamp_and_survives_a_reopen() {
     let fixture = Fixture::new();
     let ids = [format_uuid(100), format_uuid(150), format_uuid(300), "permanent".to_owned()];
@@ -44,7 +44,7 @@ async fn horizon_is_the_newest_dropped_timestamp_and_survives_a_reopen() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn merge_with_nothing_left_writes_no_object() {
     let fixture = Fixture::new();
     let snapshot = log_requests(&fixture.create_snapshot(), (1..9).map(format_uuid)).await;
@@ -54,7 +54,7 @@ async fn merge_with_nothing_left_writes_no_object() {
     assert!(fixture.bucket.inspect_keys("").is_empty());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn large_request_table_finds_every_id_and_filters_the_others() {
     let fixture = Fixture::new();
     let format_id = |number: u32| format!("request-{number}");
@@ -72,7 +72,7 @@ async fn large_request_table_finds_every_id_and_filters_the_others() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn many_request_ids_get_a_run_of_their_own() {
     let fixture = Fixture::new();
     let snapshot = log_requests(&fixture.create_snapshot(), (0..20_000).map(format_uuid)).await;

@@ -81,7 +81,7 @@ mod tests {
     use super::*;
 
     /// In virtual time, 100 transactions arrive each second, and 50 can pass.
-    #[tokio::test(start_paused = true)]
+    #[lantern_virtual_time::test]
     async fn persistent_queue_is_limited_to_the_target_delay() {
         let gate = AppendGate::new(Runtime::new_simulated(1));
         let run_transaction = async |index: u64| {

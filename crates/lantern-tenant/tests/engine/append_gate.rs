@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::support::{Owner, get_api_error, upsert};
 
 /// All times are virtual: each poll of a task takes 1 ms.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn excess_filter_commits_are_refused_and_do_not_delay_upserts() {
     let owner = Owner::create().await;
     owner.write_rows(11, 1).await;

@@ -16,7 +16,7 @@ fn sequence_upsert(
     owner.tenant.sequence_blind_write(body.as_bytes(), u64::MAX)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn new_id_is_sequenced_and_a_used_one_is_declined_wherever_its_record_is() {
     let mut owner = Owner::create().await;
     let (request_id, fields) = (owner.create_request_id(), json!({"embedding": [1, 2]}));
@@ -36,7 +36,7 @@ async fn new_id_is_sequenced_and_a_used_one_is_declined_wherever_its_record_is()
     assert!(sequence_upsert(&owner, &owner.create_request_id(), fields).unwrap().is_ok());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn only_a_sequenced_commit_uses_the_rate_quota() {
     let owner = Owner::create().await;
     let update = parse(json!({"quotas": {"commits_per_second": 1}}));

@@ -23,7 +23,7 @@ fn count_transferred_bytes(owner: &Owner) -> u64 {
     statistics.bytes_in + statistics.bytes_out
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn patch_and_its_replay_and_checkpoint_transfer_no_rows() {
     let owner = Owner::create().await;
     let create_row = |index: usize| {
@@ -54,7 +54,7 @@ async fn patch_and_its_replay_and_checkpoint_transfer_no_rows() {
     );
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn one_commit_patches_or_deletes_100_000_rows() {
     let mut owner = Owner::create().await;
     for batch in 0..10 {
@@ -70,7 +70,7 @@ async fn one_commit_patches_or_deletes_100_000_rows() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn patches_of_single_rows_keep_an_unconfirmed_bulk_patch() {
     let owner = create_stored_rows(200).await;
     let patch_field = |index: usize| {
@@ -87,7 +87,7 @@ async fn patches_of_single_rows_keep_an_unconfirmed_bulk_patch() {
     assert_eq!(owner.take_over().await.count_rows(filter).await, 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn patches_during_a_merge_survive_it() {
     let owner = create_stored_rows(1000).await;
     owner.commit(json!([{"op": "delete", "id": "0000"}])).await;
@@ -104,7 +104,7 @@ async fn patches_during_a_merge_survive_it() {
     assert_eq!(owner.take_over().await.count_rows(filter).await, 999);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn successive_patches_cannot_exceed_the_row_size_limit() {
     let owner =
         Owner::create_with(TenantOptions { min_bulk_patch_row_count: 1, ..Default::default() })
@@ -120,7 +120,7 @@ async fn successive_patches_cannot_exceed_the_row_size_limit() {
     assert_eq!(get_api_error(result).code, ErrorCode::LimitExceeded);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn compaction_erases_the_values_that_a_patch_replaced() {
     let owner = Owner::create().await;
     let create_row =
@@ -138,7 +138,7 @@ async fn compaction_erases_the_values_that_a_patch_replaced() {
 }
 
 /// Overlays above 64 KiB have an object of their own, which an opened snapshot loads on first use.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reopened_tenant_applies_overlays_that_are_stored_outside_the_manifest() {
     let options =
         TenantOptions { max_inline_merge_bytes: 0, max_merge_count: 0, ..Default::default() };
@@ -168,7 +168,7 @@ async fn reopened_tenant_applies_overlays_that_are_stored_outside_the_manifest()
     assert!(has_expected_fields(&owner).await, "a patch reverted the overlay");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn patch_of_100_000_rows_commits_before_their_checkpoint() {
     let options = TenantOptions { checkpoint_bytes: u64::MAX, ..Default::default() };
     let owner = Owner::create_with(options).await;
@@ -181,7 +181,7 @@ async fn patch_of_100_000_rows_commits_before_their_checkpoint() {
     assert_eq!(owner.count_rows(json!({"is_public": false})).await, 100_000);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn patch_of_large_rows_commits_however_many_patches_await_a_merge() {
     let owner = Owner::create().await;
     let fields = json!({"revision": 1, "text": "x".repeat(540_000)});
@@ -195,7 +195,7 @@ async fn patch_of_large_rows_commits_however_many_patches_await_a_merge() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repeated_patches_of_the_rows_of_the_same_commit_count_as_effects() {
     let owner = Owner::create().await;
     let fields = json!({"revision": 1, "text": "x".repeat(50_000)});
@@ -206,7 +206,7 @@ async fn repeated_patches_of_the_rows_of_the_same_commit_count_as_effects() {
     assert_eq!((error.code, error.outcome), (ErrorCode::LimitExceeded, Outcome::Aborted));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn filter_after_a_patch_reads_only_the_blocks_of_its_value() {
     let owner = Owner::create().await;
     for batch in 0..4 {

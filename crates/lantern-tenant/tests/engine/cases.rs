@@ -65,7 +65,7 @@ fn search_text(query: &str) -> Value {
     json!({"type": "search", "text": {"field": "body", "query": query}})
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn selective_filter_far_from_the_query_gives_a_full_result() {
     let owner = create_tenant(json!({})).await;
     for batch in 0..5 {
@@ -108,7 +108,7 @@ async fn selective_filter_far_from_the_query_gives_a_full_result() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deleted_nearest_rows_do_not_shorten_a_result() {
     let create_row = |index| (format!("{index:03}"), json!({"point": [index, 0], "body": "fox"}));
     let owner = create_tenant((0..1000).map(create_row).collect()).await;
@@ -123,7 +123,7 @@ async fn deleted_nearest_rows_do_not_shorten_a_result() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn overwritten_row_appears_once_with_its_new_values() {
     let old_row = json!({"embedding": [1, 0], "body": "fox", "n": 1});
     let owner = create_tenant(json!({"a": old_row, "b": {"embedding": [1, 1]}})).await;
@@ -140,7 +140,7 @@ async fn overwritten_row_appears_once_with_its_new_values() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn invalid_vectors_are_rejected_in_every_write_and_query() {
     let encode = |vector: [f32; 2]| encode_vector(&vector, VectorEncoding::Base64);
     let invalid_vectors = [
@@ -176,7 +176,7 @@ async fn invalid_vectors_are_rejected_in_every_write_and_query() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deleted_and_overwritten_rows_leave_no_trace_in_scores() {
     let live_rows = json!({"a": {"body": "fox"}, "b": {"body": "owl"}});
     let expected = query_rows(&create_tenant(live_rows.clone()).await, search_text("fox")).await;
@@ -196,7 +196,7 @@ async fn deleted_and_overwritten_rows_leave_no_trace_in_scores() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn equal_rows_in_a_run_and_in_the_memtable_have_equal_scores() {
     let elm = json!({"body": "elm", "embedding": [0.3, 0.7], "n": 1});
     for query in [search_text("elm"), search_vector("embedding", json!([0.9, 0.1]), 10)] {
@@ -217,7 +217,7 @@ async fn equal_rows_in_a_run_and_in_the_memtable_have_equal_scores() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cjk_text_next_to_latin_text_is_searchable() {
     let rows = json!({"zh": {"body": "GPU加速向量检索"}, "ja": {"body": "ベクトル検索API"}, "ko": {"body": "벡터검색"}});
     check_every_state(create_tenant(rows).await, async |owner| {
@@ -237,7 +237,7 @@ async fn cjk_text_next_to_latin_text_is_searchable() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn integers_above_the_precision_of_f64_stay_exact() {
     let (small, large) = (9_007_199_254_740_992u64, 9_007_199_254_740_993u64);
     let rows = json!({"a": {"n": small}, "b": {"n": large}, "c": {"m": u64::MAX}, "d": {"m": i64::MIN + 1}});
@@ -267,7 +267,7 @@ async fn integers_above_the_precision_of_f64_stay_exact() {
 }
 
 /// The second query of each range finds the summaries that the first one has cached.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn wide_ranges_over_unique_values_are_exact() {
     let create_row = |index: u64| (index.to_string(), json!({"n": index * 7919 % 10_000}));
     let owner = create_tenant((0..10_000).map(create_row).collect()).await;
@@ -282,7 +282,7 @@ async fn wide_ranges_over_unique_values_are_exact() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn missing_fields_and_nulls_follow_the_operator_rules() {
     let rows = json!({"a": {"n": 1}, "b": {"n": 2}, "c": {}, "d": {"n": null}});
     let expectations = json!([
@@ -297,7 +297,7 @@ async fn missing_fields_and_nulls_follow_the_operator_rules() {
     check_filters(rows, expectations).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn negations_on_arrays_hold_only_if_no_element_matches() {
     let rows = json!({"both": {"groups": ["a", "b"]}, "empty": {"groups": []}, "nested": {"groups": [["a"]]}});
     let expectations = json!([
@@ -310,7 +310,7 @@ async fn negations_on_arrays_hold_only_if_no_element_matches() {
     check_filters(rows, expectations).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn filters_that_select_nothing_change_nothing() {
     let rows = json!({"a": {"n": 1}, "b": {}});
     check_every_state(create_tenant(rows.clone()).await, async |owner| {
@@ -342,7 +342,7 @@ async fn filters_that_select_nothing_change_nothing() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn invalid_last_operation_leaves_nothing_of_the_earlier_ones() {
     let rows = json!({"old": {"n": 1}});
     check_every_state(create_tenant(rows.clone()).await, async |owner| {
@@ -362,7 +362,7 @@ async fn invalid_last_operation_leaves_nothing_of_the_earlier_ones() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pages_of_equal_sort_values_ignore_later_commits() {
     let ids = ["b", "c", "d", "e", "f", "g"];
     let rows: Value = ids.iter().map(|id| (*id, json!({"n": 5}))).collect();

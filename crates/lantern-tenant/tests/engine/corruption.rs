@@ -17,7 +17,7 @@ async fn create_cold_owner() -> (Owner, String, Bytes) {
     (owner.take_over().await, key, content)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn missing_run_stops_commits_until_it_is_restored() {
     let (owner, key, content) = create_cold_owner().await;
     owner.client.overwrite_object(&key, None);
@@ -37,7 +37,7 @@ async fn missing_run_stops_commits_until_it_is_restored() {
     assert_eq!(owner.count_rows(json!({"revision": 1})).await, 18);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_rows_stop_merges_of_their_run_but_no_checkpoint() {
     let (owner, key, content) = create_cold_owner().await;
     let mut damaged = content.to_vec();
@@ -55,7 +55,7 @@ async fn damaged_rows_stop_merges_of_their_run_but_no_checkpoint() {
     assert_eq!(get_api_error(owner.tenant.compact().await).code, ErrorCode::Corruption);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn run_that_a_successor_has_collected_is_not_corruption() {
     let (owner, key, _) = create_cold_owner().await;
     let successor = owner.take_over().await;

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::support::{Owner, remove_nulls, upsert};
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn explain_tells_a_cold_query_from_a_warm_one_and_counts_no_hidden_rows() {
     let owner = Owner::create().await;
     owner.write_rows(50, 1).await;
@@ -45,7 +45,7 @@ async fn explain_tells_a_cold_query_from_a_warm_one_and_counts_no_hidden_rows() 
     assert_eq!(owner.query(request).await.unwrap().explain, None);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn search_does_not_apply_a_large_commit_to_a_tenant_that_is_being_searched() {
     let owner = Owner::create().await;
     owner.write_rows(50, 1).await;
@@ -69,7 +69,7 @@ async fn search_does_not_apply_a_large_commit_to_a_tenant_that_is_being_searched
     assert_eq!(prepared_count, count_blocks().await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repeated_filter_reads_one_cached_bitmap_and_follows_later_writes() {
     let owner = Owner::create().await;
     let create_row = |index: u32| {
@@ -95,7 +95,7 @@ async fn repeated_filter_reads_one_cached_bitmap_and_follows_later_writes() {
     assert_eq!(count_blocks(97).await, 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cached_document_frequency_counts_neither_hidden_nor_deleted_rows() {
     let create_row = |index: u32| {
         let body = if index.is_multiple_of(3) { "seal" } else { "log" };

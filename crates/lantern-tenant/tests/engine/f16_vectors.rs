@@ -24,7 +24,7 @@ async fn measure_run_bytes(vector_type: &str, row_count: usize, dimension_count:
     owner.list_run_keys().iter().map(|key| owner.client.inspect_object(key).unwrap().len()).sum()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn run_stores_a_value_in_2_bytes_instead_of_3_5() {
     let (row_count, dimension_count) = (200, 768);
     let f32_bytes = measure_run_bytes("f32", row_count, dimension_count).await;
@@ -33,7 +33,7 @@ async fn run_stores_a_value_in_2_bytes_instead_of_3_5() {
     assert!((1.45..1.6).contains(&saved_bytes), "{f32_bytes} and {f16_bytes} bytes");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn vector_that_f16_cannot_represent_aborts_its_commit() {
     let owner = create_owner(json!({"dimensions": 2, "type": "f16"})).await;
     owner.commit(json!([upsert("a", json!({"point": [65_519, -6e-8]}))])).await;
@@ -55,7 +55,7 @@ async fn vector_that_f16_cannot_represent_aborts_its_commit() {
     assert_eq!(owner.take_over().await.read_rows().await, expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn declaration_with_another_type_is_a_conflict() {
     let owner = create_owner(json!({"dimensions": 2, "type": "f16"})).await;
     for schema in [

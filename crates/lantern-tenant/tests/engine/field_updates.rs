@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::memory_estimates::commit_copies;
 use crate::support::{Owner, get_api_error, upsert};
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_and_repeated_updates_each_apply_once() {
     let mut owner = Owner::create().await;
     owner.commit(json!([upsert("a", json!({}))])).await;
@@ -32,7 +32,7 @@ async fn concurrent_and_repeated_updates_each_apply_once() {
     assert_eq!(owner.read_rows().await["a"]["n"], 4);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn failed_update_aborts_and_names_its_field_on_every_attempt() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("a", json!({"n": u64::MAX, "groups": "lab"}))])).await;
@@ -51,7 +51,7 @@ async fn failed_update_aborts_and_names_its_field_on_every_attempt() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn removing_a_group_from_many_rows_does_not_log_the_rows() {
     let owner = Owner::create().await;
     let create_row = |index: usize| {
@@ -69,7 +69,7 @@ async fn removing_a_group_from_many_rows_does_not_log_the_rows() {
     assert_eq!(owner.take_over().await.count_rows(json!({"groups": [1]})).await, 300);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn oversized_update_is_aborted_before_it_reads_all_rows() {
     let owner = Owner::create().await;
     owner.commit((0..200).map(|index| upsert(&index.to_string(), json!({}))).collect()).await;
@@ -80,7 +80,7 @@ async fn oversized_update_is_aborted_before_it_reads_all_rows() {
     assert_eq!((error.code, error.outcome), (ErrorCode::LimitExceeded, Outcome::Aborted));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn increments_of_one_row_in_one_commit_write_it_once() {
     let (owner, text) = (Owner::create().await, "x".repeat(20_000));
     owner.commit(json!([upsert("a", json!({"n": 5, "m": 7, "k": 1, "text": text}))])).await;
@@ -107,7 +107,7 @@ async fn increments_of_one_row_in_one_commit_write_it_once() {
     assert_eq!((error.code, error.outcome), (ErrorCode::InvalidRequest, Outcome::Aborted));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn increments_after_an_unset_are_charged_for_the_smaller_row() {
     for is_same_commit in [false, true] {
         let owner = Owner::create().await;

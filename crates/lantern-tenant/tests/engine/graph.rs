@@ -29,7 +29,7 @@ fn search_breadth_first<'a>(
     reached
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[ignore = "needs LANTERN_TEST_DATA"]
 async fn cora_traversals_equal_a_breadth_first_search() {
     let directory = get_test_directory("LANTERN_TEST_DATA");
@@ -94,7 +94,7 @@ async fn cora_traversals_equal_a_breadth_first_search() {
 }
 
 /// Every other target is no row, and the smallest ids have the last label.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn hub_queries_return_the_smallest_ids_across_labels() {
     let owner = Owner::create().await;
     let get_id = |index: usize| format!("{index:05}");
@@ -135,7 +135,7 @@ async fn hub_queries_return_the_smallest_ids_across_labels() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn neighbor_hints_into_a_run_without_live_rows_are_ignored() {
     let owner = Owner::create().await;
     let create_row = |index: u32| json!({"op": "upsert", "id": index.to_string()});
@@ -151,7 +151,7 @@ async fn neighbor_hints_into_a_run_without_live_rows_are_ignored() {
     assert_eq!(owner.count_rows(filter).await, 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pagerank_in_both_directions_counts_a_self_loop_once() {
     let owner = Owner::create().await;
     owner

@@ -19,7 +19,7 @@ async fn describe_indexing(owner: &Owner) -> Value {
     json!(owner.tenant.describe("").await.unwrap().indexing)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn indexing_reports_progress_and_invalid_rows_and_survives_takeovers() {
     let owner = Owner::create().await;
     let rows = json!({"a": {"title": "Sealed logs"}, "b": {"title": ["sealed", 1984]}});
@@ -52,7 +52,7 @@ async fn indexing_reports_progress_and_invalid_rows_and_survives_takeovers() {
     assert_eq!(search_ids(&owner, "title", "seal log").await.unwrap(), ["a"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn invalid_value_that_races_with_the_activation_is_refused_or_prevents_it() {
     let mut outcomes = std::collections::BTreeSet::new();
     for delay_ms in (0..1500).step_by(20) {
@@ -71,7 +71,7 @@ async fn invalid_value_that_races_with_the_activation_is_refused_or_prevents_it(
     assert_eq!(outcomes.len(), 2);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn late_copy_of_a_declaration_does_not_undo_a_later_one() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("a", json!({"body": "sealed"}))])).await;

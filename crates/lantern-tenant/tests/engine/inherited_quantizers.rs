@@ -95,19 +95,19 @@ async fn check_recall_under_churn(metric: &str, drift: Drift) {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_after_long_churn() {
     check_recall_under_churn("cosine", Drift::None).await;
     check_recall_under_churn("dot", Drift::None).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_while_topics_move() {
     check_recall_under_churn("dot", Drift::RandomWalk).await;
     check_recall_under_churn("euclidean", Drift::Translation).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_while_topics_begin_and_end() {
     check_recall_under_churn("cosine", Drift::NewTopics).await;
     check_recall_under_churn("euclidean", Drift::FewerTopics).await;
@@ -126,7 +126,7 @@ fn sample_marked_rows(
     numbers.map(|number| (number, create_vector())).collect()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn compaction_erases_a_quantizer_that_deleted_rows_have_trained() {
     // It is the first value of the origin. Rows store their values in pieces.
     const MARKER: f32 = 0.012_345_678;
@@ -150,7 +150,7 @@ async fn compaction_erases_a_quantizer_that_deleted_rows_have_trained() {
     assert!(!has_marker());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn merge_on_a_cold_cache_downloads_only_a_sample_of_the_rows() {
     let options = TenantOptions { max_inline_merge_bytes: 0, ..Default::default() };
     let (mut owner, random) = (Owner::create_with(options).await, &mut StdRng::seed_from_u64(1));

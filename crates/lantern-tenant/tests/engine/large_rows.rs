@@ -8,7 +8,7 @@ use crate::heap::measure_heap;
 use crate::memory_estimates::commit_copies;
 use crate::support::{Owner, get_api_error, parse, sleep_seconds, upsert};
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn rows_full_of_brackets_can_be_read() {
     for value in [
         json!("{".repeat(1_000_000)),
@@ -21,7 +21,7 @@ async fn rows_full_of_brackets_can_be_read() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn row_that_an_activation_took_past_the_limit_accepts_patches_that_add_nothing() {
     let options = TenantOptions { min_bulk_patch_row_count: 1, ..Default::default() };
     let owner = Owner::create_with(options).await;
@@ -48,7 +48,7 @@ async fn row_that_an_activation_took_past_the_limit_accepts_patches_that_add_not
     assert_eq!(error.code, ErrorCode::LimitExceeded);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn checkpoint_parses_a_row_once_for_all_dotted_text_paths() {
     let mut allocated_bytes = Vec::new();
     for path_count in [1, 100] {

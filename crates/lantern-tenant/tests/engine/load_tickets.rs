@@ -94,7 +94,7 @@ async fn check_serial_result(
     assert_eq!(read_edges(&owner).await, read_edges(&reference).await, "{case}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn confirmed_commit_takes_effect_unchanged_beside_any_later_load() {
     let delete_where = |ids: &[&str], condition: Value| json!({"op": "delete_where", "filter": {"$and": [{"$id": {"$in": ids}}, condition]}});
     let reachable = json!({"start": {"ids": ["z"]}, "steps": [{"direction": "out"}]});
@@ -129,7 +129,7 @@ async fn confirmed_commit_takes_effect_unchanged_beside_any_later_load() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deletion_of_a_row_with_20_mb_of_edges_completes_beside_a_later_load() {
     let initial_commits = Vec::from_iter((0..20).map(|index| {
         json!([create_edge("z", &index.to_string(), json!({"padding": "x".repeat(1_000_000)}))])
@@ -139,13 +139,13 @@ async fn deletion_of_a_row_with_20_mb_of_edges_completes_beside_a_later_load() {
         .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn load_of_edges_completes_while_deletions_by_filter_name_their_rows() {
     let deletion = json!([{"op": "delete_where", "filter": {"$id": {"$in": ["a"]}}}]);
     check_serial_result(&[], &json!([create_edge("a", "z", json!({}))]), &deletion).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deletion_keeps_or_removes_a_newly_matching_row_together_with_its_edges() {
     for (confirmation_delay_seconds, expected_count) in [(1, 1), (6, 0)] {
         let owner = Owner::create().await;
@@ -165,7 +165,7 @@ async fn deletion_keeps_or_removes_a_newly_matching_row_together_with_its_edges(
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn late_commit_delays_other_loads_but_no_copy_of_it_takes_effect() {
     let owner = Owner::create().await;
     let late_commit = create_commit(&owner, write_revision(1)).await;
@@ -182,7 +182,7 @@ async fn late_commit_delays_other_loads_but_no_copy_of_it_takes_effect() {
     assert_eq!(owner.read_rows().await, json!({"a": {"revision": 3}}));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn late_confirmation_does_not_overwrite_a_later_load_that_was_already_running() {
     let owner = Owner::create().await;
     let commit = create_commit(&owner, write_revision(1)).await;
@@ -197,7 +197,7 @@ async fn late_confirmation_does_not_overwrite_a_later_load_that_was_already_runn
     assert_eq!(owner.read_rows().await, json!({"a": {"revision": 2}}));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_commits_of_one_load_share_a_renewed_ticket_that_lookups_leave_valid() {
     let owner = Owner::create().await;
     let (mut commit, first_confirmation) = hold_commit(&owner, write_revision(1)).await;
@@ -211,7 +211,7 @@ async fn concurrent_commits_of_one_load_share_a_renewed_ticket_that_lookups_leav
     assert_eq!(owner.read_rows().await, json!({"a": {"revision": 2}}));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn second_upload_with_the_renewed_ticket_is_a_confirmation() {
     let owner = Owner::create().await;
     let (mut commit, confirmation) = hold_commit(&owner, write_revision(1)).await;
@@ -223,7 +223,7 @@ async fn second_upload_with_the_renewed_ticket_is_a_confirmation() {
     assert!(response.position < later_response.position);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn confirmation_without_a_held_commit_has_an_unknown_outcome_and_no_effect() {
     let check_unknown_token = async |owner: &Owner, confirmation: &Value| {
         let error = get_api_error(owner.send(confirmation.clone()).await);
@@ -249,7 +249,7 @@ async fn confirmation_without_a_held_commit_has_an_unknown_outcome_and_no_effect
     assert!(owner.send(commit).await.unwrap().replayed);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn resolve_aborts_a_held_commit() {
     let owner = Owner::create().await;
     let (commit, confirmation) = hold_commit(&owner, write_revision(1)).await;
@@ -257,7 +257,7 @@ async fn resolve_aborts_a_held_commit() {
     assert_eq!(get_api_error(owner.send(confirmation).await).code, ErrorCode::RequestAborted);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn held_commit_keeps_its_drop_generation() {
     let owner = Owner::create().await;
     let commit = create_commit(&owner, write_revision(1)).await;
@@ -271,7 +271,7 @@ async fn held_commit_keeps_its_drop_generation() {
     assert_eq!(get_api_error(owner.send(confirmation).await).code, ErrorCode::SchemaConflict);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn held_commit_is_charged_to_the_ledger_until_its_confirmation_or_expiry() {
     for is_confirmed in [true, false] {
         let owner = Owner::create().await;
@@ -288,7 +288,7 @@ async fn held_commit_is_charged_to_the_ledger_until_its_confirmation_or_expiry()
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn ticket_that_this_epoch_has_not_issued_is_renewed_and_then_fences_earlier_loads() {
     let deposed_owner = Owner::create().await;
     let deposed_ticket = issue_ticket(&deposed_owner).await;
@@ -304,7 +304,7 @@ async fn ticket_that_this_epoch_has_not_issued_is_renewed_and_then_fences_earlie
     assert_eq!(owner.read_rows().await, json!({"a": {"revision": 2}}));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn refusal_beyond_the_budget_of_held_commits_has_a_reservation_but_no_token() {
     let options = TenantOptions { ledger_capacity_bytes: 64 << 20, ..Default::default() };
     let owner = Owner::create_with(options).await;
@@ -324,7 +324,7 @@ async fn refusal_beyond_the_budget_of_held_commits_has_a_reservation_but_no_toke
     assert_eq!(owner.read_rows().await, json!({"a": {"revision": 2}}));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: ")]
 async fn load_completes_although_each_confirmation_takes_six_seconds() {
     let owner = Owner::create().await;
@@ -446,7 +446,7 @@ impl RandomNetwork {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn no_commit_of_a_stopped_load_follows_one_that_a_later_load_sends_afterwards() {
     let mut unacknowledged_pair_count = 0;
     for seed in 0..400 {

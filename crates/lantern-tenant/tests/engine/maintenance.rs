@@ -24,7 +24,7 @@ fn create_small_options() -> TenantOptions {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn churn_keeps_runs_and_space_bounded_and_answers_exact() {
     let owner = &Owner::create_with(create_small_options()).await;
     owner.client.set_profile(FaultProfile::STANDARD);
@@ -59,7 +59,7 @@ async fn churn_keeps_runs_and_space_bounded_and_answers_exact() {
     assert_eq!(owner.read_rows().await, owner.take_over().await.read_rows().await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn small_checkpoint_costs_two_puts_even_when_it_merges() {
     // Settling would write the checkpoints before the test does.
     let options = TenantOptions { settle_delay: Duration::from_secs(3600), ..Default::default() };
@@ -76,7 +76,7 @@ async fn small_checkpoint_costs_two_puts_even_when_it_merges() {
     assert_eq!(owner.tenant.get_statistics().run_count, 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn commits_are_refused_while_checkpoints_lag() {
     let owner = Owner::create_with(create_small_options()).await;
     let refused = json!({"request_id": "refused", "operations": []});
@@ -88,7 +88,7 @@ async fn commits_are_refused_while_checkpoints_lag() {
     assert!(!owner.send(refused).await.unwrap().replayed);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn large_commits_wait_while_checkpoints_lag() {
     let owner = &Owner::create_with(create_small_options()).await;
     let write_batches = async |client_index: u64| {
@@ -135,7 +135,7 @@ fn create_bulk_options() -> TenantOptions {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn bulk_load_builds_the_next_runs_while_a_checkpoint_uploads() {
     let options =
         TenantOptions { max_merge_count: 0, max_inline_merge_bytes: 0, ..create_bulk_options() };
@@ -160,7 +160,7 @@ async fn bulk_load_builds_the_next_runs_while_a_checkpoint_uploads() {
     check_bulk_load(&owner.take_over().await).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn bulk_load_stays_exact_beside_merges_checkpoints_and_compactions() {
     let owner = Owner::create_with(create_bulk_options()).await;
     let maintain = async {
@@ -182,7 +182,7 @@ async fn bulk_load_stays_exact_beside_merges_checkpoints_and_compactions() {
     check_bulk_load(&owner.take_over().await).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn compaction_removes_deleted_data_from_the_bucket() {
     let owner = Owner::create().await;
     owner.write_rows(20, 1).await;
@@ -196,7 +196,7 @@ async fn compaction_removes_deleted_data_from_the_bucket() {
     assert!(matches!(&owner.list_run_keys()[..], [key] if *key != old_keys[0]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn successor_deletes_the_orphans_of_a_deposed_owner() {
     let owner = Owner::create().await;
     owner.write_rows(5, 1).await;
@@ -223,7 +223,7 @@ async fn successor_deletes_the_orphans_of_a_deposed_owner() {
     assert_eq!(successor.take_over().await.count_rows(json!({"revision": 2})).await, 5);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn idle_tenant_makes_no_requests() {
     let owner = Owner::create().await;
     owner.write_rows(5, 1).await;
@@ -235,7 +235,7 @@ async fn idle_tenant_makes_no_requests() {
     assert_eq!(owner.client.get_statistics().requests, requests);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn release_saves_commits_in_flight_and_admits_no_more() {
     let owner = Owner::create().await;
     let late_commit = async {
@@ -251,7 +251,7 @@ async fn release_saves_commits_in_flight_and_admits_no_more() {
     assert_eq!((statistics.row_count, statistics.memtable_bytes), (3, 0));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deletion_removes_every_run_but_none_of_a_recreated_tenant() {
     let owner = Owner::create().await;
     owner.client.set_profile(FaultProfile::STANDARD);
@@ -274,7 +274,7 @@ fn create_orphan(owner: &Owner, name: &str) -> String {
     key
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn orphans_are_deleted_during_a_merge_and_its_output_is_not() {
     for delay_ms in (1..300).step_by(7) {
         let orphan_collection_delay = Duration::from_millis(delay_ms);
@@ -298,7 +298,7 @@ async fn orphans_are_deleted_during_a_merge_and_its_output_is_not() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn orphan_collection_that_is_requested_during_a_pass_follows_it() {
     let owner = Owner::create().await;
     owner.write_rows(5, 1).await;
@@ -312,7 +312,7 @@ async fn orphan_collection_that_is_requested_during_a_pass_follows_it() {
     assert!(!owner.list_run_keys().contains(&orphan_key));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn small_records_with_many_writes_are_bounded_by_their_replay_cost() {
     let (checkpoint_bytes, max_memtable_bytes) = (500_000, 1_000_000);
     let options = TenantOptions { checkpoint_bytes, max_memtable_bytes, ..Default::default() };

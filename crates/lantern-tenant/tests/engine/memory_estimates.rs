@@ -19,7 +19,7 @@ async fn measure_heap_per_charged_byte(owner: &Owner, operation: impl Future<Out
     usage.retained_bytes as f64 / (ledger.get_total_bytes() - initial_bytes) as f64
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn charge_of_a_memtable_covers_what_a_search_derives_from_it() {
     let ideographs = String::from_iter((0x4E00..0x4E00 + 2000).filter_map(char::from_u32));
     let text_search = json!({"type": "search", "text": {"field": "0", "query": "x"}});
@@ -43,7 +43,7 @@ async fn charge_of_a_memtable_covers_what_a_search_derives_from_it() {
     assert!(ratios.iter().all(|ratio| (0.25..1.15).contains(ratio)), "{ratios:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn charge_of_a_past_snapshot_covers_its_rows() {
     let mut ratios = Vec::new();
     for body in ["x".repeat(200), "x y ".repeat(200)] {
@@ -61,7 +61,7 @@ async fn charge_of_a_past_snapshot_covers_its_rows() {
     assert!(ratios.iter().all(|ratio| (0.25..1.15).contains(ratio)), "{ratios:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn one_large_row_does_not_inflate_the_charge_of_a_cursor() {
     let owner = Owner::create().await;
     let mut rows = vec![upsert("paper", json!({"body": "word ".repeat(100_000)}))];
@@ -72,7 +72,7 @@ async fn one_large_row_does_not_inflate_the_charge_of_a_cursor() {
     assert!((500_000..16_000_000).contains(&cursor_bytes), "{cursor_bytes}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn charge_of_a_memtable_covers_text_fields_that_are_declared_later() {
     let mut charges = Vec::new();
     for is_declared_first in [true, false] {
@@ -90,7 +90,7 @@ async fn charge_of_a_memtable_covers_text_fields_that_are_declared_later() {
     assert!(charges[1] == 0 || charges[1] >= charges[0] / 2, "{charges:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn terms_outside_text_fields_are_free_and_checkpointed_before_their_declaration() {
     let owner = Owner::create().await;
     commit_copies(&owner, 80, &json!({"body": "x", "notes": "x ".repeat(100_000)})).await;

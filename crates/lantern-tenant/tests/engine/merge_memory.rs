@@ -39,7 +39,7 @@ async fn merge_vectors(ledger_capacity_bytes: u64) -> [u64; 2] {
     [reserved_bytes, owner.tenant.get_statistics().run_bytes]
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn merge_buffers_vector_codes_only_up_to_a_share_of_the_ledger() {
     let [reserved_bytes, run_bytes] = merge_vectors(16 << 20).await;
     let [unlimited_reserved_bytes, unlimited_run_bytes] = merge_vectors(u64::MAX).await;

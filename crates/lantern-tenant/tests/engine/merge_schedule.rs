@@ -21,7 +21,7 @@ async fn create_owner_with_dead_rows(options: TenantOptions) -> Owner {
     owner
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn dead_rows_stay_while_commits_arrive_and_are_reclaimed_once_idle() {
     // A limit of 0 leaves the merge to the background.
     for max_inline_merge_bytes in [0, 16 << 20] {
@@ -43,7 +43,7 @@ async fn dead_rows_stay_while_commits_arrive_and_are_reclaimed_once_idle() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn release_does_not_merge_and_the_first_checkpoint_of_a_successor_does() {
     let owner = Owner::create().await;
     owner.write_rows(20, 1).await;
@@ -59,7 +59,7 @@ async fn release_does_not_merge_and_the_first_checkpoint_of_a_successor_does() {
     assert_eq!((statistics.run_count, statistics.dead_bytes, statistics.row_count), (1, 0, 20));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn successor_with_130_runs_refuses_no_commit_and_merges_them_without_a_checkpoint() {
     let compaction = CompactionPolicy { max_run_bytes: 1, ..Default::default() };
     let mut owner = Owner::create_with(TenantOptions { compaction, ..Default::default() }).await;
@@ -76,7 +76,7 @@ async fn successor_with_130_runs_refuses_no_commit_and_merges_them_without_a_che
     assert_eq!(successor.count_rows(json!({})).await, 131);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn run_count_is_bounded_if_only_releases_write_checkpoints() {
     let mut owner = Owner::create().await;
     for revision in 0..40 {
@@ -88,7 +88,7 @@ async fn run_count_is_bounded_if_only_releases_write_checkpoints() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn prepared_release_of_a_tenant_with_25_runs_does_not_merge() {
     let compaction = CompactionPolicy { max_run_bytes: 1, ..Default::default() };
     let mut owner = Owner::create_with(TenantOptions { compaction, ..Default::default() }).await;
@@ -111,7 +111,7 @@ async fn prepared_release_of_a_tenant_with_25_runs_does_not_merge() {
     assert_eq!(target.count_rows(json!({})).await, 27);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn run_count_is_bounded_if_only_prepared_releases_write_checkpoints() {
     let mut owner = Owner::create().await;
     for revision in 0..40 {

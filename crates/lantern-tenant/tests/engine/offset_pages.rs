@@ -39,14 +39,14 @@ async fn is_page_valid_after_takeover(repeats_first_page: bool) -> bool {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn offset_page_keeps_its_ranking_or_expires_after_another_first_page() {
     assert!(is_page_valid_after_takeover(false).await);
     let is_valid = is_page_valid_after_takeover(true).await;
     assert!(is_valid);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn offset_pages_equal_those_of_an_exact_search() {
     for (metric, dimension_count) in [("cosine", 96), ("dot", 40), ("euclidean", 7)] {
         let random = &mut StdRng::seed_from_u64(2);

@@ -15,7 +15,7 @@ async fn search_rows(owner: &Owner, query: &str, options: &[&str]) -> Vec<Result
     owner.query(create_request(query, options)).await.unwrap().results.remove(0).rows.unwrap()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn patterns_match_typed_words_rank_exact_matches_first_and_ignore_hidden_rows() {
     let owner = Owner::create().await;
     let long_text = format!("hypersonic {}", "wing ".repeat(500));
@@ -50,7 +50,7 @@ async fn patterns_match_typed_words_rank_exact_matches_first_and_ignore_hidden_r
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn runs_store_words_from_the_first_pattern_query_on() {
     let owner = Owner::create().await;
     let create_row =
@@ -71,14 +71,14 @@ async fn runs_store_words_from_the_first_pattern_query_on() {
     assert_eq!((rows.len(), &rows), (10, &search_rows(&owner, "word99", &["prefix"]).await));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pattern_query_is_refused_past_its_word_limit() {
     let owner = Owner::create().await;
     let request = create_request(&"seal ".repeat(129), &["fuzzy"]);
     assert_eq!(get_api_error(owner.query(request).await).code, ErrorCode::LimitExceeded);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn phrase_with_a_prefix_is_found_behind_10_001_rows_with_its_words_in_another_order() {
     let owner = Owner::create().await;
     let create_row = |index: u32| upsert(&index.to_string(), json!({"body": "log seal old"}));
@@ -101,7 +101,7 @@ async fn phrase_with_a_prefix_is_found_behind_10_001_rows_with_its_words_in_anot
     assert!(row_count < 1000, "the search read {row_count} rows");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn word_limit_precedes_the_patterns_of_highlighted_fields() {
     let owner = Owner::create().await;
     let mut request = create_request(&"seal ".repeat(129), &["fuzzy"]);
@@ -110,7 +110,7 @@ async fn word_limit_precedes_the_patterns_of_highlighted_fields() {
     assert_eq!(get_api_error(owner.query(request).await).code, ErrorCode::LimitExceeded);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn fuzzy_allows_an_edit_between_two_transposed_characters() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("a", json!({"body": "lumberjack"}))])).await;
@@ -134,7 +134,7 @@ async fn fuzzy_allows_an_edit_between_two_transposed_characters() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn merge_keeps_the_word_section_of_a_fully_overwritten_run() {
     let owner = Owner::create().await;
     let create_row =

@@ -26,7 +26,7 @@ fn count_items(result: &QueryResult) -> usize {
     result.rows.iter().flatten().count() + result.edges.iter().flatten().count()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn results_end_at_the_page_size() {
     let owner = create_tenant_with_large_rows().await;
     for mut query in [json!({"type": "scan"}), json!({"type": "edges"})] {
@@ -58,7 +58,7 @@ async fn results_end_at_the_page_size() {
 
 /// The clock is paused, so it passes the timeout only if the query yields to the task that
 /// advances it.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn timeout_interrupts_a_query_that_never_waits_for_the_bucket() {
     let owner = Owner::create().await;
     owner.write_rows(500, 1).await;
@@ -79,7 +79,7 @@ async fn timeout_interrupts_a_query_that_never_waits_for_the_bucket() {
     assert!(expected_endings.iter().any(|ending| error.message.ends_with(ending)), "{error}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn text_queries_are_answered_up_to_their_limits() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("a", json!({"body": "elm ".repeat(600)}))])).await;
@@ -94,7 +94,7 @@ async fn text_queries_are_answered_up_to_their_limits() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn paths_are_accepted_up_to_their_limit() {
     let owner = Owner::create().await;
     let create_queries = |path: String| {
@@ -121,7 +121,7 @@ async fn paths_are_accepted_up_to_their_limit() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn parser_does_not_copy_a_long_path_for_each_operator() {
     let owner = Owner::create().await;
     let operators = (0..50).fold(json!({"$eq": 1}), |inner, _| json!({"$gt": 1, "$not": inner}));
@@ -130,7 +130,7 @@ async fn parser_does_not_copy_a_long_path_for_each_operator() {
     assert!(result.is_err() && usage.peak_bytes < 10 << 20, "{usage:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn paths_that_element_matches_copy_count_as_memory_of_the_request() {
     let owner = Owner::create().await;
     owner.write_rows(1, 1).await;
@@ -146,7 +146,7 @@ async fn paths_that_element_matches_copy_count_as_memory_of_the_request() {
     assert_eq!(get_api_error(result).code, ErrorCode::LimitExceeded);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn select_does_not_copy_a_long_stored_name_for_each_element() {
     let owner = Owner::create().await;
     let fields = json!({"a": {"k".repeat(100_000): vec![json!({}); 10_000], "x": 1}});
@@ -157,7 +157,7 @@ async fn select_does_not_copy_a_long_stored_name_for_each_element() {
     assert!(usage.allocated_bytes < 10 << 20, "{usage:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn highlighted_fields_share_the_terms_of_the_query() {
     let (owner, fields) = (Owner::create().await, repeat_field(250, json!({})));
     owner.tenant.update_schema(parse(json!({"text": fields}))).await.unwrap();

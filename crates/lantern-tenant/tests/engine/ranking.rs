@@ -49,7 +49,7 @@ async fn find_scores(owner: &Owner, search: &Value, limit: usize) -> Vec<(String
     rows.into_iter().map(|row| (row.id, row.score.unwrap())).collect()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn smaller_limit_returns_a_prefix_of_a_larger_one() {
     let random = &mut StdRng::seed_from_u64(1);
     let owner = create_collection(random, 9000).await;
@@ -69,7 +69,7 @@ async fn smaller_limit_returns_a_prefix_of_a_larger_one() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn limit_above_100_inserts_the_rows_that_an_earlier_batch_missed() {
     let random = &mut StdRng::seed_from_u64(1);
     let owner = create_collection(random, 9000).await;
@@ -86,7 +86,7 @@ async fn limit_above_100_inserts_the_rows_that_an_earlier_batch_missed() {
     assert!(insertion_count > 0, "no search with a limit of 101 has inserted a missed row");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn large_limits_keep_their_recall_and_return_every_row() {
     let random = &mut StdRng::seed_from_u64(2);
     let owner = create_collection(random, 9000).await;
@@ -107,7 +107,7 @@ async fn large_limits_keep_their_recall_and_return_every_row() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn hybrid_search_keeps_its_recall_with_precise_and_with_coarse_codes() {
     let random = &mut StdRng::seed_from_u64(4);
     // Two distant clusters share one list, so the error of a code exceeds the distances within each.
@@ -139,7 +139,7 @@ async fn hybrid_search_keeps_its_recall_with_precise_and_with_coarse_codes() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cold_and_warm_caches_give_the_same_scores() {
     let random = &mut StdRng::seed_from_u64(3);
     for row_count in [4000, 9000] {
@@ -157,7 +157,7 @@ async fn cold_and_warm_caches_give_the_same_scores() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn hybrid_search_with_limit_per_is_full() {
     // With the larger size, the last papers rank below every row that a result could have.
     for chunk_count in [120, 6000] {
@@ -182,7 +182,7 @@ async fn hybrid_search_with_limit_per_is_full() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn results_under_a_permission_filter_equal_those_of_the_visible_rows_alone() {
     let random = &mut StdRng::seed_from_u64(4);
     let (full_owner, visible_owner) = (Owner::create().await, Owner::create().await);
@@ -222,7 +222,7 @@ async fn results_under_a_permission_filter_equal_those_of_the_visible_rows_alone
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn runs_rank_rare_and_common_terms_like_rows_in_memory() {
     let random = &mut StdRng::seed_from_u64(5);
     let (run_owner, memory_owner) = (Owner::create().await, Owner::create().await);
@@ -247,7 +247,7 @@ async fn runs_rank_rare_and_common_terms_like_rows_in_memory() {
     assert!(memory_owner.list_run_keys().is_empty());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pages_of_an_approximate_search_return_each_row_once() {
     let random = &mut StdRng::seed_from_u64(2);
     let owner = create_collection(random, 9000).await;
@@ -283,7 +283,7 @@ async fn pages_of_an_approximate_search_return_each_row_once() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pages_of_a_hybrid_search_keep_their_ranking_through_merges_and_commits() {
     let random = &mut StdRng::seed_from_u64(7);
     let owner = create_collection(random, 500).await;
@@ -316,7 +316,7 @@ async fn pages_of_a_hybrid_search_keep_their_ranking_through_merges_and_commits(
     assert_eq!(get_api_error(owner.query(request).await).code, ErrorCode::SnapshotExpired);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn approximate_page_after_a_takeover_keeps_its_ranking_or_expires() {
     for is_pinned in [true, false] {
         let random = &mut StdRng::seed_from_u64(7);
@@ -351,7 +351,7 @@ async fn approximate_page_after_a_takeover_keeps_its_ranking_or_expires() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn vector_id_of_a_hidden_row_fails_like_that_of_a_missing_row() {
     let owner = Owner::create().await;
     let search = json!({"type": "search", "vector": {"field": "embedding", "id": "secret"}});
@@ -361,7 +361,7 @@ async fn vector_id_of_a_hidden_row_fails_like_that_of_a_missing_row() {
     assert_eq!(get_api_error(owner.query(request).await), expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn element_filter_gives_the_same_rows_on_the_best_hits_as_before_the_ranking() {
     let random = &mut StdRng::seed_from_u64(8);
     let owner = Owner::create().await;
@@ -389,7 +389,7 @@ async fn element_filter_gives_the_same_rows_on_the_best_hits_as_before_the_ranki
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn boost_finds_recent_rows_at_any_depth_of_the_ranking() {
     let random = &mut StdRng::seed_from_u64(9);
     let owner = create_collection(random, 2000).await;
@@ -417,7 +417,7 @@ async fn boost_finds_recent_rows_at_any_depth_of_the_ranking() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn indexed_search_returns_exactly_its_rows_within_max_distance() {
     let random = &mut StdRng::seed_from_u64(10);
     let owner = create_collection(random, 6000).await;
@@ -434,7 +434,7 @@ async fn indexed_search_returns_exactly_its_rows_within_max_distance() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn diversified_search_only_appends_rows_for_a_larger_limit() {
     let random = &mut StdRng::seed_from_u64(11);
     let owner = create_collection(random, 6000).await;
@@ -448,7 +448,7 @@ async fn diversified_search_only_appends_rows_for_a_larger_limit() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn boost_keeps_the_order_of_a_side_with_weight_zero() {
     let random = &mut StdRng::seed_from_u64(10);
     let owner = create_collection(random, 300).await;
@@ -464,7 +464,7 @@ async fn boost_keeps_the_order_of_a_side_with_weight_zero() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn boosted_search_is_full_although_capped_values_fill_the_best_10_000_rows() {
     let owner = Owner::create().await;
     let create_row = |index: usize| {
@@ -490,7 +490,7 @@ async fn boosted_search_is_full_although_capped_values_fill_the_best_10_000_rows
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn limit_per_excludes_capped_arrays_without_reading_their_rows() {
     let owner = Owner::create().await;
     let create_row =
@@ -507,7 +507,7 @@ async fn limit_per_excludes_capped_arrays_without_reading_their_rows() {
     assert!(row_count < 1000, "the search read {row_count} rows");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn limit_per_excludes_no_subset_or_superset_of_a_capped_array() {
     let owner = Owner::create().await;
     let long_tag = "t".repeat(100);

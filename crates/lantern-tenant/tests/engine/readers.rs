@@ -83,7 +83,7 @@ impl Reader {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reader_answers_like_the_owner_through_checkpoints_merges_and_repeated_updates() {
     let options =
         TenantOptions { checkpoint_bytes: 40_000, freeze_row_count: 8, ..Default::default() };
@@ -116,7 +116,7 @@ async fn reader_answers_like_the_owner_through_checkpoints_merges_and_repeated_u
     assert_eq!(reader.context.get_metrics().written_run_bytes, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn lagging_reader_waits_briefly_for_the_position_and_never_answers_before_it() {
     let (owner, reader, mut feed) = Reader::start().await;
     insert_row(&owner, "second").await;
@@ -129,7 +129,7 @@ async fn lagging_reader_waits_briefly_for_the_position_and_never_answers_before_
     assert_eq!(tokio::join!(reader.count_rows(position), deliver_late).0, Ok(2));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reader_that_missed_records_continues_from_the_next_checkpoint() {
     let (owner, reader, mut feed) = Reader::start().await;
     insert_row(&owner, "missed").await;
@@ -142,7 +142,7 @@ async fn reader_that_missed_records_continues_from_the_next_checkpoint() {
     assert_eq!(reader.count_rows(position).await, Ok(3));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reader_never_shows_an_unconfirmed_record() {
     let (owner, reader, mut feed) = Reader::start().await;
     let position = prove_position(&owner).await;
@@ -153,7 +153,7 @@ async fn reader_never_shows_an_unconfirmed_record() {
     assert_eq!(reader.count_rows(position).await, Ok(1));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn replaced_owner_cannot_prove_the_answer_of_its_reader() {
     let (owner, _reader, _feed) = Reader::start().await;
     insert_row(&owner.take_over().await, "second").await;
@@ -164,7 +164,7 @@ async fn replaced_owner_cannot_prove_the_answer_of_its_reader() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reader_keeps_the_incarnations_of_a_recreated_tenant_apart() {
     let (owner, reader, _feed) = Reader::start().await;
     let (old_position, old_update) =
@@ -183,7 +183,7 @@ async fn reader_keeps_the_incarnations_of_a_recreated_tenant_apart() {
     assert_eq!(reader.apply_update(old_update), None);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reader_without_a_run_refuses_until_it_can_read_it() {
     let (owner, _, _) = Reader::start().await;
     let (reader, mut feed) =
@@ -202,7 +202,7 @@ async fn reader_without_a_run_refuses_until_it_can_read_it() {
     assert_eq!(reader.count_rows(position).await, Ok(1));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn replaced_runs_are_deleted_once_the_reader_has_left_them() {
     let (owner, reader, mut feed) = Reader::start().await;
     insert_row(&owner, "first").await;
@@ -213,7 +213,7 @@ async fn replaced_runs_are_deleted_once_the_reader_has_left_them() {
     assert_eq!(owner.list_run_keys().len(), 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reader_without_memory_lags_until_a_checkpoint_and_frees_everything_when_updates_end() {
     let owner = Owner::create().await;
     let reader =
@@ -234,7 +234,7 @@ async fn reader_without_memory_lags_until_a_checkpoint_and_frees_everything_when
     assert_eq!((reader.replicas.count_tenants(), ledger.get_total_bytes()), (0, 0));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reader_leaves_a_result_with_a_cursor_to_the_owner() {
     let (owner, reader, mut feed) = Reader::start().await;
     let create_edge = |target| json!({"op": "upsert_edge", "source": "first", "label": "cites", "target": target});
@@ -253,7 +253,7 @@ async fn reader_leaves_a_result_with_a_cursor_to_the_owner() {
     assert!(owner.tenant.delegate_query(&request).is_none());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn owner_keeps_the_queries_that_need_its_snapshots_or_its_errors() {
     let owner = Owner::create().await;
     let unreached = json!({"queries": [{"type": "count"}], "min_position": 9});
@@ -267,7 +267,7 @@ async fn owner_keeps_the_queries_that_need_its_snapshots_or_its_errors() {
     assert_eq!(get_api_error(owner.query(unreached).await).code, ErrorCode::PositionNotReached);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reader_refuses_an_activation_without_the_checkpoint_before_it() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("a", json!({"title": "seal"}))])).await;
@@ -297,7 +297,7 @@ async fn reader_refuses_an_activation_without_the_checkpoint_before_it() {
     assert_eq!(count_matches().await, Ok(1));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reader_applies_search_options_and_leaves_pages_to_the_owner() {
     let (owner, reader, mut feed) = Reader::start().await;
     let create_row = |n: u64| {

@@ -16,7 +16,7 @@ async fn read_page(owner: &Owner, cursor: Option<&str>) -> Result<QueryResult, T
     Ok(owner.query(request).await?.results.remove(0))
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deposed_owner_answers_no_read() {
     let owner = Owner::create().await;
     owner.write_rows(1, 1).await;
@@ -46,7 +46,7 @@ async fn deposed_owner_answers_no_read() {
     assert!(errors.iter().all(|error| matches!(error, Some(TenantError::NotOwner))), "{errors:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn min_position_needs_no_bucket_under_the_lease() {
     let owner = Owner::create().await;
     owner.write_rows(1, 1).await;
@@ -62,7 +62,7 @@ async fn min_position_needs_no_bucket_under_the_lease() {
     assert_eq!(error.code, ErrorCode::Timeout);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn unconfirmed_write_is_invisible() {
     let owner = Owner::create().await;
     owner.write_rows(1, 1).await;
@@ -71,7 +71,7 @@ async fn unconfirmed_write_is_invisible() {
     assert_eq!(response.unwrap().results[0].count, Some(1));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cursor_keeps_its_runs_until_ten_minutes_after_its_last_use() {
     let owner = Owner::create().await;
     owner.write_rows(6, 1).await;
@@ -93,7 +93,7 @@ async fn cursor_keeps_its_runs_until_ten_minutes_after_its_last_use() {
     assert_eq!(owner.context.get_metrics().cursor_bytes, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn position_of_a_deleted_tenant_is_stale_for_its_successor() {
     let owner = Owner::create().await;
     let old_position = owner.write_rows(6, 1).await;
@@ -110,7 +110,7 @@ async fn position_of_a_deleted_tenant_is_stale_for_its_successor() {
     send(new_position).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cursors_beyond_the_memory_limit_expire_oldest_first() {
     let options = TenantOptions { max_cursor_memory_bytes: 150_000, ..Default::default() };
     let owner = Owner::create_with(options).await;
@@ -126,7 +126,7 @@ async fn cursors_beyond_the_memory_limit_expire_oldest_first() {
     assert!(read_page(&owner, cursors[8].as_deref()).await.is_ok());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cursor_memory_of_other_tenants_expires_no_cursor() {
     let options = TenantOptions { max_cursor_memory_bytes: 1_000_000, ..Default::default() };
     let owner = Owner::create_with(options).await;
@@ -143,7 +143,7 @@ async fn cursor_memory_of_other_tenants_expires_no_cursor() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn older_cursor_expires_above_the_limit_of_the_node() {
     let options = TenantOptions { max_cursor_memory_bytes: 1_000_000, ..Default::default() };
     let owner = Owner::create_with(options).await;
@@ -159,7 +159,7 @@ async fn older_cursor_expires_above_the_limit_of_the_node() {
     read_page(&owner, Some(&cursors[1])).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cursors_on_one_memtable_stay_valid_above_the_limit_of_the_node() {
     let options = TenantOptions { max_cursor_memory_bytes: 1_000_000, ..Default::default() };
     let owner = Owner::create_with(options).await;
@@ -175,7 +175,7 @@ async fn cursors_on_one_memtable_stay_valid_above_the_limit_of_the_node() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cursors_on_two_memtables_above_the_memory_limit_stay_valid() {
     let options = TenantOptions { max_cursor_memory_bytes: 150_000, ..Default::default() };
     let owner = Owner::create_with(options).await;
@@ -193,7 +193,7 @@ async fn cursors_on_two_memtables_above_the_memory_limit_stay_valid() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pinned_snapshot_survives_compaction_and_takeover_until_it_is_removed() {
     for is_unpinned in [true, false] {
         let owner = Owner::create().await;
@@ -221,7 +221,7 @@ async fn pinned_snapshot_survives_compaction_and_takeover_until_it_is_removed() 
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pin_count_is_limited() {
     let owner = Owner::create_with(TenantOptions { max_pin_count: 1, ..Default::default() }).await;
     for _ in 0..2 {
@@ -232,7 +232,7 @@ async fn pin_count_is_limited() {
     assert_eq!(error.code, ErrorCode::LimitExceeded);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recovered_overwrites_are_applied_before_the_first_read() {
     let owner = Owner::create().await;
     owner.write_rows(100, 1).await;

@@ -142,7 +142,7 @@ const CLUSTERED: Distribution = Distribution {
     duplicate_count: 1,
 };
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_under_filters_for_every_metric_and_distribution() {
     for distribution in [
         CLUSTERED,
@@ -162,7 +162,7 @@ async fn recall_holds_under_filters_for_every_metric_and_distribution() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_among_near_duplicates() {
     for (dimension_count, duplicate_count) in [(16, 10), (32, 40)] {
         let metric = "euclidean";
@@ -173,14 +173,14 @@ async fn recall_holds_among_near_duplicates() {
 }
 
 /// Rows that are all scanned, here the overwritten ones, must not end the scan of lists early.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_when_most_rows_of_a_large_run_have_moved() {
     let mut collection = Collection::create(Distribution { separation: 0.0, ..CLUSTERED }).await;
     collection.write_rows((0..ROW_COUNT).filter(|row| row % 5 < 3).map(|row| (row, 0))).await;
     collection.check_recall(json!(null), |_, _| true).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_after_overwrites_deletions_and_a_takeover() {
     let mut collection = Collection::create(CLUSTERED).await;
     // The topics of the queries lose most of their rows, and stay in the same run.
@@ -224,7 +224,7 @@ pub async fn measure_filtered_recall(owner: &Owner, queries: &[Vec<f32>], filter
     found_count as f64 / (10 * queries.len()) as f64
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_for_small_clusters_under_dot() {
     let random = &mut StdRng::seed_from_u64(1);
     let [large_centers, small_centers] = [100, 50].map(|count| sample_centers(random, count, 256));
@@ -238,7 +238,7 @@ async fn recall_holds_for_small_clusters_under_dot() {
     assert!(recall >= 0.95, "recall is {recall}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_for_queries_between_loose_groups() {
     let random = &mut StdRng::seed_from_u64(1);
     let [centers, queries] = [2500, 100].map(|count| sample_centers(random, count, 32));
@@ -250,7 +250,7 @@ async fn recall_holds_for_queries_between_loose_groups() {
     assert!(recall >= 0.95, "recall is {recall}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_for_outliers_of_large_norm_under_dot() {
     let random = &mut StdRng::seed_from_u64(1);
     let centers = sample_centers(random, 50, 64);
@@ -261,7 +261,7 @@ async fn recall_holds_for_outliers_of_large_norm_under_dot() {
     assert!(recall >= 0.95, "recall is {recall}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_among_near_duplicates_under_a_filter_that_empties_lists() {
     let random = &mut StdRng::seed_from_u64(1);
     let centers = sample_centers(random, 1200, 8);
@@ -280,7 +280,7 @@ async fn recall_holds_among_near_duplicates_under_a_filter_that_empties_lists() 
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_for_slightly_larger_norms_among_similar_vectors_under_dot() {
     let random = &mut StdRng::seed_from_u64(1);
     let centers = Vec::from_iter((0..100).map(|_| sample_vector(random, &[12.0; 64], 1.0)));
@@ -299,7 +299,7 @@ fn mix_vectors(left: &[f32], right: &[f32], left_share: f32) -> Vec<f32> {
 }
 
 /// The queries and 8 rows have another offset than all other rows, like texts among images.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_for_a_rare_modality() {
     let random = &mut StdRng::seed_from_u64(1);
     let [topics, offsets] = [80, 2].map(|count| sample_centers(random, count, 96));
@@ -315,7 +315,7 @@ async fn recall_holds_for_a_rare_modality() {
 }
 
 /// Ten rows lie between the query's cluster and other clusters, in the lists of those.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_for_outliers_if_the_cluster_of_the_query_is_excluded() {
     // In the second case, the outliers are as near to their centroids as all other rows are.
     for (query_share, deviation) in [(0.42, 0.3), (0.33, 0.15)] {
@@ -345,7 +345,7 @@ async fn recall_holds_for_outliers_if_the_cluster_of_the_query_is_excluded() {
 }
 
 /// A row shares one topic with the query and is in the list of another. Only the calibration shows that.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_for_rows_that_mix_several_topics() {
     let random = &mut StdRng::seed_from_u64(1);
     let topics = sample_centers(random, 512, 128);
@@ -392,7 +392,7 @@ fn sample_clusters(deviation: f32, norm_spread: f32) -> (Vec<Vec<f32>>, Vec<Vec<
     (queries, rows)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn search_within_a_cluster_reads_few_lists() {
     let (queries, rows) = sample_clusters(0.5, 0.0);
     for metric in ["cosine", "dot", "euclidean"] {
@@ -403,7 +403,7 @@ async fn search_within_a_cluster_reads_few_lists() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn page_within_a_cluster_is_exact_and_skips_the_lists_of_other_clusters() {
     let (queries, rows) = sample_clusters(0.3, 0.0);
     for metric in ["cosine", "dot", "euclidean"] {
@@ -420,7 +420,7 @@ async fn page_within_a_cluster_is_exact_and_skips_the_lists_of_other_clusters() 
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn search_among_unequal_norms_under_dot_skips_the_lists_of_other_clusters() {
     let (queries, rows) = sample_clusters(0.5, 0.3);
     let owner = create_compacted_owner("dot", &rows).await;
@@ -431,7 +431,7 @@ async fn search_among_unequal_norms_under_dot_skips_the_lists_of_other_clusters(
 }
 
 /// Above 256 dimensions, most rows are rejected by a part of their sign code.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_under_filters_in_many_dimensions() {
     let clustered = Distribution { dimension_count: 600, separation: 0.3, ..CLUSTERED };
     for distribution in
@@ -442,7 +442,7 @@ async fn recall_holds_under_filters_in_many_dimensions() {
 }
 
 /// Frequent vectors get tight lists, whose centroids are farther from any query than those of mixed lists.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_if_most_rows_are_copies_of_a_few_vectors() {
     let random = &mut StdRng::seed_from_u64(1);
     let [originals, queries] = [8000, 100].map(|count| sample_centers(random, count, 256));
@@ -453,7 +453,7 @@ async fn recall_holds_if_most_rows_are_copies_of_a_few_vectors() {
 }
 
 /// A short query's neighbours are in the lists of their other words, unlike those of a stored row.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recall_holds_for_short_queries_among_bags_of_words() {
     let random = &mut StdRng::seed_from_u64(1);
     let word_ranks = rand_distr::Zipf::new(256.0f32, 1.0).unwrap();
@@ -476,7 +476,7 @@ async fn recall_holds_for_short_queries_among_bags_of_words() {
 
 /// On a curve, the rows of a list share a few sign codes, and with them the error from the query's
 /// rounding. A bound that this error exceeds rejects all nearest rows at once.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn every_search_finds_its_nearest_rows_on_a_circle() {
     let random = &mut StdRng::seed_from_u64(1);
     let [rows, queries] = [24_000, 2000].map(|count| sample_centers(random, count, 2));

@@ -67,7 +67,7 @@ async fn compute_ndcg(owner: &Owner, queries: &[Value], sides: &[&str]) -> f64 {
 }
 
 /// The reference is bm25s with English stemming and stop words.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[ignore = "needs LANTERN_TEST_DATA"]
 async fn cranfield_bm25_reaches_the_reference_ndcg() {
     let data = get_test_directory("LANTERN_TEST_DATA");
@@ -79,7 +79,7 @@ async fn cranfield_bm25_reaches_the_reference_ndcg() {
 }
 
 /// The references are an exact search with all-MiniLM-L6-v2, and its fusion with bm25s.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[ignore = "needs LANTERN_TEST_DATA and LANTERN_TEST_EMBEDDINGS"]
 async fn cranfield_vector_and_hybrid_search_reach_the_reference_ndcg() {
     let [data, embeddings] =
@@ -96,7 +96,7 @@ async fn cranfield_vector_and_hybrid_search_reach_the_reference_ndcg() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn text_search_finds_exactly_the_rows_with_an_equivalent_spelling() {
     let owner = Owner::create().await;
     let schema = json!({"text": {"turkish": {"language": "turkish"}}});

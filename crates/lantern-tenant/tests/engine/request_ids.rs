@@ -11,7 +11,7 @@ fn create_request(request_id: &str, fields: Value) -> Value {
     json!({"request_id": request_id, "operations": [upsert("a", fields)]})
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn retry_replays_the_first_outcome_wherever_the_record_is() {
     let mut owner = Owner::create().await;
     let committed = create_request(&owner.create_request_id(), json!({"n": 1}));
@@ -36,7 +36,7 @@ async fn retry_replays_the_first_outcome_wherever_the_record_is() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_duplicates_share_one_position() {
     let owner = Owner::create().await;
     owner.send(create_request("first", json!({}))).await.unwrap();
@@ -49,7 +49,7 @@ async fn concurrent_duplicates_share_one_position() {
     assert_eq!(responses.iter().filter(|response| !response.replayed).count(), 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn retry_is_recognized_in_any_encoding_and_after_the_field_is_dropped() {
     let mut owner = Owner::create().await;
     let base64 = encode_vector(&[0.1, 2.0], VectorEncoding::Base64);
@@ -68,7 +68,7 @@ async fn retry_is_recognized_in_any_encoding_and_after_the_field_is_dropped() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn retry_is_recognized_after_its_field_becomes_a_vector() {
     let owner = Owner::create().await;
     let request = create_request("id", json!({"other": [1, 2]}));
@@ -82,7 +82,7 @@ async fn retry_is_recognized_after_its_field_becomes_a_vector() {
     assert!(owner.send(request).await.unwrap().replayed);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn resolve_aborts_an_unseen_id_for_good() {
     let owner = Owner::create().await;
     assert_eq!(owner.tenant.get_request("late").await.unwrap(), RequestStatus::NotSeen);
@@ -96,7 +96,7 @@ async fn resolve_aborts_an_unseen_id_for_good() {
     assert_eq!((error.code, error.outcome), (ErrorCode::RequestAborted, Outcome::Aborted));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn uuid_expires_only_when_it_is_dropped() {
     let owner = Owner::create().await;
     let (dropped_id, permanent_id) = (owner.create_request_id(), "permanent");
@@ -126,7 +126,7 @@ async fn uuid_expires_only_when_it_is_dropped() {
 }
 
 /// No reply may rest on an unconfirmed record, and none that waited for one may say `refused`.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deposed_owner_reports_unknown_for_all_that_depends_on_an_unconfirmed_record() {
     let owner = Owner::create().await;
     let successor = owner.take_over().await;
@@ -146,7 +146,7 @@ async fn deposed_owner_reports_unknown_for_all_that_depends_on_an_unconfirmed_re
     assert_eq!(successor.tenant.get_request("id").await.unwrap(), RequestStatus::NotSeen);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn retry_may_respell_a_value_whose_field_has_become_a_vector() {
     let owner = Owner::create().await;
     let send = async |request_id: usize, point: &Value| {

@@ -17,7 +17,7 @@ fn create_patch(id: &str, set: Value, unset: &[&str]) -> Value {
     json!({"op": "patch", "id": id, "set": set, "unset": unset})
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn query_whose_results_or_blocks_can_never_fit_exceeds_the_limit() {
     let (owner, ledger) = (Owner::create().await, MemoryLedger::new(1 << 20));
     owner.write_rows(1000, 1).await;
@@ -36,7 +36,7 @@ async fn query_whose_results_or_blocks_can_never_fit_exceeds_the_limit() {
     assert_eq!((error.code, ledger.get_total_bytes()), (ErrorCode::LimitExceeded, 0));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn commit_without_memory_for_its_effects_is_refused_and_can_be_retried() {
     let (owner, ledger) = (Owner::create().await, MemoryLedger::new(20 << 20));
     owner.write_rows(1000, 1).await;
@@ -53,7 +53,7 @@ async fn commit_without_memory_for_its_effects_is_refused_and_can_be_retried() {
     assert_eq!(ledger.get_total_bytes(), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn memtable_of_small_rows_is_reserved_after_replay_and_until_its_checkpoint() {
     let owner = Owner::create().await;
     owner.commit((0..5000).map(|index| upsert(&index.to_string(), json!({}))).collect()).await;
@@ -67,7 +67,7 @@ async fn memtable_of_small_rows_is_reserved_after_replay_and_until_its_checkpoin
     assert_eq!(ledger.get_total_bytes(), expected_bytes + lantern_tenant::OPEN_TENANT_BYTES);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repeated_patches_of_a_row_log_it_once() {
     let owner = Owner::create().await;
     let fields = json!({"padding": "x".repeat(100_000)});
@@ -80,7 +80,7 @@ async fn repeated_patches_of_a_row_log_it_once() {
     assert_eq!(owner.count_rows(json!({"n": {"$gte": 62}})).await, 2);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repeated_patches_apply_in_order_and_are_each_validated() {
     let owner = Owner::create().await;
     let operations = json!([
@@ -99,7 +99,7 @@ async fn repeated_patches_apply_in_order_and_are_each_validated() {
     assert!(error.message.contains("operations[0]"), "{error}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn filters_of_one_commit_read_a_cold_tenant_concurrently() {
     let owner = Owner::create().await;
     let runtime = owner.get_runtime();
@@ -116,7 +116,7 @@ async fn filters_of_one_commit_read_a_cold_tenant_concurrently() {
     assert!(start_time.elapsed().as_millis() < 1000, "{:?}", start_time.elapsed());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn keys_that_are_far_larger_than_their_rows_are_found_before_and_after_a_checkpoint() {
     let (owner, name) = (Owner::create().await, "k".repeat(150));
     let create_row = |index: usize| {
@@ -160,7 +160,7 @@ async fn overtake_slow_filter(operation: Value) -> (u64, f64) {
     (row_count, max_latency.div_duration_f64(start_time.elapsed()))
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn slow_filter_does_not_block_commits_of_other_rows() {
     let (row_count, latency_share) = overtake_slow_filter(upsert("0008", json!({}))).await;
     assert_eq!(row_count, 1);
@@ -168,14 +168,14 @@ async fn slow_filter_does_not_block_commits_of_other_rows() {
     assert!(latency_share < 0.25, "{latency_share}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn slow_filter_sees_rows_that_start_or_stop_matching_meanwhile() {
     assert_eq!(overtake_slow_filter(upsert("new", json!({"object": {"n": 7}}))).await.0, 2);
     assert_eq!(overtake_slow_filter(upsert("0007", json!({}))).await.0, 0);
     assert_eq!(overtake_slow_filter(json!({"op": "delete", "id": "0007"})).await.0, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn text_search_reserves_its_clauses_and_its_postings_in_the_memtable() {
     let (owner, ledger) = (Owner::create().await, MemoryLedger::new(4 << 20));
     let create_text = |word_count| String::from_iter((0..word_count).map(|i| format!("w{i} ")));
@@ -193,7 +193,7 @@ async fn text_search_reserves_its_clauses_and_its_postings_in_the_memtable() {
     assert_eq!(ledger.get_total_bytes(), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn traversal_reserves_the_edges_that_it_reads_at_once() {
     let (owner, ledger) = (Owner::create().await, MemoryLedger::new(1 << 20));
     let create_edge = |index: usize| {
@@ -212,7 +212,7 @@ async fn traversal_reserves_the_edges_that_it_reads_at_once() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn replayed_rows_of_a_past_position_stay_reserved_until_the_request_ends() {
     let (owner, ledger) = (Owner::create().await, MemoryLedger::new(100 << 20));
     let settings = crate::support::parse(json!({"retention_seconds": 3600}));
@@ -227,7 +227,7 @@ async fn replayed_rows_of_a_past_position_stay_reserved_until_the_request_ends()
     assert_eq!(ledger.get_total_bytes(), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn page_of_changes_is_reserved_and_limited_by_its_expanded_size() {
     let (owner, ledger) = (Owner::create().await, MemoryLedger::new(200 << 20));
     let settings = crate::support::parse(json!({"retention_seconds": 3600}));

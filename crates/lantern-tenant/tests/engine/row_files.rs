@@ -64,7 +64,7 @@ fn create_options(max_inline_merge_bytes: u64) -> TenantOptions {
     TenantOptions { compaction, max_inline_merge_bytes, ..Default::default() }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tiering_writes_no_row_again() {
     // A limit of 0 leaves the merge to the background.
     for max_inline_merge_bytes in [0, 16 << 20] {
@@ -79,7 +79,7 @@ async fn tiering_writes_no_row_again() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cleaning_copies_only_the_file_with_many_dead_rows() {
     let (owner, keys) = create_merged_run(create_options(0)).await;
     let delete_row = |number: usize| json!({"op": "delete", "id": format!("{number:05}")});
@@ -97,7 +97,7 @@ async fn cleaning_copies_only_the_file_with_many_dead_rows() {
     assert_eq!(owner.take_over().await.count_intact_rows().await, 2 * FILE_ROW_COUNT + 9);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn missing_row_file_is_named_by_queries_and_by_verification() {
     let (owner, keys) = create_merged_run(create_options(0)).await;
     owner.client.overwrite_object(&keys[1], None);
@@ -118,7 +118,7 @@ async fn missing_row_file_is_named_by_queries_and_by_verification() {
     assert!(matches!(&errors[..], [error] if error.to_string().contains(&keys[1])), "{errors:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn compaction_keeps_each_run_within_max_run_bytes() {
     let compaction = CompactionPolicy { max_run_bytes: 3_500_000, ..Default::default() };
     let owner = Owner::create_with(TenantOptions { compaction, ..Default::default() }).await;

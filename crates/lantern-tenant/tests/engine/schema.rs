@@ -5,7 +5,7 @@ use serde_json::json;
 
 use crate::support::*;
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn declaration_is_idempotent_and_conflicts_with_other_vector_settings() {
     let owner = Owner::create().await;
     let declare = |schema| owner.tenant.update_schema(parse(schema));
@@ -24,7 +24,7 @@ async fn declaration_is_idempotent_and_conflicts_with_other_vector_settings() {
     assert_eq!(description.indexing.keys().collect::<Vec<_>>(), ["summary"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn patch_does_not_restore_a_field_whose_drop_is_unconfirmed() {
     let owner = Owner::create().await;
     let fields = json!({"secret": 1, "kept": 2, "embedding": [1, 0]});
@@ -42,7 +42,7 @@ async fn patch_does_not_restore_a_field_whose_drop_is_unconfirmed() {
     assert_eq!(owner.read_rows().await, json!({"stored": row, "recent": row}));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn dropped_field_can_be_declared_anew() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("old", json!({"embedding": [1, 0]}))])).await;
@@ -58,7 +58,7 @@ async fn dropped_field_can_be_declared_anew() {
     assert_eq!(owner.read_rows().await, expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn text_field_takes_only_strings_and_null() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("a", json!({"body": null}))])).await;
@@ -73,7 +73,7 @@ async fn text_field_takes_only_strings_and_null() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backlog_that_refuses_commits_admits_a_field_drop() {
     let options =
         lantern_tenant::TenantOptions { max_memtable_bytes: 100_000, ..Default::default() };
@@ -85,7 +85,7 @@ async fn backlog_that_refuses_commits_admits_a_field_drop() {
 }
 
 /// The check allocates nothing, so this compares the thread's CPU times, which exclude any waiting.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn work_of_a_commit_does_not_grow_with_the_dots_of_text_paths() {
     use rustix::time::{ClockId, clock_gettime};
     let read_cpu_time =
@@ -108,7 +108,7 @@ async fn work_of_a_commit_does_not_grow_with_the_dots_of_text_paths() {
     assert!(cpu_times[1] < 10 * cpu_times[0], "{cpu_times:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn nested_values_outlive_the_drop_of_their_path_but_not_that_of_their_field() {
     for (name, keeps_value) in [("author.name", true), ("author", false)] {
         let owner = Owner::create().await;

@@ -37,7 +37,7 @@ fn set_groups(filter: Value, groups: Value) -> Value {
     json!([{"op": "patch_where", "filter": filter, "set": {"groups": groups}, "max_rows": 10_000}])
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn replaced_small_entries_do_not_hide_large_ones() {
     let upsert_edge: fn(&str, Value) -> Value = |id, fields| json!({"op": "upsert_edge", "source": id, "label": "to", "target": "hub", "fields": fields});
     for create_operation in [upsert, upsert_edge] {
@@ -57,7 +57,7 @@ async fn replaced_small_entries_do_not_hide_large_ones() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn above_the_quota_exactly_the_changes_that_add_nothing_pass() {
     let owner = create_owner_without_merges().await;
     let create_row = |index: usize| {
@@ -76,7 +76,7 @@ async fn above_the_quota_exactly_the_changes_that_add_nothing_pass() {
     read_exact_bytes(owner).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_commits_cannot_each_use_the_space_of_one_deleted_row() {
     let owner = create_owner_without_merges().await;
     let fields = json!({"text": "x".repeat(1000)});
@@ -89,7 +89,7 @@ async fn concurrent_commits_cannot_each_use_the_space_of_one_deleted_row() {
     assert_eq!(join_all((0..20).map(replace_row)).await.iter().flatten().count(), 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn bulk_patches_count_with_their_net_growth() {
     let owner = create_owner_without_merges().await;
     owner.write_rows(600, 1).await;
@@ -104,7 +104,7 @@ async fn bulk_patches_count_with_their_net_growth() {
     assert_eq!(read_exact_bytes(owner).await, expected_bytes);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn stored_field_sizes_stay_exact_after_later_writes_and_takeovers() {
     for drops_field in [false, true] {
         let options =
@@ -149,7 +149,7 @@ async fn declare_vector(owner: &Owner) {
     sleep_seconds(10).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn quota_holds_after_indexing_in_place_has_grown_the_tenant() {
     for stays_pending in [false, true] {
         let owner = Owner::create().await;
@@ -170,7 +170,7 @@ async fn quota_holds_after_indexing_in_place_has_grown_the_tenant() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn compaction_removes_the_vectors_of_a_cancelled_declaration() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("invalid", json!({"vector": [1]}))])).await;
@@ -183,7 +183,7 @@ async fn compaction_removes_the_vectors_of_a_cancelled_declaration() {
     assert_eq!(read_logical_bytes(&owner).await, expected_bytes);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn field_drop_does_not_count_the_values_that_a_bulk_patch_removed() {
     for (key, change) in [("unset", json!(["padding"])), ("set", json!({"padding": ""}))] {
         let owner = create_owner_without_merges().await;

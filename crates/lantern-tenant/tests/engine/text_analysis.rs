@@ -20,7 +20,7 @@ async fn matches_phrase(document: &str, query: &str) -> bool {
     matches_document("english", document, json!({"query": query, "match": "phrase"})).await
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn phrase_keeps_the_order_of_three_word_fragments() {
     let match_phrases = async |document| {
         let has_full_phrase = matches_phrase(document, "low mid or high").await;
@@ -31,7 +31,7 @@ async fn phrase_keeps_the_order_of_three_word_fragments() {
     assert_eq!(matches, (true, false));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn prefix_and_fuzzy_match_thai_words() {
     let word = "คอมพิวเตอร์";
     assert!(matches_document("none", word, json!({"query": word, "prefix": true})).await);
@@ -45,7 +45,7 @@ async fn prefix_and_fuzzy_match_thai_words() {
     assert!(misses.is_empty(), "{misses:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn stop_word_matches_with_and_without_its_accent() {
     let match_spellings = async |language| {
         let mut matches = Vec::new();
@@ -63,21 +63,21 @@ async fn stop_word_matches_with_and_without_its_accent() {
     assert_eq!(matches, [true; 4]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn greek_subscript_continues_its_word() {
     assert!(matches_document("english", "K<sub>b</sub> line", json!({"query": "Kb"})).await);
     let is_match = matches_document("english", "K<sub>β</sub> line", json!({"query": "Kβ"})).await;
     assert!(is_match);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn subscript_inside_a_tex_formula_continues_its_word() {
     assert!(matches_document("english", "NO$_2$ levels", json!({"query": "NO2"})).await);
     let is_match = matches_document("english", "$NO_2$ levels", json!({"query": "NO2"})).await;
     assert!(is_match);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn prefix_phrase_with_a_stop_word_has_the_scores_of_all() {
     let compute_scores = async |query: &str| {
         let owner = Owner::create().await;
@@ -98,7 +98,7 @@ async fn prefix_phrase_with_a_stop_word_has_the_scores_of_all() {
     assert_eq!(scores[0], scores[1]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn thai_pattern_replaces_only_its_own_words() {
     for mode in ["all", "phrase"] {
         for (query, option, expected) in [
@@ -118,7 +118,7 @@ async fn thai_pattern_replaces_only_its_own_words() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn accented_stop_word_is_optional_but_searchable() {
     let owner = Owner::create().await;
     let rows = [("accent", "Å gap"), ("neither", "one gap"), ("plain", "a gap")];
@@ -148,7 +148,7 @@ async fn accented_stop_word_is_optional_but_searchable() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn field_gets_analyzer_4_only_when_it_is_declared_again() {
     let schema = json!({"text": {"title": {}}});
     let owner = Owner::create_with_analyzer(
@@ -171,7 +171,7 @@ async fn field_gets_analyzer_4_only_when_it_is_declared_again() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn highlight_follows_an_array_string_that_ends_with_a_hyphen() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("a", json!({"body": ["é", "OH-", "CO<sub>2</sub>"]}))])).await;

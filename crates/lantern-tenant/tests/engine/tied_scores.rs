@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::support::upsert;
 use crate::vector_data::*;
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pages_of_a_hybrid_search_with_a_prefix_phrase_continue_one_ranking() {
     let random = &mut StdRng::seed_from_u64(1);
     let owner = create_vector_owner(768, "cosine").await;
@@ -33,7 +33,7 @@ async fn pages_of_a_hybrid_search_with_a_prefix_phrase_continue_one_ranking() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn larger_limit_only_appends_rows_if_two_runs_have_equal_vectors() {
     let random = &mut StdRng::seed_from_u64(1);
     let owner = create_vector_owner(64, "cosine").await;
@@ -53,7 +53,7 @@ async fn larger_limit_only_appends_rows_if_two_runs_have_equal_vectors() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tie_that_spans_several_batches_precedes_all_other_rows() {
     let random = &mut StdRng::seed_from_u64(1);
     let owner = create_vector_owner(64, "cosine").await;

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::support::*;
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn each_operation_sees_the_earlier_ones() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("stored", json!({"tag": "x", "embedding": [1, 2]}))])).await;
@@ -32,7 +32,7 @@ async fn each_operation_sees_the_earlier_ones() {
     assert_eq!(owner.take_over().await.read_rows().await, expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn delete_removes_the_selected_edges() {
     for (edges, expected_count) in [("all", 0), ("out", 1), ("none", 2)] {
         let owner = Owner::create().await;
@@ -46,7 +46,7 @@ async fn delete_removes_the_selected_edges() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn failed_transaction_takes_a_position_and_writes_nothing() {
     let owner = Owner::create().await;
     owner.write_rows(3, 1).await;
@@ -70,7 +70,7 @@ async fn failed_transaction_takes_a_position_and_writes_nothing() {
     assert_eq!((description.row_count, description.position), (3, Position(6)));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn resolved_effects_are_limited() {
     let owner = Owner::create().await;
     owner.write_rows(70, 1).await;
@@ -81,7 +81,7 @@ async fn resolved_effects_are_limited() {
     assert_eq!(owner.count_rows(json!({"large": {"$exists": true}})).await, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn preconditions_see_unconfirmed_writes() {
     let owner = Owner::create().await;
     for precondition in [json!({"id": "a", "version": null}), json!({"position": 2})] {
@@ -97,7 +97,7 @@ async fn preconditions_see_unconfirmed_writes() {
     assert_eq!(Value::from(error.details), json!({"id": "a", "current_version": 3}));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn position_precondition_ignores_aborts_and_survives_a_takeover() {
     let owner = Owner::create().await;
     owner.write_rows(1, 1).await;
@@ -113,7 +113,7 @@ async fn position_precondition_ignores_aborts_and_survives_a_takeover() {
 }
 
 /// The patches read the row from the bucket while other writes of it are appended and applied.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_patches_of_a_cold_row_lose_nothing() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("row", json!({"kind": "target"}))])).await;
@@ -133,7 +133,7 @@ async fn concurrent_patches_of_a_cold_row_lose_nothing() {
     assert_eq!(owner.read_rows().await["row"].as_object().unwrap().len(), 61);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn filter_matches_exactly_the_rows_before_its_position() {
     let owner = Owner::create().await;
     owner.write_rows(100, 1).await;
@@ -153,7 +153,7 @@ async fn filter_matches_exactly_the_rows_before_its_position() {
 }
 
 /// Each replacement deletes what the previous one of its document wrote, confirmed or not.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_document_replacements_leave_one_revision_each() {
     let owner = &Owner::create().await;
     let replace_document = |revision: u64| async move {
@@ -170,7 +170,7 @@ async fn concurrent_document_replacements_leave_one_revision_each() {
     assert_eq!(owner.tenant.describe("node").await.unwrap().row_count, 16 * 20);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn commit_gets_no_position_after_its_deadline() {
     let owner = Owner::create().await;
     let operations = [

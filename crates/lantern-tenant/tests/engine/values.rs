@@ -31,7 +31,7 @@ async fn find_largest_group(owner: &Owner, field: &str) -> Value {
     json!(result.groups.unwrap()[0])
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn timestamps_compare_as_instants_and_keep_their_text() {
     let owner = Owner::create().await;
     let times = [
@@ -73,7 +73,7 @@ async fn timestamps_compare_as_instants_and_keep_their_text() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn ids_that_spell_timestamps_compare_as_bytes() {
     let owner = Owner::create().await;
     let ids = ["2024-03-04T03:00:00Z", "2024-03-04T12:00:00+09:00"];
@@ -84,7 +84,7 @@ async fn ids_that_spell_timestamps_compare_as_bytes() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn version_filters_orders_and_groups_rows() {
     let owner = Owner::create().await;
     let write_rows = async |ids: &[&str]| {
@@ -106,7 +106,7 @@ async fn version_filters_orders_and_groups_rows() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn rows_of_the_running_transaction_have_a_version_above_every_position() {
     let owner = Owner::create().await;
     owner.commit(json!([upsert("a", json!({})), upsert("b", json!({}))])).await;

@@ -24,7 +24,7 @@ async fn run_searches(owner: &Owner, queries: &[Vec<f32>]) -> Vec<Vec<String>> {
     results
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn results_do_not_depend_on_the_size_or_the_content_of_the_cache() {
     let random = &mut StdRng::seed_from_u64(1);
     let centers = sample_centers(random, 30, 320);
@@ -53,7 +53,7 @@ async fn results_do_not_depend_on_the_size_or_the_content_of_the_cache() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn new_run_is_decoded_before_its_first_search_only_if_the_tenant_is_being_searched() {
     let rows = sample_centers(&mut StdRng::seed_from_u64(1), 9000, 64);
     let mut measurements = Vec::new();

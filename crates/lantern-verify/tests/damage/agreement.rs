@@ -133,7 +133,7 @@ impl IntactDatabase {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn all_readers_agree_after_the_loss_of_any_object() {
     for commit_counts in [&[30][..], &[6, 6]] {
         let database = IntactDatabase::write_streams(Layout::Shared, commit_counts).await;
@@ -147,7 +147,7 @@ async fn all_readers_agree_after_the_loss_of_any_object() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn all_readers_agree_after_the_loss_of_any_run_of_segments() {
     let database = IntactDatabase::write_streams(Layout::Shared, &[24]).await;
     assert!(database.store.inspect_keys("streams/").iter().any(|key| key.contains("/packs/")));
@@ -160,7 +160,7 @@ async fn all_readers_agree_after_the_loss_of_any_run_of_segments() {
     assert!(corrupt_counts.contains(&0) && corrupt_counts.contains(&2), "{corrupt_counts:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn lost_trim_is_named_although_no_tenant_needs_it() {
     let store = IntactDatabase::write_streams(Layout::Shared, &[4]).await.store;
     let key = store.inspect_keys("streams/").pop().unwrap();
@@ -170,7 +170,7 @@ async fn lost_trim_is_named_although_no_tenant_needs_it() {
     assert!(report.damaged_objects.values().all(|damage| damage.tenants.is_empty()), "{report}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_record_fails_only_the_backup_of_its_tenant() {
     for layout in [Layout::Shared, Layout::Dedicated] {
         let database = IntactDatabase::write_streams(layout, &[8]).await;
@@ -186,7 +186,7 @@ async fn damaged_record_fails_only_the_backup_of_its_tenant() {
 }
 
 /// A writer repeats sections only while its PUTs take time.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn all_readers_agree_after_damage_to_segments_that_repeat_sections() {
     let write_latency = FaultProfile::STANDARD.write_latency;
     let store = MemoryBucket::new(FaultProfile { write_latency, ..FaultProfile::NONE }, 1);

@@ -141,7 +141,7 @@ fn create_damaged_versions(content: &Bytes) -> Vec<Option<Bytes>> {
     versions
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damage_to_any_object_is_named_and_never_changes_an_answer() {
     let original = MemoryBucket::default();
     let answers = write_database(&original).await;
@@ -204,7 +204,7 @@ async fn damage_to_any_object_is_named_and_never_changes_an_answer() {
     assert_eq!(Vec::from_iter(failed_kinds), ["blobs", "runs", "streams", "tenants"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn running_node_that_checkpoints_and_collects_causes_no_false_report() {
     let store = MemoryBucket::new(FaultProfile::STANDARD, 1);
     let node = TestNode::start(&store, 1).await;
@@ -230,7 +230,7 @@ async fn running_node_that_checkpoints_and_collects_causes_no_false_report() {
 }
 
 /// Each round reads a manifest whose first records are trimmed before the scan reaches them.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn trims_that_overtake_a_slow_check_cause_no_false_report() {
     let store = MemoryBucket::new(FaultProfile::STANDARD, 1);
     let node = TestNode::start(&store, 1).await;
@@ -257,7 +257,7 @@ async fn trims_that_overtake_a_slow_check_cause_no_false_report() {
     assert_eq!(node.process.get_panic_messages(), [""; 0]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn wrong_prefix_unknown_tenant_and_damaged_member_list_are_reported() {
     let store = MemoryBucket::default();
     assert!(matches!(check_store(&store, &[]).await, Err(VerifyError::NoDatabase)));
@@ -269,7 +269,7 @@ async fn wrong_prefix_unknown_tenant_and_damaged_member_list_are_reported() {
     assert!(report.to_string().starts_with("DAMAGED cluster/members: "), "{report}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn newer_objects_are_reported_apart_from_damaged_versions() {
     let original = MemoryBucket::default();
     write_database(&original).await;

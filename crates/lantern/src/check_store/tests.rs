@@ -79,7 +79,7 @@ async fn check_simulated_store(profile: FaultProfile, defect: Defect, sample_cou
     report
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn second_copy_is_recommended_only_where_it_is_faster() {
     let standard = FaultProfile::STANDARD;
     for (profile, expected_effect) in [
@@ -99,7 +99,7 @@ async fn second_copy_is_recommended_only_where_it_is_faster() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn each_defect_fails_its_check() {
     for (defect, expected_failures) in [
         (Defect::NonAtomicConditions, [false, true, true, false]),
@@ -114,7 +114,7 @@ async fn each_defect_fails_its_check() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn start_up_probe_refuses_a_store_without_start_after() {
     for defect in [Defect::None, Defect::IgnoredStartAfter, Defect::RefusedStartAfter] {
         let backend = DefectiveBackend(Arc::new(MemoryBucket::new(FaultProfile::NONE, 1)), defect);
@@ -126,7 +126,7 @@ async fn start_up_probe_refuses_a_store_without_start_after() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn ignored_if_match_on_a_missing_key_is_named_and_fails_no_check() {
     for (ignored_if_match_probability, expected) in [(0.0, &[][..]), (1.0, &[MISSING_KEY_DEFECT])] {
         let profile = FaultProfile { ignored_if_match_probability, ..FaultProfile::STANDARD };

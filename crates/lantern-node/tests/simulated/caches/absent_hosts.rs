@@ -31,7 +31,7 @@ async fn query_tenants(cluster: &TestCluster, tenants: &[String], duration_secon
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn payload_of_several_absent_hosts_displaces_the_indexes_of_standbys() {
     let directory = tempfile::tempdir().unwrap();
     let options = NodeOptions {

@@ -136,7 +136,7 @@ async fn start_tenant_of_three_caches() -> LargeTenant {
     LargeTenant::start(36, 12_000_000).await
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_of_three_caches_is_queried_without_the_bucket() {
     let tenant = start_tenant_of_three_caches().await;
     assert_eq!(tenant.count_query_misses(50).await, 0);
@@ -147,7 +147,7 @@ async fn tenant_of_three_caches_is_queried_without_the_bucket() {
     assert_eq!(tenant.cluster.sum_metric(|metrics| metrics.request_memory_bytes), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restart_of_all_nodes_and_an_idle_hour_leave_the_homes_warm() {
     let mut tenant = start_tenant_of_three_caches().await;
     sleep_seconds(15).await;
@@ -176,14 +176,14 @@ async fn check_home_fault(inject_fault: impl Fn(&LargeTenant, usize)) -> LargeTe
     tenant
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn dead_home_fails_no_query_and_the_others_take_its_share() {
     let tenant = check_home_fault(|tenant, home| tenant.cluster.kill_node(home)).await;
     sleep_seconds(20).await;
     assert_eq!(tenant.count_query_misses(20).await, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn paused_home_fails_no_query_and_the_others_take_its_share() {
     let tenant =
         check_home_fault(|tenant, home| tenant.cluster.get_node(home).process.pause()).await;
@@ -191,14 +191,14 @@ async fn paused_home_fails_no_query_and_the_others_take_its_share() {
     assert_eq!(tenant.count_query_misses(20).await, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn lagging_home_fails_no_query() {
     let poll_time = Duration::from_secs(1);
     check_home_fault(|tenant, home| tenant.cluster.get_node(home).process.set_poll_time(poll_time))
         .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn partitioned_home_fails_no_query() {
     check_home_fault(|tenant, home| {
         tenant.cluster.network.block_link(&get_address(home), &get_address(OWNER));
@@ -206,13 +206,13 @@ async fn partitioned_home_fails_no_query() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn loss_of_every_home_fails_no_query() {
     check_home_fault(|tenant, _| (1..HOST_COUNT).for_each(|home| tenant.cluster.kill_node(home)))
         .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn corrupt_or_truncated_reply_of_a_home_is_rejected() {
     let flip_bit = |reply: Bytes| {
         let mut bytes = reply.to_vec();
@@ -227,7 +227,7 @@ async fn corrupt_or_truncated_reply_of_a_home_is_rejected() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn home_replaces_its_corrupt_files() {
     let tenant = check_home_fault(|tenant, home| {
         for path in tenant.list_cache_files(home) {
@@ -241,7 +241,7 @@ async fn home_replaces_its_corrupt_files() {
     assert_eq!(tenant.cluster.get_metrics(OWNER).cache.home_error_count, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn merge_reads_from_the_homes_and_erased_data_leaves_them() {
     let tenant = LargeTenant::start(48, 40_000_000).await;
     let cluster = &tenant.cluster;

@@ -158,7 +158,7 @@ impl ShardedTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn index_of_three_caches_is_searched_without_the_bucket() {
     let tenant = ShardedTenant::start(CACHED_RUN_ROW_COUNT).await;
     let cluster = &tenant.cluster;
@@ -187,7 +187,7 @@ async fn index_of_three_caches_is_searched_without_the_bucket() {
         .await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn other_holder_answers_for_one_that_is_dead_paused_cut_off_or_cold() {
     let tenant = ShardedTenant::start(200).await;
     let (cluster, holder) = (&tenant.cluster, tenant.list_holders()[0]);
@@ -212,7 +212,7 @@ async fn other_holder_answers_for_one_that_is_dead_paused_cut_off_or_cold() {
     assert!(cluster.get_metrics(holder).shard_requests_total > 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn owner_searches_the_shards_whose_holders_have_all_failed() {
     let tenant = ShardedTenant::start(200).await;
     let holders = tenant.list_holders();
@@ -225,7 +225,7 @@ async fn owner_searches_the_shards_whose_holders_have_all_failed() {
     tenant.run_rounds(4).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn successor_and_merged_runs_use_the_holders() {
     let tenant = ShardedTenant::start(CACHED_RUN_ROW_COUNT).await;
     tenant.cluster.kill_node(OWNER);
@@ -243,7 +243,7 @@ async fn successor_and_merged_runs_use_the_holders() {
     assert_eq!(tenant.count_misses(8).await, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn holders_answer_at_a_pinned_position_between_queries_at_later_ones() {
     let tenant = ShardedTenant::start(200).await;
     let pins = tenant.send_to_both(PinSnapshot, json!({"ttl_seconds": 3600})).await;
@@ -264,7 +264,7 @@ async fn holders_answer_at_a_pinned_position_between_queries_at_later_ones() {
     assert_eq!(tenant.count_fallbacks(), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn run_that_no_holder_can_read_fails_the_query_and_gives_no_partial_result() {
     let tenant = ShardedTenant::start(200).await;
     let cluster = &tenant.cluster;

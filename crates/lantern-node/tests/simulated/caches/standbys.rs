@@ -130,7 +130,7 @@ impl Fixture {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn standbys_on_all_nodes_follow_checkpoints_and_merges_and_take_over_warm() {
     let fixture = Fixture::start(7, 12, false).await;
     let standbys = fixture.wait_for_standbys().await;
@@ -150,7 +150,7 @@ async fn standbys_on_all_nodes_follow_checkpoints_and_merges_and_take_over_warm(
     assert!(standbys.iter().zip(&next_standbys).all(|(owner, standby)| owner != standby));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn payload_of_an_absent_node_does_not_displace_the_indexes_for_the_next_failure() {
     let mut fixture = Fixture::start(1, 24, true).await;
     // The tenants and the standbys' indexes fit four such caches, but not three.
@@ -195,7 +195,7 @@ async fn count_misses_of_first_searches(has_standbys: bool) -> Vec<u64> {
     miss_counts
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn standbys_save_the_index_misses_of_the_first_text_searches() {
     let warm_counts = count_misses_of_first_searches(true).await;
     let cold_counts = count_misses_of_first_searches(false).await;
@@ -204,7 +204,7 @@ async fn standbys_save_the_index_misses_of_the_first_text_searches() {
     assert!(pairs.all(|(warm, cold)| warm < cold), "{warm_counts:?}, {cold_counts:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn standby_downloads_small_runs_only_when_they_exceed_an_eighth_of_the_index() {
     let fixture = Fixture::start(2, 1, false).await;
     let cluster = &fixture.cluster;
@@ -222,7 +222,7 @@ async fn standby_downloads_small_runs_only_when_they_exceed_an_eighth_of_the_ind
     assert_eq!(fixture.assert_revision("changed").await, [1]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_has_a_standby_only_while_it_is_queried() {
     let fixture = Fixture::start(2, 1, false).await;
     fixture.search_tenants().await;
@@ -237,7 +237,7 @@ async fn tenant_has_a_standby_only_while_it_is_queried() {
     assert_eq!(fixture.list_standbys(0), [None]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn moved_and_drained_tenants_miss_no_block() {
     let fixture = Fixture::start(2, 16, true).await;
     for _ in 0..6 {
@@ -249,7 +249,7 @@ async fn moved_and_drained_tenants_miss_no_block() {
     assert_eq!(fixture.count_misses(), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn target_of_a_move_stops_waiting_for_a_run_that_a_merge_has_deleted() {
     let fixture = Fixture::start(2, 1, false).await;
     let cluster = &fixture.cluster;
@@ -270,7 +270,7 @@ async fn target_of_a_move_stops_waiting_for_a_run_that_a_merge_has_deleted() {
     assert_eq!(fixture.assert_revision("changed").await, [1]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn compacted_and_deleted_data_leaves_the_cache_of_a_standby() {
     for is_partitioned in [false, true] {
         let fixture = Fixture::start(3, 1, false).await;

@@ -27,7 +27,7 @@ async fn send_query(cluster: &TestCluster, index: usize, tenant: &str, query: &V
     cluster.send_conditional_request(index, tenant, Query, query, conditions).await.unwrap()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn every_node_answers_stale_queries_throughout_an_outage() {
     for layout in LAYOUTS {
         let options = NodeOptions { is_rebalancing_enabled: true, ..create_options(layout) };
@@ -84,7 +84,7 @@ async fn every_node_answers_stale_queries_throughout_an_outage() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn replaced_owner_marks_every_outdated_reply_and_is_not_ready() {
     let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
     let owner = cluster.create_tenant(0, "lab").await;

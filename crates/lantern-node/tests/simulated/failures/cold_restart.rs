@@ -57,7 +57,7 @@ async fn measure_outage_of_cold_restart(max_reads_per_second: f64) -> Duration {
     latencies.into_iter().max().unwrap()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restart_on_empty_disks_meets_the_bound_at_the_read_limit() {
     let outage = measure_outage_of_cold_restart(FaultProfile::STANDARD.max_reads_per_second).await;
     assert!(outage < MAX_OUTAGE, "{outage:?}");

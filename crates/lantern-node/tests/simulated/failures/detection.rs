@@ -13,7 +13,7 @@ use crate::{
     traffic::Traffic,
 };
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn congested_majority_evicts_an_isolated_node_that_has_clients() {
     for congested_probe_timeout in [3, 6].map(Duration::from_secs) {
         let mut options = create_options(Layout::Shared);
@@ -33,7 +33,7 @@ async fn congested_majority_evicts_an_isolated_node_that_has_clients() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn congested_third_of_a_three_way_split_takes_all_tenants_within_9_seconds() {
     let mut options = create_options(Layout::Shared);
     options.cluster.probe_timeout = options.cluster.congested_probe_timeout;
@@ -47,7 +47,7 @@ async fn congested_third_of_a_three_way_split_takes_all_tenants_within_9_seconds
 }
 
 /// A witness's requests from an earlier outage time out just after another node loses the bucket.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn old_timeouts_do_not_delay_a_takeover() {
     let (store, network) = (MemoryBucket::new(FaultProfile::STANDARD, 1), MemoryNetwork::new(2));
     let start_member = async |index: usize| {

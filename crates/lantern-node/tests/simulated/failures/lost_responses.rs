@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::harness::{TestCluster, create_options};
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn large_commit_finishes_soon_after_its_responses_were_lost() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.create_tenant(0, "lab").await;

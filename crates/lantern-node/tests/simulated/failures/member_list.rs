@@ -12,7 +12,7 @@ use crate::{
     traffic::Traffic,
 };
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn members_rejoin_a_replaced_list_that_has_a_lower_version() {
     for content in [Some("".into()), None] {
         let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
@@ -35,7 +35,7 @@ async fn members_rejoin_a_replaced_list_that_has_a_lower_version() {
 const ONE_WRITE_A_SECOND: FaultProfile =
     FaultProfile { key_write_interval_ms: 1000.0, ..FaultProfile::STANDARD };
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn forty_nodes_join_and_register_streams_at_one_write_a_second_to_each_key() {
     let cluster = TestCluster::start(2, create_options(Layout::Shared)).await;
     cluster.store.set_profile(ONE_WRITE_A_SECOND);
@@ -45,7 +45,7 @@ async fn forty_nodes_join_and_register_streams_at_one_write_a_second_to_each_key
     Traffic::start(&cluster, 200).await.finish().await.assert_no_errors(3.0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn full_restart_of_60_nodes_meets_the_bound() {
     let mutual_conflicts =
         FaultProfile { mutual_conflict_probability: 1.0, ..FaultProfile::STANDARD };
@@ -63,7 +63,7 @@ async fn full_restart_of_60_nodes_meets_the_bound() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_joins_although_the_list_writer_is_paused_or_cannot_write() {
     for is_paused in [true, false] {
         let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::{harness::*, traffic::Traffic};
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenants_of_each_failed_node_go_to_at_most_eight_successors() {
     let cluster = TestCluster::start(21, create_options(Layout::Shared)).await;
     let traffic = Traffic::start(&cluster, 420).await;
@@ -27,7 +27,7 @@ async fn tenants_of_each_failed_node_go_to_at_most_eight_successors() {
 
 /// Starts 150 nodes in three zones on one bucket partition, with 450 busy and 1,500 quiet tenants.
 /// Then one zone fails, and each of its quiet tenants gets a commit.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn power_loss_of_50_of_150_nodes_delays_no_commit_by_6_seconds() {
     const NODE_COUNT: usize = 150;
     const ZONE_SIZE: usize = NODE_COUNT / 3;

@@ -27,7 +27,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reported_retention_has_a_history_after_a_disconnect_or_a_crash() {
     for crashes in [false, true] {
         let mut saved_count = 0;
@@ -51,7 +51,7 @@ async fn reported_retention_has_a_history_after_a_disconnect_or_a_crash() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn failed_purge_keeps_the_predecessor_and_is_not_refused_after_its_record() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let position = tenant.upsert_row(OLD_ID, "old").await;
@@ -70,7 +70,7 @@ async fn failed_purge_keeps_the_predecessor_and_is_not_refused_after_its_record(
     assert_eq!([&error["code"], &error["outcome"]], ["corruption", "unknown"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purge_of_a_tombstone_erases_all_or_nothing_after_a_disconnect() {
     let mut purged_count = 0;
     for timeout_ms in (10..400).step_by(20) {
@@ -90,7 +90,7 @@ async fn purge_of_a_tombstone_erases_all_or_nothing_after_a_disconnect() {
     assert!(purged_count > 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purge_erases_a_history_that_started_during_it_and_its_late_copy_does_not() {
     for delay_ms in (0..400).step_by(20) {
         let mut tenant = TestTenant::start(0).await;

@@ -125,7 +125,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_under_writes_merges_and_crashes_has_every_earlier_commit() {
     let mut tenant = TestTenant::start(0).await;
     let backups = [1, 2, 3, 4].map(|seed| MemoryBucket::new(FaultProfile::HOSTILE, seed));
@@ -171,7 +171,7 @@ async fn backup_under_writes_merges_and_crashes_has_every_earlier_commit() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_is_incremental_and_restores_one_tenant_into_a_running_cluster() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let backup = MemoryBucket::new(FaultProfile::STANDARD, 2);
@@ -214,7 +214,7 @@ async fn backup_is_incremental_and_restores_one_tenant_into_a_running_cluster() 
     assert_eq!(backup.inspect_keys("runs/"), Vec::<String>::new());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn verification_names_each_missing_object_of_a_deleted_tenants_history() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     for index in 0..20 {
@@ -246,7 +246,7 @@ async fn verification_names_each_missing_object_of_a_deleted_tenants_history() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn next_backup_deletes_the_objects_that_a_killed_one_has_left() {
     for operation in [Delete, Purge] {
         let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
@@ -267,7 +267,7 @@ async fn next_backup_deletes_the_objects_that_a_killed_one_has_left() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_copies_a_commit_that_reuses_the_position_of_a_lost_segment() {
     let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.upsert_row("a", "x").await;
@@ -288,7 +288,7 @@ async fn backup_copies_a_commit_that_reuses_the_position_of_a_lost_segment() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_object_does_not_replace_an_intact_backup() {
     let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.upsert_row("a", "x").await;
@@ -305,7 +305,7 @@ async fn damaged_object_does_not_replace_an_intact_backup() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn delayed_deletion_spares_a_run_that_a_restore_has_brought_back() {
     let (mut tenant, backup) = (TestTenant::start(7 * DAY_SECONDS).await, MemoryBucket::default());
     let position = tenant.upsert_row("a", "x").await;
@@ -328,7 +328,7 @@ async fn delayed_deletion_spares_a_run_that_a_restore_has_brought_back() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restored_tenant_refuses_a_commit_that_was_encoded_for_lost_vector_fields() {
     let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.write_backup(&backup).await.unwrap();
@@ -361,7 +361,7 @@ async fn restored_tenant_refuses_a_commit_that_was_encoded_for_lost_vector_field
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deleted_name_keeps_its_quotas_through_a_restore() {
     for retention_seconds in [0, DAY_SECONDS] {
         let (mut tenant, backup) =
@@ -379,7 +379,7 @@ async fn deleted_name_keeps_its_quotas_through_a_restore() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_download_of_dead_marks_is_not_stored_in_the_backup() {
     let mut tenant = TestTenant::start(0).await;
     let create_upsert =

@@ -147,7 +147,7 @@ fn one_right_clock_suffices_through_random_offsets_jumps_joins_and_leaves() {
 
 /// Like S3, the store serves only the node that shares its clock. That node then restarts, so it
 /// has neither a monotonic limit nor the right node in its member list.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn right_clock_of_an_evicted_node_counts_while_the_store_is_hours_off() {
     for offset_seconds in [7200, -7200] {
         let scenario = Scenario::start(2, 1).await;
@@ -172,7 +172,7 @@ async fn right_clock_of_an_evicted_node_counts_while_the_store_is_hours_off() {
 }
 
 /// The right node cannot read the member list, so only a peer can tell it of the nodes that join.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn right_clock_of_a_rejected_node_counts_on_nodes_that_join_later() {
     for offset_seconds in [7200, -7200] {
         let scenario = Scenario::start(1, 1).await;
@@ -201,7 +201,7 @@ async fn right_clock_of_a_rejected_node_counts_on_nodes_that_join_later() {
 }
 
 /// A probe of the evicted node does not prove so small an offset, and one of release 0.3.0 proves none.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn right_clock_of_an_evicted_node_counts_while_the_others_are_minutes_behind() {
     let scenario = Scenario::start(2, 1).await;
     scenario.set_offset(None, -300);
@@ -212,7 +212,7 @@ async fn right_clock_of_an_evicted_node_counts_while_the_others_are_minutes_behi
     assert!(scenario.check_states(&states).await > 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn clock_that_is_a_year_off_is_reported_and_delays_no_expiry_after_its_correction() {
     for (node_count, clock, offset_seconds, expected) in [
         (2, Some(1), YEAR_SECONDS, "The clock of node node1 is 31536000 s ahead of"),
@@ -238,7 +238,7 @@ async fn clock_that_is_a_year_off_is_reported_and_delays_no_expiry_after_its_cor
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_that_has_never_agreed_with_the_store_refuses_writes() {
     let scenario = Scenario::start(1, 1).await;
     let cluster = &scenario.tenant.cluster;
@@ -252,7 +252,7 @@ async fn node_that_has_never_agreed_with_the_store_refuses_writes() {
     scenario.commit_row("a").await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn status_reports_a_jump_that_all_clocks_share() {
     let scenario = Scenario::start(1, 1).await;
     scenario.set_offset(None, 7200);

@@ -66,7 +66,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn time_before_a_record_with_a_future_timestamp_is_refused() {
     // With the longer text, each checkpoint stores an archive.
     for (offset_seconds, text_length) in [(600, 1), (600, 100_000), (30, 1)] {
@@ -90,7 +90,7 @@ async fn time_before_a_record_with_a_future_timestamp_is_refused() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn clock_offset_of_a_second_refuses_no_time() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let [_, time] = tenant.commit_around_clock_jump(1, "text").await;
@@ -100,7 +100,7 @@ async fn clock_offset_of_a_second_refuses_no_time() {
     assert_eq!(tenant.list_ids(json!({"at_time": time})).await, json!(["a", "b", "c", "d"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn time_after_a_clock_jump_is_exact_or_refused_once_the_offset_has_elapsed() {
     let list_ids = async |offset_seconds| {
         let tenant = TestTenant::start(DAY_SECONDS).await;
@@ -117,7 +117,7 @@ async fn time_after_a_clock_jump_is_exact_or_refused_once_the_offset_has_elapsed
     );
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pin_survives_a_checkpoint_on_a_clock_that_is_ahead() {
     let list_pinned_ids = async |offset_seconds| {
         let tenant = TestTenant::start(0).await;
@@ -134,7 +134,7 @@ async fn pin_survives_a_checkpoint_on_a_clock_that_is_ahead() {
     assert_eq!(ids, json!(["a"]), "a clock that is ahead ends an unexpired pin");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn history_survives_a_checkpoint_on_a_clock_that_is_ahead() {
     let list_past_ids = async |offset_seconds| {
         let tenant = TestTenant::start(300).await;
@@ -151,7 +151,7 @@ async fn history_survives_a_checkpoint_on_a_clock_that_is_ahead() {
     assert_eq!(ids, json!(["a"]), "a clock that is ahead erases unexpired history");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pin_and_history_from_a_clock_that_is_behind_expire_on_time() {
     for retention_seconds in [0, 300] {
         let tenant = TestTenant::start(0).await;
@@ -173,7 +173,7 @@ async fn pin_and_history_from_a_clock_that_is_behind_expire_on_time() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deleted_tenant_survives_a_sweep_on_a_clock_that_is_ahead() {
     let tenant = TestTenant::start(600).await;
     tenant.upsert_row("a", "text").await;
@@ -183,7 +183,7 @@ async fn deleted_tenant_survives_a_sweep_on_a_clock_that_is_ahead() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn history_from_a_slow_store_clock_survives_a_restart() {
     let list_past_ids = async |offset_seconds| {
         let mut tenant = TestTenant::start(300).await;
@@ -197,7 +197,7 @@ async fn history_from_a_slow_store_clock_survives_a_restart() {
     assert_eq!(ids, json!(["a"]), "records keep the timestamps of a slow store clock");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn time_selects_no_later_commit_with_a_slow_store_clock() {
     let list_past_ids = async |offset_seconds| {
         let mut tenant = TestTenant::start(DAY_SECONDS).await;
@@ -217,7 +217,7 @@ async fn time_selects_no_later_commit_with_a_slow_store_clock() {
     assert_eq!(ids, json!(["a"]), "a slow store clock makes a time select a later state");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn time_after_a_purge_on_a_fast_clock_has_not_expired() {
     for (offset_seconds, expected) in [(0, json!(["a"])), (300, json!("invalid_request"))] {
         let tenant = TestTenant::start(DAY_SECONDS).await;
@@ -240,7 +240,7 @@ async fn time_after_a_purge_on_a_fast_clock_has_not_expired() {
 }
 
 /// The ranges of both faults have the same length, and their ends overlap.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn correction_of_a_slow_store_confirms_no_timestamp_of_an_earlier_fast_clock() {
     let mut tenant = TestTenant::start(DAY_SECONDS).await;
     let [_, time] = tenant.commit_around_clock_jump(600, "text").await;

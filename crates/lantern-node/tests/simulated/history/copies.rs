@@ -7,7 +7,7 @@ use serde_json::json;
 use super::{DAY_SECONDS, TestTenant};
 use crate::harness::sleep_seconds;
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn expired_deleted_tenant_is_no_source_and_frees_its_name() {
     let tenant = TestTenant::start(10).await;
     let position = tenant.upsert_row("expired", "text").await;
@@ -24,7 +24,7 @@ async fn expired_deleted_tenant_is_no_source_and_frees_its_name() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["copied"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copy_by_a_time_near_the_present_has_every_commit_or_is_refused() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     sleep_seconds(1).await;
@@ -46,7 +46,7 @@ async fn copy_by_a_time_near_the_present_has_every_commit_or_is_refused() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copy_of_a_damaged_run_is_refused_until_the_source_is_repaired() {
     // The store then copies a run of this size.
     let _thresholds = ShrunkThresholds::new(Shrinking::All);
@@ -73,7 +73,7 @@ async fn copy_of_a_damaged_run_is_refused_until_the_source_is_repaired() {
     assert_eq!(tenant.list_copied_ids(false, json!({})).await, expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_at_its_pin_limit_can_be_copied() {
     let tenant = TestTenant::start(0).await;
     for index in 0..33 {

@@ -57,7 +57,7 @@ async fn create_padded_copy(
     (target, guard, reply["position"].as_u64().unwrap(), rows)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copy_is_cleaned_without_requests_after_a_crash_a_stop_or_its_deletion() {
     let _thresholds = ShrunkThresholds::new(Shrinking::All);
     for (event, retention_seconds) in
@@ -83,7 +83,7 @@ async fn copy_is_cleaned_without_requests_after_a_crash_a_stop_or_its_deletion()
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cleaning_keeps_the_pins_and_the_history_that_a_copy_gets_meanwhile() {
     let _thresholds = ShrunkThresholds::new(Shrinking::All);
     let (target, guard, first_position, rows) = create_uncleaned_copy(DAY_SECONDS).await;
@@ -119,7 +119,7 @@ async fn cleaning_keeps_the_pins_and_the_history_that_a_copy_gets_meanwhile() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copy_that_was_backed_up_before_its_cleaning_is_cleaned_after_a_restore() {
     let _thresholds = ShrunkThresholds::new(Shrinking::All);
     for retention_seconds in [0, DAY_SECONDS] {
@@ -136,7 +136,7 @@ async fn copy_that_was_backed_up_before_its_cleaning_is_cleaned_after_a_restore(
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn merge_before_the_cleaning_reuses_no_row_file_of_the_source() {
     let _thresholds = ShrunkThresholds::new(Shrinking::All);
     let (target, guard, ..) = create_padded_copy(0, 2048).await;

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::harness::sleep_seconds;
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deleted_tenant_is_erased_although_its_predecessor_is_damaged() {
     let is_erased = async |is_damaged| {
         let tenant = TestTenant::start(DAY_SECONDS).await;
@@ -32,7 +32,7 @@ async fn deleted_tenant_is_erased_although_its_predecessor_is_damaged() {
     assert!(is_erased(true).await, "a damaged predecessor stops the collection");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn predecessor_can_be_repaired_after_the_erasure_of_its_successor() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     tenant.upsert_row(OLD_ID, "old").await;
@@ -52,7 +52,7 @@ async fn predecessor_can_be_repaired_after_the_erasure_of_its_successor() {
     assert_eq!(tenant.list_copied_ids(true, json!({"position": position})).await, json!([OLD_ID]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deleted_tenant_is_erased_although_its_predecessor_of_version_4_is_damaged() {
     let is_erased = async |is_damaged| {
         let tenant = TestTenant::start_at_version(4).await;
@@ -119,12 +119,12 @@ async fn is_successor_of_old_key_erased(is_damaged_early: bool) -> bool {
     !tenant.is_stored(NEW_ID)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deleted_tenant_is_erased_although_a_predecessor_of_an_earlier_release_is_damaged() {
     assert!(is_successor_of_old_key_erased(false).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn last_state_of_a_predecessor_needs_no_older_root() {
     let (tenant, _, key) = start_with_replaced_run().await;
     let position = tenant.upsert_row("c", "text").await;
@@ -138,23 +138,23 @@ async fn last_state_of_a_predecessor_needs_no_older_root() {
     );
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade() {
     assert!(is_successor_of_old_key_erased(true).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn separated_predecessor_without_a_last_epoch_can_be_repaired_after_an_erasure() {
     assert!(erase_successor_and_repair_predecessor(0, 0).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn undeleted_tenant_is_erased_although_its_predecessor_was_damaged_before_the_upgrade() {
     assert!(erase_successor_and_repair_predecessor(0, 1).await);
     assert!(erase_successor_and_repair_predecessor(0, 2).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: an earlier release records no replaced incarnation")]
 async fn tenant_that_an_earlier_release_undeleted_is_erased_beside_a_damaged_predecessor() {
     let is_erased = erase_successor_and_repair_predecessor(1, 0).await;

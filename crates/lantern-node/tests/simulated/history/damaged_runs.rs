@@ -82,7 +82,7 @@ async fn restore_before_damaged_run(offset_index: usize) -> (TestTenant, bool) {
     (tenant, has_request_ids)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restored_tenant_reads_only_the_unexpired_request_ids_of_a_damaged_run() {
     let mut has_tested_expiry = false;
     for offset_index in 0..OFFSET_COUNT {

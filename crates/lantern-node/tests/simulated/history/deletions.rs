@@ -19,7 +19,7 @@ async fn start_damaged_tenant(prefix: &str) -> (TestTenant, Vec<(String, Option<
     (tenant, originals)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn plain_deletion_fails_until_the_history_can_be_kept() {
     for prefix in ["runs/", "blobs/", "tenants/"] {
         let (tenant, originals) = start_damaged_tenant(prefix).await;
@@ -37,7 +37,7 @@ async fn plain_deletion_fails_until_the_history_can_be_kept() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purge_deletes_a_damaged_tenant_with_a_retention() {
     for prefix in ["runs/", "blobs/", "tenants/"] {
         let (tenant, _) = start_damaged_tenant(prefix).await;

@@ -31,7 +31,7 @@ async fn create_tenant_with_secret(retention_seconds: u64) -> TestTenant {
     tenant
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn history_expires_without_requests_for_idle_and_for_deleted_tenants() {
     const RETENTION_SECONDS: u64 = 4000;
     for (operation, expected_ids) in [(Compact, json!(["a"])), (Delete, json!("tenant_not_found"))]
@@ -53,7 +53,7 @@ async fn history_expires_without_requests_for_idle_and_for_deleted_tenants() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn history_expires_although_a_node_with_a_fast_clock_handles_its_reminder() {
     const RETENTION_SECONDS: u64 = 480;
     // The names decide which node owns the tenant, and which one handles the reminders.
@@ -75,7 +75,7 @@ async fn history_expires_although_a_node_with_a_fast_clock_handles_its_reminder(
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purge_erases_history_and_pins_but_its_late_copy_nothing_newer() {
     let tenant = create_tenant_with_secret(DAY_SECONDS).await;
     tenant.call_operation(CreatePin { id: "old".into() }, json!({})).await;
@@ -107,7 +107,7 @@ async fn purge_erases_history_and_pins_but_its_late_copy_nothing_newer() {
 }
 
 /// The first purge starts its history at a checkpoint that the second has not compacted yet.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purge_erases_a_row_that_was_deleted_during_another_purge() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let commit_operation = async |operation| {
@@ -140,7 +140,7 @@ async fn purge_erases_a_row_that_was_deleted_during_another_purge() {
     assert!(!tenant.is_stored(SECRET_ID));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purging_deletion_is_final_also_for_a_deleted_tenant() {
     for first_operation in [Describe, Delete] {
         let tenant = create_tenant_with_secret(DAY_SECONDS).await;
@@ -156,7 +156,7 @@ async fn purging_deletion_is_final_also_for_a_deleted_tenant() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn retention_of_zero_erases_the_history_although_the_owner_leaves() {
     let tenant = create_tenant_with_secret(DAY_SECONDS).await;
     tenant.call_operation(Compact, json!({})).await;
@@ -171,7 +171,7 @@ async fn retention_of_zero_erases_the_history_although_the_owner_leaves() {
     );
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn usage_has_the_bytes_of_the_history_until_that_expires() {
     let tenant = TestTenant::start(4000).await;
     let read_history_bytes = async || {
@@ -201,7 +201,7 @@ async fn usage_has_the_bytes_of_the_history_until_that_expires() {
     assert!(read_history_bytes().await < 1000);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purged_row_is_erased_after_a_crash_at_the_release_of_its_idle_tenant() {
     let mut tenant = TestTenant::start(0).await;
     tenant.commit_operations([json!({"op": "upsert", "id": SECRET_ID})]).await;
@@ -228,7 +228,7 @@ async fn purged_row_is_erased_after_a_crash_at_the_release_of_its_idle_tenant() 
     assert!(!tenant.is_stored(SECRET_ID));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purged_row_is_erased_in_time_despite_two_restarts() {
     for interval_seconds in [150, 250, 400, 450] {
         let tenant = create_tenant_with_secret(DAY_SECONDS).await;
@@ -243,7 +243,7 @@ async fn purged_row_is_erased_in_time_despite_two_restarts() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deletion_does_not_delay_the_erasure_of_replaced_data() {
     const RETENTION_SECONDS: u64 = 8000;
     for operations in [&[Delete][..], &[Delete, PutSchema], &[Delete, PutSchema, Delete]] {

@@ -48,7 +48,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn first_tenant_of_a_name_erases_the_objects_of_a_failed_copy() {
     let (target, objects) = TestTenant::create_during_copy().await;
     target.upsert_row("kept", "text").await;
@@ -59,7 +59,7 @@ async fn first_tenant_of_a_name_erases_the_objects_of_a_failed_copy() {
     assert_eq!(target.list_ids(json!({})).await, json!(["kept", "periodic"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn late_object_of_a_failed_copy_is_erased_under_an_open_tenant() {
     let is_erased = async |delay_seconds| {
         let (target, objects) = TestTenant::create_during_copy().await;

@@ -67,7 +67,7 @@ async fn assert_changes_reproduce(tenant: &TestTenant, changes: &[Value]) {
     assert_eq!(read_contents(&replica).await, read_contents(tenant).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn change_has_its_request_id_and_the_operations_that_were_resolved() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let upsert = |id: usize| json!({"op": "upsert", "id": id.to_string(), "fields": {"n": 1}});
@@ -94,7 +94,7 @@ async fn change_has_its_request_id_and_the_operations_that_were_resolved() {
     assert_feed_reproduces(&tenant).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn changes_have_their_preconditions_at_each_write_version() {
     let preconditions = json!([{"id": "a", "version": null}, {"position": 1}]);
     for max in [4, VersionRange::CURRENT.max] {
@@ -117,7 +117,7 @@ async fn changes_have_their_preconditions_at_each_write_version() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn feed_applies_across_restores_between_conflicting_uses_of_a_field() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let start_position = tenant.upsert_row("a", "kept").await;
@@ -139,7 +139,7 @@ async fn feed_applies_across_restores_between_conflicting_uses_of_a_field() {
     assert_feed_reproduces(&tenant).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_above_32_mib_spans_pages_that_have_only_the_differences() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let (ids, text) = (Vec::from_iter((10..50).map(|id| id.to_string())), " ".repeat(900_000));
@@ -168,7 +168,7 @@ async fn restore_above_32_mib_spans_pages_that_have_only_the_differences() {
     );
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn paged_feed_reproduces_random_restores_across_patches_and_field_drops() {
     let _thresholds = ShrunkThresholds::new(Shrinking::All);
     let mut tenant = TestTenant::start(DAY_SECONDS).await;
@@ -202,7 +202,7 @@ async fn paged_feed_reproduces_random_restores_across_patches_and_field_drops() 
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_of_two_edges_of_a_hub_is_a_change_of_those_edges() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let create_operation = |name, target: usize| json!({"op": name, "source": "hub", "label": "x", "target": target.to_string()});
@@ -217,7 +217,7 @@ async fn restore_of_two_edges_of_a_hub_is_a_change_of_those_edges() {
     assert_eq!(change["operations"], json!(expected.map(|(name, id)| create_operation(name, id))));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn feed_encodes_vectors_in_base64_on_request() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     tenant.upsert_row("a", "").await;
@@ -225,7 +225,7 @@ async fn feed_encodes_vectors_in_base64_on_request() {
     assert_eq!(page["changes"][0]["operations"][0]["fields"]["vector"], "AACAPwAAAEA=");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn feed_pages_count_towards_the_query_quota() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     tenant.call_operation(PutSettings, json!({"quotas": {"queries_per_second": 1}})).await;
@@ -234,7 +234,7 @@ async fn feed_pages_count_towards_the_query_quota() {
     assert!(codes.contains(&Value::Null) && codes.contains(&json!("overloaded")), "{codes:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pages_of_one_archive_download_it_once() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     for id in ["a", "b"] {
@@ -248,7 +248,7 @@ async fn pages_of_one_archive_download_it_once() {
     assert_eq!(read_change(&tenant, 2).await["operations"][0]["id"], "b");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn caught_up_consumer_continues_after_a_purge_and_what_it_read_expires() {
     const TEXTS: [&str; 2] = ["b4Xr7Tq2Mz9Lc1Vf", "k8Gd3Pw6Ys0Hn5Ja"];
     for padding_bytes in [0, 70_000] {
@@ -279,7 +279,7 @@ async fn caught_up_consumer_continues_after_a_purge_and_what_it_read_expires() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn waiting_consumer_follows_a_restore() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let after = tenant.upsert_row("a", "undone").await;
@@ -288,7 +288,7 @@ async fn waiting_consumer_follows_a_restore() {
     assert_eq!(page["changes"][0]["position"], position);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_between_two_attempts_of_a_purge_gives_the_feed_a_resume_position() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let first_position = tenant.upsert_row("a", "text").await;
@@ -310,7 +310,7 @@ async fn restore_between_two_attempts_of_a_purge_gives_the_feed_a_resume_positio
 }
 
 /// A reader of format 2 knows the record types up to 4, and checks only the outer one for a newer format.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn timestamped_extended_schema_has_an_outer_type_above_format_2_and_the_same_change() {
     let mut changes = Vec::new();
     let (expected_type, suffix) = (7, b"\x02[]\x02[]\x08");
@@ -336,7 +336,7 @@ async fn timestamped_extended_schema_has_an_outer_type_above_format_2_and_the_sa
     assert_eq!(changes[0], changes[1]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn feed_of_a_restore_across_a_field_drop_has_the_row_with_the_empty_id() {
     let _thresholds = ShrunkThresholds::new(Shrinking::All);
     let tenant = TestTenant::start(DAY_SECONDS).await;

@@ -50,7 +50,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn past_reads_copies_and_restores_see_the_activation_at_one_position() {
     let (tenant, pending_position) = TestTenant::start_indexing().await;
     let (active_position, found_ids) = (tenant.wait_for_indexing().await, json!(["a", "a"]));
@@ -79,7 +79,7 @@ async fn past_reads_copies_and_restores_see_the_activation_at_one_position() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn change_feed_reproduces_indexing_and_the_restores_that_undo_it() {
     for restored_index in 0..3 {
         let (tenant, pending_position) = TestTenant::start_indexing().await;
@@ -94,7 +94,7 @@ async fn change_feed_reproduces_indexing_and_the_restores_that_undo_it() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenants_that_index_at_once_share_a_quarter_of_the_cores() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     let names = Vec::from_iter((0..60).map(|index| format!("tenant{index}")));

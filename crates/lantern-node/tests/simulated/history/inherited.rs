@@ -130,7 +130,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn orphan_collection_keeps_the_pages_of_a_tenant_that_is_only_queried() {
     let tenant = TestTenant::start_at_version(VersionRange::CURRENT.max).await;
     tenant.load_fixture().await;
@@ -144,7 +144,7 @@ async fn orphan_collection_keeps_the_pages_of_a_tenant_that_is_only_queried() {
     tenant.assert_position_is_hidden(1).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn missing_page_of_an_inherited_history_is_corruption_until_it_is_put_back() {
     let tenant = TestTenant::start_at_version(VersionRange::CURRENT.max).await;
     tenant.cluster.kill_node(0);
@@ -164,7 +164,7 @@ async fn missing_page_of_an_inherited_history_is_corruption_until_it_is_put_back
     tenant.assert_position_is_hidden(1).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn earlier_tenant_is_hidden_and_kept_until_its_deadline() {
     for has_trailer in [true, false] {
         let tenant = TestTenant::load_stopped_database("two_deleted_tenants", 5).await;
@@ -186,7 +186,7 @@ async fn earlier_tenant_is_hidden_and_kept_until_its_deadline() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn only_an_operators_purge_erases_an_earlier_tenant_through_any_node() {
     let purging_deletion = (Delete, json!({"purge": true}));
     for (fixture, requests) in [
@@ -224,7 +224,7 @@ async fn only_an_operators_purge_erases_an_earlier_tenant_through_any_node() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn forwarded_copy_reads_an_earlier_tenant_only_for_an_operator() {
     let source = TestTenant::upgrade_fixture("two_tenants", 5).await;
     source.cluster.start_nodes([1]).await;
@@ -241,7 +241,7 @@ async fn forwarded_copy_reads_an_earlier_tenant_only_for_an_operator() {
 }
 
 /// Readers of state version 2 cannot decode every schema that a history embeds.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn state_with_a_history_has_version_3_at_write_version_4() {
     let tenant = TestTenant::start_at_version(4).await;
     tenant.with_name("source").call_operation(PutSchema, json!({})).await;
@@ -263,7 +263,7 @@ async fn state_with_a_history_has_version_3_at_write_version_4() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn longer_retention_on_an_old_owner_does_not_extend_that_of_the_earlier_tenant() {
     let tenant = TestTenant::upgrade_fixture("two_tenants", 5).await;
     sleep_seconds(700).await;
@@ -274,7 +274,7 @@ async fn longer_retention_on_an_old_owner_does_not_extend_that_of_the_earlier_te
     assert!(!tenant.is_stored(OLD_ID));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn inherited_history_of_an_idle_tenant_is_erased_whenever_the_node_restarts() {
     for fixture in ["two_tenants", "two_deleted_tenants"] {
         // The pass starts after 100 s, and its reminder is handled after 390 s.
@@ -294,7 +294,7 @@ async fn inherited_history_of_an_idle_tenant_is_erased_whenever_the_node_restart
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn migration_continues_from_its_stored_progress() {
     let key = "cluster/migration";
     let complete_progress = r#"{"last_name":null,"is_complete":true}"#;
@@ -314,7 +314,7 @@ async fn migration_continues_from_its_stored_progress() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn migration_of_several_pages_survives_a_crash_after_the_first() {
     let tenant = TestTenant::upgrade_fixture("two_deleted_tenants", 5).await;
     tenant.replace_objects("expiry/", None);
@@ -334,7 +334,7 @@ async fn migration_of_several_pages_survives_a_crash_after_the_first() {
     wait_until(|| tenant.is_separated()).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn name_that_is_damaged_during_the_migration_is_separated_after_its_repair() {
     for prefix in ["tenants/", "runs/"] {
         let tenant = TestTenant::start_at_version(VersionRange::CURRENT.max).await;
@@ -349,7 +349,7 @@ async fn name_that_is_damaged_during_the_migration_is_separated_after_its_repair
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn oldest_of_ten_earlier_tenants_is_erased_after_its_own_retention() {
     let tenant = TestTenant::upgrade_fixture("eleven_tenants", 10).await;
     assert!(tenant.is_stored(OLD_ID));
@@ -357,7 +357,7 @@ async fn oldest_of_ten_earlier_tenants_is_erased_after_its_own_retention() {
     assert!(!tenant.is_stored(OLD_ID));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn each_tenant_of_an_inherited_history_keeps_its_own_retention() {
     for last_operations in [&[][..], &[Delete], &[Delete, PutSchema]] {
         let fixture = if last_operations.contains(&Delete) {
@@ -384,7 +384,7 @@ async fn each_tenant_of_an_inherited_history_keeps_its_own_retention() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn separation_of_many_tenants_keeps_all_despite_a_crash_between_two_steps() {
     let tenant = TestTenant::upgrade_fixture("many_tenants", 15).await;
     // The first step has been published, and the second has stored one object.

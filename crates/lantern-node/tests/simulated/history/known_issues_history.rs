@@ -3,7 +3,7 @@
 use super::{TestTenant, reused_names::OLD_ID};
 use crate::harness::sleep_seconds;
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: an old owner drops the time of a deletion")]
 async fn retention_of_an_inherited_history_starts_at_its_deletion() {
     let tenant = TestTenant::upgrade_fixture("late_reuse", 3005).await;

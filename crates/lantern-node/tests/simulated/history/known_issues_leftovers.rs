@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use super::TestTenant;
 use crate::harness::sleep_seconds;
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: a damaged batch keeps the later segments of its stream")]
 async fn damaged_batch_keeps_no_segment_of_another_tenant() {
     const DAMAGED_ID: &str = "h3Jd8Np5Cs1Yf6Ue";
@@ -41,7 +41,7 @@ async fn damaged_batch_keeps_no_segment_of_another_tenant() {
     );
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: a run of an earlier database counts as a lost manifest")]
 async fn late_run_of_an_emptied_prefix_leaves_its_name_usable() {
     let get_creation_error = async |is_run_late| {

@@ -32,7 +32,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn blob_that_lands_after_the_sweep_of_a_compaction_is_erased() {
     for (delay_seconds, timeout_seconds) in [(420, 480), (780, 120), (900, 180)] {
         for is_idle in [false, true] {
@@ -52,7 +52,7 @@ async fn blob_that_lands_after_the_sweep_of_a_compaction_is_erased() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn late_blob_of_a_stopped_node_is_erased() {
     let is_erased = async |delay_seconds| {
         let tenant = TestTenant::start(0).await;

@@ -8,7 +8,7 @@ use crate::harness::sleep_seconds;
 
 const SECRET: &str = "h3Nc8Yp1Ws6Dj5Ke";
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purge_erases_the_ids_and_values_of_aborted_commits_whose_retries_still_name_them() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let upsert = |fields| json!([{"op": "upsert", "id": SECRET, "fields": fields}]);
@@ -33,7 +33,7 @@ async fn purge_erases_the_ids_and_values_of_aborted_commits_whose_retries_still_
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copy_holds_nothing_that_its_source_had_removed() {
     let row = json!({"op": "upsert", "id": "b", "fields": {"note": SECRET}});
     let patch = json!({"op": "patch_where", "filter": {"$id": "b"}, "set": {"note": 1}});
@@ -78,7 +78,7 @@ async fn copy_holds_nothing_that_its_source_had_removed() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copy_holds_no_request_id_of_its_source() {
     for is_restored in [false, true] {
         let source = TestTenant::start(DAY_SECONDS).await;

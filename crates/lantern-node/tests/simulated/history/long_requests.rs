@@ -47,7 +47,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn queries_for_an_absent_name_do_not_delay_its_creation() {
     let tenant = TestTenant::start(DAY_SECONDS).await.with_name("queried");
     let send_queries = async |_| {
@@ -78,7 +78,7 @@ async fn queries_for_an_absent_name_do_not_delay_its_creation() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn retry_joins_an_operation_that_outlasts_the_proxy_timeout() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let target = tenant.with_name("target");
@@ -117,7 +117,7 @@ async fn retry_joins_an_operation_that_outlasts_the_proxy_timeout() {
     assert!(count_merges() - initial_merge_count <= 1, "concurrent compactions share one merge");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn excess_copies_are_refused_as_overloaded() {
     for max_pin_count in [1, 32] {
         let mut source = TestTenant::start(0).await;

@@ -12,7 +12,7 @@ use serde_json::json;
 use super::{DAY_SECONDS, TestTenant};
 use crate::harness::sleep_seconds;
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copy_by_time_is_exact_on_a_node_whose_clock_is_ahead() {
     let mut source = TestTenant::start(DAY_SECONDS).await;
     // The store's time would correct the second node's clock.
@@ -63,7 +63,7 @@ async fn upsert_after_runnable_tasks(tenant: &TestTenant) {
     tenant.upsert_row("last", "text").await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copy_by_time_has_every_commit_of_its_millisecond() {
     // One of these offsets is the time at which the copy pins its source.
     for offset_ms in 0..5 {
@@ -87,7 +87,7 @@ async fn copy_by_time_has_every_commit_of_its_millisecond() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_by_time_has_every_commit_of_its_millisecond() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     tenant.upsert_row("first", "text").await;
@@ -112,7 +112,7 @@ async fn restore_by_time_has_every_commit_of_its_millisecond() {
     assert_eq!(ids, expected, "a restore omits a commit of its millisecond");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copy_by_a_past_time_succeeds_during_an_undelete() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     tenant.upsert_row("row", "text").await;

@@ -28,7 +28,7 @@ async fn start_with_deleted_row() -> TestTenant {
     tenant
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purge_erases_a_row_although_a_pin_is_created_during_its_merge() {
     let tenant = start_with_deleted_row().await;
     let create_pin = async |id: &str| {
@@ -44,7 +44,7 @@ async fn purge_erases_a_row_although_a_pin_is_created_during_its_merge() {
     assert_eq!(tenant.call_operation(ListSnapshots, json!({})).await["snapshots"][0], pin);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn retry_of_an_interrupted_purge_ends_the_pins_created_meanwhile() {
     let tenant = start_with_deleted_row().await;
     let (generation, body) = (tenant.call_operation(GetGeneration, json!({})).await, json!({}));
@@ -61,7 +61,7 @@ async fn retry_of_an_interrupted_purge_ends_the_pins_created_meanwhile() {
     assert!(!tenant.is_stored(OLD_ID));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purge_keeps_the_pins_if_the_present_run_is_missing() {
     let tenant = TestTenant::start(0).await;
     let position = tenant.upsert_row("a", "text").await;
@@ -83,7 +83,7 @@ async fn purge_keeps_the_pins_if_the_present_run_is_missing() {
 }
 
 /// A second read would hold the checkpoint's lock.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purge_reads_a_damaged_present_run_only_once() {
     let tenant = TestTenant::start(0).await;
     let (store, runtime) = (&tenant.cluster.store, &tenant.cluster.runtime);

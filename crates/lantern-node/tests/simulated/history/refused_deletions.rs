@@ -6,7 +6,7 @@ use serde_json::json;
 use super::{DAY_SECONDS, TestTenant};
 use crate::harness::sleep_seconds;
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn undeletable_keys_block_no_other_erasure() {
     for held_key_count in [1, 2500] {
         let tenant = TestTenant::start(DAY_SECONDS).await;

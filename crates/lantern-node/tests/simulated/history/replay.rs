@@ -11,7 +11,7 @@ async fn count_rows(tenant: &TestTenant, position: u64) -> Value {
     tenant.call_operation(Query, request).await["results"][0]["count"].take()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copy_restore_and_undelete_refuse_a_future_time() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let now_ms = parse_time_ms("time", &tenant.format_present_time()).unwrap();
@@ -26,7 +26,7 @@ async fn copy_restore_and_undelete_refuse_a_future_time() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pinned_position_is_restored_without_a_history_of_it() {
     for retention_seconds in [0, 60] {
         let tenant = TestTenant::start(retention_seconds).await;
@@ -45,7 +45,7 @@ async fn pinned_position_is_restored_without_a_history_of_it() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn positions_after_many_small_effects_open_within_the_memory_of_one_request() {
     let mut tenant = TestTenant::start(DAY_SECONDS).await;
     tenant.restart_with_memory_limit(256 << 20).await;
@@ -67,7 +67,7 @@ async fn positions_after_many_small_effects_open_within_the_memory_of_one_reques
     assert_eq!(tenant.call_operation(Describe, json!({})).await["row_count"], 10_000);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn idle_cursors_and_past_views_give_their_memory_to_requests() {
     for at_position in [Value::Null, json!(4)] {
         let mut neighbor = TestTenant::start(DAY_SECONDS).await;
@@ -89,7 +89,7 @@ async fn idle_cursors_and_past_views_give_their_memory_to_requests() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn bulk_patches_get_roots_of_which_the_older_are_thinned() {
     const ROOT_COUNT: usize = 24;
     let tenant = TestTenant::start(DAY_SECONDS).await;

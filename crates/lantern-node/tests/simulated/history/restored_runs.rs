@@ -42,13 +42,13 @@ async fn is_row_erased_after_restore(delay_seconds: u64, is_undelete: bool) -> b
     is_erased
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn compacted_row_is_erased_after_a_restore_to_a_later_position() {
     assert!(is_row_erased_after_restore(0, false).await);
     assert!(is_row_erased_after_restore(0, true).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: the root of a restore keeps replaced runs")]
 async fn late_restore_does_not_delay_the_erasure_of_a_compacted_row() {
     let is_erased = is_row_erased_after_restore(3000, false).await;

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use super::{DAY_SECONDS, TestTenant};
 use crate::harness::sleep_seconds;
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn every_position_and_time_is_readable_across_roots_pages_and_a_crash() {
     // A tagged manifest also has the name of every field.
     for (write_version, max_manifest_bytes) in [(4, 4096), (5, 8192)] {
@@ -52,7 +52,7 @@ async fn check_every_position_and_time(tenant: TestTenant, max_manifest_bytes: u
     assert!(manifest_bytes < max_manifest_bytes, "{manifest_bytes}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_brings_back_a_dropped_field_and_takes_effect_once() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let position = tenant.upsert_row("a", "kept").await;
@@ -108,7 +108,7 @@ async fn restore_brings_back_a_dropped_field_and_takes_effect_once() {
     super::feed::assert_feed_reproduces(&tenant).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deleted_tenant_is_restored_or_copied_after_its_name_was_created_again() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let position = tenant.upsert_row("a", "kept").await;
@@ -129,7 +129,7 @@ async fn deleted_tenant_is_restored_or_copied_after_its_name_was_created_again()
     assert_eq!(tenant.list_copied_ids(true, json!({"position": position})).await, json!(["a"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copy_is_independent_of_its_source() {
     let source = TestTenant::start(0).await;
     let target = source.with_name("target");
@@ -153,7 +153,7 @@ async fn copy_is_independent_of_its_source() {
     assert_eq!(target.upsert_row("a", "the source's request ids are free").await, 3);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn feed_has_commits_and_schema_changes_and_waits_for_the_next() {
     let tenant = TestTenant::start(0).await;
     assert_eq!(tenant.get_error_code(GetChanges, json!({})).await, "snapshot_expired");
@@ -194,7 +194,7 @@ async fn feed_has_commits_and_schema_changes_and_waits_for_the_next() {
     assert_eq!(tenant.list_ids(json!({"at_position": 5})).await, json!(["a"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn creation_stores_no_object_before_its_manifest() {
     let tenant = TestTenant::start(DAY_SECONDS).await.with_name("wide");
     let fields = (0..8).map(|index| (format!("{index:060}"), json!({"language": "english"})));
@@ -203,7 +203,7 @@ async fn creation_stores_no_object_before_its_manifest() {
     assert_eq!(tenant.list_ids(json!({"at_position": 0})).await, json!([]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn feed_returns_a_change_that_exceeds_the_memory_of_one_request() {
     let mut tenant = TestTenant::start(DAY_SECONDS).await;
     tenant.cluster.kill_node(0);
@@ -224,7 +224,7 @@ async fn feed_returns_a_change_that_exceeds_the_memory_of_one_request() {
     );
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn abandoned_restore_does_not_undo_the_commits_after_its_rerun() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let position = tenant.upsert_row("a", "text").await;
@@ -239,7 +239,7 @@ async fn abandoned_restore_does_not_undo_the_commits_after_its_rerun() {
     assert_eq!(tenant.send_change(&rerun, &conditions).await, reply);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_to_a_pin_with_a_missing_run_keeps_the_present_state() {
     let tenant = TestTenant::start(0).await;
     let position = tenant.upsert_row("old", "text").await;
@@ -258,7 +258,7 @@ async fn restore_to_a_pin_with_a_missing_run_keeps_the_present_state() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["old"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_verifies_a_run_that_the_present_state_keeps_only_for_request_ids() {
     let tenant = TestTenant::start(0).await;
     let first_position = tenant.upsert_row("a", "text").await;
@@ -279,7 +279,7 @@ async fn restore_verifies_a_run_that_the_present_state_keeps_only_for_request_id
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_verifies_a_shared_run_only_if_it_brings_data_of_that_run_back() {
     let upsert = |id| json!({"op": "upsert", "id": id, "fields": {}});
     let edge = json!({"op": "upsert_edge", "source": "a", "label": "link", "target": "b"});
@@ -314,7 +314,7 @@ pub(super) async fn start_with_replaced_run() -> (TestTenant, u64, String) {
     (tenant, position + 1, key)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_with_a_retention_refuses_a_state_with_a_missing_run() {
     for is_deleted in [false, true] {
         let (tenant, position, key) = start_with_replaced_run().await;
@@ -330,7 +330,7 @@ async fn restore_with_a_retention_refuses_a_state_with_a_missing_run() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_to_a_damaged_state_can_be_undone() {
     let (tenant, position, key) = start_with_replaced_run().await;
     tenant.replace_objects(&key, Some("damaged".into()));
@@ -342,7 +342,7 @@ async fn restore_to_a_damaged_state_can_be_undone() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["b"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_can_be_undone_without_the_archives_of_the_undone_commits() {
     let (tenant, position, _) = start_with_replaced_run().await;
     let (store, mut old_keys) = (&tenant.cluster.store, Vec::new());
@@ -364,7 +364,7 @@ async fn restore_can_be_undone_without_the_archives_of_the_undone_commits() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["b", "c", "d"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_to_a_damaged_state_can_be_undone_after_a_commit() {
     for has_crash in [false, true] {
         let (tenant, position, key) = start_with_replaced_run().await;
@@ -395,7 +395,7 @@ async fn restore_to_a_damaged_state_can_be_undone_after_a_commit() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_leaves_a_run_with_damaged_keys_or_edges_unread() {
     // An edge table adds 1 to each byte of "damaged-source".
     for damaged_text in ["damaged-row", "ebnbhfe.tpvsdf"] {
@@ -435,7 +435,7 @@ async fn restore_leaves_a_run_with_damaged_keys_or_edges_unread() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: ")]
 async fn restore_repairs_damage_at_any_offset_of_a_later_run() {
     for step in 0..40 {

@@ -78,7 +78,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn only_an_operators_copy_reads_a_predecessor() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let position = tenant.upsert_row(OLD_ID, &"x".repeat(70_000)).await;
@@ -98,7 +98,7 @@ async fn only_an_operators_copy_reads_a_predecessor() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn predecessor_keeps_its_deadline_whatever_the_new_tenant_does() {
     const RETENTION_SECONDS: u64 = 4000;
     let extension = (PutSettings, json!({"retention_seconds": DAY_SECONDS}));
@@ -128,7 +128,7 @@ async fn predecessor_keeps_its_deadline_whatever_the_new_tenant_does() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn operators_purge_erases_the_predecessors() {
     for operations in [[Describe, Purge], [Describe, Delete], [Delete, Delete]] {
         let (tenant, _) = TestTenant::start_with_old_row(DAY_SECONDS).await;
@@ -143,7 +143,7 @@ async fn operators_purge_erases_the_predecessors() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn quotas_stay_with_the_name() {
     let quotas = json!({"commits_per_second": 50, "queries_per_second": 60, "logical_bytes": 7000});
     let copy = json!({"request_id": "copy", "target": "tenant"});
@@ -170,7 +170,7 @@ async fn quotas_stay_with_the_name() {
 /// The fixture has the objects of two names, as written by commit f51facf. Each has `OLD_ID` from
 /// position 1, was deleted and created again, and has `NEW_ID` from position 21. Each of the four
 /// tenants has 18 restores, so the creation is in a page. The second name was then deleted again.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn history_that_was_inherited_in_format_2_is_hidden() {
     let tenant = TestTenant::start(0).await;
     let objects: Vec<(String, Bytes)> =
@@ -198,7 +198,7 @@ async fn history_that_was_inherited_in_format_2_is_hidden() {
     assert!(!tenant.is_stored(OLD_ID));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn erasure_survives_a_graceful_stop_of_all_nodes() {
     for operations in [[Delete, PutSchema], [Commit, Compact]] {
         let tenant = TestTenant::start(0).await;
@@ -228,7 +228,7 @@ async fn erasure_survives_a_graceful_stop_of_all_nodes() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn erasure_of_a_damaged_manifest_in_a_restored_database_raises_the_position() {
     let tenant = TestTenant::start(0).await.with_name("restored");
     let store = &tenant.cluster.store;
@@ -246,7 +246,7 @@ async fn erasure_of_a_damaged_manifest_in_a_restored_database_raises_the_positio
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_with_a_retention_and_a_missing_run_can_be_deleted() {
     let (tenant, _) = TestTenant::start_with_old_row(DAY_SECONDS).await;
     tenant.upsert_row(NEW_ID, "in the log").await;
@@ -259,7 +259,7 @@ async fn tenant_with_a_retention_and_a_missing_run_can_be_deleted() {
     assert_eq!(tenant.list_ids(json!({})).await, json!([]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repeated_restore_and_copy_have_one_effect_after_a_deletion() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let restore = json!({"request_id": "x", "position": tenant.upsert_row(OLD_ID, "old").await});
@@ -279,7 +279,7 @@ async fn repeated_restore_and_copy_have_one_effect_after_a_deletion() {
 }
 
 /// An SDK relies on `age_ms` to rule out that a copy of its commit reached the old incarnation.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn age_is_a_lower_bound_that_survives_a_release() {
     let tenant = TestTenant::start(0).await;
     let read_age_seconds = async || {
@@ -300,7 +300,7 @@ async fn age_is_a_lower_bound_that_survives_a_release() {
     assert_eq!(read_age_seconds().await, Some(20));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn deletion_of_a_tenant_that_cannot_be_opened_keeps_quotas_and_predecessors() {
     for is_operator in [false, true] {
         let (tenant, position) = TestTenant::start_with_old_row(DAY_SECONDS).await;
@@ -324,7 +324,7 @@ async fn deletion_of_a_tenant_that_cannot_be_opened_keeps_quotas_and_predecessor
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn predecessor_survives_a_tenants_purge_of_a_damaged_manifest() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     tenant.reuse_name().await;
@@ -336,7 +336,7 @@ async fn predecessor_survives_a_tenants_purge_of_a_damaged_manifest() {
     assert_eq!(tenant.list_copied_ids(true, json!({"position": 1})).await, json!([OLD_ID]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purge_of_a_damaged_manifest_keeps_nothing_that_an_operator_has_purged() {
     for is_purged_before_damage in [true, false] {
         let tenant = TestTenant::start(DAY_SECONDS).await;
@@ -354,7 +354,7 @@ async fn purge_of_a_damaged_manifest_keeps_nothing_that_an_operator_has_purged()
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn daily_sweep_erases_a_deleted_tenant_whose_reminder_is_lost() {
     let (tenant, _) = TestTenant::start_with_old_row(20).await;
     tenant.call_operation(Delete, json!({})).await;

@@ -54,7 +54,7 @@ async fn create_tenant_with_unused_row(retention_seconds: u64) -> (TestTenant, u
     (tenant, position, old_rows)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn compaction_erases_a_row_that_only_a_reused_file_has() {
     let _thresholds = ShrunkThresholds::new(Shrinking::All);
     for (retention_seconds, operation) in [(0, Compact), (DAY_SECONDS, Purge)] {
@@ -68,7 +68,7 @@ async fn compaction_erases_a_row_that_only_a_reused_file_has() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copy_shares_no_row_file_and_keeps_no_unused_row() {
     let _thresholds = ShrunkThresholds::new(Shrinking::All);
     let (source, ..) = create_tenant_with_unused_row(0).await;
@@ -82,7 +82,7 @@ async fn copy_shares_no_row_file_and_keeps_no_unused_row() {
     assert_eq!(target.scan_rows(json!({})).await, rows);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_reads_rows_that_later_runs_do_not_use() {
     let _thresholds = ShrunkThresholds::new(Shrinking::All);
     let (tenant, position, old_rows) = create_tenant_with_unused_row(DAY_SECONDS).await;
@@ -96,7 +96,7 @@ async fn restore_reads_rows_that_later_runs_do_not_use() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_copies_each_row_file_once() {
     let _thresholds = ShrunkThresholds::new(Shrinking::All);
     let (mut tenant, backup) = (TestTenant::start(0).await, &Default::default());

@@ -39,7 +39,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn change_that_arrives_after_a_restore_succeeds_only_if_it_was_applied_before() {
     for change in [create_drop(), create_declaration()] {
         for was_applied in [false, true] {
@@ -71,7 +71,7 @@ async fn change_that_arrives_after_a_restore_succeeds_only_if_it_was_applied_bef
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn declaration_that_arrives_after_a_drop_of_its_field_is_refused() {
     let tenant = TestTenant::start(0).await;
     let conditions = tenant.look_up_generation().await;
@@ -80,7 +80,7 @@ async fn declaration_that_arrives_after_a_drop_of_its_field_is_refused() {
     assert_eq!([&error["code"], &error["outcome"]], ["schema_conflict", "refused"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn retry_whose_change_was_evicted_has_an_unknown_outcome() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let conditions = tenant.look_up_generation().await;
@@ -93,7 +93,7 @@ async fn retry_whose_change_was_evicted_has_an_unknown_outcome() {
     assert_eq!([&error["code"], &error["outcome"]], ["schema_conflict", "unknown"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn creating_put_that_loses_to_an_undelete_or_a_copy_declares_its_field() {
     let source = TestTenant::start(DAY_SECONDS).await;
     for change in [create_declaration(), create_drop()] {
@@ -117,7 +117,7 @@ async fn creating_put_that_loses_to_an_undelete_or_a_copy_declares_its_field() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn overtaken_declaration_without_conditions_is_applied_after_another_lookup() {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let (drop, declaration, conditions) = (create_drop(), create_declaration(), Default::default());

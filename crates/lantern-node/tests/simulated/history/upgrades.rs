@@ -22,7 +22,7 @@ async fn delete_pin(tenant: &TestTenant) {
     assert_eq!(reply.await.unwrap().status, 200);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pin_call_does_not_run_again_on_an_upgraded_owner() {
     let mut tenant = create_tenant().await;
     delete_pin(&tenant).await;
@@ -34,7 +34,7 @@ async fn pin_call_does_not_run_again_on_an_upgraded_owner() {
     assert_eq!(list["snapshots"].as_array().unwrap().len(), 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pin_removal_during_an_upgrade_takes_no_position() {
     let tenant = create_tenant().await;
     let expected = tenant.upsert_row("a", "text").await;
@@ -42,7 +42,7 @@ async fn pin_removal_during_an_upgrade_takes_no_position() {
     assert_eq!(tenant.call_operation(Describe, json!({})).await["position"], expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn history_survives_a_slow_store_clock_during_an_upgrade() {
     let mut tenant = create_tenant().await;
     tenant.call_operation(PutSettings, json!({"retention_seconds": 300})).await;

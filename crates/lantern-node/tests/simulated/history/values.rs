@@ -73,7 +73,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn accepted_values_survive_patches_checkpoints_takeovers_the_feed_and_backups() {
     for seed in 0..12 {
         let (tenant, random) = (TestTenant::start(DAY_SECONDS).await, Runtime::new_simulated(seed));

@@ -90,12 +90,12 @@ fn list_shared_faults() -> impl Iterator<Item = ClockFault> {
     clocks.into_iter().flat_map(|(count, clock)| [(count, clock, false), (count, clock, true)])
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn time_is_exact_or_refused_with_one_wrong_clock() {
     assert_times_are_exact_or_refused(list_faults()).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn time_is_exact_or_refused_if_the_store_shares_its_wrong_clock() {
     assert_times_are_exact_or_refused(list_shared_faults()).await;
 }
@@ -132,12 +132,12 @@ async fn assert_times_are_exact_or_refused(faults: impl Iterator<Item = ClockFau
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn wrong_clock_expires_nothing_early_and_delays_expiry_at_most_by_its_offset() {
     assert_expiry_is_on_time(list_faults()).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn wrong_clock_that_the_store_shares_expires_nothing_early() {
     assert_expiry_is_on_time(list_shared_faults()).await;
 }
@@ -162,13 +162,13 @@ async fn is_history_kept_after_shared_jump(node_count: usize, jump_seconds: u64)
     scenario.tenant.list_ids(json!({"at_position": position})).await == json!(["a"])
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn history_survives_a_fast_clock_that_the_store_shares_with_the_owner() {
     assert!(is_history_kept_after_shared_jump(2, 600).await);
     assert!(is_history_kept_after_shared_jump(3, 7200).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn history_survives_a_fast_clock_that_the_store_shares_with_all_nodes() {
     assert!(is_history_kept_after_shared_jump(1, 600).await);
 }
@@ -207,7 +207,7 @@ async fn assert_expiry_is_on_time(faults: impl Iterator<Item = ClockFault>) {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn time_near_the_reuse_of_a_name_is_ambiguous_and_names_a_position() {
     // A store that is ahead gives the readings of a node that is behind from its start.
     for clock in [WrongClock::Store, WrongClock::Owner] {
@@ -240,13 +240,13 @@ async fn is_later_commit_selected_with_slow_peers(node_count: usize) -> bool {
     scenario.tenant.list_ids(json!({"at_time": time})).await == json!(["a", "b"])
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn time_is_exact_or_refused_if_the_store_shares_its_wrong_clock_with_most_nodes() {
     assert!(!is_later_commit_selected_with_slow_peers(2).await);
     assert!(!is_later_commit_selected_with_slow_peers(3).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pin_survives_a_slow_clock_that_the_store_shares_with_most_nodes() {
     let scenario = Scenario::start(3, WrongClock::StoreAndPeers, false).await;
     let tenant = &scenario.tenant;

@@ -48,7 +48,7 @@ async fn offer_load(cluster: &TestCluster, is_commit: bool, rate: u32) -> f64 {
     statuses.iter().filter(|status| **status == 429).count() as f64 / statuses.len() as f64
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backlog_of_queries_causes_no_refused_commit() {
     let cluster = start_cluster().await;
     // The checkpoints need over half of the CPU time, which is more than their fair share.
@@ -59,7 +59,7 @@ async fn backlog_of_queries_causes_no_refused_commit() {
     assert!((0.3..0.8).contains(&query_refusals), "{query_refusals}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn small_commit_beyond_the_limit_is_refused_before_it_is_parsed() {
     let cluster = start_cluster().await;
     // No checkpoint finishes within the test.

@@ -54,7 +54,7 @@ async fn recreate_manifest(cluster: &TestCluster, manifest: &Manifest) -> Option
     original
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recreated_manifest_is_damage_until_the_original_is_back() {
     for (first_profile, is_claim) in
         [(LENIENT_PROFILE, false), (LENIENT_PROFILE, true), (STRICT_PROFILE, false)]
@@ -81,7 +81,7 @@ async fn recreated_manifest_is_damage_until_the_original_is_back() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_with_a_recreated_manifest_can_be_deleted_and_created_again() {
     let (cluster, late_manifest) = write_database(LENIENT_PROFILE).await;
     recreate_manifest(&cluster, &late_manifest).await;
@@ -98,7 +98,7 @@ async fn tenant_with_a_recreated_manifest_can_be_deleted_and_created_again() {
     assert_tools_report_manifest(&cluster).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_or_lost_version_record_is_replaced() {
     for content in [Some(Bytes::from("damaged")), None] {
         let (cluster, late_manifest) = write_database(LENIENT_PROFILE).await;
@@ -111,7 +111,7 @@ async fn damaged_or_lost_version_record_is_replaced() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn version_record_of_another_tenant_is_replaced() {
     let (cluster, _) = write_database(LENIENT_PROFILE).await;
     cluster.start_nodes([0]).await;
@@ -124,7 +124,7 @@ async fn version_record_of_another_tenant_is_replaced() {
     assert_eq!(cluster.commit_row(0, "new", "first").await.status, 200);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tools_report_a_lost_manifest_of_which_only_the_version_record_remains() {
     let (cluster, _) = write_database(LENIENT_PROFILE).await;
     for prefix in ["runs/", "streams/", "tenants/"] {
@@ -135,7 +135,7 @@ async fn tools_report_a_lost_manifest_of_which_only_the_version_record_remains()
     assert_tools_report_manifest(&cluster).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn owner_rewrites_its_lost_manifest_after_a_read_on_another_node() {
     let (cluster, _) = write_database(LENIENT_PROFILE).await;
     cluster.start_nodes([0]).await;
@@ -153,7 +153,7 @@ async fn owner_rewrites_its_lost_manifest_after_a_read_on_another_node() {
 }
 
 /// `If-None-Match` holds for a lost key on every store.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn late_creation_on_a_strict_store_is_damage() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.store.set_profile(STRICT_PROFILE);
@@ -172,7 +172,7 @@ async fn late_creation_on_a_strict_store_is_damage() {
     );
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn recreated_manifest_of_a_backup_is_not_restored() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.store.set_profile(STRICT_PROFILE);
@@ -216,7 +216,7 @@ async fn recreated_manifest_of_a_backup_is_not_restored() {
     restore_database(backup, target, &Default::default(), progress).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn strict_store_gets_no_version_record_after_the_first_checkpoint() {
     let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
     cluster.store.set_profile(STRICT_PROFILE);
@@ -231,7 +231,7 @@ async fn strict_store_gets_no_version_record_after_the_first_checkpoint() {
     assert_eq!(records[0], records[1]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tools_report_a_manifest_that_a_strict_store_loses_before_the_first_checkpoint() {
     let cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
     cluster.store.set_profile(STRICT_PROFILE);

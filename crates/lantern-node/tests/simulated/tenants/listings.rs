@@ -16,7 +16,7 @@ fn end_listing_early(request: &ListRequest, page: &mut ListPage) {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pages_have_every_tenant_although_the_store_ends_listings_early() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     let expected = ["acme-1", "acme.2", "acme", "acme0-1", "acme0", "acme00", "lab"];
@@ -41,7 +41,7 @@ async fn pages_have_every_tenant_although_the_store_ends_listings_early() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn flood_of_listings_is_refused_and_leaves_the_read_limit_to_others() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     let names = Vec::from_iter((0..200).map(|index| format!("lab-{index}")));
@@ -66,7 +66,7 @@ async fn flood_of_listings_is_refused_and_leaves_the_read_limit_to_others() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn named_tenant_is_listed_behind_a_full_page_of_longer_names() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.create_tenant(0, "lab").await;

@@ -56,7 +56,7 @@ fn empty_first_page(request: &ListRequest, page: &mut ListPage) {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_with_runs_and_no_manifest_is_damaged() {
     for has_empty_pages in [false, true] {
         for first_operation in [Describe, PutSchema] {
@@ -81,7 +81,7 @@ async fn tenant_with_runs_and_no_manifest_is_damaged() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenants_are_listed_while_the_store_never_returns_a_manifest() {
     let cluster = write_database(&["lab", "other"]).await;
     cluster.store.set_read_filter(|key| key != MANIFEST_KEY);
@@ -92,7 +92,7 @@ async fn tenants_are_listed_while_the_store_never_returns_a_manifest() {
     assert_eq!(list.tenants, ["lab", "other"].map(|name| name.parse().unwrap()));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tools_name_the_manifest_or_run_that_the_store_never_returns() {
     let cluster = write_database(&["lab", "other"]).await;
     cluster.store.set_read_filter(|key| key != MANIFEST_KEY);
@@ -105,7 +105,7 @@ async fn tools_name_the_manifest_or_run_that_the_store_never_returns() {
     assert!(report.damaged_objects.keys().all(|key| key.starts_with("runs/lab/")), "{report:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn throttled_manifest_is_not_taken_for_an_unreadable_one() {
     let cluster = write_database(&["lab"]).await;
     let bucket = cluster.store.open_bucket(&cluster.runtime);
@@ -117,7 +117,7 @@ async fn throttled_manifest_is_not_taken_for_an_unreadable_one() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: ")]
 async fn tenant_whose_manifest_the_store_never_returns_reports_corruption() {
     let cluster = write_database(&["lab"]).await;
@@ -129,7 +129,7 @@ async fn tenant_whose_manifest_the_store_never_returns_reports_corruption() {
     assert_eq!(reply.body["error"]["code"], "corruption", "known issue: {reply:?}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn stale_listing_of_an_emptied_prefix_is_no_damage() {
     let cluster = write_database(&["lab", "other"]).await;
     assert_eq!(verify_tenants(&cluster, &[]).await.tenant_count, 2);
@@ -149,7 +149,7 @@ fn hide_reserved_directories(request: &ListRequest, page: &mut ListPage) {
     page.directories.retain(|directory| is_listed(directory));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_whose_directories_the_store_hides_is_listed_and_backed_up() {
     let names = ["lab", "team__XLDIR__", "zoo"];
     let cluster = write_database(&names).await;
@@ -169,7 +169,7 @@ async fn tenant_whose_directories_the_store_hides_is_listed_and_backed_up() {
     assert_eq!(page.next_cursor.as_deref(), Some(names[1]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn empty_page_does_not_make_a_used_prefix_look_empty() {
     let (cluster, used_store) = (write_database(&["lab"]).await, MemoryBucket::default());
     used_store.overwrite_object("runs/old/1-0", Some("run".into()));
@@ -186,7 +186,7 @@ async fn empty_page_does_not_make_a_used_prefix_look_empty() {
 }
 
 /// Only a listing tells an unused name from one whose manifest is lost.
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: a lookup needs a listing")]
 async fn unused_name_is_not_found_while_listings_never_end() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
@@ -198,7 +198,7 @@ async fn unused_name_is_not_found_while_listings_never_end() {
     assert_eq!(status, 404, "known issue: a lookup needs a listing");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn verify_reports_tenants_without_a_database() {
     let cluster = write_database(&["lab"]).await;
     cluster.store.delete_many(&cluster.store.inspect_keys("cluster/")).await.unwrap();

@@ -20,7 +20,7 @@ fn count_node_reads(cluster: &TestCluster) -> u64 {
     cluster.get_metrics(0).bucket.requests.get
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn usage_of_a_released_tenant_equals_that_of_the_open_one_and_opens_nothing() {
     let cluster = start_with_idle_tenants(1).await;
     // The write version rises meanwhile, from which on a release stores its measurement.
@@ -50,7 +50,7 @@ async fn usage_of_a_released_tenant_equals_that_of_the_open_one_and_opens_nothin
     assert_eq!(cluster.call_operation(0, "tenant0", GetUsage).await.status, 404);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn eviction_reads_only_the_manifests_that_the_failed_node_may_have_left() {
     const TENANT_COUNT: u64 = 1500;
     for has_roster in [true, false] {
@@ -85,7 +85,7 @@ async fn eviction_reads_only_the_manifests_that_the_failed_node_may_have_left() 
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn daily_sweep_resumes_after_a_crash_and_deletes_the_orphans_of_released_tenants() {
     let cluster = start_with_idle_tenants(1100).await;
     let run_keys = cluster.store.inspect_keys("runs/");
@@ -107,7 +107,7 @@ async fn daily_sweep_resumes_after_a_crash_and_deletes_the_orphans_of_released_t
     assert_eq!(cluster.store.inspect_keys("runs/"), run_keys);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn interrupted_verification_resumes_and_reports_earlier_damage() {
     const TENANT_COUNT: u64 = 5000;
     let cluster = start_with_idle_tenants(TENANT_COUNT).await;
@@ -146,7 +146,7 @@ async fn interrupted_verification_resumes_and_reports_earlier_damage() {
     assert!(!path.exists());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn unchanged_backup_reads_each_source_manifest_once() {
     const TENANT_COUNT: u64 = 1000;
     let cluster = start_with_idle_tenants(TENANT_COUNT).await;
@@ -165,7 +165,7 @@ async fn unchanged_backup_reads_each_source_manifest_once() {
     assert!(count_reads(&cluster) - read_count < TENANT_COUNT * 22 / 10);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn creation_makes_nine_requests() {
     let cluster = start_with_idle_tenants(1).await;
     cluster.store.set_profile(FaultProfile::NONE);

@@ -29,7 +29,7 @@ pub async fn start_with_idle_tenants(tenant_count: u64) -> TestCluster {
     cluster
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn woken_tenants_stay_within_the_limit_and_cost_no_listing() {
     let cluster = start_with_idle_tenants(300).await;
     let initial_requests = cluster.store.get_statistics().requests;
@@ -50,7 +50,7 @@ async fn woken_tenants_stay_within_the_limit_and_cost_no_listing() {
     assert_eq!(cluster.call_operation(0, "tenant7", Describe).await.body["row_count"], 2);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn early_release_passes_the_collection_after_a_compaction_on() {
     for is_killed in [false, true] {
         let cluster = start_with_idle_tenants(40).await;
@@ -79,7 +79,7 @@ async fn early_release_passes_the_collection_after_a_compaction_on() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pins_of_tenants_that_were_released_early_are_kept_and_expire() {
     let cluster = start_with_idle_tenants(30).await;
     let pin_tenant = async |index| {
@@ -103,7 +103,7 @@ async fn pins_of_tenants_that_were_released_early_are_kept_and_expire() {
     assert_eq!(count_pinned_tenants(), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn cursors_keep_only_as_many_tenants_open_as_the_memory_limit_allows() {
     let options = NodeOptions { memory_limit: 32 << 20, ..create_options(Layout::Shared) };
     let cluster = TestCluster::start(1, options).await;
@@ -119,7 +119,7 @@ async fn cursors_keep_only_as_many_tenants_open_as_the_memory_limit_allows() {
     assert_eq!(cluster.get_metrics(0).open_tenant_count, 204);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn single_visits_do_not_displace_a_steadily_queried_tenant() {
     let cluster = start_with_idle_tenants(300).await;
     let query_tenant = async |index| {

@@ -142,7 +142,7 @@ fn graph_queries_match_the_reference_model() {
     });
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn pagerank_that_reads_only_a_part_of_the_graph_keeps_its_error_bound() {
     let (row_count, mut error_bounds) = (4000, Vec::new());
     let mut comparison = Comparison::create(0, row_count).await;

@@ -57,7 +57,7 @@ impl Generator {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn hub_traversals_equal_the_model_through_rewrites() {
     for seed in 0..3 {
         let mut comparison = Comparison::create(seed, ROW_COUNT).await;

@@ -361,8 +361,7 @@ fn run_seeds(default_seeds: impl Iterator<Item = u64>, test: impl AsyncFn(u64)) 
         });
     for seed in seeds {
         println!("running seed {seed}");
-        let mut builder = tokio::runtime::Builder::new_current_thread();
-        builder.enable_time().start_paused(true).build().unwrap().block_on(test(seed));
+        lantern_virtual_time::run_with_seed(0, test(seed));
     }
 }
 

@@ -196,7 +196,7 @@ fn create_text_request() -> Value {
     json!({"tenants": NAMES.map(|name| json!({"name": name, "min_position": 0})), "queries": [search]})
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn search_starts_again_if_a_snapshot_is_lost_between_its_phases() {
     let mut comparisons = create_tenants(0).await;
     comparisons[0].insert_data(50).await;
@@ -218,7 +218,7 @@ async fn search_starts_again_if_a_snapshot_is_lost_between_its_phases() {
     assert!(!connector.has_held_snapshot().await);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn held_snapshot_expires_with_the_timeout_if_its_release_is_lost() {
     let comparisons = create_tenants(0).await;
     let connector =

@@ -19,7 +19,7 @@ impl LargeTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reader_gets_the_rows_of_a_new_checkpoint_from_the_owner_until_their_home_has_them() {
     let tenant = LargeTenant::start(48, 40_000_000).await;
     let cluster = &tenant.cluster;
@@ -46,7 +46,7 @@ async fn reader_gets_the_rows_of_a_new_checkpoint_from_the_owner_until_their_hom
     assert_eq!(count_misses(), miss_count);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn homes_download_the_output_of_a_merge_while_it_runs() {
     let directory = tempfile::tempdir().unwrap();
     let options = NodeOptions {

@@ -20,7 +20,7 @@ async fn measure_first_searches(has_standbys: bool, crash_delay_seconds: u64) ->
     cluster.runtime.now() - start_time
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: ")]
 async fn standbys_shorten_the_first_searches_after_a_takeover() {
     for crash_delay_seconds in [9, 11, 13] {

@@ -44,7 +44,7 @@ fn create_adoption_options() -> BackupOptions {
     BackupOptions { adopts_target: true, retention: Some(Duration::ZERO), ..Default::default() }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn interrupted_adoption_leaves_one_database_restorable() {
     let [first, second] = &create_databases().await;
     let first_ids = json!([["first"], ["first"], "tenant_not_found"]);
@@ -70,7 +70,7 @@ async fn interrupted_adoption_leaves_one_database_restorable() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn adoption_of_single_tenants_is_refused() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
@@ -80,7 +80,7 @@ async fn adoption_of_single_tenants_is_refused() {
     assert_eq!(read_objects(backup, ""), objects);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn run_that_an_adoption_overlaps_adds_no_tenant() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
     let adopt_backup = async {
@@ -95,7 +95,7 @@ async fn run_that_an_adoption_overlaps_adds_no_tenant() {
     assert_eq!(read_objects(backup, ""), objects);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn name_of_the_replaced_database_can_be_backed_up_from_a_lower_position() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
@@ -106,7 +106,7 @@ async fn name_of_the_replaced_database_can_be_backed_up_from_a_lower_position() 
     assert_eq!(list_restored_ids(first, backup).await, json!([["second"], [], ["second"]]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_replaces_each_object_that_it_has_lost() {
     let (mut tenant, backup) = (TestTenant::start(0).await, &MemoryBucket::default());
     tenant.upsert_row("a", "in a run").await;
@@ -132,7 +132,7 @@ async fn backup_replaces_each_object_that_it_has_lost() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn adoption_by_an_empty_prefix_changes_nothing() {
     let ([first, mut second], backup) = (create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
@@ -144,7 +144,7 @@ async fn adoption_by_an_empty_prefix_changes_nothing() {
     first.write_backup(backup).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn adoption_removes_a_tenant_that_a_truncated_catalog_lacks() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
@@ -156,7 +156,7 @@ async fn adoption_removes_a_tenant_that_a_truncated_catalog_lacks() {
 
 const COMMON_MANIFEST_KEY: &str = "tenants/common/manifest";
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_tenant_delays_no_other_after_an_adoption_by_the_same_database() {
     let ([first, _], backup) = (&create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
@@ -169,7 +169,7 @@ async fn damaged_tenant_delays_no_other_after_an_adoption_by_the_same_database()
     assert_eq!(list_restored_ids(first, backup).await, expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn adoption_ends_without_a_damaged_tenant_and_keeps_its_replaced_copy() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
@@ -207,7 +207,7 @@ async fn adoption_ends_without_a_damaged_tenant_and_keeps_its_replaced_copy() {
     assert_eq!(list_restored_ids(first, backup).await, expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_replaces_a_lost_object_that_is_still_listed() {
     let tenant = TestTenant::start(0).await;
     tenant.upsert_row("a", "x").await;
@@ -228,7 +228,7 @@ async fn backup_replaces_a_lost_object_that_is_still_listed() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn adoption_keeps_the_copy_that_another_run_made_of_a_failed_tenant() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
@@ -242,7 +242,7 @@ async fn adoption_keeps_the_copy_that_another_run_made_of_a_failed_tenant() {
     assert_eq!(list_restored_ids(first, backup).await, expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn partial_adoption_keeps_no_tenant_of_an_abandoned_adoption() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
@@ -270,7 +270,7 @@ async fn restore_last_copy(target: &TestTenant, backup: &MemoryBucket, advice: &
     target.with_name("common").list_ids(json!({})).await
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn last_copy_stays_while_its_restore_into_the_adopter_is_incomplete() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
@@ -289,7 +289,7 @@ async fn last_copy_stays_while_its_restore_into_the_adopter_is_incomplete() {
     assert_eq!(restore_last_copy(second, backup, &advice).await, json!(["first"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn last_copy_survives_the_loss_of_the_catalog() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
@@ -305,7 +305,7 @@ async fn last_copy_survives_the_loss_of_the_catalog() {
     assert_eq!(restore_last_copy(&restored, backup, &advice).await, json!(["first"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_and_verify_name_only_the_unfinished_tenant_without_its_catalog_entry() {
     for catalog in [None, Some("".into()), Some("common\n".into())] {
         let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
@@ -333,7 +333,7 @@ async fn restore_and_verify_name_only_the_unfinished_tenant_without_its_catalog_
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn unfinished_name_that_the_source_lacks_is_finished_by_the_next_run() {
     let ([first, second], backup) = (&create_databases().await, &MemoryBucket::default());
     first.write_backup(backup).await.unwrap();
@@ -347,7 +347,7 @@ async fn unfinished_name_that_the_source_lacks_is_finished_by_the_next_run() {
     assert_eq!(list_restored_ids(first, backup).await, expected);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn reserved_name_in_a_database_is_not_unfinished() {
     let tenant = TestTenant::start(0).await;
     let (runtime, name) = (&tenant.cluster.runtime, "target".parse().unwrap());

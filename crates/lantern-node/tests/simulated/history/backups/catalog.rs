@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::create_backup;
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn changed_name_in_the_catalog_fails_no_restore() {
     let (mut tenant, backup) = create_backup(0).await;
     backup.overwrite_object("backup", Some("tenanu\n".into()));
@@ -17,7 +17,7 @@ async fn changed_name_in_the_catalog_fails_no_restore() {
     assert_eq!(message, None, "a damaged name counts as a lost tenant");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_repairs_each_flipped_bit_of_the_catalog() {
     let (tenant, backup) = create_backup(0).await;
     // `J` and the newline differ in one bit.
@@ -34,7 +34,7 @@ async fn backup_repairs_each_flipped_bit_of_the_catalog() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn lost_tenant_is_reported_although_a_truncated_catalog_lacks_a_similar_name() {
     for lost_prefix in ["runs/tenans/", "versions.json"] {
         let (mut tenant, backup) = create_backup(0).await;
@@ -53,7 +53,7 @@ async fn lost_tenant_is_reported_although_a_truncated_catalog_lacks_a_similar_na
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn new_tenant_with_a_damaged_manifest_is_unfinished_until_its_deletion() {
     let (mut tenant, backup) = create_backup(0).await;
     tenant.create_with_row("lab", "a").await;
@@ -73,7 +73,7 @@ async fn new_tenant_with_a_damaged_manifest_is_unfinished_until_its_deletion() {
     tenant.lose_bucket(&backup).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_succeeds_after_a_stray_manifest_is_deleted() {
     let (mut tenant, backup) = create_backup(0).await;
     let mut message = String::new();

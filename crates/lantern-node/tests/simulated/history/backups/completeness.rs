@@ -43,7 +43,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_refuses_an_interrupted_restore_until_a_rerun_has_the_newest_state() {
     let mut tenant = TestTenant::start(0).await;
     let [old_backup, new_backup] = [(); 2].map(|()| MemoryBucket::default());
@@ -90,7 +90,7 @@ async fn node_refuses_an_interrupted_restore_until_a_rerun_has_the_newest_state(
     assert!(refusal_count > 3);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_and_restore_that_start_together_do_not_share_a_prefix() {
     let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.write_backup(&backup).await.unwrap();
@@ -116,7 +116,7 @@ async fn node_and_restore_that_start_together_do_not_share_a_prefix() {
     assert!(outcomes.contains(&true) && outcomes.contains(&false));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_refuses_another_generation_and_a_partly_deleted_database() {
     let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     sleep_seconds(60).await;
@@ -140,7 +140,7 @@ async fn restore_refuses_another_generation_and_a_partly_deleted_database() {
     tenant.restore_backup_with(&backup, &options).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn failed_restore_is_completed_only_by_the_same_command() {
     let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.create_with_row("damaged", "a").await;
@@ -158,7 +158,7 @@ async fn failed_restore_is_completed_only_by_the_same_command() {
     tenant.try_start_node().await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_serves_single_tenants_that_were_restored_into_an_empty_prefix() {
     let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     let position = tenant.upsert_row("a", "x").await;
@@ -179,7 +179,7 @@ async fn node_serves_single_tenants_that_were_restored_into_an_empty_prefix() {
     assert!(reply["position"].as_u64() > Some(position));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn truncated_catalog_is_reported_hides_no_tenant_and_is_repaired() {
     let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.create_with_row("other", "a").await;
@@ -197,7 +197,7 @@ async fn truncated_catalog_is_reported_hides_no_tenant_and_is_repaired() {
     assert_eq!(tenant.list_damaged_keys(&backup).await, ["backup"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn missing_record_is_reported_and_costs_no_generation() {
     let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     sleep_seconds(60).await;
@@ -211,7 +211,7 @@ async fn missing_record_is_reported_and_costs_no_generation() {
     assert_eq!(tenant.list_damaged_keys(&backup).await, ["generations.json"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn verify_tells_a_tenant_that_no_run_has_finished_from_a_lost_manifest() {
     let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.write_backup(&backup).await.unwrap();
@@ -236,7 +236,7 @@ async fn verify_tells_a_tenant_that_no_run_has_finished_from_a_lost_manifest() {
     assert_eq!(tenant.list_damaged_keys(&backup).await, ["tenants/new/manifest"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repeated_restore_reports_each_object_that_its_target_has_lost() {
     let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.upsert_row("a", "x").await;
@@ -254,7 +254,7 @@ async fn repeated_restore_reports_each_object_that_its_target_has_lost() {
     assert_eq!(tenant.restore_backup(&backup, &[]).await.unwrap().unchanged_tenant_count, 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_serves_the_finished_tenants_of_an_interrupted_backup() {
     let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.upsert_row("a", "x").await;

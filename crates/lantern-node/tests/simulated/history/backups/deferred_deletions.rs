@@ -21,7 +21,7 @@ fn create_options_without_retention() -> BackupOptions {
     BackupOptions { retention: Some(Duration::ZERO), ..Default::default() }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn plain_backup_keeps_the_state_before_a_bad_deletion_for_a_day() {
     let (tenant, backup) = create_backup(0).await;
     tenant.call_operation(Delete, json!({"purge": true})).await;
@@ -38,7 +38,7 @@ async fn plain_backup_keeps_the_state_before_a_bad_deletion_for_a_day() {
     assert!(tenant.restore_generation(&backup, time_ms).await.unwrap_err().contains("oldest"));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn unused_object_is_deleted_by_the_first_run_after_a_day() {
     let ((tenant, backup), options) = (create_backup(0).await, create_options_without_retention());
     let keys = [backup.inspect_keys("runs/"), backup.inspect_keys("generations/")].concat();
@@ -53,7 +53,7 @@ async fn unused_object_is_deleted_by_the_first_run_after_a_day() {
     assert!(keys.iter().all(|key| !str::from_utf8(&record).unwrap().contains(key)));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn killed_run_does_not_delay_a_queued_deletion() {
     let ((tenant, backup), options) = (create_backup(0).await, create_options_without_retention());
     tenant.call_operation(Delete, json!({"purge": true})).await;
@@ -77,7 +77,7 @@ async fn killed_run_does_not_delay_a_queued_deletion() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn queued_object_stays_if_it_replaces_that_of_a_lost_manifest() {
     let (mut tenant, backup) = (TestTenant::start(DAY_SECONDS).await, MemoryBucket::default());
     let position = tenant.upsert_row("a", "x").await;
@@ -96,7 +96,7 @@ async fn queued_object_stays_if_it_replaces_that_of_a_lost_manifest() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn newest_state_stays_while_a_restore_with_read_access_reads_it() {
     let (tenant, backup) = create_backup(0).await;
     tenant.call_operation(Delete, json!({"purge": true})).await;
@@ -112,7 +112,7 @@ async fn newest_state_stays_while_a_restore_with_read_access_reads_it() {
     assert_eq!(result.unwrap().written_tenant_count, 1);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn refused_restore_stores_nothing() {
     let (tenant, backup) = create_backup(0).await;
     tenant.cluster.kill_node(0);
@@ -126,7 +126,7 @@ async fn refused_restore_stores_nothing() {
     assert_eq!(read_stores(), objects);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn generation_stays_while_a_restore_reads_it() {
     let (tenant, backup) = create_generation().await;
     let ([target, _], progress) = (tenant.open_databases(&backup), ProgressBar::hidden());
@@ -147,7 +147,7 @@ async fn generation_stays_while_a_restore_reads_it() {
     assert_eq!(message, None, "a generation expires during its restore");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn generation_stays_while_a_restore_with_read_access_reads_it() {
     let (tenant, backup) = create_generation().await;
     let source = tenant.open_with_fault(&backup, ReadFault::DenyWrites);
@@ -168,7 +168,7 @@ async fn generation_stays_while_a_restore_with_read_access_reads_it() {
     assert_eq!(message, None, "a generation expires during its restore");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn refused_and_repeated_restores_delay_no_erasure() {
     let (mut tenant, backup) = create_generation().await;
     let time_ms = Some(tenant.cluster.runtime.get_unix_time().as_millis() as u64);

@@ -17,7 +17,7 @@ fn read_envelope_version(store: &MemoryBucket, name: &str) -> u8 {
     store.inspect_object(&format!("tenants/{name}/manifest")).unwrap()[4]
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_has_both_markers_at_any_write_version_and_retention() {
     let (previous_version, names) = (VersionRange::CURRENT.max - 1, ["live", "deleted"]);
     for (write_version, retention) in
@@ -52,7 +52,7 @@ async fn backup_has_both_markers_at_any_write_version_and_retention() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_stores_the_member_list_before_any_tenant() {
     let (mut tenant, backup) = create_backup(0).await;
     tenant.cluster.kill_node(0);
@@ -70,7 +70,7 @@ async fn restore_stores_the_member_list_before_any_tenant() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn each_flipped_bit_of_the_record_is_damage() {
     let (_, backup) = create_backup(0).await;
     let original = backup.inspect_object(RECORD_KEY).unwrap();
@@ -82,7 +82,7 @@ async fn each_flipped_bit_of_the_record_is_damage() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn record_of_a_later_release_is_refused_and_not_damaged() {
     let (tenant, backup) = create_backup(0).await;
     let content = r#"{"version":2"#;
@@ -94,7 +94,7 @@ async fn record_of_a_later_release_is_refused_and_not_damaged() {
     assert!(report.damaged_objects.is_empty() && report.newer_objects.contains_key(RECORD_KEY));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_replaces_a_damaged_marker_but_no_member_list() {
     let (tenant, backup) = create_backup(0).await;
     let marker = backup.inspect_object(MEMBER_LIST_KEY);

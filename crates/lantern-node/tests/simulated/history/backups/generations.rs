@@ -63,7 +63,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn generation_is_restorable_until_its_retention_ends_and_then_erased() {
     let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     let (ids, mut times_ms, mut first_keys) = (["a", "b", "c"], Vec::new(), None);
@@ -106,7 +106,7 @@ async fn generation_is_restorable_until_its_retention_ends_and_then_erased() {
     );
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn overlapping_runs_leave_every_acknowledged_generation_restorable() {
     // Each overlapping run may lose, so with some seeds no generation is acknowledged.
     let mut has_both_outcomes = false;
@@ -132,7 +132,7 @@ async fn overlapping_runs_leave_every_acknowledged_generation_restorable() {
     assert!(has_both_outcomes);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn verify_reports_each_damaged_object_of_an_older_generation() {
     let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     for (id, operation) in [("a", Checkpoint), ("b", Checkpoint), ("c", Compact), ("d", Delete)] {
@@ -170,7 +170,7 @@ pub(super) async fn create_generation() -> (TestTenant, MemoryBucket) {
     (tenant, backup)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn verify_reports_an_unfinished_tenant_of_a_generation() {
     let (mut tenant, backup) = create_generation().await;
     tenant.create_with_row("new", "a").await;
@@ -196,7 +196,7 @@ async fn verify_reports_an_unfinished_tenant_of_a_generation() {
     );
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn first_run_with_a_retention_keeps_the_state_that_it_replaces() {
     for kill_delay_ms in (0..).step_by(50) {
         let tenant = TestTenant::start(0).await;
@@ -216,7 +216,7 @@ async fn first_run_with_a_retention_keeps_the_state_that_it_replaces() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn unreadable_generation_stops_no_copy_and_keeps_its_objects_until_it_expires() {
     for content in [None, Some("damaged".into())] {
         let (tenant, backup) = create_generation().await;
@@ -242,7 +242,7 @@ async fn unreadable_generation_stops_no_copy_and_keeps_its_objects_until_it_expi
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_or_lost_catalog_stops_no_restore_and_is_rewritten() {
     for content in [None, Some("ten\0nt\n".into())] {
         let (mut tenant, backup) = create_generation().await;
@@ -269,7 +269,7 @@ fn write_format_3_record(tenant: &TestTenant, backup: &MemoryBucket) {
     backup.overwrite_object("backup.json", Some(record.to_string().into()));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn first_run_with_a_retention_dates_the_state_of_an_earlier_release() {
     let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.upsert_row("a", "x").await;
@@ -284,7 +284,7 @@ async fn first_run_with_a_retention_dates_the_state_of_an_earlier_release() {
     assert_eq!(result, Ok(json!(["a"])), "the replaced state is dated too late");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn state_of_an_earlier_release_has_the_time_of_its_last_manifest_after_a_killed_run() {
     for kill_delay_ms in (0..).step_by(100) {
         let tenant = TestTenant::start(0).await;
@@ -310,7 +310,7 @@ async fn state_of_an_earlier_release_has_the_time_of_its_last_manifest_after_a_k
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn changed_number_in_the_record_is_reported_and_stops_no_restore_of_the_newest_state() {
     for field in ["start_time_ms", "retention_ms"] {
         let (mut tenant, backup) = create_generation().await;

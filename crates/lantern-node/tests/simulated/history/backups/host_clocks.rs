@@ -39,7 +39,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn time_selects_the_right_generation_or_is_refused_after_a_run_with_a_wrong_clock() {
     for (offset_ms, shares_clock) in [(-800_000, false), (800_000, false), (-800_000, true)] {
         let (tenant, backup) = create_generation().await;
@@ -62,7 +62,7 @@ async fn time_selects_the_right_generation_or_is_refused_after_a_run_with_a_wron
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn run_with_a_wrong_clock_expires_no_generation_early() {
     for offsets_ms in [[0, 800_000], [-800_000, 0]] {
         let (tenant, backup) = create_generation().await;
@@ -75,7 +75,7 @@ async fn run_with_a_wrong_clock_expires_no_generation_early() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn run_with_a_wrong_clock_deletes_no_object_early() {
     for [queueing_offset_ms, deleting_offset_ms] in [[0, 800_000], [-800_000, 0]] {
         let (tenant, backup) = create_backup(0).await;
@@ -90,7 +90,7 @@ async fn run_with_a_wrong_clock_deletes_no_object_early() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn time_selects_no_later_state_without_the_stored_clock_ranges() {
     let (tenant, backup) = create_generation().await;
     let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64 + 10_000;
@@ -102,7 +102,7 @@ async fn time_selects_no_later_state_without_the_stored_clock_ranges() {
     assert_ne!(result, Ok(json!(["a", "b"])), "only the host's clock dates the generation");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn first_generation_is_not_dated_by_the_slow_clock_of_the_run_before_it() {
     let (tenant, backup) = create_backup(0).await;
     sleep_seconds(1000).await;

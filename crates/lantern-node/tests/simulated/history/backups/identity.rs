@@ -13,7 +13,7 @@ fn delete_objects(store: &MemoryBucket, prefix: &str) {
     store.inspect_keys(prefix).iter().for_each(|key| store.overwrite_object(key, None));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_refuses_a_new_database_in_the_prefix_of_its_own() {
     for has_identity in [true, false] {
         let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
@@ -40,7 +40,7 @@ async fn backup_refuses_a_new_database_in_the_prefix_of_its_own() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_without_an_identity_gets_that_of_the_database_which_continues_it() {
     // The evidence is in the log, in a new run's request ids, or a common run.
     for (before, after) in [(Describe, Describe), (Describe, Compact), (Compact, Describe)] {
@@ -57,7 +57,7 @@ async fn backup_without_an_identity_gets_that_of_the_database_which_continues_it
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_refuses_a_backup() {
     let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.write_backup(&backup).await.unwrap();
@@ -70,7 +70,7 @@ async fn node_refuses_a_backup() {
     assert_eq!(read_objects(&backup, ""), objects);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_whose_database_has_vanished_acknowledges_and_writes_nothing() {
     for is_replaced in [false, true] {
         let (tenant, other) = (TestTenant::start(0).await, MemoryBucket::default());
@@ -97,7 +97,7 @@ async fn node_whose_database_has_vanished_acknowledges_and_writes_nothing() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restored_database_writes_to_its_old_backup_only_after_adopting_it() {
     let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.write_backup(&backup).await.unwrap();
@@ -112,7 +112,7 @@ async fn restored_database_writes_to_its_old_backup_only_after_adopting_it() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn node_creates_no_tenant_in_a_prefix_that_has_just_been_emptied() {
     let cluster = TestTenant::start(0).await.cluster;
     delete_objects(&cluster.store, "");
@@ -121,7 +121,7 @@ async fn node_creates_no_tenant_in_a_prefix_that_has_just_been_emptied() {
     assert_eq!(cluster.store.inspect_keys("tenants/"), Vec::<String>::new());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn new_database_does_not_adopt_the_last_writes_of_a_deleted_one() {
     let tenant = TestTenant::start(0).await;
     let cluster = &tenant.cluster;
@@ -142,7 +142,7 @@ async fn new_database_does_not_adopt_the_last_writes_of_a_deleted_one() {
     assert!(start_node().await.is_ok());
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn write_version_does_not_fall_when_a_lost_member_list_is_repaired() {
     let cluster = TestTenant::start(0).await.cluster;
     let expected = cluster.get_node(0).node.get_cluster_status().await.write_version;
@@ -155,7 +155,7 @@ async fn write_version_does_not_fall_when_a_lost_member_list_is_repaired() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn last_segment_of_a_deleted_database_counts_as_a_leftover() {
     let tenant = TestTenant::start(0).await;
     let cluster = &tenant.cluster;
@@ -169,7 +169,7 @@ async fn last_segment_of_a_deleted_database_counts_as_a_leftover() {
     assert!(error.to_string().contains("streams/"), "{error}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn verify_reports_a_lost_or_damaged_database_id() {
     for content in [None, Some("damaged".into())] {
         let tenant = TestTenant::start(0).await;

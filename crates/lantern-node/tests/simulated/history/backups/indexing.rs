@@ -53,12 +53,12 @@ async fn assert_indexes_find_row(tenant: &TestTenant, at_position: Option<u64>) 
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restored_indexes_have_the_rows_from_before_their_activation() {
     assert_indexes_find_row(&restore_unindexed_runs(0).await, None).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restored_history_is_readable_after_a_backup_during_indexing() {
     let tenant = restore_unindexed_runs(DAY_SECONDS).await;
     let position = tenant.upsert_row("b", "x").await;

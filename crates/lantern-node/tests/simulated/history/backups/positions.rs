@@ -42,7 +42,7 @@ impl TestTenant {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn each_restore_of_a_repaired_tenant_starts_above_all_earlier_positions_and_epochs() {
     let (tenant, backup) = (TestTenant::start(0).await, &MemoryBucket::default());
     let time_before_creation_ms = tenant.repair_damaged_manifest(backup).await;
@@ -63,7 +63,7 @@ async fn each_restore_of_a_repaired_tenant_starts_above_all_earlier_positions_an
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn repaired_name_stays_ahead_in_a_database_restored_from_another_tenant() {
     let (mut tenant, backup) = (TestTenant::start(0).await, &MemoryBucket::default());
     tenant.create_with_row("other", "a").await;
@@ -81,7 +81,7 @@ async fn repaired_name_stays_ahead_in_a_database_restored_from_another_tenant() 
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_starts_above_the_positions_of_a_repair_after_the_last_backup() {
     let (mut tenant, backup) = (TestTenant::start(0).await, &MemoryBucket::default());
     tenant.repair_damaged_manifest(backup).await;
@@ -91,7 +91,7 @@ async fn restore_starts_above_the_positions_of_a_repair_after_the_last_backup() 
     assert!(position > seen_position, "{position} after {seen_position}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_marker_of_a_restore_gives_a_new_name_no_position_that_json_rounds() {
     let (mut tenant, backup) = (TestTenant::start(0).await, &MemoryBucket::default());
     tenant.write_backup(backup).await.unwrap();

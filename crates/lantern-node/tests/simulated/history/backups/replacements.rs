@@ -120,7 +120,7 @@ async fn create_changed_tenant() -> (TestTenant, MemoryBucket, Value) {
     (tenant, backup, settings)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn replacement_restores_rows_settings_and_request_ids_and_erases_the_rest() {
     let (tenant, backup, settings) = create_changed_tenant().await;
     let old_position = tenant.upsert_row("c", "x").await;
@@ -142,7 +142,7 @@ async fn replacement_restores_rows_settings_and_request_ids_and_erases_the_rest(
     tenant.write_backup(&backup).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn killed_replacement_leaves_a_copy_in_the_database_and_its_rerun_needs_no_backup() {
     let mut purged_count = 0;
     for kill_delay_ms in (0..).step_by(40) {
@@ -169,7 +169,7 @@ async fn killed_replacement_leaves_a_copy_in_the_database_and_its_rerun_needs_no
     assert!(purged_count > 3);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn replacement_survives_repeated_kills_and_node_crashes_on_a_hostile_store() {
     for step_ms in [70, 130, 290, 610] {
         let (tenant, backup, settings) = create_changed_tenant().await;
@@ -191,7 +191,7 @@ async fn replacement_survives_repeated_kills_and_node_crashes_on_a_hostile_store
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn killed_replacement_of_a_damaged_tenant_is_completed_by_its_rerun() {
     let damages =
         [None, Some("damaged")].map(|bytes| [(MANIFEST_KEY, bytes), ("runs/tenant/", bytes)]);
@@ -223,7 +223,7 @@ async fn killed_replacement_of_a_damaged_tenant_is_completed_by_its_rerun() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn commit_to_a_tenant_that_is_created_during_the_replacement_is_kept() {
     let mut refusal_count = 0;
     for delay_ms in (0..1500).step_by(50) {
@@ -263,7 +263,7 @@ async fn commit_to_a_tenant_that_is_created_during_the_replacement_is_kept() {
     assert!((1..30).contains(&refusal_count), "{refusal_count}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn writer_is_refused_during_the_swap_and_keeps_every_later_commit() {
     let (tenant, backup, _) = create_changed_tenant().await;
     let is_finished = Cell::new(false);
@@ -286,7 +286,7 @@ async fn writer_is_refused_during_the_swap_and_keeps_every_later_commit() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(expected_ids));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backups_during_an_interrupted_replacement_succeed_and_have_the_staging_tenant() {
     let (tenant, backup, settings) = create_changed_tenant().await;
     tenant.interrupt_replacement_after_purge(&backup).await;
@@ -298,7 +298,7 @@ async fn backups_during_an_interrupted_replacement_succeed_and_have_the_staging_
     tenant.assert_replaced(&settings).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn replacement_follows_a_compaction_of_its_staging_tenant() {
     let (tenant, backup, settings) = create_changed_tenant().await;
     tenant.interrupt_replacement_after_purge(&backup).await;
@@ -308,7 +308,7 @@ async fn replacement_follows_a_compaction_of_its_staging_tenant() {
     tenant.assert_replaced(&settings).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn command_for_another_state_supersedes_an_interrupted_one() {
     let (tenant, backup, settings) = create_changed_tenant().await;
     let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
@@ -318,7 +318,7 @@ async fn command_for_another_state_supersedes_an_interrupted_one() {
     tenant.assert_replaced(&settings).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn purge_of_the_staging_tenant_abandons_the_replacement() {
     let (tenant, backup, settings) = create_changed_tenant().await;
     tenant.interrupt_replacement_after_purge(&backup).await;
@@ -328,7 +328,7 @@ async fn purge_of_the_staging_tenant_abandons_the_replacement() {
     tenant.assert_replaced(&settings).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn concurrent_replacements_leave_the_state_of_one_that_succeeds() {
     for delay_ms in (0..3000).step_by(100) {
         let (tenant, backup, settings) = create_changed_tenant().await;
@@ -349,7 +349,7 @@ async fn concurrent_replacements_leave_the_state_of_one_that_succeeds() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_copy_or_another_cluster_purges_nothing() {
     let ((tenant, backup, _), (other, _, _)) =
         (create_changed_tenant().await, create_changed_tenant().await);
@@ -372,7 +372,7 @@ async fn damaged_copy_or_another_cluster_purges_nothing() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn replacement_takes_a_deleted_unused_or_other_name_from_another_database() {
     let ((_, backup), tenant) = (create_backup(0).await, TestTenant::start(DAY_SECONDS).await);
     let long_name: &str = "n".repeat(128).leak();
@@ -385,7 +385,7 @@ async fn replacement_takes_a_deleted_unused_or_other_name_from_another_database(
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn staging_tenant_from_an_earlier_day_replaces_no_tenant_until_one_of_them_is_purged() {
     for (purges_staging_tenant, expected_id) in [(true, "b"), (false, "a")] {
         let ((tenant, backup, _), other) =
@@ -406,7 +406,7 @@ async fn staging_tenant_from_an_earlier_day_replaces_no_tenant_until_one_of_them
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn rerun_that_is_advised_only_for_the_cleanup_keeps_later_commits() {
     let mut warning_count = 0;
     for write_count in 0.. {
@@ -430,7 +430,7 @@ async fn rerun_that_is_advised_only_for_the_cleanup_keeps_later_commits() {
     assert!(warning_count > 0, "no write_count has failed the last PUT");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn copy_above_the_write_version_of_the_cluster_purges_nothing() {
     let (_, backup) = create_backup(0).await;
     let tenant = TestTenant::start_at_version(4).await.with_name("tenant");

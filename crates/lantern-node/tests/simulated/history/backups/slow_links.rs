@@ -21,7 +21,7 @@ async fn back_up_full_size_objects() -> (TestTenant, MemoryBucket) {
     (tenant, backup)
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_succeeds_over_a_link_on_which_concurrent_downloads_would_time_out() {
     let (mut tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     for index in 0..32 {
@@ -39,7 +39,7 @@ async fn restore_succeeds_over_a_link_on_which_concurrent_downloads_would_time_o
     tenant.lose_bucket(&backup).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_of_full_size_objects_succeeds_over_a_link_of_10_megabits() {
     let (mut tenant, backup) = back_up_full_size_objects().await;
     backup.set_profile(SLOW_LINK);
@@ -50,7 +50,7 @@ async fn restore_of_full_size_objects_succeeds_over_a_link_of_10_megabits() {
     assert_eq!(message, None, "full-size objects time out");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn verify_names_a_full_size_object_of_another_size_over_a_link_of_10_megabits() {
     let (tenant, backup) = back_up_full_size_objects().await;
     backup.set_profile(SLOW_LINK);
@@ -64,7 +64,7 @@ async fn verify_names_a_full_size_object_of_another_size_over_a_link_of_10_megab
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: concurrent full-size uploads time out")]
 async fn restore_uploads_full_size_objects_over_a_link_of_10_megabits() {
     let (mut tenant, backup) = back_up_full_size_objects().await;

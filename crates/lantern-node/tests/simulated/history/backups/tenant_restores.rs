@@ -47,7 +47,7 @@ async fn restore_with_delay(
     restore_database(&source, &target, options, &ProgressBar::hidden()).await.is_ok()
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_keeps_a_deleted_tenant_until_its_restore_has_finished() {
     for (new_name, is_killed) in
         [(None, false), (None, true), (Some("copy"), false), (Some("copy"), true)]
@@ -77,7 +77,7 @@ async fn backup_keeps_a_deleted_tenant_until_its_restore_has_finished() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn rerun_keeps_the_tenants_that_a_killed_restore_has_finished() {
     let (tenant, backup) = back_up_and_purge().await;
     let (other, options) = (tenant.with_name("other"), create_options(&NAMES, None));
@@ -93,7 +93,7 @@ async fn rerun_keeps_the_tenants_that_a_killed_restore_has_finished() {
     assert!(tenant.restore_backup(&backup, &NAMES).await.unwrap_err().contains("2 of 2 tenants"));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_refuses_a_tenant_whose_manifest_is_lost_until_it_is_purged() {
     let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.upsert_row("a", "x").await;
@@ -109,7 +109,7 @@ async fn restore_refuses_a_tenant_whose_manifest_is_lost_until_it_is_purged() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "b"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn rerun_refuses_a_tenant_that_a_client_has_created_meanwhile() {
     let (tenant, backup) = back_up_and_purge().await;
     let options = create_options(&["tenant"], None);
@@ -123,7 +123,7 @@ async fn rerun_refuses_a_tenant_that_a_client_has_created_meanwhile() {
     assert_eq!(backup.inspect_keys("runs/"), [""; 0]);
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_keeps_a_tenant_that_a_client_creates_during_its_restore() {
     let (tenant, backup) = back_up_and_purge().await;
     let options = create_options(&["tenant"], None);
@@ -138,7 +138,7 @@ async fn backup_keeps_a_tenant_that_a_client_creates_during_its_restore() {
     tenant.write_backup(&backup).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn adoption_keeps_a_tenant_whose_restore_is_incomplete() {
     let (tenant, backup) = back_up_and_purge().await;
     let options = create_options(&["tenant"], None);
@@ -149,7 +149,7 @@ async fn adoption_keeps_a_tenant_whose_restore_is_incomplete() {
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_copies_a_tenant_whose_restore_ends_after_its_tombstone_was_read() {
     let (mut tenant, backup) = back_up_and_purge().await;
     let fault = ReadFault::delay_prefix("cluster/pending-restores", 20);
@@ -165,7 +165,7 @@ async fn backup_copies_a_tenant_whose_restore_ends_after_its_tombstone_was_read(
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn rerun_refuses_a_finished_tenant_of_which_the_backup_has_a_newer_state() {
     let (tenant, backup) = back_up_and_purge().await;
     let other = tenant.with_name("other");
@@ -182,7 +182,7 @@ async fn rerun_refuses_a_finished_tenant_of_which_the_backup_has_a_newer_state()
     assert_eq!(other.list_ids(json!({})).await, json!(["a"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn rerun_into_another_database_refuses_a_tenant_whose_backup_has_changed() {
     let (source, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     source.create_with_row("other", "a").await;
@@ -196,7 +196,7 @@ async fn rerun_into_another_database_refuses_a_tenant_whose_backup_has_changed()
     assert!(message.contains("other: the name other is in use"), "{message}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_copies_the_deletion_of_a_tenant_that_a_failed_command_has_restored() {
     let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
     tenant.create_with_row("other", "a").await;
@@ -207,7 +207,7 @@ async fn backup_copies_the_deletion_of_a_tenant_that_a_failed_command_has_restor
     tenant.write_backup(&backup).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn verify_reports_a_damaged_record_of_pending_restores() {
     let mut damaged_counts = Vec::new();
     for key in ["cluster/members", "cluster/pending-restores"] {
@@ -223,7 +223,7 @@ async fn verify_reports_a_damaged_record_of_pending_restores() {
     assert_eq!(damaged_counts[1], 1, "verify does not check cluster/pending-restores");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn backup_keeps_a_recreated_tenant_while_it_is_restored_under_another_name() {
     let (tenant, backup) = back_up_and_purge().await;
     tenant.call_operation(PutSchema, json!({})).await;
@@ -235,7 +235,7 @@ async fn backup_keeps_a_recreated_tenant_while_it_is_restored_under_another_name
     tenant.write_backup(&backup).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn refusal_of_a_new_name_names_that_tenant() {
     let (tenant, backup) = back_up_and_purge().await;
     let options = create_options(&["tenant"], Some("copy"));
@@ -244,7 +244,7 @@ async fn refusal_of_a_new_name_names_that_tenant() {
     assert!(message.contains("the name copy is in use") && !message.contains("purge"), "{message}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn refusal_advises_no_purge_if_the_copy_is_damaged() {
     for is_lost in [false, true] {
         let (tenant, backup) = back_up_and_purge().await;
@@ -258,7 +258,7 @@ async fn refusal_advises_no_purge_if_the_copy_is_damaged() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn tenant_with_a_damaged_manifest_stops_no_other_restore() {
     let (tenant, backup) = back_up_and_purge().await;
     tenant.cluster.store.overwrite_object("tenants/tenant/manifest", Some("damaged".into()));
@@ -267,7 +267,7 @@ async fn tenant_with_a_damaged_manifest_stops_no_other_restore() {
     assert_eq!(tenant.with_name("other").list_ids(json!({})).await, json!(["a"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn failed_restore_of_another_tenant_into_the_name_keeps_its_copy() {
     let (tenant, backup) = back_up_and_purge().await;
     let options = create_options(&["tenant"], None);
@@ -283,7 +283,7 @@ async fn failed_restore_of_another_tenant_into_the_name_keeps_its_copy() {
     tenant.write_backup(&backup).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn unfinished_command_does_not_count_for_another_or_after_others_have_completed_it() {
     let (tenant, backup) = back_up_and_purge().await;
     tenant.call_operation(PutSchema, json!({})).await;
@@ -297,7 +297,7 @@ async fn unfinished_command_does_not_count_for_another_or_after_others_have_comp
     assert!(message.contains("tenant: the name tenant is in use"), "{message}");
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn damaged_record_of_pending_restores_drops_no_copy_and_no_commit() {
     let (mut tenant, backup) = back_up_and_purge().await;
     tenant.create_with_row("live", "b").await;
@@ -309,7 +309,7 @@ async fn damaged_record_of_pending_restores_drops_no_copy_and_no_commit() {
     assert_eq!(tenant.with_name("live").list_ids(json!({})).await, json!(["b"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn restore_refuses_a_copy_above_the_write_version_of_its_target() {
     for write_version in [4, 5] {
         let mut tenant = TestTenant::start_at_version(write_version).await.with_name("tenant");
@@ -335,7 +335,7 @@ async fn restore_refuses_a_copy_above_the_write_version_of_its_target() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[lantern_virtual_time::test]
 async fn older_copy_of_the_same_backup_is_restored_after_a_refusal() {
     let (mut tenant, backup) = (TestTenant::start_at_version(4).await, MemoryBucket::default());
     tenant.create_with_row("older", "a").await;
