@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta, timezone
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -26,6 +27,7 @@ class Proxy(ThreadingHTTPServer):
         self.target_address = target_url.removeprefix("http://")
         self.requests = []
         self.interrupt = None
+        self.delay_reply = None
         self.resends = False
         self.refuses = False
 
@@ -42,6 +44,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
         if self.path != "/healthz":
             self.server.requests.append((self.path.rpartition("/")[2], self.headers))
         response, content = self.forward_request(body)
+        if self.command != "GET" and self.server.delay_reply:
+            self.server.delay_reply()
         if self.command != "GET" and (interrupt := self.server.interrupt):
             self.server.interrupt = None
             interrupt()
@@ -222,15 +226,35 @@ def test_retried_creation_does_not_undo_a_deletion(proxy, tenant, other):
         other.describe()
 
 
-def test_only_the_first_commit_and_the_one_after_a_recreation_cost_a_further_request(proxy, tenant, other):
+def set_next_attempt_duration(monkeypatch, proxy, duration_seconds):
+    """Stops the clock that times attempts, except that the next call through `proxy` takes `duration_seconds`."""
+    start_time, clock = time.monotonic(), Mock(wraps=time)
+    clock.monotonic = lambda: start_time
+    monkeypatch.setattr("lantern_client._routing.time", clock)
+    proxy.delay_reply = lambda: setattr(clock, "monotonic", lambda: start_time + duration_seconds)
+
+
+def test_only_the_first_commit_and_the_one_after_a_recreation_cost_a_further_request(monkeypatch, proxy, tenant, other):
     for row_id in "ab":
         tenant.commit(Transaction().upsert(row_id, {}))
     assert [route for route, _ in proxy.requests] == ["incarnation", "commit", "commit"]
     recreate_tenant(other)
+    # The client may resend a commit only if the new incarnation is older than the attempt.
+    time.sleep(0.025)
+    set_next_attempt_duration(monkeypatch, proxy, 0.02)
     for row_id in "cd":
         tenant.commit(Transaction().upsert(row_id, {}))
     assert [route for route, _ in proxy.requests[3:]] == ["commit"] * 3
     assert list(read_rows(other)) == ["c", "d", "new"]
+
+
+def test_commit_is_unknown_if_its_attempt_is_older_than_the_new_incarnation(monkeypatch, proxy, tenant, other):
+    tenant.commit(Transaction().upsert("erased", {}))
+    recreate_tenant(other)
+    set_next_attempt_duration(monkeypatch, proxy, TIMEOUT_SECONDS - 1)
+    with pytest.raises(UnknownOutcomeError, match="has been deleted"):
+        tenant.commit(Transaction().upsert("erased", {}))
+    assert list(read_rows(other)) == ["new"]
 
 
 def test_unknown_outcome_lasts_across_calls(create_client, proxy, tenant, other):

@@ -32,6 +32,7 @@ async function createHandles(context) {
       return { status: reply.statusCode, headers: reply.headers, body: await buffer(reply) };
     };
     let reply = await forwardRequest();
+    if (method !== "GET") proxy.delayReply?.();
     const { interrupt } = proxy;
     if (method !== "GET" && interrupt) {
       proxy.interrupt = undefined;
@@ -200,13 +201,33 @@ test("a retried creation does not undo a deletion", async (context) => {
   await assert.rejects(other.describe(), { code: "tenant_not_found" });
 });
 
+/** Stops the client's clock, except that the next request through `proxy` that is no GET takes `durationMs`. */
+function setNextAttemptDuration(context, proxy, durationMs) {
+  const startTimeMs = performance.now();
+  let elapsedMs = 0;
+  context.mock.method(performance, "now", () => startTimeMs + elapsedMs);
+  proxy.delayReply = () => (elapsedMs = durationMs);
+}
+
 test("only the first commit and the one after a recreation cost a further request", async (context) => {
   const { proxy, tenant, other } = await createHandles(context);
   for (const id of "ab") await tenant.commit(new Transaction().upsert(id, {}));
   await recreateTenant(other);
+  // The client may resend a commit only if the new incarnation is older than the attempt.
+  await sleep(25);
+  setNextAttemptDuration(context, proxy, 20);
   for (const id of "cd") await tenant.commit(new Transaction().upsert(id, {}));
   assert.deepEqual(proxy.requests.map(({ route }) => route), ["incarnation", ...Array(5).fill("commit")]);
   assert.deepEqual(Object.keys(await readRows(other)), ["c", "d", "new"]);
+});
+
+test("a commit is unknown if its attempt is older than the new incarnation", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  await CHANGES.commit(tenant);
+  await recreateTenant(other);
+  setNextAttemptDuration(context, proxy, timeoutMs - 1000);
+  await assert.rejects(CHANGES.commit(tenant), DELETED);
+  assert.deepEqual(Object.keys(await readRows(other)), ["new"]);
 });
 
 test("an unknown outcome lasts across calls", async (context) => {
