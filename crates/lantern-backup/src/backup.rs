@@ -17,11 +17,12 @@ use indicatif::ProgressBar;
 use lantern_api::{Position, TenantName, format_time_ms};
 use lantern_bucket::{Etag, SCAN_CONCURRENCY};
 use lantern_cluster::read_database_id;
+use lantern_history::backup::{encode_backup_state, rename_checkpoint_objects};
 use lantern_log::{
     Manifest, ManifestState, REVERTED_MANIFEST_PROBLEM, StoredManifest, get_manifest_key,
     has_tenant_objects, is_reverted_manifest,
 };
-use lantern_tenant::{ErasureScope, TenantContext, format_object_prefix};
+use lantern_tenant::{ErasureScope, format_object_prefix};
 
 use crate::{
     Database, ManifestVersions, TENANT_CONCURRENCY, TransferSummary,
@@ -479,7 +480,7 @@ impl Backup<'_> {
         self.target
             .copy_objects(self.source, &manifest, &mut tenant.copied_keys, get_new_key)
             .await?;
-        Ok(TenantContext::rename_checkpoint_objects(&manifest, get_new_key)?)
+        Ok(rename_checkpoint_objects(&manifest, get_new_key)?)
     }
 
     /// Moves the attempt to a state that is no older than the start of the backup.
@@ -538,7 +539,7 @@ impl Backup<'_> {
         }
         let checkpoint_state = match tombstone_state {
             Some(state) => state,
-            None => self.target.context.encode_backup_state(source, records).await?,
+            None => encode_backup_state(&self.target.context, source, records).await?,
         };
         let (epoch, source) = (source.epoch.next(), Manifest::clone(source));
         Ok(Some(Manifest { epoch, checkpoint_position: position, checkpoint_state, ..source }))

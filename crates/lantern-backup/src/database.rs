@@ -8,6 +8,7 @@ use lantern_api::TenantName;
 use lantern_bucket::{Bucket, CasOutcome, Etag, Object, Priority};
 use lantern_cache::{Cache, CacheOptions, verify_block};
 use lantern_cluster::{BACKUP_TIME_KEY, read_database_id};
+use lantern_history::backup::load_run_references;
 use lantern_log::{Log, LogOptions, Manifest, ManifestState, NodeIdentity, list_all_tenants};
 use lantern_runtime::Runtime;
 use lantern_tenant::{TenantContext, TenantOptions};
@@ -149,7 +150,7 @@ impl Database {
         if missing_keys.is_empty() {
             return Ok(());
         }
-        let runs = source.context.load_run_references(manifest).await?;
+        let runs = load_run_references(&source.context, manifest).await?;
         let run_objects = BTreeMap::from_iter(runs.iter().flat_map(|run| {
             run.get_object_keys().enumerate().map(move |(index, key)| (key, (run, index)))
         }));

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
+use lantern_history::backup::contains_last_request;
 use lantern_log::ManifestState;
 
 use crate::{
@@ -38,7 +39,7 @@ pub(crate) async fn continues_backup(source: &Database, backup: &Database) -> Re
         };
         if !list_object_keys(old)?.is_empty() {
             let records = tails.resolve_records(&source.bucket, new).await?;
-            if !source.context.contains_last_request(new, &records, &backup.context, old).await? {
+            if !contains_last_request(&source.context, new, &records, &backup.context, old).await? {
                 return Ok(false);
             }
         }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use lantern_api::{Position, TenantName};
 use lantern_bucket::{CasOutcome, Etag};
+use lantern_history::backup::is_recovered_after;
 use lantern_log::{Manifest, ManifestState};
 use serde::{Deserialize, Serialize};
 
@@ -118,7 +119,7 @@ impl Database {
         let needs_tenant = |restore: &PendingRestore| {
             restore.needs_copy(&manifest.tenant)
                 && copy.checkpoint_position <= restore.position
-                && (is_deleted || !self.context.is_recovered_after(manifest, restore.position))
+                && (is_deleted || !is_recovered_after(&self.context, manifest, restore.position))
         };
         ensure!(
             !self.read_pending_restores().await?.restores.iter().any(needs_tenant),

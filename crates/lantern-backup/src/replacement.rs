@@ -19,6 +19,7 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use lantern_api::{Epoch, Position, TenantName, format_time_ms};
+use lantern_history::backup::encode_backup_state;
 use lantern_log::{Manifest, ManifestState};
 use serde::{Deserialize, Serialize};
 
@@ -236,7 +237,7 @@ impl<C: ClusterConnection> Replacement<'_, C> {
             };
             let mut source =
                 self.read_staging_manifest().await?.context("the staging tenant was deleted")?;
-            source.checkpoint_state = target.context.encode_backup_state(&source, &[]).await?;
+            source.checkpoint_state = encode_backup_state(&target.context, &source, &[]).await?;
             let position = tombstone_position.max(source.checkpoint_position);
             let entry = PendingReplacement { position: Some(position), ..self.entry.clone() };
             self.write_entry(Some(&self.entry), Some(&entry)).await?;

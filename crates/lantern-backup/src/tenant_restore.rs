@@ -11,8 +11,12 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_cluster::{MEMBER_LIST_KEY, decode_write_version};
+use lantern_history::{
+    backup::{encode_recovered_state, get_min_write_version, is_recovered_after},
+    format_copied_key, run_with_reminders,
+};
 use lantern_log::{LogError, Manifest, ManifestState, StoredManifest, has_tenant_objects};
-use lantern_tenant::{TenantContext, format_copied_key, has_history};
+use lantern_tenant::has_history;
 
 use crate::{
     Database,
@@ -51,14 +55,14 @@ impl Database {
     /// Returns whether `state` is the live tenant that [`restore_tenant`] has created at `position`.
     pub(crate) fn is_restored_at(&self, state: &NameState, position: Position) -> bool {
         matches!(state, NameState::InUse(manifest) if manifest.state != ManifestState::Deleted
-            && self.context.is_recovered_after(manifest, position))
+            && is_recovered_after(&self.context, manifest, position))
     }
 
     /// Fails if a node of this database may be unable to read `copy`.
     pub(crate) async fn check_write_version(&self, copy: &Manifest) -> Result<()> {
         let object = self.bucket.get(MEMBER_LIST_KEY, PRIORITY).await?;
         let version = object.and_then(|object| decode_write_version(&object.bytes).ok());
-        let min_version = TenantContext::get_min_write_version(copy)?;
+        let min_version = get_min_write_version(copy)?;
         match version.filter(|version| *version < min_version) {
             Some(version) => bail!(
                 "the copy needs write version {min_version}, and the target has {version}; upgrade its nodes first"
@@ -102,7 +106,7 @@ pub(crate) async fn restore_tenant(
     if source.state == ManifestState::Deleted {
         if current.is_some() {
             // The reminder makes a node collect the objects of the earlier run.
-            target.context.run_with_reminders(&tombstone, async {}).await?;
+            run_with_reminders(&target.context, &tombstone, async {}).await?;
         }
         if !source.checkpoint_state.is_empty() {
             let with_quotas = Manifest {
@@ -124,9 +128,9 @@ pub(crate) async fn restore_tenant(
     };
     let copy = async {
         target.copy_objects(backup, &source, &mut copied_keys, get_new_key).await?;
-        anyhow::Ok(target.context.encode_recovered_state(&source, &tombstone, get_new_key).await?)
+        anyhow::Ok(encode_recovered_state(&target.context, &source, &tombstone, get_new_key).await?)
     };
-    let checkpoint_state = target.context.run_with_reminders(&tombstone, copy).await??;
+    let checkpoint_state = run_with_reminders(&target.context, &tombstone, copy).await??;
     // A creation that has looked the absent name up expects the next epoch as its incarnation.
     let epoch = tombstone.epoch.next().next();
     // A late copy of the request that deleted the tenant here must not find its incarnation.

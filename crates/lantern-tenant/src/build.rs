@@ -3,7 +3,7 @@
 use lantern_bucket::Priority;
 use lantern_run::{BuildOptions, Destination};
 use lantern_scheduler::{Class, MemoryUse, TaskSize, WorkContext};
-use lantern_snapshot::{MergeOutput, PartId};
+use lantern_snapshot::{MergeOutput, PartId, PartStatistics};
 
 use crate::{
     error::Result, memory::estimate_build_memory, merges::MergeSize, record::redact_outcome,
@@ -61,4 +61,19 @@ pub(crate) async fn merge_parts(
     };
     let context = WorkContext { class, tenant: scope.get_tenant_key(), deadline };
     scope.spawn_with_context(context, size, build).abort_on_drop().await
+}
+
+/// Divides `parts` into groups of similar size, about `group_bytes` each.
+pub(crate) fn group_parts(mut parts: Vec<&PartStatistics>, group_bytes: u64) -> Vec<Vec<PartId>> {
+    let total_bytes: u64 = parts.iter().map(|part| part.summary.byte_count).sum();
+    let group_count = (total_bytes.div_ceil(group_bytes) as usize).min(parts.len());
+    let mut groups = vec![(0, Vec::new()); group_count];
+    parts.sort_by_key(|part| std::cmp::Reverse(part.summary.byte_count));
+    for part in parts {
+        if let Some((bytes, part_ids)) = groups.iter_mut().min_by_key(|(bytes, _)| *bytes) {
+            *bytes += part.summary.byte_count;
+            part_ids.push(part.id);
+        }
+    }
+    groups.into_iter().map(|(_, part_ids)| part_ids).collect()
 }

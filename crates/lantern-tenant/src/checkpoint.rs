@@ -1,25 +1,31 @@
 //! The snapshots that the manifest holds or is about to hold, and the objects that they name.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use lantern_api::{PinnedSnapshot, Position};
 use lantern_bucket::Priority;
+use lantern_runtime::AbortOnDrop;
 use lantern_scheduler::Class;
-use lantern_snapshot::{BaseOptions, MarksBase, list_state_objects};
+use lantern_snapshot::{BaseOptions, MarksBase, MergeOutput, Reservation, list_state_objects};
 
 use crate::{
     TenantContext,
-    checkpoint_state::PinHolders,
-    checkpointer::OverlappedFlush,
-    collection::{create_object_key, strip_key_suffix},
+    checkpoint_state::{CLEANING_PIN_ID, PinHolders},
     error::Result,
-    history::CLEANING_PIN_ID,
     merge_schedule::MergeSchedule,
+    object_keys::{create_object_key, strip_key_suffix},
     objects::{ObjectRegistry, ObjectSet},
+    pin_records::{PinRecords, parse_single_use_id},
     scope::TenantScope,
     view::View,
 };
+
+/// This many ended pins are remembered at any age.
+const MIN_ENDED_PIN_COUNT: usize = 64;
 
 #[derive(Clone)]
 pub(crate) struct Pin {
@@ -38,6 +44,36 @@ impl Pin {
             expires_at,
         })
     }
+}
+
+pub(crate) fn find_position(pins: &BTreeMap<Position, Pin>, id: &str) -> Option<Position> {
+    let id = Some(id.to_owned());
+    pins.iter().find(|(_, pin)| pin.holders.contains_key(&id)).map(|(position, _)| *position)
+}
+
+/// Appends to `hashes` the single-use ids of `old_pins` that `new_pins` lacks.
+pub(crate) fn add_ended_pins(
+    mut hashes: PinRecords<u64>,
+    old_pins: &BTreeMap<Position, Pin>,
+    new_pins: &BTreeMap<Position, Pin>,
+    now_ms: u64,
+) -> PinRecords<u64> {
+    let old_ids = old_pins.values().flat_map(|pin| pin.holders.keys()).flatten();
+    let ended_ids = old_ids.filter(|id| find_position(new_pins, id).is_none());
+    for (hash, time_ms) in ended_ids.filter_map(|id| parse_single_use_id(id)) {
+        hashes.add_record(hash, time_ms, now_ms, MIN_ENDED_PIN_COUNT);
+    }
+    hashes
+}
+
+/// The builds of the next checkpoint, which started before the present one was published.
+pub(crate) struct OverlappedFlush {
+    pub view: View,
+    pub builds: AbortOnDrop<Result<Vec<MergeOutput>>>,
+    pub start_time: Duration,
+    pub _reservation: Reservation,
+    /// Keeps the orphan collection away from the outputs.
+    pub _outputs: ObjectSet,
 }
 
 /// The newest snapshot that consists only of runs in the bucket.

@@ -2,44 +2,55 @@
 //! tagged [`CheckpointState`]. The manifest has the magic number and the checksum.
 
 mod legacy;
+mod separation;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lantern_api::{ApiError, Position, Schema, TenantName, check_format_version};
 use lantern_bucket::{Bucket, Priority};
+use lantern_cache::StoredObject;
 use lantern_encoding::Encoding;
 use lantern_run::{DecodeError, RunError, TenantSchema};
-use lantern_snapshot::{encode_empty_state, get_state_encoding, verify_new_objects};
+use lantern_snapshot::{
+    Snapshot, encode_empty_state, get_state_encoding, list_state_objects, verify_new_objects,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    TenantContext,
     field_changes::FieldChanges,
     fingerprint::VectorFieldHistory,
     history::{History, Predecessor, ValueReader},
-    pins::RecordTimes,
+    pin_records::RecordTimes,
 };
 
+pub use self::separation::may_have_inherited_history;
+
 const FORMAT_VERSION: u8 = 4;
+
+/// The pin of a copy whose cleaning has not finished. No request can name it, because of the slash.
+pub(crate) const CLEANING_PIN_ID: &str = "copy-/cleaning";
 
 /// The Unix time in seconds at which each pin of a snapshot expires, by its id. `None` is the one
 /// pin that all holders without an id share.
 pub(crate) type PinHolders = BTreeMap<Option<String>, u64>;
 
+/// The contents of `Manifest::checkpoint_state`. Other crates can replace only its snapshot directly.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CheckpointState {
+pub struct CheckpointState {
     /// The schema, runs and dead marks, as `lantern-snapshot` encodes them.
     pub snapshot: Bytes,
     /// The position of the last record that had an effect.
-    pub last_write_position: Position,
-    pub vector_history: VectorFieldHistory,
+    pub(crate) last_write_position: Position,
+    pub(crate) vector_history: VectorFieldHistory,
     /// Each pinned position, with its pins and its encoded snapshot.
-    pub pins: Vec<(Position, PinHolders, Bytes)>,
-    pub counts: RequestCounts,
-    pub history: Option<History>,
+    pub(crate) pins: Vec<(Position, PinHolders, Bytes)>,
+    pub(crate) counts: RequestCounts,
+    pub(crate) history: Option<History>,
     /// `None` if the writer did not know the trailer. The history may then be partly inherited.
     #[serde(default, with = "lantern_api::tagged_only")]
-    pub trailer: Option<StateTrailer>,
+    pub(crate) trailer: Option<StateTrailer>,
 }
 
 /// The part of a state that the first releases did not write. Only the tagged encoding uses this
@@ -94,14 +105,34 @@ pub(crate) struct RequestCounts {
 
 impl CheckpointState {
     /// Returns the first state of a tenant, whose `snapshot` declares the fields of `schema`.
-    pub fn new(snapshot: Bytes, schema: &Schema, trailer: StateTrailer) -> Self {
+    pub(crate) fn new(snapshot: Bytes, schema: &Schema, trailer: StateTrailer) -> Self {
         let mut state = Self { snapshot, trailer: Some(trailer), ..Default::default() };
         state.vector_history.record_schema(Position::default(), schema);
         state
     }
 
-    pub fn get_predecessors(&self) -> &[Predecessor] {
+    pub(crate) fn get_predecessors(&self) -> &[Predecessor] {
         self.trailer.as_ref().map_or(&[], |trailer| &trailer.predecessors)
+    }
+
+    /// Removes the history, and the trailer with the predecessors and the records of pin calls.
+    pub fn remove_history(&mut self) {
+        (self.history, self.trailer) = (None, None);
+    }
+
+    /// Obliges the tenant's owners to remove the dead data from the snapshot, which is at `position`.
+    pub fn add_cleaning_pin(&mut self, position: Position) {
+        let holders = [(Some(CLEANING_PIN_ID.into()), u64::MAX)].into();
+        self.pins.push((position, holders, self.snapshot.clone()));
+    }
+
+    /// Removes the clients' pins. That of a copy's unfinished cleaning moves to the snapshot, which is
+    /// at `position`, so it needs no other objects.
+    pub fn remove_client_pins(&mut self, position: Position) {
+        let id = Some(CLEANING_PIN_ID.to_owned());
+        if std::mem::take(&mut self.pins).iter().any(|(_, holders, _)| holders.contains_key(&id)) {
+            self.add_cleaning_pin(position);
+        }
     }
 
     /// Encodes this state in the encoding of its snapshot. A tool that has no write version uses
@@ -137,6 +168,23 @@ impl CheckpointState {
             key: key.into(),
             cause: DecodeError("invalid encoding"),
         })
+    }
+}
+
+impl TenantContext {
+    /// Loads into the cache what the first read of `checkpoint_state` needs. Any node may call it.
+    pub async fn prefetch_checkpoint(&self, checkpoint_state: &[u8]) -> Result<(), ApiError> {
+        Ok(self.open_checkpoint(checkpoint_state)?.prefetch_headers().await?)
+    }
+
+    /// Returns the objects of the snapshot in `checkpoint_state`. Those of its pins are left out.
+    pub fn list_checkpoint_objects(checkpoint_state: &[u8]) -> Result<Vec<StoredObject>, ApiError> {
+        Ok(list_state_objects(&CheckpointState::decode(checkpoint_state)?.snapshot)?)
+    }
+
+    fn open_checkpoint(&self, checkpoint_state: &[u8]) -> Result<Snapshot, ApiError> {
+        let state = CheckpointState::decode(checkpoint_state)?;
+        Ok(Snapshot::open(self.store.clone(), Position::default(), &state.snapshot)?)
     }
 }
 

@@ -23,21 +23,20 @@ use tokio::sync::{MutexGuard, Notify};
 use crate::{
     build::merge_parts,
     change::record_write,
-    checkpoint::{Checkpoint, Pin},
+    checkpoint::{Checkpoint, Pin, add_ended_pins},
     checkpoint_state::{CheckpointState, RequestCounts, StateTrailer},
     error::Result,
     head::Head,
     history::{History, Predecessor},
     job::Job,
     objects::ObjectSet,
-    pins::{PinCalls, PinRecords, add_ended_pins},
+    pin_records::{PinCalls, PinRecords},
     replica::Replica,
     replication::FeedCheckpoint,
     scope::TenantScope,
     view::View,
 };
 
-pub(crate) use flush::{OverlappedFlush, group_parts};
 pub(crate) use release::ReleaseKind;
 
 struct Progress {

@@ -1,4 +1,4 @@
-//! Names a tenant's objects, and finds those that no manifest references.
+//! Finds the objects of a tenant that no manifest references, and deletes them.
 //!
 //! A crash or a failed build leaves such orphans. Listings only propose candidates: whether one
 //! is deleted depends on its epoch and on a manifest that this process has read or written.
@@ -14,13 +14,14 @@ use futures::{StreamExt, stream};
 use lantern_api::{Epoch, TenantName};
 use lantern_bucket::{BucketError, Priority};
 use lantern_log::{Manifest, TenantLog};
-use lantern_run::{ROW_FILE_SUFFIX, RunError};
+use lantern_run::RunError;
 use lantern_snapshot::list_state_objects;
 
 use crate::{
     TenantContext,
     checkpoint_state::CheckpointState,
     history::{History, Predecessor, ValueReader, format_reminder_key},
+    object_keys::{format_object_prefix, get_object_name, parse_object_epoch},
     objects::DeletionRequest,
     scope::TenantScope,
 };
@@ -31,37 +32,6 @@ const FINAL_LISTING_DELAYS: [Duration; 3] =
     [Duration::from_secs(480), Duration::from_secs(240), Duration::from_secs(240)];
 const LISTING_RETRY_DELAY: Duration = Duration::from_secs(30);
 const PREDECESSOR_READ_CONCURRENCY: usize = 16;
-
-/// Returns the prefix of every run and dead-marks object of `tenant`.
-pub fn format_object_prefix(tenant: &TenantName) -> String {
-    format!("runs/{tenant}/")
-}
-
-/// Returns the key from [`create_object_key`] that a build has derived `key` from.
-pub(crate) fn strip_key_suffix(key: &str) -> &str {
-    let name_offset = key.rfind('/').unwrap_or(0);
-    key[name_offset..].find('.').map_or(key, |offset| &key[..name_offset + offset])
-}
-
-/// Returns the key of the run or of the row file that the object `key` belongs to.
-pub(crate) fn get_file_key(key: &str) -> &str {
-    let build_key = strip_key_suffix(key);
-    match key[build_key.len()..].starts_with(ROW_FILE_SUFFIX) {
-        true => &key[..build_key.len() + ROW_FILE_SUFFIX.len()],
-        false => build_key,
-    }
-}
-
-/// Returns the name that all objects of the run or the row file of `key` share, without the tenant's
-/// prefix. A row file outlives the run that wrote it, so their names differ.
-pub(crate) fn get_object_name(key: &str) -> &str {
-    get_file_key(key).rsplit('/').next().unwrap_or(key)
-}
-
-/// Returns the epoch that wrote the object `name`.
-pub(crate) fn parse_object_epoch(name: &str) -> Option<Epoch> {
-    name.split_once('-')?.0.parse().ok().map(Epoch)
-}
 
 /// The objects that a collection must keep.
 #[derive(Default)]
@@ -213,12 +183,6 @@ impl TenantContext {
             }
         });
     }
-}
-
-/// Returns a key that has never been used.
-pub(crate) fn create_object_key(scope: &TenantScope) -> String {
-    let prefix = format_object_prefix(scope.get_tenant());
-    format!("{prefix}{}-{:016x}", scope.get_epoch(), scope.get_runtime().random_u64())
 }
 
 /// Deletes the blobs that the stored manifest cannot refer to, after `orphan_collection_delay`.

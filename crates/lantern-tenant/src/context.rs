@@ -8,27 +8,24 @@ use std::{
     time::Duration,
 };
 
-use lantern_api::{
-    ApiError, ErrorCode, MultiTenantRequest, MultiTenantResponse, Position, TenantName,
-};
-use lantern_cache::{Cache, StoredObject};
+use lantern_api::{ApiError, ErrorCode, MultiTenantRequest, MultiTenantResponse, TenantName};
+use lantern_cache::Cache;
 use lantern_encoding::Encoding;
 use lantern_log::SharedListing;
 use lantern_query::{Shard, TenantConnector};
 use lantern_run::RunStore;
 use lantern_runtime::{Pool, Runtime};
 use lantern_scheduler::{CpuScheduler, MemoryLedger, MemoryUse, WorkContext};
-use lantern_snapshot::{Part, ShardCache, Snapshot, list_state_objects};
+use lantern_snapshot::{Part, ShardCache, Snapshot};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::{
     TenantOptions,
-    checkpoint_state::CheckpointState,
     counters::Counters,
-    cursors::CursorRegistry,
+    cursor_registry::CursorRegistry,
     memory::MEMTABLE_MEMORY_FACTOR,
     objects::{DeletionQueue, delete_queued_objects},
-    sequencer::{NODE_HOLD_DIVISOR, create_hold_budget},
+    options::{NODE_HOLD_DIVISOR, create_hold_budget},
 };
 
 /// Totals of all tenants of a node.
@@ -189,6 +186,10 @@ impl TenantContext {
         lantern_query::search_tenants(&self.store, request, connector).await
     }
 
+    pub fn get_run_store(&self) -> &RunStore {
+        &self.store
+    }
+
     pub fn get_ledger(&self) -> &MemoryLedger {
         &self.ledger
     }
@@ -207,6 +208,11 @@ impl TenantContext {
     /// Returns the Unix time up to which deadlines have expired. Every expiry compares with this.
     pub(crate) fn get_expiry_cutoff_ms(&self) -> u64 {
         self.store.cache.get_bucket().get_expiry_cutoff().as_millis() as u64
+    }
+
+    /// Returns whether the deadline `time_ms` has not expired yet.
+    pub(crate) fn is_in_future(&self, time_ms: u64) -> bool {
+        self.get_expiry_cutoff_ms() < time_ms
     }
 
     /// Returns the Unix time in milliseconds before which UUIDv7 request ids may be dropped.
@@ -230,20 +236,5 @@ impl TenantContext {
             cursor_bytes: self.ledger.get_bytes(MemoryUse::Cursor),
             index_bytes: self.ledger.get_bytes(MemoryUse::Index),
         }
-    }
-
-    /// Loads into the cache what the first read of `checkpoint_state` needs. Any node may call it.
-    pub async fn prefetch_checkpoint(&self, checkpoint_state: &[u8]) -> Result<(), ApiError> {
-        Ok(self.open_checkpoint(checkpoint_state)?.prefetch_headers().await?)
-    }
-
-    /// Returns the objects of the snapshot in `checkpoint_state`. Those of its pins are left out.
-    pub fn list_checkpoint_objects(checkpoint_state: &[u8]) -> Result<Vec<StoredObject>, ApiError> {
-        Ok(list_state_objects(&CheckpointState::decode(checkpoint_state)?.snapshot)?)
-    }
-
-    fn open_checkpoint(&self, checkpoint_state: &[u8]) -> Result<Snapshot, ApiError> {
-        let state = CheckpointState::decode(checkpoint_state)?;
-        Ok(Snapshot::open(self.store.clone(), Position::default(), &state.snapshot)?)
     }
 }

@@ -1,18 +1,16 @@
 //! Keeps the snapshots that cursors continue on, and those of past positions that have been read.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_api::Position;
+use lantern_runtime::Runtime;
 use lantern_scheduler::{MemoryLedger, MemoryUse, Reservation};
 use lantern_snapshot::MemoryUsage;
 use parking_lot::Mutex;
 
 use crate::{
     TenantOptions,
+    cursor_registry::{EvictableCursors, ViewKey},
     error::Result,
     job::Job,
     memory::{estimate_row_overhead, open_reservation},
@@ -22,9 +20,6 @@ use crate::{
 
 /// How often cursors are checked for expiry while there are any.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(15);
-
-/// A position, and a number that tells apart views of it with other parts. That of a cursor is 0.
-type ViewKey = (Position, u64);
 
 struct CursorSnapshot {
     view: View,
@@ -100,41 +95,6 @@ impl CursorSnapshots {
     }
 }
 
-/// The cursors of all tenants of a node.
-#[derive(Default)]
-pub(crate) struct CursorRegistry(Mutex<Vec<Weak<Cursors>>>);
-
-impl CursorRegistry {
-    /// Lets `ledger` evict snapshots while they exceed `max_cursor_memory_bytes` in total.
-    pub fn start(ledger: &MemoryLedger) -> Arc<Self> {
-        let registry = Arc::<Self>::default();
-        let shared_registry = registry.clone();
-        ledger.set_evictor(move || shared_registry.evict_snapshot().is_some());
-        registry
-    }
-
-    /// Weighs idle time by size, so that small cursors and running scans are the last to go.
-    fn evict_snapshot(&self) -> Option<()> {
-        let any_tenant = self.0.lock().iter().find_map(Weak::upgrade)?;
-        let (context, now) = (any_tenant.scope.get_context(), any_tenant.scope.get_runtime().now());
-        if context.ledger.get_bytes(MemoryUse::Cursor) <= context.options.max_cursor_memory_bytes {
-            return None;
-        }
-        let tenants = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
-        let candidates = tenants.iter().filter_map(|cursors| {
-            let state = cursors.state.lock();
-            let (key, last_use_time) = state.find_oldest()?;
-            let idle_ms = now.saturating_sub(last_use_time).as_millis();
-            Some(((idle_ms + 1) * u128::from(state.reservation.get_bytes()), cursors, key))
-        });
-        let (_, cursors, key) = candidates.max_by_key(|(weight, ..)| *weight)?;
-        let mut state = cursors.state.lock();
-        cursors.scope.drop_in_background(state.snapshots.remove(&key));
-        state.update_charge();
-        Some(())
-    }
-}
-
 pub(crate) struct Cursors {
     scope: Arc<TenantScope>,
     expiry_job: Job,
@@ -148,14 +108,7 @@ impl Cursors {
         let state = Mutex::new(CursorSnapshots { snapshots: BTreeMap::new(), ledger, reservation });
         let expiry_job = Job::new("CursorExpiry", &scope);
         let cursors = Arc::new(Self { expiry_job, scope: scope.clone(), state });
-        let mut tenants = scope.get_context().cursors.0.lock();
-        // Removing closed tenants only before the vector would grow takes amortized constant time.
-        if tenants.len() == tenants.capacity() {
-            tenants.retain(|other| other.strong_count() > 0);
-            let open_count = tenants.len();
-            tenants.reserve(open_count);
-        }
-        tenants.push(Arc::downgrade(&cursors));
+        scope.get_context().cursors.add_tenant(Arc::downgrade(&cursors));
         cursors
     }
 
@@ -232,5 +185,28 @@ impl Cursors {
             self.remove_expired_views();
         }
         Ok(())
+    }
+}
+
+impl EvictableCursors for Cursors {
+    fn get_runtime(&self) -> &Runtime {
+        self.scope.get_runtime()
+    }
+
+    fn is_node_limit_exceeded(&self) -> bool {
+        let context = self.scope.get_context();
+        context.ledger.get_bytes(MemoryUse::Cursor) > context.options.max_cursor_memory_bytes
+    }
+
+    fn find_eviction_candidate(&self) -> Option<(ViewKey, Duration, u64)> {
+        let state = self.state.lock();
+        let (key, last_use_time) = state.find_oldest()?;
+        Some((key, last_use_time, state.reservation.get_bytes()))
+    }
+
+    fn evict_view(&self, key: ViewKey) {
+        let mut state = self.state.lock();
+        self.scope.drop_in_background(state.snapshots.remove(&key));
+        state.update_charge();
     }
 }

@@ -2,17 +2,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use lantern_api::{ApiError, DataHolder, ErrorCode, Position, TenantUsage};
 use lantern_log::TenantLog;
-use lantern_scheduler::{MemoryUse, Reservation};
+use lantern_scheduler::{Class, MemoryUse, Reservation};
 use lantern_snapshot::PartKind;
 use tokio_util::sync::DropGuard;
 
 use crate::{
     TenantContext,
+    change::track_writes,
     checkpoint::{Checkpoint, Pin},
     checkpoint_state::{RequestCounts, StateTrailer},
     checkpointer::Checkpointer,
@@ -20,13 +21,14 @@ use crate::{
     error::{Result, verify_corruption},
     head::{Head, HeadState},
     held_snapshots::HeldSnapshots,
-    history::{History, Retention},
+    history::History,
     maintenance::Maintenance,
     memory::open_reservation,
     objects::ObjectRegistry,
     pins::Pins,
     read::Reads,
     replica::Replica,
+    retention::Retention,
     scope::TenantScope,
     search_pages::SearchPages,
     sequencer::Sequencer,
@@ -140,6 +142,26 @@ impl Engine {
     pub fn stop(&self) {
         self.log.abandon();
         self.scope.cancel_tasks();
+    }
+
+    /// Runs `change` in a task of its own. Its failure, also by the end of the epoch, is a refusal
+    /// only before its first [`crate::change::record_write`]. The request's deadline limits only its start: the
+    /// generation or the order of a lock keeps a slow change from undoing a later one.
+    pub async fn run_change<T, F>(
+        self: &Arc<Self>,
+        change: impl FnOnce(Arc<Self>) -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        self.scope.get_context().check_write_deadline()?;
+        let (change, has_written) = track_writes(change(self.clone()));
+        let result = self.scope.spawn_task(Class::Log, change).await;
+        match verify_corruption(&self.log, result).await {
+            Err(error) if has_written.load(Relaxed) => Err(error.mark_outcome_unknown().into()),
+            result => result,
+        }
     }
 
     pub async fn read_usage(&self) -> Result<TenantUsage> {

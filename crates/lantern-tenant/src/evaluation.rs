@@ -11,8 +11,7 @@ mod read_cache;
 use std::{borrow::Cow, sync::Arc};
 
 use foldhash::HashMap;
-use futures::FutureExt;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lantern_api::{
     ApiError, CommitRequest, EdgeDeletion, ErrorCode, Fields, Filter, Operation, Outcome, Patch,
     Position, Precondition, check_limit,
@@ -21,26 +20,28 @@ use lantern_api::{
 };
 use lantern_query::find_matching_rows;
 use lantern_run::{Row, RunError, TenantSchema, VectorField, split_fields};
-use lantern_scheduler::yield_if_due;
-use lantern_scheduler::{MemoryAccount, Reservation};
+use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
 use lantern_snapshot::{Change, Effect, RowLocation, Snapshot};
 use lantern_threshold::Threshold;
 use serde::Serialize;
 use serde_json::Value;
 
-pub(crate) use self::blind_write::encode_blind_write;
-pub(crate) use self::bulk_patch::{PatchPlanner, report_checkpoint_needed};
-use self::bulk_patch::{PlannedPatch, check_row_size};
-use self::field_updates::UpdateList;
-pub(crate) use self::field_updates::{FIELD_INDEX_KEY, FIELD_SEPARATOR, append_field_name};
-use self::provisional_matches::find_provisional_matches;
-use self::read_cache::CachedReader;
-pub(crate) use self::read_cache::{MIN_SLOW_EVALUATION_TIME, ReadCache};
+use self::{
+    bulk_patch::{PlannedPatch, check_row_size},
+    field_updates::UpdateList,
+    provisional_matches::find_provisional_matches,
+    read_cache::CachedReader,
+};
 use crate::{
+    field_validation::{check_declared_values, check_text_values},
     patches::{CombinedPatch, find_deferrable_patches},
     record::{RecordWriter, write_json},
     view::View,
 };
+
+pub(crate) use self::blind_write::encode_blind_write;
+pub(crate) use self::bulk_patch::{PatchPlanner, report_checkpoint_needed};
+pub(crate) use self::read_cache::{MIN_SLOW_EVALUATION_TIME, ReadCache};
 
 /// The rows of a `patch_where` are prefetched if they are at most this many.
 const MAX_PREFETCHED_ROW_COUNT: Threshold = Threshold::new(256, 1..=4);
@@ -160,23 +161,6 @@ async fn locate_matching_rows(
 ) -> Result<Vec<RowLocation>, RunError> {
     let locations: Option<_> = snapshot.locate_rows(ids).await?.into_iter().collect();
     locations.ok_or(RunError::InvalidArgument("a matching row is not in the key tables"))
-}
-
-fn check_text_values(schema: &TenantSchema, fields: &Fields) -> Result<(), ApiError> {
-    schema.text.iter().try_for_each(|(path, field)| field.check_value(path, fields))
-}
-
-pub(crate) fn check_declared_values(
-    schema: &TenantSchema,
-    fields: &Fields,
-) -> Result<(), ApiError> {
-    check_text_values(schema, fields)?;
-    for (name, field) in &schema.vectors {
-        if let Some(value) = fields.get(name) {
-            field.get_declaration().decode_vector(name, value)?;
-        }
-    }
-    Ok(())
 }
 
 /// Writes the deletion of the row `id` and of its `edges`.

@@ -1,6 +1,8 @@
 //! Limits and thresholds, shared by all tenants of a node.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
+
+use tokio::sync::Semaphore;
 
 use crate::CompactionPolicy;
 
@@ -95,4 +97,13 @@ impl Default for TenantOptions {
             orphan_collection_delay: Duration::from_secs(120),
         }
     }
+}
+
+/// The ledger's capacity divided by these limits the held commits of a node, and those of one tenant.
+pub(crate) const NODE_HOLD_DIVISOR: u64 = 8;
+pub(crate) const TENANT_HOLD_DIVISOR: u64 = 24;
+
+/// Returns a semaphore with one permit for each byte of the ledger's capacity divided by `divisor`.
+pub(crate) fn create_hold_budget(options: &TenantOptions, divisor: u64) -> Arc<Semaphore> {
+    Arc::new(Semaphore::new((options.ledger_capacity_bytes / divisor) as usize))
 }

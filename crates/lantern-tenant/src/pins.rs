@@ -1,8 +1,6 @@
 //! Pinned snapshots. The manifest holds each one's encoded state, so it survives a takeover and
 //! its objects stay referenced. A snapshot has one pin for each holder, and ends with the last.
 
-mod records;
-
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
@@ -11,16 +9,18 @@ use lantern_api::{
     check_limit, get_request_id_timestamp,
 };
 use lantern_log::TenantLog;
-use records::{MAX_RECORD_COUNT, UNKNOWN_TIME_MS, format_request_id};
-pub(crate) use records::{PinCalls, PinRecords, RecordTimes};
 use tokio::sync::{RwLock, RwLockWriteGuard};
 
 use crate::{
-    checkpoint::{Checkpoint, Pin},
+    checkpoint::{Checkpoint, Pin, find_position},
     checkpoint_state::PinHolders,
     checkpointer::Checkpointer,
     error::Result,
     job::Job,
+    pin_records::{
+        MAX_RECORD_COUNT, PinCalls, PinRecords, UNKNOWN_TIME_MS, format_request_id,
+        parse_single_use_id,
+    },
     scope::TenantScope,
     sequencer::Sequencer,
     view::View,
@@ -32,16 +32,7 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(15);
 /// A pin takes up to 75 bytes of the manifest, so all of them take less than 20 KB.
 const MAX_HOLDER_COUNT: usize = 256;
 
-/// This many are remembered at any age.
-const MIN_ENDED_PIN_COUNT: usize = 64;
 const REPEATABLE_CALL_COUNT: usize = MAX_HOLDER_COUNT;
-const UUID_LENGTH: usize = 36;
-
-/// Returns the hash and the time of an `id` that ends with a UUIDv7, as those of the SDKs do.
-fn parse_single_use_id(id: &str) -> Option<(u64, u64)> {
-    let time_ms = get_request_id_timestamp(id.get(id.len().checked_sub(UUID_LENGTH)?..)?)?;
-    Some((twox_hash::XxHash3_64::oneshot(id.as_bytes()), time_ms))
-}
 
 /// Identifies a call that changes pins, so that its later copies change nothing.
 #[derive(Clone, Copy)]
@@ -64,28 +55,8 @@ impl PinCall {
     }
 }
 
-/// Appends to `hashes` the single-use ids of `old_pins` that `new_pins` lacks.
-pub(crate) fn add_ended_pins(
-    mut hashes: PinRecords<u64>,
-    old_pins: &BTreeMap<Position, Pin>,
-    new_pins: &BTreeMap<Position, Pin>,
-    now_ms: u64,
-) -> PinRecords<u64> {
-    let old_ids = old_pins.values().flat_map(|pin| pin.holders.keys()).flatten();
-    let ended_ids = old_ids.filter(|id| find_position(new_pins, id).is_none());
-    for (hash, time_ms) in ended_ids.filter_map(|id| parse_single_use_id(id)) {
-        hashes.add_record(hash, time_ms, now_ms, MIN_ENDED_PIN_COUNT);
-    }
-    hashes
-}
-
 fn count_holders(pins: &BTreeMap<Position, Pin>) -> usize {
     pins.values().map(|pin| pin.holders.len()).sum()
-}
-
-fn find_position(pins: &BTreeMap<Position, Pin>, id: &str) -> Option<Position> {
-    let id = Some(id.to_owned());
-    pins.iter().find(|(_, pin)| pin.holders.contains_key(&id)).map(|(position, _)| *position)
 }
 
 pub(crate) struct Pins {
@@ -176,7 +147,7 @@ impl Pins {
         let position = checkpoint.get_position();
         // Opening it again gives a view that holds exactly the objects that the encoding names.
         let view = View::open(
-            self.scope.get_context(),
+            &self.scope.get_context().store,
             self.scope.get_objects(),
             position,
             &encoded_snapshot,

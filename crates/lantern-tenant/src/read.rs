@@ -20,11 +20,11 @@ use crate::{
     cursors::Cursors,
     error::{Result, verify_corruption},
     held_snapshots::HeldSnapshots,
-    history::Retention,
     mutation::Mutation,
     pins::Pins,
     replica::Replica,
     replication::{FeedOrigin, ReadPosition},
+    retention::Retention,
     search_pages::{SearchPages, find_approximate_offset, report_expired_ranking},
     view::View,
 };

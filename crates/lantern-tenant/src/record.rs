@@ -34,7 +34,7 @@ mod redaction;
 mod wrappers;
 mod writer;
 
-pub use self::decoding::verify_record;
+pub use self::{decoding::verify_record, wrappers::SentRequest};
 pub(crate) use self::{
     decoding::{
         RecordHeader, decode_header, decode_record, report_corrupt_record,

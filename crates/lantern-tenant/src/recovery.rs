@@ -216,12 +216,12 @@ impl RestoredState {
         let inherited_deadline_ms =
             stored.get_inherited_deadline_ms().filter(|_| incarnation.0 > 1);
         let objects = ObjectRegistry::new(context.deletion_queue.clone());
-        let mut view = View::open(context, &objects, checkpoint_position, &stored.snapshot)?;
+        let mut view = View::open(&context.store, &objects, checkpoint_position, &stored.snapshot)?;
         view.last_write_position = stored.last_write_position;
         view.commit_count = stored.counts.commit_count;
         let mut pins = BTreeMap::new();
         for (position, holders, encoded_snapshot) in stored.pins {
-            let view = View::open(context, &objects, position, &encoded_snapshot)?;
+            let view = View::open(&context.store, &objects, position, &encoded_snapshot)?;
             pins.insert(position, Pin { holders, encoded_snapshot, view });
         }
         let checkpoint = Checkpoint::new(context, &objects, view.clone(), stored.snapshot, &pins);

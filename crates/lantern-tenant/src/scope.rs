@@ -11,14 +11,15 @@ use std::{
 
 use futures::FutureExt;
 use lantern_api::{ApiError, Epoch, ErrorCode, Gate, TenantName};
+use lantern_log::Manifest;
 use lantern_runtime::{AbortOnDrop, Pool, Runtime, Task};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
 use parking_lot::Mutex;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
-    TenantContext, TenantError, TenantOptions, error::Result, history::TimestampOffset,
-    objects::ObjectRegistry, word_paths::WordPaths,
+    TenantContext, TenantError, TenantOptions, error::Result, objects::ObjectRegistry,
+    timestamp_offset::TimestampOffset, word_paths::WordPaths,
 };
 
 /// A tenant's new rows and runs are prepared for searches for this long after its last search.
@@ -199,5 +200,22 @@ impl TenantScope {
                 }),
             }
         })
+    }
+}
+
+impl TenantContext {
+    /// Returns the scope in which the first state after `tombstone` is built.
+    pub(crate) fn create_scope(
+        &self,
+        tenant: &TenantName,
+        tombstone: Option<&Manifest>,
+    ) -> (Arc<TenantScope>, DropGuard) {
+        let epoch = tombstone.map_or(Epoch(0), |tombstone| tombstone.epoch).next();
+        TenantScope::new(
+            self.clone(),
+            tenant.clone(),
+            epoch,
+            ObjectRegistry::new(self.deletion_queue.clone()),
+        )
     }
 }

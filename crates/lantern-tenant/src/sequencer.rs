@@ -45,14 +45,10 @@ use self::{
     append_gate::AppendGate,
     decisions::Decision,
     indexing::Indexing,
-    load_commits::{Holds, TENANT_HOLD_DIVISOR},
+    load_commits::Holds,
     load_fence::{LoadFence, QueueEntry},
     long_evaluation::{CommitTask, EvaluationState},
     storage_quota::SizeBound,
-};
-pub(crate) use self::{
-    decisions::check_request_horizon,
-    load_commits::{NODE_HOLD_DIVISOR, create_hold_budget},
 };
 use crate::{
     error::{Result, report_unknown_outcome, verify_corruption},
@@ -60,10 +56,13 @@ use crate::{
     head::Head,
     job::Job,
     maintenance::Maintenance,
+    options::{TENANT_HOLD_DIVISOR, create_hold_budget},
     record::{RequestOutcome, complete_error},
     replica::Replica,
     scope::TenantScope,
 };
+
+pub(crate) use self::decisions::check_request_horizon;
 
 /// A request with more operations and preconditions leaves the I/O pool, whose polls must be short.
 const MAX_INLINE_OPERATION_COUNT: Threshold = Threshold::new(64, 1..=8);

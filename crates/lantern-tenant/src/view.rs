@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, Position};
+use lantern_run::RunStore;
 use lantern_snapshot::{Change, MergeOutput, PartId, Reservation, Snapshot};
 
 use crate::{
-    TenantContext,
     error::Result,
     objects::{ObjectRegistry, ObjectSet},
     record::{RequestOutcome, decode_record, measure_expanded_record},
@@ -26,12 +26,12 @@ pub(crate) struct View {
 
 impl View {
     pub fn open(
-        context: &TenantContext,
+        store: &RunStore,
         registry: &ObjectRegistry,
         position: Position,
         encoded_snapshot: &[u8],
     ) -> Result<Self, ApiError> {
-        let snapshot = Snapshot::open(context.store.clone(), position, encoded_snapshot)?;
+        let snapshot = Snapshot::open(store.clone(), position, encoded_snapshot)?;
         Ok(Self::from_snapshot(registry, snapshot))
     }
 

@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::{StreamExt, stream};
 use lantern_api::{ApiError, TenantName};
 use lantern_bucket::{BucketError, ListRequest, Priority};
+use lantern_history::COPY_REMINDER_DELAY;
 use lantern_log::ManifestState;
 use lantern_tenant::{
-    REMINDER_PREFIX, TenantContext, is_retaining_tombstone, may_have_inherited_history,
-    parse_reminder_key,
+    REMINDER_PREFIX, is_retaining_tombstone, may_have_inherited_history, parse_reminder_key,
 };
 
 use super::{CHECKPOINT_CONCURRENCY, Collector, REMINDER_BODY};
@@ -66,9 +66,8 @@ impl Collector {
     async fn handle_due_reminders(&self) -> Result<(), BucketError> {
         let bucket = self.context.cache.get_bucket();
         let (cutoff, mut attempts) = (bucket.get_expiry_cutoff(), Vec::new());
-        for (tenant, mut reminders) in self
-            .list_reminders(bucket.get_store_time() + TenantContext::COPY_REMINDER_DELAY)
-            .await?
+        for (tenant, mut reminders) in
+            self.list_reminders(bucket.get_store_time() + COPY_REMINDER_DELAY).await?
         {
             let due_reminders =
                 reminders.extract_if(.., |(time, _)| *time + REMINDER_DELAY <= cutoff);

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use lantern_api::{
     ApiError, ChangesRequest, ErrorCode, Gate, Position, PurgeOptions, TenantOperation,
 };
+use lantern_history::read_changes;
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, WorkContext};
 use lantern_tenant::{ErasureScope, RestorePlan, Tenant, TenantError};
 
@@ -35,12 +36,12 @@ impl Executor {
         request: ChangesRequest,
     ) -> Result<Bytes, TenantError> {
         tenant.charge_rate_quota(Class::Query)?;
-        match tenant.read_changes(request.clone()).await {
+        match read_changes(tenant, request.clone()).await {
             Err(TenantError::Api(error)) if error.code == ErrorCode::LimitExceeded => {
                 let _guard = (self.oversized_change_lock.try_lock())
                     .map_err(|_| ApiError::overloaded(Gate::Memory, error.message))?;
                 let (tenant, request) = (tenant.clone(), ChangesRequest { limit: 1, ..request });
-                let read = Box::pin(async move { tenant.read_changes(request).await });
+                let read = Box::pin(async move { read_changes(&tenant, request).await });
                 let cpu = self.context.tenant_context.get_cpu_scheduler();
                 let task = cpu.spawn(WorkContext::get_current(), TaskSize::Unbounded, read);
                 let page = task.abort_on_drop().await?;

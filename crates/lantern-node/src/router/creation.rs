@@ -9,6 +9,7 @@ use lantern_api::{
     PositionResponse, RELEASE_0_4_WRITE_VERSION, RestoreRequest, Schema, TenantName,
     TenantOperation,
 };
+use lantern_history::{encode_copied_state, run_with_reminders};
 use lantern_log::{Manifest, ManifestState, StoredManifest};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
 use lantern_tenant::{CopySource, RestorePlan, TenantError, has_history};
@@ -168,8 +169,8 @@ impl Router {
         let reserved = Manifest { checkpoint_position, ..Manifest::clone(&tombstone) };
         let (counter, request) = (manifest.counter, RestoreRequest::from(copy));
         let build = async move {
-            let copy = context.encode_copied_state(&source, &reserved, &request);
-            context.run_with_reminders(&reserved, copy).await?
+            let copy = encode_copied_state(&context, &source, &reserved, &request);
+            run_with_reminders(&context, &reserved, copy).await?
         };
         match self.run_build(target, build).await {
             Ok(state) => {

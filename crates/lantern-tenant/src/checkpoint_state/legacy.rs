@@ -9,7 +9,7 @@ use lantern_encoding::{Encoding, MalformedValue};
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointState, StateTrailer};
-use crate::{field_changes::FieldChanges, history::Predecessor, pins::RecordTimes};
+use crate::{field_changes::FieldChanges, history::Predecessor, pin_records::RecordTimes};
 
 /// Earlier releases wrote only the first fields of [`TrailerV2`], or no trailer. Every field decodes
 /// from zero bytes as its default, and this many are enough for all of them.

@@ -15,38 +15,16 @@ use futures::future::{join_all, try_join_all};
 use lantern_bucket::Priority;
 use lantern_runtime::AbortOnDrop;
 use lantern_scheduler::Class;
-use lantern_snapshot::{MergeOutput, PartId, PartKind, PartStatistics, Reservation};
+use lantern_snapshot::{MergeOutput, PartId, PartKind, PartStatistics};
 
 use super::Checkpointer;
 use crate::{
-    checkpoint::Checkpoint, collection::create_object_key, error::Result, objects::ObjectSet,
+    build::group_parts,
+    checkpoint::{Checkpoint, OverlappedFlush},
+    error::Result,
+    object_keys::create_object_key,
     view::View,
 };
-
-/// The builds of the next checkpoint, which started before the present one was published.
-pub(crate) struct OverlappedFlush {
-    pub(super) view: View,
-    builds: AbortOnDrop<Result<Vec<MergeOutput>>>,
-    start_time: Duration,
-    _reservation: Reservation,
-    /// Keeps the orphan collection away from the outputs.
-    _outputs: ObjectSet,
-}
-
-/// Divides `parts` into groups of similar size, about `group_bytes` each.
-pub(crate) fn group_parts(mut parts: Vec<&PartStatistics>, group_bytes: u64) -> Vec<Vec<PartId>> {
-    let total_bytes: u64 = parts.iter().map(|part| part.summary.byte_count).sum();
-    let group_count = (total_bytes.div_ceil(group_bytes) as usize).min(parts.len());
-    let mut groups = vec![(0, Vec::new()); group_count];
-    parts.sort_by_key(|part| std::cmp::Reverse(part.summary.byte_count));
-    for part in parts {
-        if let Some((bytes, part_ids)) = groups.iter_mut().min_by_key(|(bytes, _)| *bytes) {
-            *bytes += part.summary.byte_count;
-            part_ids.push(part.id);
-        }
-    }
-    groups.into_iter().map(|(_, part_ids)| part_ids).collect()
-}
 
 impl Checkpointer {
     /// Advances `checkpoint` to the confirmed position, without publishing it.

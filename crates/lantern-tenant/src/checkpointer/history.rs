@@ -12,17 +12,16 @@ use lantern_snapshot::verify_new_objects;
 use super::Checkpointer;
 use crate::{
     checkpoint::Checkpoint,
-    checkpoint_state::CheckpointState,
-    collection::{
-        collect_orphaned_blobs, format_object_prefix, list_orphan_candidates, list_retained_names,
-    },
+    checkpoint_state::{CLEANING_PIN_ID, CheckpointState},
+    collection::{collect_orphaned_blobs, list_orphan_candidates, list_retained_names},
     error::Result,
     history::{
-        CLEANING_PIN_ID, ErasureScope, History, Predecessor, RootCandidate, ValueReader,
-        store_reminder, update_predecessors,
+        History, Predecessor, RootCandidate, ValueReader, store_reminder, update_predecessors,
     },
+    object_keys::format_object_prefix,
     objects::ObjectSet,
     record::MAX_TIMESTAMP_SKEW_MS,
+    tombstone::ErasureScope,
 };
 
 impl Checkpointer {

@@ -9,7 +9,7 @@ use lantern_scheduler::Class;
 use lantern_snapshot::{MergeOutput, Snapshot};
 
 use super::Checkpointer;
-use crate::{collection::create_object_key, error::Result, view::View};
+use crate::{error::Result, object_keys::create_object_key, view::View};
 
 /// How often a replacement looks whether another merge of its input has ended.
 const RESERVATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,7 +35,7 @@ impl Checkpointer {
             if let Some(state) =
                 self.encode_merged(merge, position, pin.encoded_snapshot.clone()).await?
             {
-                pin.view = View::open(context, objects, position, &state)?;
+                pin.view = View::open(&context.store, objects, position, &state)?;
                 pin.encoded_snapshot = state;
             }
         }

@@ -1,17 +1,15 @@
 //! Computes the values that `increment`, `add` and `remove` give a row.
 
 use foldhash::HashSet;
-use lantern_api::{ApiError, FieldUpdates, Fields, abbreviate_text, parse_json};
+use lantern_api::{ApiError, FieldUpdates, Fields, parse_json};
 use lantern_index::attribute::encode_composite;
 use lantern_run::{DecodeError, Row, RunError, TenantSchema, split_fields};
 use serde_json::{Number, Value};
 
-use crate::patches::CombinedPatch;
-
-/// The key of an error that has the field's index in [`FieldUpdates::iterate_names`]. Its message
-/// ends with [`FIELD_SEPARATOR`] and the name, which the stored outcome omits.
-pub(crate) const FIELD_INDEX_KEY: &str = "field_index";
-pub(crate) const FIELD_SEPARATOR: &str = ", in field ";
+use crate::{
+    field_validation::{FIELD_INDEX_KEY, append_field_name},
+    patches::CombinedPatch,
+};
 
 enum Update<'a> {
     Increment(&'a Number),
@@ -23,10 +21,6 @@ enum Update<'a> {
 
 /// The updates of one operation with their field names, prepared for many rows.
 pub(super) struct UpdateList<'a>(Vec<(&'a String, Update<'a>)>);
-
-pub(crate) fn append_field_name(message: &str, name: &str) -> String {
-    format!("{message}{FIELD_SEPARATOR}{:?}", abbreviate_text(name))
-}
 
 fn report_field_error(index: usize, name: &str, message: &str) -> ApiError {
     ApiError::invalid_request(append_field_name(message, name)).with_detail(FIELD_INDEX_KEY, index)

@@ -17,7 +17,7 @@ use crate::record::{
 use crate::scope::TenantScope;
 
 /// A decoded row or edge, and its entries in a memory part.
-pub(super) const DECODED_EFFECT_BYTES: usize = size_of::<Row>() + 128;
+pub const DECODED_EFFECT_BYTES: usize = size_of::<Row>() + 128;
 
 /// A bulk patch may rewrite every row since the root, of which its record tells nothing.
 const BULK_PATCHES_PER_ROOT: usize = 8;
@@ -28,25 +28,25 @@ const RESTORATION_RECORD: u8 = 0;
 /// Stands in an archive for a position that a manifest write has taken, instead of a log record.
 /// That position has a root, so no replay crosses it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Restoration {
+pub struct Restoration {
     /// The position whose state was restored; `None` if the tenant was created again, empty.
     pub source_position: Option<Position>,
 }
 
 impl Restoration {
-    pub fn encode_record(&self, scope: &TenantScope, time_ms: u64) -> Bytes {
+    pub(crate) fn encode_record(&self, scope: &TenantScope, time_ms: u64) -> Bytes {
         let record = postcard::to_extend(self, vec![RESTORATION_RECORD]);
         let record = record.expect("postcard can encode a position");
         let [min_time_ms, _] = scope.get_time_range_ms();
         add_time_range(&record, min_time_ms, time_ms)
     }
 
-    pub fn decode_record(record: &[u8]) -> Option<Self> {
+    pub(crate) fn decode_record(record: &[u8]) -> Option<Self> {
         postcard::from_bytes(split_timestamp(record).1.strip_prefix(&[RESTORATION_RECORD])?).ok()
     }
 }
 
-pub(super) fn get_record_time_ms(record: &[u8]) -> u64 {
+pub(crate) fn get_record_time_ms(record: &[u8]) -> u64 {
     split_timestamp(record).0.unwrap_or(0)
 }
 
@@ -58,7 +58,7 @@ pub(super) fn estimate_replay_cost(record: &[u8]) -> u64 {
 }
 
 /// Decodes `record` with memory of the current request.
-pub(super) fn decode_reserved_record(
+pub(crate) fn decode_reserved_record(
     position: Position,
     record: &Bytes,
 ) -> Result<(Change, Reservation), ApiError> {

@@ -9,7 +9,7 @@
 //! which any later owner continues. A read that precedes the last step removes the inherited part
 //! from its own copy of the history.
 
-use lantern_api::{Epoch, Position, TenantName};
+use lantern_api::Position;
 use lantern_bucket::Priority;
 use lantern_run::RunError;
 
@@ -19,25 +19,10 @@ use super::{
     index::Entry,
     store_reminder,
 };
-use crate::{TenantContext, checkpoint_state::CheckpointState, scope::TenantScope};
+use crate::scope::TenantScope;
 
 /// Each predecessor takes four sequential requests, and checkpoints wait during a step.
 const PREDECESSORS_PER_STEP: usize = 8;
-
-/// Returns whether the history in `checkpoint_state` may still need a separation.
-pub fn may_have_inherited_history(incarnation: Epoch, checkpoint_state: &[u8]) -> bool {
-    incarnation.0 > 1
-        && CheckpointState::decode(checkpoint_state)
-            .is_ok_and(|state| state.get_inherited_deadline_ms().is_some())
-}
-
-impl TenantContext {
-    /// Stores a due reminder, which makes some node separate the history of `tenant`.
-    pub async fn schedule_separation(&self, tenant: &TenantName) -> Result<(), RunError> {
-        let (scope, _guard) = self.create_scope(tenant, None);
-        store_reminder(&scope, scope.get_store_time_ms()).await
-    }
-}
 
 impl History {
     /// Returns the positions of the roots that may be recreations, since they have no objects.
@@ -78,10 +63,7 @@ impl History {
 
     /// Removes the part before the last recreation. It writes nothing.
     #[lantern_runtime::boxed_future]
-    pub(super) async fn remove_inherited_part(
-        &mut self,
-        scope: &TenantScope,
-    ) -> Result<(), RunError> {
+    pub async fn remove_inherited_part(&mut self, scope: &TenantScope) -> Result<(), RunError> {
         let reader = ValueReader::with_cache(scope);
         for position in self.list_empty_roots(&reader).await?.into_iter().rev() {
             if self.split_at_recreation(&reader, position).await?.is_some() {
@@ -90,37 +72,24 @@ impl History {
         }
         Ok(())
     }
-}
 
-impl CheckpointState {
-    /// Returns an upper bound of the deadline of the history's inherited part, or `None` if the
-    /// history is known to have no such part.
-    pub fn get_inherited_deadline_ms(&self) -> Option<u64> {
-        let history = self.history.as_ref()?;
-        match &self.trailer {
-            Some(trailer) => trailer.inherited_deadline_ms,
-            None => Some(history.last_time_ms + history.retention_ms),
-        }
-    }
-
-    /// Runs one step of the separation. Discard this state after an error.
-    #[lantern_runtime::boxed_future]
-    pub async fn separate_oldest_tenants(&mut self, scope: &TenantScope) -> Result<(), RunError> {
-        let (Some(deadline_ms), Some(history)) =
-            (self.get_inherited_deadline_ms(), &mut self.history)
-        else {
-            return Ok(());
-        };
-        let trailer = self.trailer.get_or_insert_default();
+    /// Moves the oldest tenants of the inherited part to `predecessors`. Returns `deadline_ms`, the bound
+    /// of that part's deadline, if another step must follow. Discard this history after an error.
+    pub async fn separate_oldest_tenants(
+        &mut self,
+        scope: &TenantScope,
+        deadline_ms: u64,
+        predecessors: &mut Vec<Predecessor>,
+    ) -> Result<Option<u64>, RunError> {
         let reader = ValueReader::from_scope(scope, Priority::Checkpoint);
         let (mut tenants, mut damage) = (Vec::new(), None);
-        trailer.inherited_deadline_ms = None;
-        for position in history.list_empty_roots(&reader).await? {
+        let mut remaining_deadline_ms = None;
+        for position in self.list_empty_roots(&reader).await? {
             if tenants.len() == PREDECESSORS_PER_STEP {
-                trailer.inherited_deadline_ms = Some(deadline_ms);
+                remaining_deadline_ms = Some(deadline_ms);
                 break;
             }
-            let mut inherited = match history.split_at_recreation(&reader, position).await {
+            let mut inherited = match self.split_at_recreation(&reader, position).await {
                 Ok(Some(inherited)) => inherited,
                 Ok(None) => continue,
                 Err(error @ (RunError::NotFound { .. } | RunError::Corrupt { .. })) => {
@@ -131,9 +100,9 @@ impl CheckpointState {
             };
             // Damage may hide the recreation after a tenant that had the shared retention.
             if damage.take().is_some() {
-                inherited.retention_ms = inherited.retention_ms.max(history.retention_ms);
+                inherited.retention_ms = inherited.retention_ms.max(self.retention_ms);
             }
-            let (_, time_ms) = history.get_start();
+            let (_, time_ms) = self.get_start();
             inherited.reminder_time_ms = deadline_ms.min(time_ms + inherited.retention_ms);
             tenants.push((inherited, position, time_ms));
         }
@@ -142,40 +111,9 @@ impl CheckpointState {
             store_reminder(scope, inherited.get_erasure_time_ms()).await?;
             if scope.get_context().is_in_future(inherited.get_erasure_time_ms()) {
                 let predecessor = Predecessor::store(scope, &inherited, position, time_ms).await?;
-                trailer.predecessors.push(predecessor);
+                predecessors.push(predecessor);
             }
         }
-        Ok(())
-    }
-
-    /// Runs all steps for the state of a tombstone, which no checkpoint waits for. After an error,
-    /// this state has the result of the last complete step.
-    pub(super) async fn separate_all_tenants(
-        &mut self,
-        scope: &TenantScope,
-        incarnation: Epoch,
-    ) -> Result<(), RunError> {
-        while incarnation.0 > 1 && self.get_inherited_deadline_ms().is_some() {
-            let mut state = self.clone();
-            state.separate_oldest_tenants(scope).await?;
-            *self = state;
-        }
-        Ok(())
-    }
-
-    /// Like [`Self::separate_all_tenants`], but damage is no error. Returns whether this call has
-    /// completed a separation.
-    pub(super) async fn separate_intact_history(
-        &mut self,
-        scope: &TenantScope,
-        incarnation: Epoch,
-    ) -> Result<bool, RunError> {
-        let deadline_ms = self.get_inherited_deadline_ms();
-        match self.separate_all_tenants(scope, incarnation).await {
-            Ok(()) | Err(RunError::NotFound { .. } | RunError::Corrupt { .. }) => {
-                Ok(self.get_inherited_deadline_ms() != deadline_ms)
-            }
-            Err(error) => Err(error),
-        }
+        Ok(remaining_deadline_ms)
     }
 }

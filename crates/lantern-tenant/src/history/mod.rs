@@ -1,31 +1,25 @@
-//! The past of a tenant that has a retention.
+//! The stored past of a tenant that has a retention.
 //!
 //! A history consists of *roots*, which are earlier checkpoints, and *archives* of every record
 //! since the first root. The state at any position is the nearest root and a replay. The manifest
 //! holds the [`History`] that names them all, so each change of it is atomic with a checkpoint.
 //!
 //! Expiry only shortens that value. The orphan collection then deletes what it no longer names.
+//!
+//! This module knows no manifest and no open tenant. The checkpointer advances a history, `retention.rs`
+//! and `restore.rs` read it, and the crate `lantern-history` builds the change feed and copies on them.
 
 mod archive;
-mod backup;
-mod changes;
-mod copy;
-mod copy_cleaning;
 mod index;
 mod inherited;
 mod predecessor_copy;
 mod predecessors;
 mod purge;
 mod reminders;
-mod restore;
-mod restore_source;
-mod retention;
+mod root_replacement;
 mod store;
 mod thinning;
 mod timeline;
-mod timestamp_offset;
-mod tombstone;
-mod unapplied_tail;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -38,29 +32,25 @@ use lantern_snapshot::{list_state_objects, verify_new_objects};
 use lantern_threshold::Threshold;
 use serde::{Deserialize, Serialize};
 
+use self::{
+    archive::estimate_replay_cost,
+    index::{Entry, PagedIndex},
+    store::write_value,
+};
+use crate::{object_keys::get_object_name, record::MAX_TIMESTAMP_SKEW_MS, scope::TenantScope};
+
 pub(crate) use self::{
-    archive::UnarchivedRecords,
-    copy_cleaning::CLEANING_PIN_ID,
+    archive::{Archive, UnarchivedRecords, decode_reserved_record, get_record_time_ms},
+    predecessor_copy::extend_predecessor_copy,
     predecessors::{Predecessor, update_predecessors},
     reminders::{format_reminder_key, store_reminder},
-    retention::Retention,
-    store::ValueReader,
-    timestamp_offset::TimestampOffset,
-    tombstone::encode_final_state,
-};
-use self::{
-    archive::{Archive, Restoration, estimate_replay_cost, get_record_time_ms},
-    index::{Entry, PagedIndex},
-    store::{ValueLocation, write_value},
+    store::{ValueLocation, ValueReader},
+    timeline::{Timeline, report_missing_history},
 };
 pub use self::{
-    copy::{CopySource, format_copied_key},
-    inherited::may_have_inherited_history,
+    archive::{DECODED_EFFECT_BYTES, Restoration},
     reminders::{REMINDER_PREFIX, parse_reminder_key},
-    restore::{PreparedRestore, RestorePlan},
-    tombstone::{ErasureScope, has_history, is_retaining_tombstone, report_required_purge},
 };
-use crate::{collection::get_object_name, record::MAX_TIMESTAMP_SKEW_MS, scope::TenantScope};
 
 /// Fewer bytes of records wait in the manifest, so a small checkpoint needs no further PUT.
 const MAX_INLINE_RECORD_BYTES: Threshold = Threshold::new(64 << 10, 128..=2048);
@@ -73,7 +63,7 @@ const ROOT_REPLAY_COST: Threshold = Threshold::new(32 << 20, 128..=2048);
 const MAX_REPLAY_ARCHIVE_COUNT: Threshold = Threshold::new(64, 1..=3);
 /// A change gets its root within this fraction of the retention, and expired roots are gathered for
 /// as long again. So history outlasts its retention by at most a quarter.
-const EXPIRY_STEP_DIVISOR: u64 = 8;
+pub(crate) const EXPIRY_STEP_DIVISOR: u64 = 8;
 
 /// A checkpoint, as a history sees it.
 #[derive(Clone)]
@@ -152,6 +142,11 @@ impl History {
         Self::from_root(scope, root, store::write_root_value(scope, &root.encoded_snapshot).await?)
     }
 
+    /// Like [`Self::start`], but the manifest holds `root`, so this writes no object.
+    pub fn start_inline(scope: &TenantScope, root: &RootCandidate) -> Result<Self, RunError> {
+        Self::from_root(scope, root, ValueLocation::new_inline(&root.encoded_snapshot))
+    }
+
     fn from_root(
         scope: &TenantScope,
         root: &RootCandidate,
@@ -204,6 +199,14 @@ impl History {
         let inline_bytes: u64 =
             values.map(|value| value.get_size() - value.get_object_size()).sum();
         self.object_bytes + inline_bytes + self.tail.count_bytes() as u64
+    }
+
+    pub fn get_retention_ms(&self) -> u64 {
+        self.retention_ms
+    }
+
+    pub fn get_thinned_root_count(&self) -> u64 {
+        self.thinned_root_count
     }
 
     pub fn get_last_time_ms(&self) -> u64 {
@@ -266,8 +269,33 @@ impl History {
         Ok(())
     }
 
+    /// Adds `records` without a root. The caller adds a restoration next.
+    pub fn add_unapplied_records(&mut self, records: Vec<Bytes>) {
+        let time_ms = records.last().map_or(0, |record| get_record_time_ms(record));
+        self.last_time_ms = self.last_time_ms.max(time_ms);
+        self.tail.records.extend(records);
+    }
+
+    /// Adds the record that says that another tenant has been created under the name at `time_ms`.
+    pub fn add_recreation(&mut self, scope: &TenantScope, time_ms: u64) {
+        self.tail.records.push(Restoration { source_position: None }.encode_record(scope, time_ms));
+    }
+
+    /// Adds confirmed `records` to a reader's copy of the history. With `new_base`, they follow that
+    /// position and schema, and the copy lacks the records between its last archive and them.
+    pub fn extend_tail(
+        &mut self,
+        new_base: Option<(Position, Arc<TenantSchema>)>,
+        records: Vec<Bytes>,
+    ) {
+        if let Some((position, schema)) = new_base {
+            self.tail = Archive::new(position, schema);
+        }
+        self.tail.records.extend(records);
+    }
+
     /// Adds `root`, which takes the next position without a log record.
-    async fn add_restoration(
+    pub async fn add_restoration(
         &mut self,
         scope: &TenantScope,
         source_position: Option<Position>,
@@ -317,7 +345,7 @@ impl History {
     }
 
     /// Removes what has expired, and returns whether there was any. A damaged page prevents that.
-    async fn shorten_intact(&mut self, scope: &TenantScope) -> Result<bool, RunError> {
+    pub async fn shorten_intact(&mut self, scope: &TenantScope) -> Result<bool, RunError> {
         let mut shortened = self.clone();
         match shortened.remove_expired(scope, scope.get_context().get_expiry_cutoff_ms()).await {
             Err(RunError::NotFound { .. } | RunError::Corrupt { .. }) => return Ok(false),

@@ -22,7 +22,7 @@ fn format_key(tenant: &TenantName) -> String {
 }
 
 /// Adds `predecessors` to the list of the scope's tenant.
-pub(super) async fn extend_predecessor_copy(
+pub(crate) async fn extend_predecessor_copy(
     scope: &TenantScope,
     mut predecessors: Vec<Predecessor>,
 ) -> Result<(), RunError> {

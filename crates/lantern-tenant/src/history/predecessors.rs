@@ -22,7 +22,7 @@ use super::{
     store::{ObjectKind, ValueLocation, write_value_object},
 };
 use crate::{
-    collection::{create_object_key, get_object_name, parse_object_epoch},
+    object_keys::{create_object_key, get_object_name, parse_object_epoch},
     scope::TenantScope,
 };
 
@@ -83,7 +83,7 @@ pub(crate) struct Predecessor {
 
 impl Predecessor {
     /// Stores `history`, whose successor was created at `end_time_ms`.
-    pub(super) async fn store(
+    pub async fn store(
         scope: &TenantScope,
         history: &History,
         end_position: Position,
@@ -108,7 +108,7 @@ impl Predecessor {
     }
 
     /// Call when a new incarnation replaces `incarnation`, which [`Self::may_need_object`] needs.
-    pub(super) fn record_incarnation(&mut self, incarnation: Epoch) {
+    pub fn record_incarnation(&mut self, incarnation: Epoch) {
         if !self.has_last_epoch() && incarnation.0 > 1 {
             self.later_incarnation.get_or_insert(incarnation);
         }
@@ -135,7 +135,7 @@ impl Predecessor {
         matches!(self.history, ValueLocation::Inline(_))
     }
 
-    pub(super) fn contains_point(&self, position: Option<Position>, time_ms: Option<u64>) -> bool {
+    pub fn contains_point(&self, position: Option<Position>, time_ms: Option<u64>) -> bool {
         position.is_some_and(|position| self.positions.contains(&position))
             || time_ms.is_some_and(|time_ms| self.times_ms.contains(&time_ms))
     }

@@ -3,24 +3,17 @@
 //! One is stored before the manifest write that releases or deletes the tenant. Keys sort by time,
 //! so one listing finds all that are due, however many tenants are idle.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use futures::future::try_join_all;
-use lantern_api::{ApiError, TenantName};
+use lantern_api::TenantName;
 use lantern_bucket::Priority;
-use lantern_log::Manifest;
 use lantern_run::RunError;
 
 use super::{EXPIRY_STEP_DIVISOR, History};
-use crate::{
-    TenantContext, checkpoint_state::CheckpointState, objects::DeletionRequest, scope::TenantScope,
-};
+use crate::{objects::DeletionRequest, scope::TenantScope};
 
 /// The prefix of every reminder's key.
 pub const REMINDER_PREFIX: &str = "expiry/";
-
-const COPY_REMINDER_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Returns the Unix time in milliseconds and the tenant that the key of a reminder names.
 pub fn parse_reminder_key(key: &str) -> Option<(u64, TenantName)> {
@@ -38,56 +31,6 @@ pub(crate) async fn store_reminder(scope: &TenantScope, time_ms: u64) -> Result<
     let bucket = scope.get_context().store.cache.get_bucket();
     bucket.create(&key, Bytes::new(), Priority::Checkpoint).await?;
     Ok(())
-}
-
-impl TenantContext {
-    /// A running copy stores reminders this far ahead. Once the last is due, it counts as abandoned.
-    pub const COPY_REMINDER_DELAY: Duration = Duration::from_secs(180);
-
-    /// Stores the reminder again if a history in the tombstone `state` is overdue, as it may be lost.
-    pub(crate) async fn repair_erasure_reminder(
-        &self,
-        tenant: &TenantName,
-        state: &[u8],
-    ) -> Result<(), RunError> {
-        let state = CheckpointState::decode(state)?;
-        let deadlines_ms = state.get_predecessors().iter().map(|other| other.erasure_time_ms);
-        match deadlines_ms.chain(state.history.as_ref().map(History::get_erasure_time_ms)).min() {
-            Some(time_ms) if !self.is_in_future(time_ms) => {
-                let (scope, _guard) = self.create_scope(tenant, None);
-                store_reminder(&scope, time_ms).await
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Runs `copy`, which writes objects of the epoch after `tombstone`, so that they are deleted if
-    /// no tenant comes to use them.
-    pub async fn run_with_reminders<T>(
-        &self,
-        tombstone: &Manifest,
-        copy: impl Future<Output = T>,
-    ) -> Result<T, ApiError> {
-        let (scope, _guard) = self.create_scope(&tombstone.tenant, Some(tombstone));
-        let renew_reminder = || {
-            store_reminder(
-                &scope,
-                scope.get_store_time_ms() + Self::COPY_REMINDER_DELAY.as_millis() as u64,
-            )
-        };
-        renew_reminder().await?;
-        let renew_periodically = async {
-            loop {
-                tokio::time::sleep(COPY_REMINDER_INTERVAL).await;
-                renew_reminder().await?;
-            }
-        };
-        tokio::select! {
-            biased;
-            failure = renew_periodically => failure,
-            output = copy => Ok(output),
-        }
-    }
 }
 
 impl History {

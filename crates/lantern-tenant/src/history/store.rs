@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::archive::Archive;
 use crate::{
-    collection::{create_object_key, format_object_prefix, get_object_name},
+    object_keys::{create_object_key, format_object_prefix, get_object_name},
     scope::TenantScope,
 };
 

@@ -22,7 +22,7 @@ use crate::{
 /// Decoded effects are applied once they take this much memory, which frees all but their rows.
 const REPLAY_BATCH_BYTES: Threshold = Threshold::new(32 << 20, 256..=4096);
 
-pub(super) fn report_missing_history() -> ApiError {
+pub(crate) fn report_missing_history() -> ApiError {
     let message =
         "no snapshot is pinned there, and the tenant has no history; see retention_seconds";
     ApiError::new(ErrorCode::SnapshotExpired, message)
@@ -75,8 +75,11 @@ impl<'a> Timeline<'a> {
         let (archives, _reservation) = self.read_archives(position, position.next()).await?;
         let Some(record) = archives[0].records.first() else { return Ok(position) };
         let next_time_ms = get_record_time_ms(record);
-        let is_exact =
-            self.scope.get_timestamp_offset().is_timestamp_exact(self.scope, position.next());
+        let is_exact = self.scope.get_timestamp_offset().is_timestamp_exact(
+            self.scope.get_runtime(),
+            self.scope.get_time_range_ms(),
+            position.next(),
+        );
         let problem = match split_time_range(record) {
             Some((range, _)) if range[0] <= time_ms && !is_exact => {
                 let [min_time, next_time] = range.map(format_time_ms);
@@ -202,8 +205,12 @@ impl<'a> Timeline<'a> {
         let read_root = async { Ok(self.reader.read_value::<bytes::Bytes>(&root.value).await?) };
         let (state, (archives, mut reservation)) =
             futures::try_join!(read_root, self.read_archives(root.position, position))?;
-        let mut view =
-            View::open(self.scope.get_context(), self.scope.get_objects(), root.position, &state)?;
+        let mut view = View::open(
+            &self.scope.get_context().store,
+            self.scope.get_objects(),
+            root.position,
+            &state,
+        )?;
         let records = archives.iter().flat_map(Archive::iterate_records);
         let records = Vec::from_iter(records.take_while(|record| record.0 <= position));
         if records.len() as u64 != position.0 - root.position.0 {

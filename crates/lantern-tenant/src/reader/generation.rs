@@ -76,8 +76,12 @@ impl Generation {
         previous: Option<&Self>,
     ) -> Result<Self> {
         let FeedCheckpoint { position, encoded_snapshot, .. } = checkpoint;
-        let mut view =
-            View::open(scope.get_context(), scope.get_objects(), *position, encoded_snapshot)?;
+        let mut view = View::open(
+            &scope.get_context().store,
+            scope.get_objects(),
+            *position,
+            encoded_snapshot,
+        )?;
         if let Some(previous) = previous {
             view.snapshot.share_runs(&previous.replica.get_view().snapshot);
         }

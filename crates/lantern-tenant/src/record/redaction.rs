@@ -8,7 +8,9 @@ use lantern_run::TenantSchema;
 use serde_json::Value;
 
 use crate::{
-    evaluation::{FIELD_INDEX_KEY, FIELD_SEPARATOR, append_field_name, check_declared_values},
+    field_validation::{
+        FIELD_INDEX_KEY, FIELD_SEPARATOR, append_field_name, check_declared_values,
+    },
     record::RequestOutcome,
 };
 

@@ -81,7 +81,7 @@ pub(crate) fn split_timestamp(record: &[u8]) -> (Option<u64>, &[u8]) {
 
 /// What a record keeps of its commit as it was sent, as JSON arrays.
 #[derive(Clone, Copy)]
-pub(crate) struct SentRequest<'a> {
+pub struct SentRequest<'a> {
     pub resolutions: &'a [u8],
     pub preconditions: Option<&'a [u8]>,
 }

@@ -19,16 +19,10 @@ use lantern_api::{
 };
 use lantern_runtime::AbortOnDrop;
 use lantern_scheduler::{Class, MemoryAccount, MemoryUse, Reservation, TaskSize};
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::sleep,
-};
+use tokio::{sync::OwnedSemaphorePermit, time::sleep};
 
 use super::{SequencedCommit, Sequencer, load_fence::Ticket};
-use crate::{
-    TenantOptions,
-    error::{Result, TenantError},
-};
+use crate::error::{Result, TenantError};
 
 /// Commits with higher tickets wait this long for a refused commit whose sender does not answer.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,14 +31,6 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
 /// The memory of a [`Hold`], its task and its reservation in the queue.
 const HOLD_OVERHEAD_BYTES: usize = 2048;
-/// The ledger's capacity divided by these limits the held commits of a node, and those of one tenant.
-pub(crate) const NODE_HOLD_DIVISOR: u64 = 8;
-pub(super) const TENANT_HOLD_DIVISOR: u64 = 24;
-
-/// Returns a semaphore with one permit for each byte of the ledger's capacity divided by `divisor`.
-pub(crate) fn create_hold_budget(options: &TenantOptions, divisor: u64) -> Arc<Semaphore> {
-    Arc::new(Semaphore::new((options.ledger_capacity_bytes / divisor) as usize))
-}
 
 /// A commit whose memory is charged to the ledger after its request has ended.
 struct HeldCommit {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::{
-    ErasureScope, TenantContext, checkpoint_state::CheckpointState, history::encode_final_state,
+    ErasureScope, TenantContext, checkpoint_state::CheckpointState, tombstone::encode_final_state,
 };
 
 const FORMAT_VERSION: u8 = 1;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use futures::future::BoxFuture;
 use lantern_api::{
-    ChangesRequest, CompactResponse, CopyRequest, ErrorCode, HistoryRange, Position,
-    RestoreRequest, TenantDescription, TenantName,
+    CompactResponse, CopyRequest, ErrorCode, HistoryRange, Position, RestoreRequest,
+    TenantDescription, TenantName,
 };
 use lantern_log::LogError;
 use lantern_scheduler::{Class, TaskSize, WorkContext};
@@ -15,7 +15,8 @@ use crate::{
     ErasureScope, PreparedRestore, RestorePlan, TenantError,
     engine::Engine,
     error::{Result, verify_corruption},
-    history::{encode_final_state, report_required_purge},
+    history_reader::HistoryReader,
+    tombstone::{encode_final_state, report_required_purge},
 };
 
 impl Tenant {
@@ -143,24 +144,35 @@ impl Tenant {
         Ok(self.describe_view(&view, owner))
     }
 
-    /// Returns the JSON of a page of the change feed, after waiting up to `wait_ms` for a record.
-    #[lantern_runtime::boxed_future]
-    pub async fn read_changes(&self, request: ChangesRequest) -> Result<Bytes> {
+    /// If `position` is the confirmed position, waits until the next record is confirmed, the tenant is
+    /// deposed or `timeout` has passed.
+    pub async fn wait_for_record_after(&self, position: Position, timeout: Duration) {
         let Engine { log, head, .. } = &*self.engine;
-        if request.wait_ms > 0 && log.get_confirmed_position() == request.after {
+        if !timeout.is_zero() && log.get_confirmed_position() == position {
             let wait_for_record = async {
-                head.wait_for_append(request.after).await;
-                log.wait_confirmed(request.after.next()).await
+                head.wait_for_append(position).await;
+                log.wait_confirmed(position.next()).await
             };
-            let max_wait = Duration::from_millis(request.wait_ms);
             tokio::select! {
                 biased;
                 () = log.wait_deposed() => {}
-                _ = tokio::time::timeout(max_wait, wait_for_record) => {}
+                _ = tokio::time::timeout(timeout, wait_for_record) => {}
             }
         }
+    }
+
+    /// Runs `read` like a linearizable query, on a history that may lack the records up to `after`.
+    pub async fn read_history<T: Send + 'static>(
+        &self,
+        after: Position,
+        read: impl for<'a> FnOnce(HistoryReader<'a>) -> BoxFuture<'a, Result<T>> + Send + 'static,
+    ) -> Result<T> {
         let retention = self.engine.retention.clone();
-        self.run_read(async move { retention.read_changes(request).await }).await
+        self.run_read(async move {
+            let read = async { read(HistoryReader::open(&retention, after).await?).await };
+            retention.detect_expiry(read).await
+        })
+        .await
     }
 
     /// Runs `read` like a query. Its result, an error included, waits for a barrier.

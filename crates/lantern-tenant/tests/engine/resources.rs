@@ -240,7 +240,10 @@ async fn page_of_changes_is_reserved_and_limited_by_its_expanded_size() {
         owner.commit(json!([{"op": "patch_where", "filter": {"revision": 1}, "set": set}])).await;
     }
     let account = open_account(&ledger);
-    let read = owner.tenant.read_changes(crate::support::parse(json!({"after": position})));
+    let read = lantern_history::read_changes(
+        &owner.tenant,
+        crate::support::parse(json!({"after": position})),
+    );
     let page = account.clone().attach_to(read).await.unwrap();
     assert!(page.ends_with(format!(r#""position":{}}}"#, position.0 + 2).as_bytes()));
     assert!((page.len()..2 * page.len()).contains(&(ledger.get_total_bytes() as usize)));

@@ -4,47 +4,43 @@
 //! at the next position. That one manifest write decides the state, the position and the outcome of
 //! the request id, and every replica starts again from it in the next epoch.
 
+mod copy_source;
+mod request_ids;
+mod runs;
+mod source;
+mod unapplied_tail;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use lantern_api::{
-    ApiError, Epoch, ErrorCode, Position, RestoreRequest, Schema, TenantName, format_time_ms,
+    ApiError, ErrorCode, Position, RestoreRequest, Schema, TenantName, format_time_ms,
 };
-use lantern_bucket::Priority;
 use lantern_log::Manifest;
-use lantern_run::{Destination, RequestKey, RequestRecord};
 use lantern_scheduler::{Class, WorkContext};
-use lantern_snapshot::{Change, PartKind, PartStatistics, Snapshot, encode_empty_state};
-use lantern_threshold::Threshold;
-use tokio_util::sync::DropGuard;
-use twox_hash::XxHash3_128;
+use lantern_snapshot::{Snapshot, encode_empty_state};
 
-use super::{
-    History, RootCandidate,
-    store::ValueLocation,
-    timeline::{Timeline, report_missing_history},
-    unapplied_tail::UnappliedTail,
+use self::{
+    request_ids::find_earlier_restore, runs::store_memory_parts, unapplied_tail::UnappliedTail,
 };
 use crate::{
     TenantContext, TenantError,
-    build::merge_parts,
     checkpoint_state::CheckpointState,
-    checkpointer::group_parts,
-    collection::create_object_key,
     engine::Engine,
     error::{Result, report_unknown_outcome, verify_corruption},
     field_changes::FieldChanges,
-    fingerprint::Fingerprint,
-    objects::ObjectRegistry,
-    record::{RequestOutcome, report_corrupt_record},
+    history::{
+        History, RootCandidate, Timeline, ValueLocation, report_missing_history, store_reminder,
+    },
     scope::TenantScope,
-    sequencer::check_request_horizon,
     view::View,
 };
 
-/// Commits wait for a restore, so its replayed records are built in parallel runs of this size.
-const RESTORE_RUN_BYTES: Threshold = Threshold::new(8 << 20, 256..=4096);
+pub use self::copy_source::CopySource;
+pub(crate) use self::{
+    request_ids::create_request_change,
+    runs::{rewrite_parts, store_snapshot},
+};
 
 /// What is left to do for a restore request.
 pub enum RestorePlan<T> {
@@ -56,25 +52,25 @@ pub enum RestorePlan<T> {
 /// The state to restore, which is loaded while commits go on.
 pub struct PreparedRestore {
     request: RestoreRequest,
-    pub(super) source: View,
-    pub(super) base: RestoreBase,
+    source: View,
+    base: RestoreBase,
 }
 
 /// What names the objects of the state to restore. None is collected while the manifest has it.
-pub(super) enum RestoreBase {
+enum RestoreBase {
     Root(Position, ValueLocation),
     /// The encoded snapshot of a pin or of the checkpoint.
     Snapshot(Bytes),
 }
 
 impl PreparedRestore {
-    pub(super) fn from_snapshot(request: RestoreRequest, source: View, encoding: Bytes) -> Self {
+    fn from_snapshot(request: RestoreRequest, source: View, encoding: Bytes) -> Self {
         Self { request, source, base: RestoreBase::Snapshot(encoding) }
     }
 
     /// `timeline` has every record up to `sealed_time_ms`, so a later time is refused unless a
     /// record follows it.
-    pub(super) async fn load(
+    async fn load(
         timeline: &Timeline<'_>,
         request: RestoreRequest,
         sealed_time_ms: u64,
@@ -115,7 +111,7 @@ impl PreparedRestore {
                 View::from_snapshot(scope.get_objects(), snapshot)
             }
             None => View::open(
-                scope.get_context(),
+                &scope.get_context().store,
                 scope.get_objects(),
                 last_position,
                 &state.snapshot,
@@ -175,95 +171,6 @@ impl PreparedRestore {
         }
         Ok(RestorePlan::Pending(state))
     }
-}
-
-/// Writes the memory parts of `snapshot` as runs, and returns its encoding.
-pub(super) async fn store_snapshot(scope: &TenantScope, snapshot: Snapshot) -> Result<Bytes> {
-    let snapshot = store_memory_parts(scope, snapshot).await?;
-    Ok(snapshot
-        .encode_state(
-            &create_object_key(scope),
-            None,
-            scope.get_context().get_encoding(),
-            Priority::Checkpoint,
-        )
-        .await?
-        .bytes)
-}
-
-async fn store_memory_parts(scope: &TenantScope, snapshot: Snapshot) -> Result<Snapshot> {
-    let is_in_memory = |part: &PartStatistics| part.kind != PartKind::Stored;
-    rewrite_parts(scope, snapshot, Priority::Checkpoint, is_in_memory).await
-}
-
-/// Returns `snapshot` with new runs of the scope's tenant in place of the selected parts.
-pub(super) async fn rewrite_parts(
-    scope: &TenantScope,
-    snapshot: Snapshot,
-    priority: Priority,
-    is_selected: impl Fn(&PartStatistics) -> bool,
-) -> Result<Snapshot> {
-    let view = View::from_snapshot(scope.get_objects(), snapshot);
-    let parts = view.snapshot.get_part_statistics();
-    let selected_parts: Vec<_> = parts.iter().filter(|part| is_selected(part)).collect();
-    let total_bytes = selected_parts.iter().map(|part| part.summary.byte_count as usize).sum();
-    let run_bytes = RESTORE_RUN_BYTES.get_limit_for(total_bytes) as u64;
-    let builds = group_parts(selected_parts, run_bytes).into_iter().map(|part_ids| {
-        let destination = Destination::Bucket { key: create_object_key(scope), priority };
-        merge_parts(scope, &view, part_ids, destination, None)
-    });
-    let merges = try_join_all(builds).await?;
-    Ok(view.replace_parts(scope.get_objects(), &merges)?.snapshot)
-}
-
-/// Returns the change that commits the id of `request`. A copy has a `source_tenant`.
-pub(super) fn create_request_change(
-    scope: &TenantScope,
-    request: &RestoreRequest,
-    source_tenant: Option<&TenantName>,
-    position: Position,
-) -> Result<Change> {
-    let mut outcome = Vec::new();
-    RequestOutcome::Committed { epoch: scope.get_epoch(), affected: Vec::new() }
-        .encode(&mut outcome);
-    let (id, fingerprint) =
-        (request.request_id.as_str().into(), compute_fingerprint(request, source_tenant)?);
-    let request = Some(RequestRecord { id, fingerprint, position, outcome: outcome.into() });
-    Ok(Change { position, effects: Vec::new(), request })
-}
-
-fn compute_fingerprint(
-    request: &RestoreRequest,
-    source_tenant: Option<&TenantName>,
-) -> Result<Fingerprint, ApiError> {
-    let content = postcard::to_extend(
-        &(request.position, request.parse_time()?, source_tenant),
-        b"restore".to_vec(),
-    );
-    Ok(XxHash3_128::oneshot(&content.expect("postcard can encode integers")).to_le_bytes())
-}
-
-/// Returns the position at which `request` has taken effect. Fails if its id has another outcome.
-pub(super) async fn find_earlier_restore(
-    snapshot: &Snapshot,
-    request: &RestoreRequest,
-    source_tenant: Option<&TenantName>,
-) -> Result<Option<Position>> {
-    let id = &request.request_id;
-    let Some(record) = snapshot.find_request(id).await? else {
-        check_request_horizon(snapshot, id, &RequestKey::new(id))?;
-        return Ok(None);
-    };
-    let outcome = RequestOutcome::decode(&record.outcome)
-        .map_err(|cause| report_corrupt_record(record.position, cause))?;
-    let (code, problem) = match outcome {
-        RequestOutcome::Resolved => (ErrorCode::RequestAborted, "was aborted by resolve"),
-        _ if record.fingerprint == compute_fingerprint(request, source_tenant)? => {
-            return Ok(Some(record.position));
-        }
-        _ => (ErrorCode::RequestIdReused, "was used with other content"),
-    };
-    Err(ApiError::new(code, format!("request_id {id:?} {problem}")).into())
 }
 
 impl Engine {
@@ -344,7 +251,7 @@ impl Engine {
         // The next epoch collects the objects that this one has replaced.
         match &mut state.history {
             Some(history) => history.schedule_reminder(&self.scope, 0).await?,
-            None => super::store_reminder(&self.scope, self.scope.get_store_time_ms()).await?,
+            None => store_reminder(&self.scope, self.scope.get_store_time_ms()).await?,
         }
         let state = state.encode_for_version(self.scope.get_context().get_write_version());
         self.log.release(position, state).await.map_err(report_unknown_outcome)?;
@@ -353,21 +260,6 @@ impl Engine {
 }
 
 impl TenantContext {
-    /// Returns the scope in which the first state after `tombstone` is built.
-    pub(super) fn create_scope(
-        &self,
-        tenant: &TenantName,
-        tombstone: Option<&Manifest>,
-    ) -> (Arc<TenantScope>, DropGuard) {
-        let epoch = tombstone.map_or(Epoch(0), |tombstone| tombstone.epoch).next();
-        TenantScope::new(
-            self.clone(),
-            tenant.clone(),
-            epoch,
-            ObjectRegistry::new(self.deletion_queue.clone()),
-        )
-    }
-
     /// Returns the checkpoint state with which `request` creates the tenant of `tombstone` again.
     #[lantern_runtime::boxed_future]
     pub async fn encode_undeleted_state(
@@ -442,8 +334,7 @@ impl TenantContext {
             let root =
                 RootCandidate { position, schema: Arc::new(schema), encoded_snapshot, time_ms };
             // An object under a name without a manifest would look like a lost manifest.
-            let value = ValueLocation::new_inline(&root.encoded_snapshot);
-            state.history = Some(History::from_root(&scope, &root, value)?);
+            state.history = Some(History::start_inline(&scope, &root)?);
         }
         Ok(state.encode_for_version(self.get_write_version()))
     }

@@ -8,7 +8,6 @@ use lantern_api::{ErrorCode, Position};
 use lantern_snapshot::Effect;
 use tokio::sync::MutexGuard;
 
-use super::{History, archive::get_record_time_ms};
 use crate::{
     TenantError, checkpoint::Checkpoint, checkpoint_state::CheckpointState, engine::Engine,
     error::Result, head::HeadState, record::decode_record, view::View,
@@ -19,15 +18,6 @@ pub(super) struct UnappliedTail {
     /// Has the position, schema and request ids after `records`, but the rows and edges before them.
     /// It must never be queried or published.
     pub request_view: View,
-}
-
-impl History {
-    /// Adds `records` without a root. The caller adds a restoration next.
-    pub(super) fn add_unapplied_records(&mut self, records: Vec<Bytes>) {
-        let time_ms = records.last().map_or(0, |record| get_record_time_ms(record));
-        self.last_time_ms = self.last_time_ms.max(time_ms);
-        self.tail.records.extend(records);
-    }
 }
 
 impl Engine {
@@ -51,7 +41,8 @@ impl Engine {
             self.head.lock_state().get_unarchived_records().get_range(start, end).map(Vec::from);
         let records = records.filter(|records| !records.is_empty()).ok_or(error)?;
         let encoded = published.encoded_snapshot;
-        let view = View::open(self.scope.get_context(), self.scope.get_objects(), start, &encoded)?;
+        let view =
+            View::open(&self.scope.get_context().store, self.scope.get_objects(), start, &encoded)?;
         let decode_without_writes = |position, record: &Bytes| {
             let mut change = decode_record(position, record)?;
             change.effects.retain(|effect| matches!(effect, Effect::SetSchema(_)));
@@ -83,7 +74,8 @@ impl Engine {
         let pins = self.checkpointer.get_unexpired_pins();
         let (context, objects) = (self.scope.get_context(), self.scope.get_objects());
         let (published, _objects) = self.checkpointer.get_published_checkpoint();
-        let view = View::open(context, objects, published.position, &published.encoded_snapshot)?;
+        let view =
+            View::open(&context.store, objects, published.position, &published.encoded_snapshot)?;
         let mut base = Checkpoint::new(context, objects, view, published.encoded_snapshot, &pins);
         let mut state = self.checkpointer.create_manifest_state(&mut base, &pins).await?;
         state.counts.commit_count = tail.request_view.commit_count;

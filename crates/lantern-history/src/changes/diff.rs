@@ -9,6 +9,7 @@ use lantern_api::{ApiError, Position, limits::MAX_ROW_BYTES};
 use lantern_run::{CompactString, Direction, Edge, EdgeScan, Row};
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Effect, Snapshot};
+use lantern_tenant::DECODED_EFFECT_BYTES;
 use lantern_threshold::Threshold;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +17,7 @@ use super::{
     MAX_PAGE_RECORD_BYTES,
     undo::{UndoEffects, count_edge_bytes},
 };
-use crate::{error::Result, history::archive::DECODED_EFFECT_BYTES};
+use crate::Result;
 
 /// A page ends after comparing this much, even if it found no difference.
 const MAX_COMPARED_BYTES: Threshold = Threshold::new(128 << 20, 1024..=8192);

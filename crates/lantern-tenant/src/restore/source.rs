@@ -7,12 +7,12 @@ use lantern_bucket::Priority;
 use lantern_run::RunError;
 use lantern_snapshot::{PartKind, Snapshot, verify_new_objects};
 
-use super::{PreparedRestore, restore::RestoreBase};
+use super::{PreparedRestore, RestoreBase};
 use crate::{
-    checkpointer::group_parts,
-    collection::{create_object_key, get_file_key},
+    build::group_parts,
     engine::Engine,
     error::Result,
+    object_keys::{create_object_key, get_file_key},
     scope::TenantScope,
 };
 

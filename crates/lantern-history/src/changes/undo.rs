@@ -7,25 +7,16 @@ use std::{
     sync::Arc,
 };
 
-use bytes::Bytes;
 use lantern_api::{ApiError, Condition, ErrorCode, Filter, Position};
 use lantern_query::count_matching_rows;
 use lantern_run::{CompactString, Direction, Edge, EdgeScan, TenantSchema};
 use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
 use lantern_snapshot::{Effect, Snapshot};
+use lantern_tenant::{DECODED_EFFECT_BYTES, HistoryReader, PastRecord, Restoration, TenantError};
 use lantern_threshold::Threshold;
 
 use super::{diff::DiffCursor, list_changed_fields};
-use crate::{
-    TenantError,
-    error::Result,
-    evaluation::collect_vector_fields,
-    history::{
-        Retention,
-        archive::{DECODED_EFFECT_BYTES, Restoration, decode_reserved_record},
-        timeline::Timeline,
-    },
-};
+use crate::Result;
 
 /// A change within one page undoes at most this size of records, and brings back as much data.
 const MAX_RESTORE_BYTES: usize = 32 << 20;
@@ -70,129 +61,124 @@ pub(super) fn count_edge_bytes(edge: &Edge) -> usize {
     edge.source.len() + edge.label.len() + edge.target.len() + edge.fields.len()
 }
 
-impl Timeline<'_> {
-    /// Returns the effects of the restore at `position` from `cursor` on, and the schema there.
-    /// Without a `cursor`, it fails unless one page has them all.
-    #[lantern_runtime::boxed_future]
-    pub(super) async fn describe_restore(
-        &self,
-        retention: &Retention,
-        restoration: Restoration,
-        position: Position,
-        old_schema: &TenantSchema,
-        cursor: Option<DiffCursor>,
-    ) -> Result<(UndoEffects, Arc<TenantSchema>)> {
-        if position < self.get_start().0 {
-            // A purge that began before this restore has kept its record, but not its state.
-            let resume_position = self.get_start().0;
-            let message = format!(
-                "a purge has erased the state that was restored at position {position}; read the \
-                 tenant at position {resume_position} and continue after it"
-            );
-            let error = ApiError::new(ErrorCode::SnapshotExpired, message);
-            return Err(error.with_detail("resume_position", resume_position.0).into());
+/// Returns the effects of the restore at `position` from `cursor` on, and the schema there.
+/// Without a `cursor`, it fails unless one page has them all.
+#[lantern_runtime::boxed_future]
+pub(super) async fn describe_restore(
+    history: &HistoryReader<'_>,
+    restoration: Restoration,
+    position: Position,
+    old_schema: &TenantSchema,
+    cursor: Option<DiffCursor>,
+) -> Result<(UndoEffects, Arc<TenantSchema>)> {
+    if position < history.get_start_position() {
+        // A purge that began before this restore has kept its record, but not its state.
+        let resume_position = history.get_start_position();
+        let message = format!(
+            "a purge has erased the state that was restored at position {position}; read the \
+             tenant at position {resume_position} and continue after it"
+        );
+        let error = ApiError::new(ErrorCode::SnapshotExpired, message);
+        return Err(error.with_detail("resume_position", resume_position.0).into());
+    }
+    let source_position = restoration.source_position.ok_or(report_discontinuity(position))?;
+    let view = history.load_snapshot(position).await?;
+    let (snapshot, schema) = (view.get_snapshot(), view.get_snapshot().get_schema().clone());
+    // The consumer drops these fields, so it needs their rows also if those have not changed.
+    let mut dropped_names = Vec::new();
+    for name in list_changed_fields(old_schema, &schema) {
+        let filter = Filter::Field { path: name.to_owned(), condition: Condition::Exists };
+        if count_matching_rows(snapshot, &filter).await? > 0 {
+            dropped_names.push(name);
         }
-        let source_position = restoration.source_position.ok_or(report_discontinuity(position))?;
-        let view = self.load_view(position).await?;
-        let (snapshot, schema) = (&view.snapshot, view.snapshot.get_schema().clone());
-        // The consumer drops these fields, so it needs their rows also if those have not changed.
-        let mut dropped_names = Vec::new();
-        for name in list_changed_fields(old_schema, &schema) {
-            let filter = Filter::Field { path: name.to_owned(), condition: Condition::Exists };
-            if count_matching_rows(snapshot, &filter).await? > 0 {
-                dropped_names.push(name);
-            }
-        }
-        if dropped_names.is_empty() && cursor.as_ref().is_none_or(DiffCursor::is_at_start) {
-            let mut undo = UndoEffects::new(position, cursor.is_some());
-            match self.undo_records(&mut undo, source_position, snapshot).await {
-                Err(TenantError::Api(error)) if error.code == ErrorCode::SnapshotExpired => {}
-                result => return result.map(|()| (undo, schema)),
-            }
-        }
-        // Each page needs this view, which the tenant keeps.
-        let old_view = match retention.read_view(Position(position.0 - 1)).await {
-            Err(TenantError::Api(error)) if error.code == ErrorCode::SnapshotExpired => {
-                return Err(report_discontinuity(position).into());
-            }
-            result => result?,
-        };
+    }
+    if dropped_names.is_empty() && cursor.as_ref().is_none_or(DiffCursor::is_at_start) {
         let mut undo = UndoEffects::new(position, cursor.is_some());
-        let cursor = cursor.unwrap_or(DiffCursor::START);
-        undo.add_differences([&old_view.snapshot, snapshot], &dropped_names, cursor).await?;
-        if undo.next_cursor.is_some() && !undo.has_cursor {
+        match undo_records(history, &mut undo, source_position, snapshot).await {
+            Err(TenantError::Api(error)) if error.code == ErrorCode::SnapshotExpired => {}
+            result => return result.map(|()| (undo, schema)),
+        }
+    }
+    // Each page needs this view, which the tenant keeps.
+    let old_view = match history.load_cached_snapshot(Position(position.0 - 1)).await {
+        Err(TenantError::Api(error)) if error.code == ErrorCode::SnapshotExpired => {
             return Err(report_discontinuity(position).into());
         }
-        Ok((undo, schema))
+        result => result?,
+    };
+    let mut undo = UndoEffects::new(position, cursor.is_some());
+    let cursor = cursor.unwrap_or(DiffCursor::START);
+    undo.add_differences([old_view.get_snapshot(), snapshot], &dropped_names, cursor).await?;
+    if undo.next_cursor.is_some() && !undo.has_cursor {
+        return Err(report_discontinuity(position).into());
     }
+    Ok((undo, schema))
+}
 
-    async fn undo_records(
-        &self,
-        undo: &mut UndoEffects,
-        source_position: Position,
-        snapshot: &Snapshot,
-    ) -> Result<()> {
-        let writes = self.collect_undone_writes(source_position, undo).await?;
-        let writes = writes.ok_or_else(|| report_discontinuity(undo.position))?;
-        let ids = Vec::from_iter(writes.row_ids.iter().map(CompactString::as_str));
-        for ids in ids.chunks(ROW_BATCH_SIZE.get_limit_for(ids.len())) {
-            undo.add_rows(snapshot, ids).await?;
-            undo.check_size(undo.byte_count)?;
-        }
-        for (selector, targets) in writes.edges {
-            undo.add_edges(snapshot, selector, targets).await?;
-            yield_if_due().await;
-        }
-        Ok(())
+async fn undo_records(
+    history: &HistoryReader<'_>,
+    undo: &mut UndoEffects,
+    source_position: Position,
+    snapshot: &Snapshot,
+) -> Result<()> {
+    let writes = collect_undone_writes(history, source_position, undo).await?;
+    let writes = writes.ok_or_else(|| report_discontinuity(undo.position))?;
+    let ids = Vec::from_iter(writes.row_ids.iter().map(CompactString::as_str));
+    for ids in ids.chunks(ROW_BATCH_SIZE.get_limit_for(ids.len())) {
+        undo.add_rows(snapshot, ids).await?;
+        undo.check_size(undo.byte_count)?;
     }
+    for (selector, targets) in writes.edges {
+        undo.add_edges(snapshot, selector, targets).await?;
+        yield_if_due().await;
+    }
+    Ok(())
+}
 
-    /// Returns `None` if a write may have changed every row.
-    async fn collect_undone_writes(
-        &self,
-        mut min_position: Position,
-        undo: &mut UndoEffects,
-    ) -> Result<Option<WriteSet>> {
-        let (mut writes, mut byte_count) = (WriteSet::default(), 0);
-        let mut ranges = vec![(min_position, Position(undo.position.0 - 1))];
-        while let Some((start, end)) = ranges.pop() {
-            if start >= end {
-                continue;
-            }
-            let (mut archives, _reservation) = self.read_archives(start, start.next()).await?;
-            let archive = archives[0].split_until(end);
-            byte_count += archive.count_bytes();
-            undo.check_size(byte_count)?;
-            if archive.records.is_empty() {
+/// Returns `None` if a write may have changed every row.
+async fn collect_undone_writes(
+    history: &HistoryReader<'_>,
+    mut min_position: Position,
+    undo: &mut UndoEffects,
+) -> Result<Option<WriteSet>> {
+    let (mut writes, mut byte_count) = (WriteSet::default(), 0);
+    let mut ranges = vec![(min_position, Position(undo.position.0 - 1))];
+    while let Some((start, end)) = ranges.pop() {
+        if start >= end {
+            continue;
+        }
+        let batch = history.read_stored_records(start, end).await?;
+        byte_count += batch.count_bytes();
+        undo.check_size(byte_count)?;
+        if batch.is_empty() {
+            return Ok(None);
+        }
+        ranges.push((batch.get_last_position(), end));
+        for record in batch.iterate_records() {
+            if let Some(earlier) = record.decode_restoration() {
+                let Some(source_position) = earlier.source_position else { return Ok(None) };
+                ranges.push((source_position, min_position));
+                min_position = min_position.min(source_position);
+            } else if !writes.add_record(record, batch.get_schema())? {
                 return Ok(None);
             }
-            ranges.push((archive.get_last_position(), end));
-            for (position, record) in archive.iterate_records() {
-                if let Some(earlier) = Restoration::decode_record(record) {
-                    let Some(source_position) = earlier.source_position else { return Ok(None) };
-                    ranges.push((source_position, min_position));
-                    min_position = min_position.min(source_position);
-                } else if !writes.add_record(position, record, &archive.schema)? {
-                    return Ok(None);
-                }
-                undo.reservation
-                    .grow_to(DECODED_EFFECT_BYTES * (writes.row_ids.len() + writes.edges.len()))?;
-            }
-            yield_if_due().await;
+            undo.reservation
+                .grow_to(DECODED_EFFECT_BYTES * (writes.row_ids.len() + writes.edges.len()))?;
         }
-        Ok(Some(writes))
+        yield_if_due().await;
     }
+    Ok(Some(writes))
 }
 
 impl WriteSet {
     /// Returns false if a field has been dropped since `earlier_schema`.
     fn add_record(
         &mut self,
-        position: Position,
-        record: &Bytes,
+        record: PastRecord<'_>,
         earlier_schema: &TenantSchema,
     ) -> Result<bool> {
-        let (change, _reservation) = decode_reserved_record(position, record)?;
-        for effect in change.effects {
+        let decoded = record.decode_log_record()?;
+        for effect in decoded.effects {
             match effect {
                 Effect::PutRow(row) => _ = self.row_ids.insert(row.id.clone()),
                 Effect::PatchRows(patch) => self.row_ids.extend(patch.ids.iter().cloned()),
@@ -254,7 +240,7 @@ impl UndoEffects {
 
     /// Puts the rows of `ids` that `snapshot` has, and deletes the others.
     pub async fn add_rows(&mut self, snapshot: &Snapshot, ids: &[&str]) -> Result<()> {
-        let vector_fields = collect_vector_fields(snapshot.get_schema());
+        let vector_fields = Vec::from_iter(snapshot.get_schema().vectors.values().copied());
         for (&id, row) in ids.iter().zip(snapshot.get_rows(ids, &vector_fields).await?) {
             self.add_effect(row.map_or_else(|| Effect::DeleteRow(id.into()), Effect::PutRow))?;
         }

@@ -7,34 +7,26 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use futures::future::try_join_all;
-use lantern_api::Position;
 use lantern_bucket::Priority;
 use lantern_cache::ReadOptions;
 use lantern_scheduler::Class;
 use lantern_snapshot::{PartId, PartKind, PartStatistics, Snapshot};
 
-use super::{
-    History, ValueReader, index::PagedIndex, list_root_names, store::write_root_value,
-    thinning::RECENT_ROOT_COUNT,
-};
 use crate::{
     TenantError,
-    collection::create_object_key,
+    checkpoint_state::CLEANING_PIN_ID,
     engine::Engine,
     error::Result,
     merges::{MergeSize, PendingMerges},
-    scope::TenantScope,
+    object_keys::create_object_key,
     view::View,
 };
 
-/// No request can name this pin, because of the slash.
-pub(crate) const CLEANING_PIN_ID: &str = "copy-/cleaning";
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Returns the runs of `snapshot` whose objects hold removed rows, edges, values or request ids.
-pub(super) async fn list_runs_with_dead_data(snapshot: &Snapshot) -> Result<Vec<PartStatistics>> {
+pub async fn list_runs_with_dead_data(snapshot: &Snapshot) -> Result<Vec<PartStatistics>> {
     let options = ReadOptions { priority: Priority::Checkpoint, retain_in_memory: false };
     let mut reads = Vec::new();
     for part in snapshot.load_parts().await? {
@@ -121,34 +113,6 @@ impl Engine {
             if let Some(merge) = view.snapshot.adopt_merge(&merge).await? {
                 self.cursors.replace_view(view.replace_parts(objects, &[merge])?);
             }
-        }
-        Ok(())
-    }
-}
-
-impl History {
-    /// Replaces each root for whose position and encoded snapshot `encode_root` yields another one.
-    pub async fn replace_roots<F: Future<Output = Result<Option<Bytes>>>>(
-        &mut self,
-        scope: &TenantScope,
-        encode_root: impl Fn(Position, Bytes) -> F,
-    ) -> Result<()> {
-        let (reader, encode_root) =
-            (&ValueReader::from_scope(scope, Priority::Checkpoint), &encode_root);
-        let mut replacements = Vec::new();
-        for mut root in self.roots.list_range(reader, None, Position(u64::MAX)).await?.0 {
-            replacements.push(async move {
-                let old_state = reader.read_value(&root.value).await?;
-                if let Some(state) = encode_root(root.position, old_state).await? {
-                    root.object_names = list_root_names(&state)?;
-                    root.value = write_root_value(scope, &state).await?;
-                }
-                Result::<_>::Ok(root)
-            });
-        }
-        self.roots = PagedIndex::default();
-        for root in try_join_all(replacements).await? {
-            self.roots.push_leaf(scope, root, RECENT_ROOT_COUNT.get_value()).await?;
         }
         Ok(())
     }

@@ -3,20 +3,27 @@
 //! The manifest lists the newest records. One with a past time leaves it by raising a horizon, and
 //! any other becomes an aborted request id first.
 
-use lantern_api::Position;
+use lantern_api::{Position, get_request_id_timestamp};
 use serde::{Deserialize, Serialize};
 
 /// A client whose clock is behind by less than this gets no new pin refused, unless the list is full.
 const MIN_RECORD_LIFETIME_MS: u64 = 24 * 3600 * 1000;
 /// These and one batch take up to 30 KB of the manifest.
-pub(super) const MAX_RECORD_COUNT: usize = 1024;
+pub(crate) const MAX_RECORD_COUNT: usize = 1024;
 /// Excess records leave a list together, since they give the next pin a new position and a run.
 const EXCESS_BATCH_SIZE: usize = 256;
 /// The time of a record without a UUIDv7, which no horizon can cover.
-pub(super) const UNKNOWN_TIME_MS: u64 = u64::MAX;
+pub(crate) const UNKNOWN_TIME_MS: u64 = u64::MAX;
+const UUID_LENGTH: usize = 36;
+
+/// Returns the hash and the time of an `id` that ends with a UUIDv7, as those of the SDKs do.
+pub(crate) fn parse_single_use_id(id: &str) -> Option<(u64, u64)> {
+    let time_ms = get_request_id_timestamp(id.get(id.len().checked_sub(UUID_LENGTH)?..)?)?;
+    Some((twox_hash::XxHash3_64::oneshot(id.as_bytes()), time_ms))
+}
 
 /// Returns the request id that stands for the record with `hash`. It never expires.
-pub(super) fn format_request_id(hash: u64) -> String {
+pub(crate) fn format_request_id(hash: u64) -> String {
     format!("_pin_call_{hash:016x}")
 }
 
@@ -25,7 +32,7 @@ pub(crate) struct RecordTimes {
     /// For each record, the time in its UUIDv7, or else [`UNKNOWN_TIME_MS`].
     times_ms: Vec<u64>,
     /// Every forgotten record has an earlier time.
-    pub(super) horizon_ms: u64,
+    pub horizon_ms: u64,
 }
 
 /// The hash of each call, with its pin's position. Frequent calls whose repetition is harmless have

@@ -7,27 +7,25 @@
 use std::ops::RangeInclusive;
 
 use lantern_api::Position;
+use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 
-use crate::{
-    record::{MAX_TIMESTAMP_SKEW_MS, split_time_range},
-    scope::TenantScope,
-};
+use crate::record::{MAX_TIMESTAMP_SKEW_MS, split_time_range};
 
 /// The positions of the last records whose timestamps were equally far ahead of the monotonic
 /// clock, and that offset in milliseconds.
 #[derive(Default)]
 pub(crate) struct TimestampOffset(Mutex<Option<(RangeInclusive<Position>, i64)>>);
 
-fn compute_offset_ms(scope: &TenantScope, time_ms: u64) -> i64 {
-    time_ms as i64 - scope.get_runtime().now().as_millis() as i64
+fn compute_offset_ms(runtime: &Runtime, time_ms: u64) -> i64 {
+    time_ms as i64 - runtime.now().as_millis() as i64
 }
 
 impl TimestampOffset {
     /// Call when this process has dated `record` and appended it at `position`.
-    pub fn add_record(&self, scope: &TenantScope, position: Position, record: &[u8]) {
+    pub fn add_record(&self, runtime: &Runtime, position: Position, record: &[u8]) {
         let Some(([_, time_ms], _)) = split_time_range(record) else { return };
-        let new_offset_ms = compute_offset_ms(scope, time_ms);
+        let new_offset_ms = compute_offset_ms(runtime, time_ms);
         match &mut *self.0.lock() {
             Some((positions, offset_ms))
                 if offset_ms.abs_diff(new_offset_ms) <= MAX_TIMESTAMP_SKEW_MS =>
@@ -39,9 +37,14 @@ impl TimestampOffset {
     }
 
     /// Returns whether the record at `position` is known to date from the end of its time range.
-    pub fn is_timestamp_exact(&self, scope: &TenantScope, position: Position) -> bool {
-        let [min_time_ms, max_time_ms] = scope.get_time_range_ms();
-        let present_offset_ms = compute_offset_ms(scope, max_time_ms);
+    /// `min_time_ms` and `max_time_ms` bound the present Unix time.
+    pub fn is_timestamp_exact(
+        &self,
+        runtime: &Runtime,
+        [min_time_ms, max_time_ms]: [u64; 2],
+        position: Position,
+    ) -> bool {
+        let present_offset_ms = compute_offset_ms(runtime, max_time_ms);
         self.0.lock().as_ref().is_some_and(|(positions, offset_ms)| {
             min_time_ms == max_time_ms
                 && positions.contains(&position)

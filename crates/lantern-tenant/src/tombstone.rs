@@ -4,17 +4,17 @@
 //! an empty snapshot with the quotas, and the predecessors; without either, it has no state.
 
 use bytes::Bytes;
-use lantern_api::{ApiError, DeletedTenant, ErrorCode, Position, SettingKey, format_time_ms};
+use lantern_api::{
+    ApiError, DeletedTenant, ErrorCode, Position, SettingKey, TenantName, format_time_ms,
+};
 use lantern_log::Manifest;
 use lantern_run::{RunError, TenantSchema};
 use lantern_snapshot::{Encoding, Snapshot, encode_empty_state};
 
-use super::{
-    History, Predecessor, RootCandidate, archive::Restoration, predecessors::update_predecessors,
-};
 use crate::{
     TenantContext,
     checkpoint_state::{CheckpointState, StateTrailer},
+    history::{History, Predecessor, RootCandidate, store_reminder, update_predecessors},
     scope::TenantScope,
 };
 
@@ -77,7 +77,7 @@ pub(crate) fn encode_final_state(
 impl CheckpointState {
     /// Makes this checkpoint a root. Call before a restore or a deletion replaces it, so that bringing
     /// it back does not depend on older roots and archives, which nothing has read.
-    pub async fn add_final_root(&mut self, scope: &TenantScope) -> Result<(), RunError> {
+    pub(crate) async fn add_final_root(&mut self, scope: &TenantScope) -> Result<(), RunError> {
         let Some(history) = self.history.as_mut().filter(|history| !history.ends_with_root())
         else {
             return Ok(());
@@ -93,12 +93,8 @@ impl CheckpointState {
 }
 
 impl TenantContext {
-    pub(super) fn is_in_future(&self, time_ms: u64) -> bool {
-        self.get_expiry_cutoff_ms() < time_ms
-    }
-
     /// Returns the state of `tombstone` without the histories whose retention has ended.
-    pub(super) fn decode_unexpired_state(
+    pub(crate) fn decode_unexpired_state(
         &self,
         tombstone: &Manifest,
     ) -> Result<CheckpointState, RunError> {
@@ -110,13 +106,30 @@ impl TenantContext {
         Ok(state)
     }
 
+    /// Stores the reminder again if a history in the tombstone `state` is overdue, as it may be lost.
+    pub(crate) async fn repair_erasure_reminder(
+        &self,
+        tenant: &TenantName,
+        state: &[u8],
+    ) -> Result<(), RunError> {
+        let state = CheckpointState::decode(state)?;
+        let deadlines_ms = state.get_predecessors().iter().map(|other| other.erasure_time_ms);
+        match deadlines_ms.chain(state.history.as_ref().map(History::get_erasure_time_ms)).min() {
+            Some(time_ms) if !self.is_in_future(time_ms) => {
+                let (scope, _guard) = self.create_scope(tenant, None);
+                store_reminder(&scope, time_ms).await
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the tenant that `tombstone` has deleted, while it can be restored.
     pub fn describe_deleted_tenant(&self, tombstone: &Manifest) -> Option<DeletedTenant> {
         let history = self.decode_unexpired_state(tombstone).ok()?.history?;
         let erasure_time_ms = history.get_erasure_time_ms();
         Some(DeletedTenant {
             name: tombstone.tenant.clone(),
-            deleted_at: format_time_ms(erasure_time_ms.saturating_sub(history.retention_ms)),
+            deleted_at: format_time_ms(erasure_time_ms.saturating_sub(history.get_retention_ms())),
             restorable_until: format_time_ms(erasure_time_ms),
         })
     }
@@ -174,7 +187,7 @@ impl TenantContext {
     }
 
     /// Returns the settings and the trailer of a tenant that is created in place of `tombstone`.
-    pub(super) async fn inherit_name(
+    pub(crate) async fn inherit_name(
         &self,
         scope: &TenantScope,
         tombstone: Option<&Manifest>,
@@ -197,8 +210,7 @@ impl TenantContext {
             let (position, time_ms) =
                 (tombstone.checkpoint_position.next(), scope.get_unix_time_ms());
             // If clocks differ, this record makes the times that may be the new tenant's ambiguous.
-            let recreation = Restoration { source_position: None };
-            history.tail.records.push(recreation.encode_record(scope, time_ms));
+            history.add_recreation(scope, time_ms);
             trailer
                 .predecessors
                 .push(Predecessor::store(scope, &history, position, time_ms).await?);

@@ -10,9 +10,8 @@ use lantern_api::{
 use lantern_run::{Row, RowPatch, TenantSchema};
 use lantern_scheduler::{MemoryAccount, ReservedBuffer, yield_if_due};
 use lantern_snapshot::Effect;
+use lantern_tenant::SentRequest;
 use serde::Serialize;
-
-use crate::record::SentRequest;
 
 type Result<T = ()> = std::result::Result<T, ApiError>;
 

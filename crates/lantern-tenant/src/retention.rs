@@ -2,23 +2,20 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
-use lantern_api::{ApiError, ChangesRequest, ErrorCode, HistoryRange, Position, format_time_ms};
+use lantern_api::{ApiError, ErrorCode, HistoryRange, Position, format_time_ms};
 use lantern_log::TenantLog;
 use tokio::sync::{Mutex, MutexGuard};
 
-use super::{
-    History, Predecessor,
-    archive::Archive,
-    predecessor_copy::extend_predecessor_copy,
-    timeline::{Timeline, report_missing_history},
-};
 use crate::{
     TenantError,
     checkpointer::Checkpointer,
     cursors::Cursors,
     error::Result,
     head::{Head, HeadState},
+    history::{
+        EXPIRY_STEP_DIVISOR, History, Predecessor, Timeline, extend_predecessor_copy,
+        report_missing_history,
+    },
     job::Job,
     scope::TenantScope,
     view::View,
@@ -52,12 +49,12 @@ impl Retention {
     }
 
     /// Returns the history up to at least the confirmed position.
-    pub(super) async fn get_timeline(&self) -> Result<Timeline<'_>> {
+    pub async fn get_timeline(&self) -> Result<Timeline<'_>> {
         self.get_timeline_after(Position(0)).await
     }
 
     /// Like [`Self::get_timeline`], but the result may lack the records up to `position`.
-    async fn get_timeline_after(&self, position: Position) -> Result<Timeline<'_>> {
+    pub async fn get_timeline_after(&self, position: Position) -> Result<Timeline<'_>> {
         // A separation is final, so a history that is taken after this check is at least as new.
         let may_be_inherited = self.checkpointer.get_inherited_deadline_ms().is_some();
         let mut history = self.get_history_after(position)?;
@@ -80,19 +77,13 @@ impl Retention {
         let records = records.ok_or_else(report_missing_history)?[skipped_count..].to_vec();
         drop(head);
         let mut history = Arc::unwrap_or_clone(history);
-        if is_recent {
-            history.tail = Archive::new(position, schema);
-        }
-        history.tail.records.extend(records);
+        history.extend_tail(is_recent.then_some((position, schema)), records);
         Ok(history)
     }
 
     /// Awaits `read`, once the head has all records. An object that is missing because it has expired
     /// meanwhile is no corruption.
-    pub(super) async fn detect_expiry<T>(
-        &self,
-        read: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
+    pub async fn detect_expiry<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
         self.head.wait_for_download(HeadState::find_download).await?;
         let get_start = || self.checkpointer.get_history().map(|history| history.get_start());
         let start = get_start();
@@ -150,20 +141,12 @@ impl Retention {
         .await
     }
 
-    #[lantern_runtime::boxed_future]
-    pub async fn read_changes(&self, request: ChangesRequest) -> Result<Bytes> {
-        let read = async {
-            self.get_timeline_after(request.after).await?.read_changes(self, request).await
-        };
-        self.detect_expiry(read).await
-    }
-
     /// Returns whether the history already is what a retention of `seconds` requires.
     pub fn has_retention(&self, seconds: u64) -> bool {
         match self.checkpointer.get_history() {
             None => seconds == 0,
             Some(history) => {
-                history.retention_ms / 1000 == seconds
+                history.get_retention_ms() / 1000 == seconds
                     && self.get_history_after(Position(0)).is_ok()
             }
         }
@@ -172,7 +155,8 @@ impl Retention {
     /// Returns whether the settings have another retention than the last manifest's history.
     pub fn is_retention_pending(&self) -> bool {
         let retention_ms = self.head.lock_state().get_schema().get_retention_ms();
-        retention_ms != self.checkpointer.get_history().map_or(0, |history| history.retention_ms)
+        retention_ms
+            != self.checkpointer.get_history().map_or(0, |history| history.get_retention_ms())
     }
 
     /// Starts the task that removes expired history, if the tenant has a history or needs one.
@@ -212,7 +196,7 @@ impl Retention {
             oldest_record = (oldest_record.or(Some((self.log.get_confirmed_position(), now_ms))))
                 .filter(|(position, _)| *position > self.log.get_checkpoint_position());
             let max_record_age_ms =
-                self.head.lock_state().get_schema().get_retention_ms() / super::EXPIRY_STEP_DIVISOR;
+                self.head.lock_state().get_schema().get_retention_ms() / EXPIRY_STEP_DIVISOR;
             let due_time_ms =
                 self.checkpointer.get_history().and_then(|history| history.get_due_time_ms());
             let due_time_ms = due_time_ms
@@ -227,8 +211,10 @@ impl Retention {
                 self.scope.report_failure("HistoryExpiry", &error);
             }
             // A collection reads every page, so thinned roots get one only as often as expired ones.
-            let root_count =
-                self.checkpointer.get_history().map_or(0, |history| history.thinned_root_count);
+            let root_count = self
+                .checkpointer
+                .get_history()
+                .map_or(0, |history| history.get_thinned_root_count());
             if root_count != collected_root_count
                 && collection_time_ms + max_record_age_ms <= now_ms
             {
