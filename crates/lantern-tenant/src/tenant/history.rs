@@ -8,7 +8,7 @@ use lantern_api::{
     TenantDescription, TenantName,
 };
 use lantern_log::LogError;
-use lantern_scheduler::{Class, TaskSize, WorkContext};
+use lantern_scheduler::{Class, TaskSize};
 
 use super::Tenant;
 use crate::{
@@ -186,21 +186,6 @@ impl Tenant {
             self.engine.scope.spawn_request_task(Class::Query, TaskSize::Unbounded, read).await;
         barrier.await?;
         verify_corruption(&self.engine.log, result).await
-    }
-
-    /// Runs `operation` in a task that nothing cancels, and then stops the tenant.
-    pub(super) async fn end_epoch<T: Send + 'static>(
-        &self,
-        operation: impl Future<Output = T> + Send + 'static,
-    ) -> T {
-        let engine = self.engine.clone();
-        let run = Box::pin(async move {
-            let result = operation.await;
-            engine.stop();
-            result
-        });
-        let context = WorkContext::new(Class::Log, self.engine.scope.get_tenant_key());
-        self.engine.scope.get_context().cpu.spawn(context, TaskSize::Unbounded, run).await
     }
 }
 
