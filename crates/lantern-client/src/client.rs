@@ -1,48 +1,34 @@
-//! Connections, routing and retries.
+//! The client of a cluster: its options, its shared state, and the calls that belong to no single tenant.
 
+mod attempt;
 mod batches;
+mod retries;
 
 use std::{
     collections::HashMap,
-    pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
 use bytes::Bytes;
 use lantern_api::{
-    ApiError, CLOCK_HEADER, ClockSample, DATABASE_HEADER, ErrorResponse, MultiTenantRequest,
-    MultiTenantResponse, Outcome, RequestConditions, TenantList, TenantName,
+    MultiTenantRequest, MultiTenantResponse, RequestConditions, TenantList, TenantName,
 };
 use parking_lot::Mutex;
-use reqwest::{Certificate, Method, StatusCode, Url, header};
+use reqwest::{Certificate, Method, Url, header};
 use serde::de::DeserializeOwned;
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, timeout_at},
-};
+use tokio::{sync::Semaphore, time::Instant};
 
-use self::batches::{BatchResult, Batches};
+use self::batches::Batches;
 use crate::{
     Error, TenantClient,
     changes::CallKind,
     connections::{ConnectionPools, MAX_CONCURRENT_REQUEST_COUNT},
-    hedging::{HedgeSchedule, MAX_HEDGE_COUNT, is_usable_hedge_status},
+    hedging::MAX_HEDGE_COUNT,
     probes::Probes,
-    session::{ClockSamples, FollowedOwner, TenantSession},
+    session::{ClockSamples, TenantSession},
     tenant::{QUERY_TIMEOUT_MARGIN, encode_body},
 };
-
-const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// Failover skips a URL for this long after it gave no reply, unless all the others gave none either.
-const URL_EXCLUSION_TIME: Duration = Duration::from_secs(10);
-/// An attempt that has lasted this long has had a probe answered, even by a proxy that does not
-/// route `/healthz`.
-const REACHABLE_ATTEMPT_TIME: Duration = Duration::from_secs(10);
 
 /// The settings of a [`Client`].
 #[derive(Clone)]
@@ -118,34 +104,6 @@ pub(crate) struct Call<'a> {
     pub(crate) conditions: RequestConditions,
     /// Whether an attempt of this call, or an earlier call with its request id, may have taken effect.
     pub(crate) has_unknown_attempt: bool,
-}
-
-/// What has happened while an attempt was slow.
-#[derive(Clone, Copy, Default)]
-struct AttemptEvents {
-    has_reached_node: bool,
-    /// One of the two copies then has no reply, and may take effect.
-    has_hedge: bool,
-}
-
-struct AttemptFailure {
-    error: Error,
-    /// The HTTP status, if there was a reply.
-    status: Option<StatusCode>,
-    retry_after: Option<Duration>,
-    /// Whether a proxy has rejected the request, and would reject every retry.
-    is_final: bool,
-}
-
-impl AttemptFailure {
-    fn from_transport(
-        url: &Url,
-        outcome: Outcome,
-        source: Box<dyn std::error::Error + Send + Sync>,
-    ) -> Self {
-        let error = Error::Transport { url: url.to_string(), outcome, source };
-        Self { error, status: None, retry_after: None, is_final: false }
-    }
 }
 
 impl Client {
@@ -260,283 +218,6 @@ impl Client {
             has_unknown_attempt: false,
         }
     }
-
-    /// Sends the same bytes until a final reply arrives or `deadline` has passed.
-    pub(crate) async fn send_attempts<T: DeserializeOwned>(
-        &self,
-        call: &mut Call<'_>,
-        deadline: Instant,
-    ) -> Result<T, Error> {
-        let mut backoff = INITIAL_BACKOFF;
-        let mut previous_error = None;
-        let mut unreachable_deadline = Instant::now() + self.0.options.timeout;
-        let (mut is_batched, mut has_rejected_batch) = (self.can_batch(call), false);
-        loop {
-            // The URL is chosen afterwards, because the one in use can fail during this wait.
-            let permit = match is_batched {
-                true => None,
-                false => Some(timeout_at(deadline, self.0.request_permits.acquire()).await),
-            };
-            let url_index = self.0.url_index.load(Relaxed);
-            let owner = call.session.and_then(|session| session.lock().followed_owner.clone());
-            let owner = owner.filter(|owner| !self.is_excluded(&owner.url));
-            let base_url = owner.as_ref().map_or(&self.0.urls[url_index], |owner| &owner.url);
-            let database_id = owner.as_ref().map(|owner| owner.database_id.as_str());
-            call.record_pending_request();
-            if let (CallKind::Query, Some(session)) = (call.kind, call.session) {
-                let owner_id = session.lock().owner_id;
-                call.conditions.clock_echoes =
-                    Some(self.0.clock_samples.lock().create_echoes(owner_id));
-            }
-            let send_time = Instant::now();
-            let mut events = AttemptEvents::default();
-            let result = match permit {
-                None => match Box::pin(self.send_batched_attempt(
-                    call,
-                    base_url,
-                    database_id,
-                    deadline,
-                    &mut events,
-                ))
-                .await
-                {
-                    BatchResult::Attempted(result) => result,
-                    BatchResult::Unbatched { is_rejected } => {
-                        (is_batched, has_rejected_batch) = (false, is_rejected);
-                        continue;
-                    }
-                },
-                Some(Ok(_)) => {
-                    self.send_attempt(call, base_url, database_id, deadline, &mut events).await
-                }
-                Some(Err(_)) => {
-                    let cause = "all connections were busy until the timeout".into();
-                    Err(AttemptFailure::from_transport(base_url, Outcome::Refused, cause))
-                }
-            };
-            drop(permit);
-            let mut failure = match result {
-                Ok(reply) => return Ok(reply),
-                Err(failure) => failure,
-            };
-            if has_rejected_batch && matches!(failure.error, Error::Transport { .. }) {
-                failure.error.merge_unknown_attempt();
-            }
-            let is_read = matches!(call.kind, CallKind::Read | CallKind::Query);
-            call.has_unknown_attempt |= events.has_hedge && !is_read;
-            call.revise_error(&mut failure.error, send_time);
-            if is_read {
-                failure.error.mark_as_read();
-            }
-            call.has_unknown_attempt |= failure.error.get_outcome() == Outcome::Unknown;
-            // A retry that the deadline interrupted says less about the cause than the attempt before it.
-            if Instant::now() >= deadline
-                && matches!(failure.error, Error::Transport { .. })
-                && let Some(error) = previous_error.take()
-            {
-                failure.error = error;
-            }
-            if call.has_unknown_attempt {
-                failure.error.merge_unknown_attempt();
-            }
-            if failure.is_final || !failure.error.is_retryable() {
-                return Err(failure.error);
-            }
-            if let Some(session) = call.session {
-                let mut session = session.lock();
-                (session.owner_url, session.followed_owner) = (None, None);
-            }
-            self.leave_url(base_url, failure.error.get_code().is_some());
-            let delay = failure.retry_after.unwrap_or_default() + backoff.mul_f64(rand::random());
-            let retry_time = Instant::now() + delay;
-            let has_reached_node = events.has_reached_node || failure.error.get_code().is_some();
-            if has_reached_node || send_time.elapsed() >= REACHABLE_ATTEMPT_TIME {
-                unreachable_deadline = retry_time + self.0.options.timeout;
-            }
-            if retry_time >= deadline.min(unreachable_deadline) {
-                return Err(failure.error);
-            }
-            previous_error = Some(failure.error);
-            tokio::time::sleep(delay).await;
-            backoff = MAX_BACKOFF.min(2 * backoff);
-        }
-    }
-
-    fn is_excluded(&self, url: &Url) -> bool {
-        self.0.exclusion_ends.lock().get(url).is_some_and(|end| *end > Instant::now())
-    }
-
-    /// Moves on to the next URL that is not excluded, after an attempt on `url` has failed.
-    fn leave_url(&self, url: &Url, has_replied: bool) {
-        let (mut ends, now) = (self.0.exclusion_ends.lock(), Instant::now());
-        ends.insert(url.clone(), if has_replied { now } else { now + URL_EXCLUSION_TIME });
-        ends.retain(|_, end| *end > now);
-        let current_index = self.0.url_index.load(Relaxed);
-        // Concurrent failures on one URL advance the index once.
-        if self.0.urls[current_index] == *url {
-            let urls = &self.0.urls;
-            let indexes = (1..=urls.len()).map(|offset| (current_index + offset) % urls.len());
-            let next_index = indexes.min_by_key(|&index| ends.get(&urls[index]));
-            self.0.url_index.store(next_index.expect("urls is not empty"), Relaxed);
-        }
-    }
-
-    async fn send_attempt<T: DeserializeOwned>(
-        &self,
-        call: &Call<'_>,
-        base_url: &Url,
-        database_id: Option<&str>,
-        deadline: Instant,
-        events: &mut AttemptEvents,
-    ) -> Result<T, AttemptFailure> {
-        let (pool, _stream) = (self.0.pools.reserve_stream().await).map_err(|error| {
-            AttemptFailure::from_transport(base_url, Outcome::Refused, error.into())
-        })?;
-        let exchange_messages =
-            |pool| self.exchange_messages(pool, call, base_url, database_id, deadline);
-        // It never completes without a usable reply.
-        let send_hedge = |permit| async move {
-            if let Ok(pool) = self.0.pools.get_hedge_pool() {
-                let result = exchange_messages(pool).await;
-                if result.as_ref().err().is_none_or(|failure| {
-                    let code = failure.error.get_code();
-                    code.is_some_and(|code| is_usable_hedge_status(code.get_http_status()))
-                }) {
-                    return result;
-                }
-            }
-            drop(permit);
-            std::future::pending().await
-        };
-        let monitor_attempt = async {
-            let health_url = join_url(base_url, &["healthz"]);
-            let mut schedule = HedgeSchedule::new(call.body.len(), call.wait_time);
-            let mut hedge: Option<Pin<Box<_>>> = None;
-            loop {
-                let has_hedge = hedge.is_some();
-                let probe = tokio::select! {
-                    biased;
-                    result = async { hedge.as_mut().expect("has_hedge is true").await }, if has_hedge => {
-                        return result;
-                    }
-                    probe = self.0.probes.wait_for_probe(self.0.pools.get_probe_pool(), &health_url) => probe,
-                };
-                let Some(status) = probe.status else {
-                    let cause = "the node does not answer /healthz".into();
-                    return Err(AttemptFailure::from_transport(base_url, Outcome::Unknown, cause));
-                };
-                // A proxy without a reachable node answers a probe with a 5xx `status`.
-                events.has_reached_node |= !status.is_server_error();
-                if schedule.is_due(probe.duration) {
-                    drop(hedge.take());
-                    if let Ok(permit) = self.0.hedge_permits.try_acquire() {
-                        schedule.record_hedge();
-                        events.has_hedge = true;
-                        hedge = Some(Box::pin(send_hedge(permit)));
-                    }
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            result = exchange_messages(pool) => result,
-            result = monitor_attempt => result,
-        }
-    }
-
-    /// With a `database_id`, only a node of that database may execute or answer the request.
-    async fn exchange_messages<T: DeserializeOwned>(
-        &self,
-        pool: &reqwest::Client,
-        call: &Call<'_>,
-        base_url: &Url,
-        database_id: Option<&str>,
-        deadline: Instant,
-    ) -> Result<T, AttemptFailure> {
-        let create_failure =
-            |outcome, source| AttemptFailure::from_transport(base_url, outcome, source);
-        let convert_error = |error: reqwest::Error| {
-            let outcome = if error.is_connect() { Outcome::Refused } else { Outcome::Unknown };
-            create_failure(outcome, error.without_url().into())
-        };
-        let mut url = join_url(base_url, &call.path_segments);
-        if let Some(pin_id) = call.format_new_pin_id() {
-            url = join_url(&url, &[&pin_id]);
-        }
-        for (name, value) in &call.parameters {
-            url.query_pairs_mut().append_pair(name, value);
-        }
-        let (headers, send_time) = (self.0.headers.lock().clone(), Instant::now());
-        let request = pool.request(call.method.clone(), url).headers(headers);
-        let response = (call.conditions.format_headers())
-            .chain(database_id.map(|id| (DATABASE_HEADER, id.to_owned())))
-            .fold(request, |request, (name, value)| request.header(name, value))
-            .header(header::CONTENT_TYPE, "application/json")
-            .body(call.body.clone())
-            .timeout(deadline.saturating_duration_since(Instant::now()))
-            .send()
-            .await
-            .map_err(convert_error)?;
-        let get_header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
-        if let Some(id) = database_id.filter(|id| get_header(DATABASE_HEADER) != Some(id)) {
-            let message = format!("the server is not a node of database {id}");
-            return Err(create_failure(Outcome::Unknown, message.into()));
-        }
-        if let Some(session) = call.session {
-            session.lock().owner_url = get_header("lantern-owner").map(str::to_owned);
-        }
-        if let (true, Some(session)) = (self.0.options.follow_owner, call.session) {
-            // The token is never sent over a weaker scheme than the configured one.
-            session.lock().followed_owner = (get_header("lantern-owner"))
-                .and_then(|url| parse_url(url).ok())
-                .filter(|url| url.scheme() == base_url.scheme())
-                .zip(get_header(DATABASE_HEADER).filter(|id| !id.is_empty()))
-                .map(|(url, id)| FollowedOwner { url, database_id: id.to_owned() });
-        }
-        let clock = get_header(CLOCK_HEADER).and_then(|text| text.parse::<ClockSample>().ok());
-        if let (Some(clock), Some(session)) = (clock, call.session) {
-            self.0.clock_samples.lock().record_sample(clock, send_time);
-            session.lock().owner_id = Some(clock.node_id);
-        }
-        let retry_after = get_header("retry-after").and_then(|seconds| seconds.parse::<u16>().ok());
-        let status = response.status();
-        let body = response.bytes().await.map_err(convert_error)?;
-        decode_reply(call, base_url, status, retry_after, &body)
-    }
-}
-
-/// `retry_after` is the value of the header `Retry-After`, in seconds.
-fn decode_reply<T: DeserializeOwned>(
-    call: &Call,
-    base_url: &Url,
-    status: StatusCode,
-    retry_after: Option<u16>,
-    body: &[u8],
-) -> Result<T, AttemptFailure> {
-    let reject_body = |error| {
-        let message = format!("status {status} with a body that is not Lantern's: {error}");
-        // A redirect, a malformed request or missing credentials.
-        let is_final = (300..=403).contains(&status.as_u16());
-        let failure = AttemptFailure::from_transport(base_url, Outcome::Unknown, message.into());
-        AttemptFailure { is_final, status: Some(status), ..failure }
-    };
-    if status.is_success() {
-        return lantern_api::parse_response(body).map_err(reject_body);
-    }
-    let error = match serde_json::from_slice::<ErrorResponse>(body) {
-        Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => ApiError::limit_exceeded(format!(
-            "the proxy at {base_url} refused a request body of {} bytes with status 413; raise \
-                 its limit, which is client_max_body_size in nginx",
-            call.body.len()
-        )),
-        reply => reply.map_err(reject_body)?.error,
-    };
-    Err(AttemptFailure {
-        error: error.into(),
-        status: Some(status),
-        is_final: false,
-        retry_after: retry_after.map(|seconds| Duration::from_secs(seconds.into())),
-    })
 }
 
 fn join_url(base_url: &Url, path_segments: &[&str]) -> Url {

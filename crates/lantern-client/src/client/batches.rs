@@ -20,7 +20,10 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{AttemptEvents, AttemptFailure, Call, Client, decode_reply};
+use super::{
+    Call, Client,
+    attempt::{AttemptEvents, AttemptFailure, decode_reply},
+};
 use crate::Error;
 
 /// nginx accepts bodies of 1 MiB by default.

@@ -1,0 +1,202 @@
+//! Sends one attempt of a call to one URL, hedges it while it is slow, and decodes its reply.
+
+use std::{pin::Pin, time::Duration};
+
+use lantern_api::{ApiError, CLOCK_HEADER, ClockSample, DATABASE_HEADER, ErrorResponse, Outcome};
+use reqwest::{StatusCode, Url, header};
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+
+use super::{Call, Client, join_url, parse_url};
+use crate::{
+    Error,
+    hedging::{HedgeSchedule, is_usable_hedge_status},
+    session::FollowedOwner,
+};
+
+/// What has happened while an attempt was slow.
+#[derive(Clone, Copy, Default)]
+pub(super) struct AttemptEvents {
+    pub(super) has_reached_node: bool,
+    /// One of the two copies then has no reply, and may take effect.
+    pub(super) has_hedge: bool,
+}
+
+pub(super) struct AttemptFailure {
+    pub(super) error: Error,
+    /// The HTTP status, if there was a reply.
+    pub(super) status: Option<StatusCode>,
+    pub(super) retry_after: Option<Duration>,
+    /// Whether a proxy has rejected the request, and would reject every retry.
+    pub(super) is_final: bool,
+}
+
+impl AttemptFailure {
+    pub(super) fn from_transport(
+        url: &Url,
+        outcome: Outcome,
+        source: Box<dyn std::error::Error + Send + Sync>,
+    ) -> Self {
+        let error = Error::Transport { url: url.to_string(), outcome, source };
+        Self { error, status: None, retry_after: None, is_final: false }
+    }
+}
+
+impl Client {
+    pub(super) async fn send_attempt<T: DeserializeOwned>(
+        &self,
+        call: &Call<'_>,
+        base_url: &Url,
+        database_id: Option<&str>,
+        deadline: Instant,
+        events: &mut AttemptEvents,
+    ) -> Result<T, AttemptFailure> {
+        let (pool, _stream) = (self.0.pools.reserve_stream().await).map_err(|error| {
+            AttemptFailure::from_transport(base_url, Outcome::Refused, error.into())
+        })?;
+        let exchange_messages =
+            |pool| self.exchange_messages(pool, call, base_url, database_id, deadline);
+        // It never completes without a usable reply.
+        let send_hedge = |permit| async move {
+            if let Ok(pool) = self.0.pools.get_hedge_pool() {
+                let result = exchange_messages(pool).await;
+                if result.as_ref().err().is_none_or(|failure| {
+                    let code = failure.error.get_code();
+                    code.is_some_and(|code| is_usable_hedge_status(code.get_http_status()))
+                }) {
+                    return result;
+                }
+            }
+            drop(permit);
+            std::future::pending().await
+        };
+        let monitor_attempt = async {
+            let health_url = join_url(base_url, &["healthz"]);
+            let mut schedule = HedgeSchedule::new(call.body.len(), call.wait_time);
+            let mut hedge: Option<Pin<Box<_>>> = None;
+            loop {
+                let has_hedge = hedge.is_some();
+                let probe = tokio::select! {
+                    biased;
+                    result = async { hedge.as_mut().expect("has_hedge is true").await }, if has_hedge => {
+                        return result;
+                    }
+                    probe = self.0.probes.wait_for_probe(self.0.pools.get_probe_pool(), &health_url) => probe,
+                };
+                let Some(status) = probe.status else {
+                    let cause = "the node does not answer /healthz".into();
+                    return Err(AttemptFailure::from_transport(base_url, Outcome::Unknown, cause));
+                };
+                // A proxy without a reachable node answers a probe with a 5xx `status`.
+                events.has_reached_node |= !status.is_server_error();
+                if schedule.is_due(probe.duration) {
+                    drop(hedge.take());
+                    if let Ok(permit) = self.0.hedge_permits.try_acquire() {
+                        schedule.record_hedge();
+                        events.has_hedge = true;
+                        hedge = Some(Box::pin(send_hedge(permit)));
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = exchange_messages(pool) => result,
+            result = monitor_attempt => result,
+        }
+    }
+
+    /// With a `database_id`, only a node of that database may execute or answer the request.
+    async fn exchange_messages<T: DeserializeOwned>(
+        &self,
+        pool: &reqwest::Client,
+        call: &Call<'_>,
+        base_url: &Url,
+        database_id: Option<&str>,
+        deadline: Instant,
+    ) -> Result<T, AttemptFailure> {
+        let create_failure =
+            |outcome, source| AttemptFailure::from_transport(base_url, outcome, source);
+        let convert_error = |error: reqwest::Error| {
+            let outcome = if error.is_connect() { Outcome::Refused } else { Outcome::Unknown };
+            create_failure(outcome, error.without_url().into())
+        };
+        let mut url = join_url(base_url, &call.path_segments);
+        if let Some(pin_id) = call.format_new_pin_id() {
+            url = join_url(&url, &[&pin_id]);
+        }
+        for (name, value) in &call.parameters {
+            url.query_pairs_mut().append_pair(name, value);
+        }
+        let (headers, send_time) = (self.0.headers.lock().clone(), Instant::now());
+        let request = pool.request(call.method.clone(), url).headers(headers);
+        let response = (call.conditions.format_headers())
+            .chain(database_id.map(|id| (DATABASE_HEADER, id.to_owned())))
+            .fold(request, |request, (name, value)| request.header(name, value))
+            .header(header::CONTENT_TYPE, "application/json")
+            .body(call.body.clone())
+            .timeout(deadline.saturating_duration_since(Instant::now()))
+            .send()
+            .await
+            .map_err(convert_error)?;
+        let get_header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
+        if let Some(id) = database_id.filter(|id| get_header(DATABASE_HEADER) != Some(id)) {
+            let message = format!("the server is not a node of database {id}");
+            return Err(create_failure(Outcome::Unknown, message.into()));
+        }
+        if let Some(session) = call.session {
+            session.lock().owner_url = get_header("lantern-owner").map(str::to_owned);
+        }
+        if let (true, Some(session)) = (self.0.options.follow_owner, call.session) {
+            // The token is never sent over a weaker scheme than the configured one.
+            session.lock().followed_owner = (get_header("lantern-owner"))
+                .and_then(|url| parse_url(url).ok())
+                .filter(|url| url.scheme() == base_url.scheme())
+                .zip(get_header(DATABASE_HEADER).filter(|id| !id.is_empty()))
+                .map(|(url, id)| FollowedOwner { url, database_id: id.to_owned() });
+        }
+        let clock = get_header(CLOCK_HEADER).and_then(|text| text.parse::<ClockSample>().ok());
+        if let (Some(clock), Some(session)) = (clock, call.session) {
+            self.0.clock_samples.lock().record_sample(clock, send_time);
+            session.lock().owner_id = Some(clock.node_id);
+        }
+        let retry_after = get_header("retry-after").and_then(|seconds| seconds.parse::<u16>().ok());
+        let status = response.status();
+        let body = response.bytes().await.map_err(convert_error)?;
+        decode_reply(call, base_url, status, retry_after, &body)
+    }
+}
+
+/// `retry_after` is the value of the header `Retry-After`, in seconds.
+pub(super) fn decode_reply<T: DeserializeOwned>(
+    call: &Call,
+    base_url: &Url,
+    status: StatusCode,
+    retry_after: Option<u16>,
+    body: &[u8],
+) -> Result<T, AttemptFailure> {
+    let reject_body = |error| {
+        let message = format!("status {status} with a body that is not Lantern's: {error}");
+        // A redirect, a malformed request or missing credentials.
+        let is_final = (300..=403).contains(&status.as_u16());
+        let failure = AttemptFailure::from_transport(base_url, Outcome::Unknown, message.into());
+        AttemptFailure { is_final, status: Some(status), ..failure }
+    };
+    if status.is_success() {
+        return lantern_api::parse_response(body).map_err(reject_body);
+    }
+    let error = match serde_json::from_slice::<ErrorResponse>(body) {
+        Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => ApiError::limit_exceeded(format!(
+            "the proxy at {base_url} refused a request body of {} bytes with status 413; raise \
+                 its limit, which is client_max_body_size in nginx",
+            call.body.len()
+        )),
+        reply => reply.map_err(reject_body)?.error,
+    };
+    Err(AttemptFailure {
+        error: error.into(),
+        status: Some(status),
+        is_final: false,
+        retry_after: retry_after.map(|seconds| Duration::from_secs(seconds.into())),
+    })
+}

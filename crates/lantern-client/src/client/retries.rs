@@ -1,0 +1,145 @@
+//! Repeats the attempts of a call with a backoff, and moves on to another URL after a failure.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use lantern_api::Outcome;
+use reqwest::Url;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
+
+use super::{
+    Call, Client,
+    attempt::{AttemptEvents, AttemptFailure},
+    batches::BatchResult,
+};
+use crate::{Error, changes::CallKind};
+
+const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// Failover skips a URL for this long after it gave no reply, unless all the others gave none either.
+const URL_EXCLUSION_TIME: Duration = Duration::from_secs(10);
+/// An attempt that has lasted this long has had a probe answered, even by a proxy that does not
+/// route `/healthz`.
+const REACHABLE_ATTEMPT_TIME: Duration = Duration::from_secs(10);
+
+impl Client {
+    /// Sends the same bytes until a final reply arrives or `deadline` has passed.
+    pub(crate) async fn send_attempts<T: DeserializeOwned>(
+        &self,
+        call: &mut Call<'_>,
+        deadline: Instant,
+    ) -> Result<T, Error> {
+        let mut backoff = INITIAL_BACKOFF;
+        let mut previous_error = None;
+        let mut unreachable_deadline = Instant::now() + self.0.options.timeout;
+        let (mut is_batched, mut has_rejected_batch) = (self.can_batch(call), false);
+        loop {
+            // The URL is chosen afterwards, because the one in use can fail during this wait.
+            let permit = match is_batched {
+                true => None,
+                false => Some(timeout_at(deadline, self.0.request_permits.acquire()).await),
+            };
+            let url_index = self.0.url_index.load(Relaxed);
+            let owner = call.session.and_then(|session| session.lock().followed_owner.clone());
+            let owner = owner.filter(|owner| !self.is_excluded(&owner.url));
+            let base_url = owner.as_ref().map_or(&self.0.urls[url_index], |owner| &owner.url);
+            let database_id = owner.as_ref().map(|owner| owner.database_id.as_str());
+            call.record_pending_request();
+            if let (CallKind::Query, Some(session)) = (call.kind, call.session) {
+                let owner_id = session.lock().owner_id;
+                call.conditions.clock_echoes =
+                    Some(self.0.clock_samples.lock().create_echoes(owner_id));
+            }
+            let send_time = Instant::now();
+            let mut events = AttemptEvents::default();
+            let result = match permit {
+                None => match Box::pin(self.send_batched_attempt(
+                    call,
+                    base_url,
+                    database_id,
+                    deadline,
+                    &mut events,
+                ))
+                .await
+                {
+                    BatchResult::Attempted(result) => result,
+                    BatchResult::Unbatched { is_rejected } => {
+                        (is_batched, has_rejected_batch) = (false, is_rejected);
+                        continue;
+                    }
+                },
+                Some(Ok(_)) => {
+                    self.send_attempt(call, base_url, database_id, deadline, &mut events).await
+                }
+                Some(Err(_)) => {
+                    let cause = "all connections were busy until the timeout".into();
+                    Err(AttemptFailure::from_transport(base_url, Outcome::Refused, cause))
+                }
+            };
+            drop(permit);
+            let mut failure = match result {
+                Ok(reply) => return Ok(reply),
+                Err(failure) => failure,
+            };
+            if has_rejected_batch && matches!(failure.error, Error::Transport { .. }) {
+                failure.error.merge_unknown_attempt();
+            }
+            let is_read = matches!(call.kind, CallKind::Read | CallKind::Query);
+            call.has_unknown_attempt |= events.has_hedge && !is_read;
+            call.revise_error(&mut failure.error, send_time);
+            if is_read {
+                failure.error.mark_as_read();
+            }
+            call.has_unknown_attempt |= failure.error.get_outcome() == Outcome::Unknown;
+            // A retry that the deadline interrupted says less about the cause than the attempt before it.
+            if Instant::now() >= deadline
+                && matches!(failure.error, Error::Transport { .. })
+                && let Some(error) = previous_error.take()
+            {
+                failure.error = error;
+            }
+            if call.has_unknown_attempt {
+                failure.error.merge_unknown_attempt();
+            }
+            if failure.is_final || !failure.error.is_retryable() {
+                return Err(failure.error);
+            }
+            if let Some(session) = call.session {
+                let mut session = session.lock();
+                (session.owner_url, session.followed_owner) = (None, None);
+            }
+            self.leave_url(base_url, failure.error.get_code().is_some());
+            let delay = failure.retry_after.unwrap_or_default() + backoff.mul_f64(rand::random());
+            let retry_time = Instant::now() + delay;
+            let has_reached_node = events.has_reached_node || failure.error.get_code().is_some();
+            if has_reached_node || send_time.elapsed() >= REACHABLE_ATTEMPT_TIME {
+                unreachable_deadline = retry_time + self.0.options.timeout;
+            }
+            if retry_time >= deadline.min(unreachable_deadline) {
+                return Err(failure.error);
+            }
+            previous_error = Some(failure.error);
+            tokio::time::sleep(delay).await;
+            backoff = MAX_BACKOFF.min(2 * backoff);
+        }
+    }
+
+    fn is_excluded(&self, url: &Url) -> bool {
+        self.0.exclusion_ends.lock().get(url).is_some_and(|end| *end > Instant::now())
+    }
+
+    /// Moves on to the next URL that is not excluded, after an attempt on `url` has failed.
+    fn leave_url(&self, url: &Url, has_replied: bool) {
+        let (mut ends, now) = (self.0.exclusion_ends.lock(), Instant::now());
+        ends.insert(url.clone(), if has_replied { now } else { now + URL_EXCLUSION_TIME });
+        ends.retain(|_, end| *end > now);
+        let current_index = self.0.url_index.load(Relaxed);
+        // Concurrent failures on one URL advance the index once.
+        if self.0.urls[current_index] == *url {
+            let urls = &self.0.urls;
+            let indexes = (1..=urls.len()).map(|offset| (current_index + offset) % urls.len());
+            let next_index = indexes.min_by_key(|&index| ends.get(&urls[index]));
+            self.0.url_index.store(next_index.expect("urls is not empty"), Relaxed);
+        }
+    }
+}
