@@ -5,6 +5,8 @@
 //! After a restart, each file is reused up to its first hole, which keeps the indexes of standbys
 //! and readers. Not every block's checksum covers its object, so a file ends with the object's id.
 
+mod files;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     fs::{self, File},
@@ -22,6 +24,10 @@ use std::{
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
+use self::files::{
+    COMPLETE_EXTENSION, PARTIAL_EXTENSION, configure_reads, erase_suffix, parse_file_name,
+    read_from_page_cache, recover_prefix,
+};
 use crate::ObjectHandle;
 
 /// Large objects are downloaded and tracked in pages of this size; one adds 0.2 ms to a GET.
@@ -44,9 +50,6 @@ const BUILT_INDEX_RETENTION: Duration = Duration::from_secs(5);
 /// The tier takes this share of the space that the file system has for it. The rest covers the
 /// writes in progress, which are charged before they are allocated.
 const MAX_FILE_SYSTEM_PERCENT: u64 = 97;
-
-const COMPLETE_EXTENSION: &str = "object";
-const PARTIAL_EXTENSION: &str = "partial";
 
 /// Returns the free space of the file system of a directory, if it is known.
 pub(crate) type FreeBytesReader = fn(&Path) -> Option<u64>;
@@ -485,66 +488,8 @@ pub(crate) fn read_free_bytes(directory: &Path) -> Option<u64> {
     (statistics.f_blocks > 0).then(|| statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
-/// Returns the object key, the file number and the extension of a file that this tier created.
-fn parse_file_name(name: &str) -> Option<(String, u64, &str)> {
-    let mut fields = name.rsplitn(3, '.');
-    let extension =
-        fields.next().filter(|name| [COMPLETE_EXTENSION, PARTIAL_EXTENSION].contains(name))?;
-    let number = fields.next()?.parse().ok().filter(|number| *number < 1 << 62)?;
-    Some((fields.next()?.replace("%2F", "/").replace("%25", "%"), number, extension))
-}
-
-/// Replaces the bytes of `object` from `offset` on with a hole, which the object's id follows.
-fn erase_suffix(file: &File, object: &ObjectHandle, offset: u64) -> io::Result<()> {
-    file.set_len(offset)?;
-    file.write_all_at(&object.id.to_le_bytes(), object.size)
-}
-
-/// Returns the length of the prefix of `object` that an earlier process has written to `path`.
-fn recover_prefix(path: &Path, object: &ObjectHandle, is_complete: bool) -> io::Result<u64> {
-    let (file, mut id) = (File::options().read(true).write(true).open(path)?, [0; 16]);
-    file.read_exact_at(&mut id, object.size)?;
-    if u128::from_le_bytes(id) != object.id {
-        return Ok(0);
-    }
-    if is_complete {
-        return Ok(object.size);
-    }
-    let hole_offset = rustix::fs::seek(&file, rustix::fs::SeekFrom::Hole(0))?;
-    let end = hole_offset.min(object.size) / PAGE_SIZE * PAGE_SIZE;
-    erase_suffix(&file, object, end).map(|()| end)
-}
-
 fn get_page_indexes(range: &Range<u64>) -> Range<usize> {
     (range.start / PAGE_SIZE) as usize..range.end.div_ceil(PAGE_SIZE) as usize
-}
-
-/// Turns off readahead, since queries read scattered blocks and merges ask for large ranges themselves. It also
-/// turns off access times, whose update can wait for the file system's journal even in a read that must not block.
-fn configure_reads(file: File) -> Arc<File> {
-    #[cfg(target_os = "linux")]
-    {
-        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
-        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME);
-    }
-    Arc::new(file)
-}
-
-#[cfg(target_os = "linux")]
-fn read_from_page_cache(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-    use rustix::io::{Errno, ReadWriteFlags, preadv2};
-    match preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
-        Ok(length) if length == buffer.len() => Ok(()),
-        Ok(_) => Err(io::ErrorKind::WouldBlock.into()),
-        // tmpfs, whose reads never wait for a device, does not implement the flag.
-        Err(Errno::OPNOTSUPP | Errno::NOSYS) => file.read_exact_at(buffer, offset),
-        Err(errno) => Err(errno.into()),
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn read_from_page_cache(_: &File, _: &mut [u8], _: u64) -> io::Result<()> {
-    Err(io::ErrorKind::WouldBlock.into())
 }
 
 #[cfg(test)]
