@@ -46,3 +46,4 @@ The hypervisor and the network probably had the rest. A node with such a backlog
 The largest tenant's queries need 3.2 cores, which two readers and a little of the owner supply. The script stopped the second reader as the first one started, so for about 10 s the tenant had no reader, and for
 30 s only one. Both then competed with their own warming, and with the cache homes that were restarted next. One reader's cores cannot answer those queries, and the caches had no space for a third.
 Only cheaper queries remove that limit. The Helm chart now waits 30 s between two nodes, so that the gaps do not overlap.
+[A later analysis](rolling-restart-at-full-size.md) found that the readers were idle during their drains.

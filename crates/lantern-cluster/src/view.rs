@@ -348,12 +348,13 @@ impl ClusterView {
             .find(|peer| self.iterate_others(excluded).any(|other| other.peer.id == peer.id))
     }
 
-    /// Iterates over the available readers of `tenant`.
+    /// Iterates over the healthy readers of `tenant`. That includes a draining one, because a drain takes
+    /// longer than the restart after it, and no other node can replace a large tenant's reader that soon.
     pub fn iterate_readers(&self, tenant: &TenantName) -> impl Iterator<Item = &Peer> + use<'_> {
         let assignment = self.plan.find_assignment(tenant).into_iter();
         assignment
             .flat_map(|assignment| &assignment.readers)
-            .filter_map(|host| self.find_available(*host))
+            .filter_map(|host| self.find_healthy(*host))
     }
 
     /// Returns the node that caches the payload of `tenant` under `key`, if the tenant has cache

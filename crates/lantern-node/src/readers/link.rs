@@ -97,7 +97,7 @@ impl ReaderLink {
         self.availability.lock().start_time = self.context.runtime.now() + SUSPENSION_DURATION;
     }
 
-    /// Sends one update at a time, for as long as the peer is an available reader in the plan.
+    /// Sends one update at a time, for as long as the peer is a healthy reader in the plan.
     pub async fn run_updates(&self, mut feed: Feed) {
         let mut previous_position = None;
         while self

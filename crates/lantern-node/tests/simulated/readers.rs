@@ -211,6 +211,38 @@ async fn reader_that_is_partitioned_from_the_bucket_fails_no_request() {
 }
 
 #[lantern_virtual_time::test]
+async fn draining_reader_answers_queries_until_it_has_moved_its_tenants() {
+    // The clients need three nodes, and the drain and its moves take CPU time of all nodes.
+    let tenant = HotTenant::start(5).await;
+    let (cluster, reader) = (&tenant.cluster, (tenant.owner + 1) % 5);
+    // The drain has to checkpoint and move about a fifth of these.
+    let create_tenant = async |index| {
+        let name = format!("small{index}");
+        cluster.create_tenant(0, &name).await;
+        assert_eq!(cluster.commit_row(0, &name, "row").await.status, 200);
+    };
+    join_all((0..125).map(create_tenant)).await;
+    let get_query_count = || cluster.get_metrics(reader).reader_queries_total;
+    let drain_reader = async {
+        sleep_seconds(1).await;
+        let count_queries = async {
+            // The queries that were sent before the drain have been answered by then.
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            let previous_count = get_query_count();
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            assert!(cluster.get_metrics(reader).open_tenant_count > 0, "the drain has ended");
+            get_query_count() - previous_count
+        };
+        tokio::join!(count_queries, cluster.drain_and_stop_node(reader)).0
+    };
+    let (result, query_count) = tokio::join!(tenant.run_load(15), drain_reader);
+    println!("{result:?}, {query_count} queries during the drain");
+    assert!(query_count > 0);
+    assert_eq!(result.refusal_count, 0);
+    assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
+}
+
+#[lantern_virtual_time::test]
 async fn cursors_and_pins_keep_their_snapshots_while_readers_move_on() {
     let tenant = HotTenant::start(4).await;
     let position = tenant.acknowledged_position.get();
