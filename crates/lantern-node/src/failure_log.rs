@@ -8,7 +8,7 @@ use std::{
 };
 
 use lantern_api::{
-    FailureCause, FailureStatus, NodeState, NodeStatus, StoppedNode, TakeoverStatus, TenantName,
+    ClusterStatus, FailureCause, FailureStatus, NodeState, StoppedNode, TakeoverStatus, TenantName,
 };
 use lantern_cluster::{Cluster, ClusterView, Health, MemberView, NodeId};
 use lantern_runtime::Runtime;
@@ -94,7 +94,13 @@ impl FailureRecords {
     }
 
     /// Returns the last time at which a node ran whose records are missing, other than `failed_id`.
-    fn find_last_missing_time(&self, members: &[NodeStatus], failed_id: &str) -> Option<u64> {
+    /// No record shows the processes that ran before all of the present ones, so the start of the oldest
+    /// member counts as such a time.
+    fn find_last_missing_time(&self, status: &ClusterStatus, failed_id: &str) -> Option<u64> {
+        let members = &status.nodes;
+        let uptimes = members.iter().filter_map(|node| Some(node.details.as_ref()?.uptime_seconds));
+        let first_start_time_ms =
+            uptimes.max().map(|seconds| status.reported_at_ms.saturating_sub(seconds * 1000));
         let has_reported =
             |id: &str| members.iter().any(|node| node.id == id && node.details.is_some());
         let is_missing = |id: &str| id != failed_id && !has_reported(id);
@@ -104,11 +110,12 @@ impl FailureRecords {
         (silent_members.map(|_| u64::MAX))
             .chain(failures.map(|failure| failure.started_at_ms))
             .chain(self.stops.iter().map(|stop| stop.stopped_at_ms))
+            .chain(first_start_time_ms)
             .max()
     }
 
     /// Returns each failure once, newest first, with its takeovers and their outages.
-    pub fn join_records(mut self, members: &[NodeStatus]) -> Vec<FailureStatus> {
+    pub fn join_records(mut self, status: &ClusterStatus) -> Vec<FailureStatus> {
         let mut failures = Vec::<FailureRecord>::new();
         self.failures.make_contiguous().sort_by_key(|failure| failure.detected_at_ms);
         for observed in &self.failures {
@@ -158,7 +165,7 @@ impl FailureRecords {
             } = failure;
             takeovers.sort_by_key(|takeover| Reverse(takeover.outage_ms));
             let is_partial = cause == FailureCause::Unknown
-                || self.find_last_missing_time(members, &node_id) > Some(detected_at_ms);
+                || self.find_last_missing_time(status, &node_id) > Some(detected_at_ms);
             FailureStatus {
                 node,
                 node_id,
@@ -175,7 +182,7 @@ impl FailureRecords {
 
 /// Returns whether `member`, of an earlier view, has left by itself. One that asks for a sweep of
 /// its objects is among the evicted nodes.
-fn has_stopped(member: &MemberView, view: &ClusterView) -> bool {
+pub(crate) fn has_stopped(member: &MemberView, view: &ClusterView) -> bool {
     let was_draining = member.health == Health::Healthy && member.report.is_draining;
     view.find_member(member.peer.id).is_none()
         && member.health != Health::Failed

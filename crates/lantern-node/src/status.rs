@@ -120,7 +120,7 @@ impl Node {
         status.traffic = traffic.compute_status();
         status.quota_refusals = traffic.list_quota_refusals();
         let stops = failures.stops.clone();
-        status.failures = failures.join_records(&status.nodes);
+        status.failures = failures.join_records(&status);
         add_former_members(&mut status, &stops);
         status.recent_takeovers =
             status.failures.iter().flat_map(|failure| failure.takeovers.clone()).collect();

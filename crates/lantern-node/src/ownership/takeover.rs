@@ -9,7 +9,7 @@ use lantern_log::{SealRequest, Slot, StreamId, VerifiedEnd};
 use tokio::time::{sleep, timeout};
 
 use super::{Ownership, acquisition::Intent, table::Acquisition};
-use crate::{context::NodeContext, message::Message};
+use crate::{context::NodeContext, failure_log::has_stopped, message::Message};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -50,7 +50,9 @@ impl Ownership {
             let view = views.borrow_and_update().clone();
             for member in view.iterate_new_failures(&previous) {
                 let peer = &member.peer;
-                tracing::warn!(node = &*peer.address, node_id = %peer.id, "a member has failed");
+                if !has_stopped(member, &view) {
+                    tracing::warn!(node = &*peer.address, node_id = %peer.id, "a member has failed");
+                }
                 bucket.prioritize_takeover_reads();
                 let stream = member.stream.as_ref();
                 if peer == self.context.get_local() {

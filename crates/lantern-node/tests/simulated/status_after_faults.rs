@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use lantern_api::{TenantOperation, VerdictLevel};
 use lantern_node::Layout;
 use tokio::time::sleep;
 
 use crate::{
     failures::start_loaded_cluster,
-    harness::{TestCluster, create_options, sleep_seconds},
+    harness::{TestCluster, create_options, get_address, sleep_seconds},
 };
 
 #[lantern_virtual_time::test]
@@ -41,6 +42,32 @@ async fn failed_node_is_reported_after_a_rolling_restart_of_the_others() {
     cluster.drain_and_stop_node(0).await;
     sleep_seconds(5).await;
     assert_eq!(get_summary().await, (VerdictLevel::Healthy, 1));
+}
+
+#[lantern_virtual_time::test]
+async fn earlier_failure_is_partial_after_a_restart_of_all_nodes() {
+    for is_drained in [false, true] {
+        let (cluster, traffic) = start_loaded_cluster(3, 1, Layout::Shared).await;
+        let get_summary = async || {
+            let status = cluster.get_node(1).node.get_cluster_status().await;
+            let failure = status.failures.last().unwrap();
+            (failure.node.clone(), failure.takeovers.is_empty(), failure.is_partial)
+        };
+        cluster.kill_node(0);
+        sleep_seconds(10).await;
+        traffic.finish().await;
+        // A node that has joined since the failure has no takeovers to forget.
+        cluster.start_nodes([0, 3]).await;
+        sleep_seconds(5).await;
+        assert_eq!(get_summary().await, (get_address(0), false, false));
+        match is_drained {
+            true => _ = join_all((0..4).map(|index| cluster.drain_and_stop_node(index))).await,
+            false => (0..4).for_each(|index| cluster.kill_node(index)),
+        }
+        cluster.start_nodes(0..4).await;
+        sleep_seconds(5).await;
+        assert_eq!(get_summary().await, (get_address(0), true, true), "is_drained: {is_drained}");
+    }
 }
 
 #[lantern_virtual_time::test]

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     captured_log::capture_warnings,
-    harness::{TestCluster, create_options},
+    harness::{LAYOUTS, TestCluster, create_options, get_address, sleep_seconds},
 };
 
 #[lantern_virtual_time::test]
@@ -26,6 +26,28 @@ async fn slow_query_log_has_10_lines_in_each_second() {
     for _ in 0..3 {
         let load = async { _ = timeout(Duration::from_secs(1), send_queries()).await };
         assert_eq!(capture_warnings("slow query", load).await.len(), 10);
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn killed_node_is_logged_as_failed_and_a_drained_one_is_not() {
+    // With dedicated streams, a node asks for a sweep when it leaves, as after an eviction.
+    for layout in LAYOUTS {
+        let cluster = TestCluster::start(1, create_options(layout)).await;
+        cluster.create_tenant(0, "lab").await;
+        cluster.start_nodes(1..4).await;
+        let drain_node = async {
+            cluster.drain_and_stop_node(0).await;
+            sleep_seconds(5).await;
+        };
+        assert_eq!(capture_warnings("a member has failed", drain_node).await, [""; 0]);
+        let kill_node = async {
+            cluster.kill_node(1);
+            sleep_seconds(5).await;
+        };
+        let warnings = capture_warnings("a member has failed", kill_node).await;
+        assert!(warnings.len() >= 2, "{layout:?}: {warnings:?}");
+        assert!(warnings.iter().all(|line| line.contains(&get_address(1))), "{warnings:?}");
     }
 }
 
