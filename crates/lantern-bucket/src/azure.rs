@@ -80,7 +80,7 @@ impl AzureBackend {
         let source = builder.clone().build()?.credentials().clone();
         let builder =
             builder.with_credentials(Arc::new(RefreshingProvider::new(source, runtime.clone())));
-        Ok(Self::connect(prefix, runtime, |connector| {
+        Ok(Self::connect(container_name, prefix, runtime, |connector| {
             builder.with_http_connector(connector).build()
         })?)
     }

@@ -27,7 +27,9 @@ use tokio::{sync::oneshot, time::sleep};
 pub(crate) use self::{connector::StoreConnector, credentials::RefreshingProvider};
 use self::{
     documents::is_text_page,
-    errors::{RedactedError, classify_error, is_missing_key, is_not_implemented},
+    errors::{
+        RedactedError, classify_error, find_missing_name, is_missing_key, is_not_implemented,
+    },
 };
 use crate::{
     Backend, BackendError, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
@@ -73,6 +75,7 @@ pub trait Protocol: ObjectStore + PaginatedListStore {
 /// Sends each request once to the store `P`.
 pub struct RemoteBackend<P> {
     store: Arc<P>,
+    bucket_name: String,
     /// Empty, or ends with `/`.
     pub(crate) prefix: String,
     runtime: Runtime,
@@ -82,13 +85,20 @@ pub struct RemoteBackend<P> {
 impl<P: Protocol> RemoteBackend<P> {
     /// Creates the backend of the store that `build_store` creates with the given connector.
     pub(crate) fn connect(
+        bucket_name: &str,
         prefix: String,
         runtime: Runtime,
         build_store: impl FnOnce(StoreConnector<P>) -> object_store::Result<P>,
     ) -> object_store::Result<Self> {
         let clock = Arc::new(StoreClock::new(runtime.clone()));
         let store = build_store(StoreConnector::new(runtime.clone(), clock.clone()))?;
-        Ok(Self { store: Arc::new(store), prefix, runtime, clock })
+        Ok(Self {
+            store: Arc::new(store),
+            bucket_name: bucket_name.to_owned(),
+            prefix,
+            runtime,
+            clock,
+        })
     }
 
     fn resolve_key(&self, key: &str) -> Result<Path, BackendError> {
@@ -110,6 +120,17 @@ impl<P: Protocol> RemoteBackend<P> {
             size: metadata.size,
             modification_time_seconds: metadata.last_modified.timestamp().try_into().unwrap_or(0),
         })
+    }
+
+    fn allow_missing_key<T>(
+        &self,
+        result: object_store::Result<T>,
+        kind: RequestKind,
+    ) -> Result<Option<T>, BackendError> {
+        match result {
+            Err(error) if is_missing_key(&error, kind) => Ok(None),
+            result => result.map(Some).map_err(|error| classify_error(error, &self.bucket_name)),
+        }
     }
 
     /// Runs a request on the I/O pool. A connection is driven by the pool that opened it, and one
@@ -159,7 +180,7 @@ impl<P: Protocol> Backend for RemoteBackend<P> {
             Err(error) if is_update && is_missing_key(&error, RequestKind::Put) => {
                 Err(BackendError::new(ErrorKind::PreconditionFailed, RedactedError(error)))
             }
-            Err(error) => Err(classify_error(error)),
+            Err(error) => Err(classify_error(error, &self.bucket_name)),
         }
     }
 
@@ -181,7 +202,7 @@ impl<P: Protocol> Backend for RemoteBackend<P> {
             Ok((result.meta.e_tag.clone(), result.meta.size, content_type, result.bytes().await?))
         });
         let Some((etag, size, content_type, bytes)) =
-            allow_missing_key(request.await?, RequestKind::Get)?
+            self.allow_missing_key(request.await?, RequestKind::Get)?
         else {
             return Ok(None);
         };
@@ -205,7 +226,7 @@ impl<P: Protocol> Backend for RemoteBackend<P> {
         });
         match request.await? {
             Err(error) if is_not_implemented(&error) => Ok(None),
-            result => Ok(Some(allow_missing_key(result, RequestKind::Put)?.is_some())),
+            result => Ok(Some(self.allow_missing_key(result, RequestKind::Put)?.is_some())),
         }
     }
 
@@ -213,7 +234,7 @@ impl<P: Protocol> Backend for RemoteBackend<P> {
         let path = self.resolve_key(key)?;
         let options = GetOptions { head: true, ..GetOptions::default() };
         let request = self.run_request(|store| async move { store.get_opts(&path, options).await });
-        allow_missing_key(request.await?, RequestKind::Head)?
+        self.allow_missing_key(request.await?, RequestKind::Head)?
             .map(|result| self.describe_object(result.meta))
             .transpose()
     }
@@ -234,7 +255,7 @@ impl<P: Protocol> Backend for RemoteBackend<P> {
             let prefix = prefix.clone();
             async move { store.list_paginated(Some(&prefix), options).await }
         });
-        let page = response.await?.map_err(classify_error)?;
+        let page = response.await?.map_err(|error| classify_error(error, &self.bucket_name))?;
         let mut objects = (page.result.objects.into_iter())
             // A directory marker is an object named `prefix`, and `Path` removes its final `/`.
             .filter(|metadata| metadata.location.as_ref().starts_with(&prefix))
@@ -267,9 +288,10 @@ impl<P: Protocol> Backend for RemoteBackend<P> {
         for result in request.await? {
             match result {
                 Ok(path) => _ = deleted_names.insert(String::from(path)),
-                // Azure reports a missing key. The 404 of a whole request is a `Generic` error.
-                Err(object_store::Error::NotFound { path, .. }) => _ = deleted_names.insert(path),
-                Err(error) => _ = first_error.get_or_insert(error),
+                Err(error) => match find_missing_name(&error) {
+                    Some(name) => _ = deleted_names.insert(name.to_owned()),
+                    None => _ = first_error.get_or_insert(error),
+                },
             }
         }
         let failures =
@@ -277,7 +299,9 @@ impl<P: Protocol> Backend for RemoteBackend<P> {
         let failed_keys = Vec::from_iter(failures.map(|(key, _)| key.clone()));
         match first_error {
             // If no key was deleted, the error has to name the cause.
-            Some(error) if failed_keys.len() == keys.len() => Err(classify_error(error)),
+            Some(error) if failed_keys.len() == keys.len() => {
+                Err(classify_error(error, &self.bucket_name))
+            }
             _ => Ok(failed_keys),
         }
     }
@@ -290,14 +314,4 @@ impl<P: Protocol> Backend for RemoteBackend<P> {
 fn require_etag(etag: Option<String>) -> Result<Etag, BackendError> {
     let report_absence = || BackendError::new(ErrorKind::Unavailable, "the response has no ETag");
     etag.map(Etag::new).ok_or_else(report_absence)
-}
-
-fn allow_missing_key<T>(
-    result: object_store::Result<T>,
-    kind: RequestKind,
-) -> Result<Option<T>, BackendError> {
-    match result {
-        Err(error) if is_missing_key(&error, kind) => Ok(None),
-        result => result.map(Some).map_err(classify_error),
-    }
 }

@@ -77,16 +77,18 @@ impl S3Backend {
             check_endpoint(&endpoint)?;
             builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
         }
-        Self::from_builder(builder.with_bucket_name(bucket_name), prefix, runtime)
+        Self::from_builder(builder, bucket_name, prefix, runtime)
     }
 
     fn from_builder(
         builder: AmazonS3Builder,
+        bucket_name: &str,
         prefix: String,
         runtime: Runtime,
     ) -> Result<Self, ConfigurationError> {
         // Single settings keep the others that the environment has set, such as a proxy.
         let mut builder = builder
+            .with_bucket_name(bucket_name)
             .with_allow_http(true)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_unsigned_payload(true)
@@ -97,7 +99,7 @@ impl S3Backend {
             let provider = RefreshingProvider::new(source, runtime.clone());
             builder = builder.with_credentials(Arc::new(provider));
         }
-        Ok(Self::connect(prefix, runtime, |connector| {
+        Ok(Self::connect(bucket_name, prefix, runtime, |connector| {
             builder.with_http_connector(connector).build()
         })?)
     }

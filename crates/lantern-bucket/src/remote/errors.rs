@@ -38,12 +38,27 @@ pub(super) fn is_missing_key(error: &object_store::Error, kind: RequestKind) -> 
         if kind == RequestKind::Head || matches!(code.as_deref(), Some("NoSuchKey" | "BlobNotFound")))
 }
 
+/// Returns the name of the object that `error`, a result of a bulk delete, reports as missing. Azure does that
+/// in a part of its response. On S3, the 404 of a whole request also becomes `NotFound`, with the request's keys.
+pub(super) fn find_missing_name(error: &object_store::Error) -> Option<&str> {
+    let object_store::Error::NotFound { path, .. } = error else { return None };
+    (find_response(error).is_none() || is_missing_key(error, RequestKind::Delete)).then_some(path)
+}
+
 pub(super) fn is_not_implemented(error: &object_store::Error) -> bool {
     matches!(find_response(error), Some(ErrorResponse::Status(501, _)))
 }
 
-pub(super) fn classify_error(error: object_store::Error) -> BackendError {
+/// Only the error for a missing bucket contains `bucket_name`, since a backup uses two buckets.
+pub(super) fn classify_error(error: object_store::Error, bucket_name: &str) -> BackendError {
     let kind = match find_response(&error) {
+        Some(ErrorResponse::Status(404, Some(code)))
+            if code == "NoSuchBucket" || code == "ContainerNotFound" =>
+        {
+            let response = describe_error(&error);
+            let message = format!("the bucket {bucket_name:?} does not exist ({response})");
+            return BackendError::new(ErrorKind::Rejected, message);
+        }
         Some(ErrorResponse::Status(status, code)) => {
             classify_status(status, code.as_deref().unwrap_or_default())
         }

@@ -139,6 +139,32 @@ async fn only_the_error_code_says_that_a_key_is_missing() {
 }
 
 #[tokio::test]
+async fn deletion_of_one_key_fails_if_a_gateway_answers_404() {
+    let backend = create_static_backend(&serve_response(404, "404 page not found").await);
+    let result = backend.delete_many(&["key".into()]).await;
+    assert_eq!(result.map_err(|error| error.kind), Err(ErrorKind::Rejected));
+}
+
+#[tokio::test]
+async fn error_for_a_missing_bucket_names_it() {
+    for body in [
+        "<Error><Code>NoSuchBucket</Code></Error>",
+        "<Error><Code>ContainerNotFound</Code></Error>",
+    ] {
+        let backend = create_static_backend(&serve_response(404, body).await);
+        // The response to a HEAD request has no body.
+        let [create, update, get, _head, copy, list, delete] = send_each_method(&backend).await;
+        for error in [create, update, get, copy, list, delete] {
+            let message = error.unwrap().to_string();
+            assert!(
+                message.contains("the bucket \"name\" does not exist (status 404"),
+                "{message}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
 async fn errors_have_the_status_and_code_but_no_body_or_url() {
     let assert_private = |error: Option<BackendError>| {
         let error = error.unwrap();

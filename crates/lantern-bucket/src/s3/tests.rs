@@ -61,8 +61,7 @@ pub(crate) async fn serve_with_headers(
 }
 
 fn create_backend(builder: AmazonS3Builder) -> S3Backend {
-    let builder = builder.with_bucket_name("name");
-    S3Backend::from_builder(builder, String::new(), Runtime::from_current()).unwrap()
+    S3Backend::from_builder(builder, "name", String::new(), Runtime::from_current()).unwrap()
 }
 
 pub(super) fn create_static_backend(store_url: &str) -> S3Backend {
