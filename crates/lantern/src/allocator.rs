@@ -29,6 +29,22 @@ pub fn set_purge_delay() {
     }
 }
 
+/// With huge pages, mimalloc returns only wholly free 2 MiB pages to the kernel. They save up to a
+/// tenth of the CPU time, but keep about 60 MiB more resident on a busy node, for which a smaller
+/// memory limit has no room. See `journal/bugs/huge-pages-exceeded-a-small-limit.md`.
+const MIN_LIMIT_WITH_HUGE_PAGES: u64 = 1 << 30;
+
+/// Disables transparent huge pages for this process if `memory_limit` is too small for them.
+pub fn configure_huge_pages(memory_limit: u64) {
+    if memory_limit < MIN_LIMIT_WITH_HUGE_PAGES {
+        // mimalloc has started before `main`, so its option now sets only the size of a purge.
+        mimalloc::option_set(mimalloc::sys::mi_option_allow_thp, 0);
+        // A kernel that lacks this setting has no transparent huge pages.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
+}
+
 /// More than the threads of a node can fault in, so a check comes before the threshold is passed.
 const MAX_GROWTH_BYTES_PER_MS: u64 = 10 << 20;
 const MIN_CHECK_INTERVAL_MS: u64 = 10;

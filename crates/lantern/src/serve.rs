@@ -249,6 +249,7 @@ pub fn run_node(arguments: ServeArguments) -> Result<()> {
         "--memory-limit is {memory_limit}; it must be at least {MIN_MEMORY_LIMIT}"
     );
     crate::process::grow_descriptor_table();
+    crate::allocator::configure_huge_pages(memory_limit.as_u64());
     crate::allocator::start_purge_thread(memory_limit.as_u64())?;
     ensure!(
         !(arguments.no_auth && arguments.auth_keys.is_some()),

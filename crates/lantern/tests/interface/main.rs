@@ -9,6 +9,8 @@ mod documentation;
 #[cfg(target_os = "linux")]
 mod file_size_limit;
 mod harness;
+#[cfg(target_os = "linux")]
+mod huge_pages;
 mod limits;
 mod log_output;
 mod peer_secret;
