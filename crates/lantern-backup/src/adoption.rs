@@ -110,36 +110,45 @@ impl Database {
         writes.buffer_unordered(TENANT_CONCURRENCY).try_collect().await
     }
 
-    /// Returns those of `generations` that have the last copy of an unfinished tenant.
+    /// Returns those of the `expired` generations that have the last copy of a tenant which is
+    /// unfinished, or whose present manifest is lost.
+    ///
+    /// A generation has the last copy of the tenants that no later one has. `retained` is the newest
+    /// of those that stay, and it usually has every tenant, so that no present manifest is read.
     pub(crate) async fn filter_last_copies(
         &self,
-        generations: Vec<Generation>,
+        expired: Vec<Generation>,
+        retained: Option<&Generation>,
     ) -> Result<Vec<Generation>> {
-        if generations.is_empty() {
-            return Ok(generations);
-        }
-        let (unfinished_names, manifests) =
-            (self.read_unfinished_tenants().await?, self.read_manifests(&[]).await?);
-        let mut names = manifests.list_names();
-        names.retain(|name| {
-            manifests.0[name].is_none()
-                || (unfinished_names.contains(name) && manifests.decode_manifest(name).is_err())
-        });
+        let mut later_names = match retained {
+            Some(generation) if !expired.is_empty() => self.list_copied_names(generation).await?,
+            _ => BTreeSet::new(),
+        };
         let mut last_copies = Vec::new();
-        for generation in generations.into_iter().rev() {
-            let name_count = names.len();
-            if name_count == 0 {
-                break;
+        for generation in expired.into_iter().rev() {
+            let mut names = Vec::from_iter(self.list_copied_names(&generation).await?);
+            names.retain(|name| later_names.insert(name.clone()));
+            if names.is_empty() {
+                continue;
             }
-            match self.read_generation(&generation).await {
-                Ok(manifests) => names.retain(|name| manifests.decode_manifest(name).is_err()),
-                Err(error) if error.is::<BucketError>() => return Err(error),
-                Err(_damage) => {}
-            }
-            if names.len() < name_count {
+            let unfinished_names = self.read_unfinished_tenants().await?;
+            let manifests = self.read_manifests(&names).await?;
+            if manifests.0.iter().any(|(name, object)| {
+                object.is_none()
+                    || (unfinished_names.contains(name) && manifests.decode_manifest(name).is_err())
+            }) {
                 last_copies.insert(0, generation);
             }
         }
         Ok(last_copies)
+    }
+
+    /// Returns the tenants with a readable manifest in `generation`. A lost or damaged one has none.
+    async fn list_copied_names(&self, generation: &Generation) -> Result<BTreeSet<TenantName>> {
+        match self.read_generation(generation).await {
+            Ok(objects) => Ok(objects.iterate_manifests().map(|copy| copy.tenant).collect()),
+            Err(error) if error.is::<BucketError>() => Err(error),
+            Err(_damage) => Ok(BTreeSet::new()),
+        }
     }
 }

@@ -39,7 +39,6 @@ const MAX_ATTEMPT_COUNT: usize = 10;
 /// Tenants without a shared stream are written in groups of this many, so an interrupted run keeps
 /// all but one group of its work.
 const MAX_GROUP_SIZE: usize = 5000;
-const RUN_PREFIX: &str = "runs/";
 const STRAY_NAME_MESSAGE: &str = "no run has copied this name, and the source no longer has it, so it is dropped from the backup; unless it came from a stray object, the source has lost that tenant";
 
 /// The source has neither a manifest nor objects of a name.
@@ -118,12 +117,17 @@ pub async fn back_up_database(
     progress: &ProgressBar,
 ) -> Result<TransferSummary> {
     let listing_deadline = tokio::time::sleep(options.listing_lag);
-    let (mut record, record_etag) = BackupRecord::start_run(source, target, options).await?;
+    let (mut record, record_etag, catalog) =
+        BackupRecord::start_run(source, target, options).await?;
     let list_source = async {
-        if options.tenants.is_empty() { source.list_tenants().await } else { Ok(BTreeSet::new()) }
+        if options.tenants.is_empty() {
+            source.list_tenants(&catalog).await
+        } else {
+            Ok(BTreeSet::new())
+        }
     };
     let (listed_keys, mut unused_keys, names) = futures::try_join!(
-        target.list_keys(RUN_PREFIX),
+        target.list_run_keys(&catalog),
         target.list_keys(GENERATION_PREFIX),
         list_source
     )?;
@@ -151,7 +155,7 @@ pub async fn back_up_database(
         listing_deadline.await;
         let (incomplete_names, later_names) = futures::try_join!(
             backup.find_lost_objects(&names - &list_failed_tenants(&results)),
-            source.list_tenants()
+            source.list_tenants(&names)
         )?;
         results.retain(|(name, _)| !incomplete_names.contains(name));
         let new_names = &(&later_names - &names) | &incomplete_names;
@@ -298,7 +302,7 @@ impl Backup<'_> {
         &mut self,
         mut names: BTreeSet<TenantName>,
     ) -> Result<BTreeSet<TenantName>> {
-        let lost_keys = &self.listed_keys - &self.target.list_keys(RUN_PREFIX).await?;
+        let lost_keys = &self.listed_keys - &self.target.list_run_keys(&names).await?;
         names.retain(|name| self.iterate_listed_keys(name).any(|key| lost_keys.contains(key)));
         self.listed_keys.retain(|key| !lost_keys.contains(key));
         if !names.is_empty() {

@@ -88,7 +88,8 @@ impl Database {
 
     /// Creates the catalog, or rewrites it without its invalid lines and changed names.
     pub(crate) async fn repair_catalog(&self, catalog: &BTreeSet<TenantName>) -> Result<()> {
-        let changed_names = self.find_changed_names(catalog, &self.list_tenants().await?).await?;
+        let changed_names =
+            self.find_changed_names(catalog, &self.list_tenants(catalog).await?).await?;
         self.update_catalog(|entries| {
             entries.retain(|name, is_unfinished| *is_unfinished || !changed_names.contains(name));
         })

@@ -9,7 +9,7 @@ use lantern_bucket::{Bucket, CasOutcome, Etag, Object, Priority};
 use lantern_cache::{Cache, CacheOptions, verify_block};
 use lantern_cluster::{BACKUP_TIME_KEY, read_database_id};
 use lantern_history::backup::load_run_references;
-use lantern_log::{Log, LogOptions, Manifest, ManifestState, NodeIdentity, list_all_tenants};
+use lantern_log::{Log, LogOptions, Manifest, ManifestState, NodeIdentity};
 use lantern_runtime::Runtime;
 use lantern_tenant::{TenantContext, TenantOptions};
 use tokio::sync::Semaphore;
@@ -107,10 +107,6 @@ impl Database {
 
     pub(crate) async fn list_keys(&self, prefix: &str) -> Result<BTreeSet<String>> {
         Ok(self.bucket.list(prefix, PRIORITY).await?.into_iter().map(|object| object.key).collect())
-    }
-
-    pub(crate) async fn list_tenants(&self) -> Result<BTreeSet<TenantName>> {
-        Ok(list_all_tenants(&self.bucket, PRIORITY).await?)
     }
 
     pub(crate) async fn contains_key(&self, key: &str) -> Result<bool> {

@@ -96,7 +96,7 @@ impl Database {
         // The catalog has no checksum and a listing may lag, so each completes the other.
         let names = match tenants {
             [] => {
-                let listed_names = self.list_tenants().await?;
+                let listed_names = self.list_tenants(&catalog).await?;
                 &(&catalog - &self.find_changed_names(&catalog, &listed_names).await?)
                     | &listed_names
             }
@@ -105,9 +105,12 @@ impl Database {
         let (versions, _) = self.read_versions().await?;
         let reads = stream::iter(names).map(async |name| {
             let object = self.bucket.get(&get_manifest_key(&name), PRIORITY).await?;
-            let bytes = object.map(|object| object.bytes).filter(|bytes| {
-                !decode_manifest(&name, bytes).is_ok_and(|manifest| versions.is_reverted(&manifest))
-            });
+            // A response's bytes would keep its receive buffer of 8 KiB or more.
+            let bytes =
+                object.map(|object| Bytes::copy_from_slice(&object.bytes)).filter(|bytes| {
+                    !decode_manifest(&name, bytes)
+                        .is_ok_and(|manifest| versions.is_reverted(&manifest))
+                });
             anyhow::Ok((name, bytes))
         });
         let mut objects =
@@ -127,7 +130,7 @@ impl Database {
         known_names: &BTreeSet<TenantName>,
     ) -> Result<BTreeSet<TenantName>> {
         let catalog = self.read_catalog().await?.context("the catalog is missing")?;
-        let names = &(&catalog | &self.list_tenants().await?) - known_names;
+        let names = &(&catalog | &self.list_tenants(&catalog).await?) - known_names;
         if names.is_subset(&catalog) {
             return Ok(names);
         }

@@ -20,6 +20,7 @@ mod generations;
 mod keys;
 mod legacy_record;
 mod lineage;
+mod listing;
 mod origin;
 mod pending_restores;
 mod record;

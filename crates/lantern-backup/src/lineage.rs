@@ -14,7 +14,8 @@ use crate::{
 /// Returns whether `source` is a later state of `backup`. One common object proves that, since keys
 /// are random. Otherwise `source` must know the last request of every tenant in `backup`.
 pub(crate) async fn continues_backup(source: &Database, backup: &Database) -> Result<bool> {
-    let names = &backup.read_catalog().await?.unwrap_or_default() | &backup.list_tenants().await?;
+    let catalog = backup.read_catalog().await?.unwrap_or_default();
+    let names = &catalog | &backup.list_tenants(&catalog).await?;
     let read_manifests = async |name| {
         futures::try_join!(backup.log.read_manifest(&name), source.log.read_manifest(&name))
     };

@@ -7,10 +7,10 @@
 //! An adoption replaces the tenants one by one, so it first stores the old state as a generation.
 //! That generation stands for the backup until a run has visited every tenant.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use lantern_api::format_time_ms;
+use lantern_api::{TenantName, format_time_ms};
 use lantern_bucket::{Bucket, BucketError, Etag};
 use lantern_cluster::{
     MEMBER_LIST_KEY, MemberListError, check_member_list, read_database_id,
@@ -58,13 +58,13 @@ pub(crate) struct BackupRecord {
 }
 
 impl BackupRecord {
-    /// Stores the record of a new run. It fails, without a write, unless `target` is empty or a
-    /// backup of `source`.
+    /// Stores the record of a new run, and returns it with its ETag and the names in the catalog.
+    /// It fails, without a write, unless `target` is empty or a backup of `source`.
     pub async fn start_run(
         source: &Database,
         target: &Database,
         options: &BackupOptions,
-    ) -> Result<(Self, Etag)> {
+    ) -> Result<(Self, Etag, BTreeSet<TenantName>)> {
         let catalog = target.read_catalog().await?;
         let (is_backup, catalog) = (catalog.is_some(), catalog.unwrap_or_default());
         let (mut record, etag) = target.read_record().await?;
@@ -94,9 +94,9 @@ impl BackupRecord {
         let replaces_database =
             record.check_source(source, target, database_id.as_deref(), options).await?
                 && is_backup;
-        if replaces_database && source.list_tenants().await?.is_empty() {
+        if replaces_database && source.list_tenants(&catalog).await?.is_empty() {
             tokio::time::sleep(options.listing_lag).await;
-            ensure!(!source.list_tenants().await?.is_empty(), EMPTY_SOURCE_MESSAGE);
+            ensure!(!source.list_tenants(&catalog).await?.is_empty(), EMPTY_SOURCE_MESSAGE);
         }
         let retention_ms = match options.retention {
             Some(retention) => retention.as_millis().try_into().context("--keep is too long")?,
@@ -148,7 +148,7 @@ impl BackupRecord {
             etag = target.write_record(&record, Some(&etag)).await?;
         }
         target.write_legacy_stub(record.database_id.as_deref()).await?;
-        Ok((record, etag))
+        Ok((record, etag, catalog))
     }
 
     /// Fails unless `source`, whose id is `database_id`, may write the backup `target`. Returns
@@ -212,7 +212,7 @@ impl BackupRecord {
             _ => self.generations.iter().rposition(precedes_cutoff).unwrap_or(0),
         };
         let expired = Vec::from_iter(self.generations.drain(..expired_count));
-        let mut last_copies = target.filter_last_copies(expired).await?;
+        let mut last_copies = target.filter_last_copies(expired, self.generations.last()).await?;
         last_copies.iter_mut().for_each(|old| old.max_selection_time_ms = Some(old.time_ms));
         self.generations.splice(..0, last_copies);
         Ok(())

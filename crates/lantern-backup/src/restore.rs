@@ -102,7 +102,8 @@ impl Restore<'_> {
             return summary;
         }
         let names = selection.names.iter().map(|name| selection.get_target_name(name).clone());
-        for name in target.list_tenants().await?.difference(&names.collect()) {
+        let names = names.collect();
+        for name in target.list_tenants(&names).await?.difference(&names) {
             let manifest = target.log.read_manifest(name).await?;
             ensure!(
                 !manifest.is_some_and(|other| is_name_in_use(&other)),

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use lantern_api::{TenantList, TenantName};
 use lantern_bucket::{Bucket, BucketError, ListRequest, MAX_KEYS_PER_REQUEST, Priority};
 
@@ -21,6 +21,10 @@ const OBJECT_ROOTS: [&str; 2] = ["runs/", "blobs/"];
 /// Has an empty object for each tenant whose directories a store may omit from its listings.
 const NAME_PREFIX: &str = "names/";
 const NAME_SUFFIX: &str = ".name";
+
+/// The names without a listed manifest that one listing looks up at once. A backup stores the runs of
+/// thousands of tenants before their manifests, so its listings can have that many.
+const LOOKUP_CONCURRENCY: usize = 32;
 
 /// Returns whether MinIO omits `directory`, with all its objects, from the listings of its parent.
 pub fn is_unlisted_directory(directory: &str) -> bool {
@@ -84,17 +88,18 @@ pub async fn list_tenant_page(
     let candidates = BTreeMap::from_iter(candidates.map(|name| (format_sort_key(name), name)));
     // A truncated listing has `limit` names, so the first `limit` candidates have no gap.
     let has_more = candidates.len() > limit || listings.iter().any(|listing| listing.is_truncated);
-    let mut page = TenantList::default();
-    for name in candidates.into_values().take(limit) {
-        if manifests.names.contains(name)
-            || bucket.contains_key(&get_manifest_key(name), priority).await?
-            || has_tenant_objects(bucket, name, priority).await?
-        {
-            page.tenants.push(name.clone());
-        }
-        page.next_cursor = has_more.then(|| name.to_string());
-    }
-    Ok(page)
+    let names = Vec::from_iter(candidates.into_values().take(limit).cloned());
+    let next_cursor = names.last().filter(|_| has_more).map(TenantName::to_string);
+    let (mut tenants, unconfirmed_names): (Vec<_>, Vec<_>) =
+        names.into_iter().partition(|name| manifests.names.contains(name));
+    let lookups = stream::iter(unconfirmed_names).map(|name| async move {
+        let exists = bucket.contains_key(&get_manifest_key(&name), priority).await?
+            || has_tenant_objects(bucket, &name, priority).await?;
+        Ok::<_, BucketError>(Vec::from_iter(exists.then_some(name)))
+    });
+    tenants.extend(lookups.buffer_unordered(LOOKUP_CONCURRENCY).try_concat().await?);
+    tenants.sort_by_cached_key(format_sort_key);
+    Ok(TenantList { tenants, next_cursor, ..TenantList::default() })
 }
 
 /// Returns the names whose manifests were last written at `min_time_seconds` or later by the store's

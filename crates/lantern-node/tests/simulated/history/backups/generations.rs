@@ -107,6 +107,27 @@ async fn generation_is_restorable_until_its_retention_ends_and_then_erased() {
 }
 
 #[lantern_virtual_time::test]
+async fn expiry_of_a_generation_reads_no_manifest_that_a_retained_generation_has() {
+    const TENANT_COUNT: u64 = 60;
+    let (tenant, backup) = (TestTenant::start(0).await, MemoryBucket::default());
+    for index in 0..TENANT_COUNT {
+        tenant.create_with_row(format!("other-{index}").leak(), "a").await;
+    }
+    let (retention, mut read_counts) = (Some(Duration::from_secs(10)), Vec::new());
+    for _ in 0..3 {
+        sleep_seconds(20).await;
+        let start_count = backup.get_statistics().requests.get;
+        let options = BackupOptions { retention, ..Default::default() };
+        tenant.write_backup_with(&backup, &options).await.unwrap();
+        read_counts.push(backup.get_statistics().requests.get - start_count);
+    }
+    // The third run is the first that removes a generation.
+    let record = backup.inspect_object(lantern_backup::RECORD_KEY).unwrap();
+    assert_eq!(lantern_backup::decode_generations(&record).unwrap().len(), 2);
+    assert!(read_counts[2] < read_counts[1] + TENANT_COUNT / 2, "{read_counts:?}");
+}
+
+#[lantern_virtual_time::test]
 async fn overlapping_runs_leave_every_acknowledged_generation_restorable() {
     // Each overlapping run may lose, so with some seeds no generation is acknowledged.
     let mut has_both_outcomes = false;
