@@ -7,7 +7,6 @@ use lantern_bucket::{FaultProfile, MemoryBucket};
 use lantern_cluster::MemoryNetwork;
 use lantern_node::{Layout, Node, NodeMetrics, NodeOptions, NodeRequest};
 use lantern_runtime::{Runtime, SimulatedProcess};
-pub use lantern_virtual_time::run_with_seed;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::{sync::oneshot, time::sleep};

@@ -12,9 +12,7 @@ use lantern_runtime::{Runtime, SimulatedProcess};
 use serde_json::{Value, json};
 
 use super::TestTenant;
-use crate::harness::{
-    TestCluster, create_commit, create_options, read_seed, run_with_seed, sleep_seconds,
-};
+use crate::harness::{TestCluster, create_commit, create_options, read_seed, sleep_seconds};
 
 const RETENTION_SECONDS: u64 = 600;
 const YEAR_SECONDS: i64 = 365 * 86_400;
@@ -141,7 +139,7 @@ async fn run_random_faults(seed: u64) -> usize {
 fn one_right_clock_suffices_through_random_offsets_jumps_joins_and_leaves() {
     let seeds = (read_seed()..).take(6).inspect(|seed| println!("seed {seed}"));
     let answered_count: usize =
-        seeds.map(|seed| run_with_seed(seed, run_random_faults(seed))).sum();
+        seeds.map(|seed| lantern_virtual_time::run_with_seed(seed, run_random_faults(seed))).sum();
     assert!(answered_count > 0);
 }
 

@@ -10,7 +10,7 @@ use lantern_node::{Layout, NodeOptions};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::harness::{TestCluster, create_options, run_with_seed};
+use crate::harness::{TestCluster, create_options};
 
 const NODE_COUNT: usize = 4;
 const TENANT_COUNT: u32 = 40;
@@ -123,9 +123,9 @@ fn queries_succeed_30_seconds_after_a_surge_on_full_caches() {
         _ => None,
     };
     // A lasting overload showed on a quarter of all seeds, and any change of timing alters which.
-    let threads = Vec::from_iter(
-        (1..=40).map(|seed| std::thread::spawn(move || run_with_seed(seed, check_seed(seed)))),
-    );
+    let threads = Vec::from_iter((1..=40).map(|seed| {
+        std::thread::spawn(move || lantern_virtual_time::run_with_seed(seed, check_seed(seed)))
+    }));
     let results = Vec::from_iter(threads.into_iter().filter_map(|thread| thread.join().unwrap()));
     assert!(!results.is_empty(), "the control failed with every seed");
     assert!(

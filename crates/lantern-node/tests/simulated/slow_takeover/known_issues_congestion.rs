@@ -1,7 +1,6 @@
 //! The test of the congested link on more seeds. It is expected to fail.
 
 use super::*;
-use crate::harness::run_with_seed;
 
 /// The commits have 80 kB/s. Any change of timing alters which seeds fail: about one in 400 on a
 /// link of 100 kB/s, which may be none of these, and about half at 90 kB/s.
@@ -14,7 +13,7 @@ fn congested_link_fails_no_commit_with_any_seed() {
         .flat_map(|(seeds, rate)| seeds.map(move |seed| (seed, rate)));
     for (seed, link_bytes_per_second) in cases {
         let content = TailContent::UnpackedSegments { link_bytes_per_second };
-        run_with_seed(seed, async {
+        lantern_virtual_time::run_with_seed(seed, async {
             match crash_owner_of_content(content, seed).await {
                 Ok(cluster) => {
                     let (reply, latency) = measure_blind_write(&cluster).await;

@@ -1,7 +1,6 @@
 //! A merge's output evicts no object that the same compaction has just built.
 
 use super::*;
-use crate::harness::run_with_seed;
 
 async fn count_compaction_misses(seed: u64) -> u64 {
     let tenant = LargeTenant::start_with_seed(48, 40_000_000, seed).await;
@@ -25,7 +24,8 @@ async fn count_compaction_misses(seed: u64) -> u64 {
 fn compaction_keeps_its_own_checkpoint_cached() {
     const THREAD_COUNT: usize = 8;
     let check_seed = |seed: usize| {
-        let miss_count = run_with_seed(seed as u64, count_compaction_misses(seed as u64));
+        let miss_count =
+            lantern_virtual_time::run_with_seed(seed as u64, count_compaction_misses(seed as u64));
         assert_eq!(miss_count, 0, "seed {seed} reads from the bucket");
     };
     let threads = Vec::from_iter((1..=THREAD_COUNT).map(|first_seed| {
