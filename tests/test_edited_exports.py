@@ -137,6 +137,22 @@ def test_large_integer_that_was_converted_to_a_float_is_an_error(export, tenant,
     assert_refused_as_rounded(export, tenant, name)
 
 
+@pytest.mark.parametrize("is_partitioned", [False, True])
+def test_large_integer_that_was_converted_to_a_float_in_a_directory_is_an_error(export, tenant, is_partitioned):
+    tenant.commit(Transaction().patch("a", {"hash": 2**60 + 1}).patch("b", {"hash": 2**60 + 3}))
+    export.write_file()
+    frame, export.path = pd.read_parquet(export.path)[["_id", "hash"]][:2], export.path.with_name("parts")
+    rounded_frame = frame.assign(hash=frame["hash"].map(float))
+    if is_partitioned:
+        rounded_frame.to_parquet(export.path, partition_cols=["hash"])
+    else:
+        export.path.mkdir()
+        frame[:1].to_parquet(export.path / "0.parquet")
+        rounded_frame[1:].to_parquet(export.path / "1.parquet")
+    with pytest.raises(ValueError, match=r"rounded.*hash=number"):
+        export.import_file()
+
+
 def assert_refused_as_rounded(export, tenant, name):
     with pytest.raises(ValueError, match=rf'row \d: column "{name}".*rounded.*"{name}=number"'):
         export.import_file()

@@ -272,6 +272,28 @@ async fn held_commit_keeps_its_drop_generation() {
 }
 
 #[lantern_virtual_time::test]
+async fn held_commit_follows_a_declaration_that_precedes_its_confirmation() {
+    let schema = json!({"vectors": {"pair": {"dimensions": 2, "metric": "dot"}}});
+    let search = json!({"type": "search", "vector": {"field": "pair", "value": [1, 1]}});
+    for (pair, expected_count) in [(json!([1, 2]), 1), (json!([1, 2, 3]), 0)] {
+        let (owner, reference) = (Owner::create().await, Owner::create().await);
+        let operations = json!([upsert("a", json!({"pair": pair}))]);
+        let (_, confirmation) = hold_commit(&owner, operations.clone()).await;
+        let mut error_codes = Vec::new();
+        for (owner, request) in
+            [(&owner, confirmation), (&reference, json!({"operations": operations}))]
+        {
+            owner.tenant.update_schema(parse(schema.clone())).await.unwrap();
+            let result = owner.send(request).await;
+            error_codes.push(result.is_err().then(|| get_api_error(result).code));
+            assert_eq!(owner.query_one(search.clone()).await.rows.unwrap().len(), expected_count);
+        }
+        assert_eq!(error_codes[0], error_codes[1], "pair {pair}");
+        assert_eq!(owner.read_rows().await, reference.read_rows().await, "pair {pair}");
+    }
+}
+
+#[lantern_virtual_time::test]
 async fn held_commit_is_charged_to_the_ledger_until_its_confirmation_or_expiry() {
     for is_confirmed in [true, false] {
         let owner = Owner::create().await;

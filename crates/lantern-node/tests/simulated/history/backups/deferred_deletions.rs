@@ -198,3 +198,36 @@ async fn refused_and_repeated_restores_delay_no_erasure() {
     assert_eq!(backup.inspect_keys("runs/tenant/"), [""; 0]);
     assert!(generation_keys.iter().all(|key| backup.inspect_object(key).is_none()));
 }
+
+#[lantern_virtual_time::test]
+async fn rerun_of_a_killed_restore_selects_no_other_state_once_its_generation_has_expired() {
+    for is_new_database in [false, true] {
+        let (tenant, backup) = create_generation().await;
+        let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64 + 1;
+        tenant.upsert_row("b", "x").await;
+        tenant.call_operation(Compact, json!({})).await;
+        tenant.write_backup(&backup).await.unwrap();
+        let mut restored = tenant.with_name("copy");
+        if is_new_database {
+            restored.cluster.store = MemoryBucket::default();
+        }
+        let ([target, _], progress) = (restored.open_databases(&backup), ProgressBar::hidden());
+        let source = tenant.open_with_fault(&backup, ReadFault::delay_prefix("runs/", 15));
+        let options = create_options(Some("copy"), Some(time_ms));
+        let restore = restore_database(&source, &target, &options, &progress);
+        timeout(Duration::from_secs(5), restore).await.unwrap_err();
+        sleep_seconds(RETENTION_SECONDS).await;
+        tenant.write_backup(&backup).await.unwrap();
+        let message = restored.restore_backup_with(&backup, &options).await.unwrap_err();
+        assert!(message.contains("oldest"), "{message}");
+        let result =
+            restored.restore_backup_with(&backup, &create_options(Some("copy"), None)).await;
+        if is_new_database {
+            assert!(result.unwrap_err().contains("restore into an empty prefix"));
+        } else {
+            result.unwrap();
+            assert_eq!(restored.list_ids(json!({})).await, json!(["a", "b"]));
+        }
+        tenant.cluster.kill_node(0);
+    }
+}

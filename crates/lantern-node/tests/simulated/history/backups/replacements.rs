@@ -4,12 +4,17 @@ use std::{cell::Cell, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use lantern_api::{Epoch, RequestConditions, TenantName, TenantOperation::*};
-use lantern_backup::{ClusterConnection, ReplacementOutcome, RestoreOptions, replace_tenant};
+use lantern_backup::{
+    BackupOptions, ClusterConnection, ReplacementOutcome, RestoreOptions, replace_tenant,
+};
 use lantern_bucket::{FaultProfile, MemoryBucket};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use super::{DAY_SECONDS, TestTenant, create_backup, create_options, read_faults::ReadFault};
+use super::{
+    DAY_SECONDS, TestTenant, create_backup, create_options, read_faults::ReadFault,
+    remove_backup_record,
+};
 use crate::harness::{TestCluster, create_commit, sleep_seconds};
 
 const MANIFEST_KEY: &str = "tenants/tenant/manifest";
@@ -439,4 +444,90 @@ async fn copy_above_the_write_version_of_the_cluster_purges_nothing() {
     assert!(message.contains("the target has 4"), "{message}");
     assert_eq!(tenant.list_ids(json!({})).await, json!(["b"]));
     assert!(tenant.list_staging_tenants().await.is_empty());
+}
+
+#[lantern_virtual_time::test]
+async fn replacement_has_the_state_that_it_reports_whenever_a_backup_replaces_its_copy() {
+    let options = BackupOptions { retention: Some(Duration::ZERO), ..Default::default() };
+    let mut old_state_counts = [0; 2];
+    for (index, time_ms) in [None, Some(u64::MAX)].into_iter().enumerate() {
+        for offset_ms in (-3000..3000i64).step_by(200) {
+            let (tenant, backup, _) = create_changed_tenant().await;
+            let sleep_ms = |delay_ms: i64| sleep(Duration::from_millis(delay_ms.max(0) as u64));
+            let (result, _backup_result) = tokio::join!(
+                async {
+                    sleep_ms(-offset_ms).await;
+                    tenant.replace_with(&backup, &create_options(None, time_ms)).await
+                },
+                async {
+                    sleep_ms(offset_ms).await;
+                    tenant.write_backup_with(&backup, &options).await
+                }
+            );
+            let case = format!("time_ms {time_ms:?}, offset_ms {offset_ms}");
+            let has_old_state = match result {
+                // A run without a retention expires every generation before it stores its own.
+                Err(message) if time_ms.is_some() && message.contains("no generations") => false,
+                result => result.expect(&case).source_position.0 == 2,
+            };
+            let expected_id = if has_old_state { "a" } else { "b" };
+            assert_eq!(tenant.list_ids(json!({})).await, json!([expected_id]), "{case}");
+            old_state_counts[index] += usize::from(has_old_state);
+            tenant.write_backup(&backup).await.expect(&case);
+            assert_eq!(tenant.list_damaged_keys(&backup).await, [""; 0], "{case}");
+            tenant.cluster.kill_node(0);
+        }
+    }
+    assert!(old_state_counts.iter().all(|count| (1..30).contains(count)), "{old_state_counts:?}");
+}
+
+#[lantern_virtual_time::test]
+async fn rerun_with_a_future_time_keeps_the_copy_that_was_selected_before_the_purge() {
+    let (tenant, backup, settings) = create_changed_tenant().await;
+    let options = create_options(None, Some(u64::MAX));
+    let connection = NodeConnection { cluster: &tenant.cluster, stops_after_purge: true };
+    tenant.replace_through(connection, &backup, &options).await.unwrap_err();
+    tenant.write_backup(&backup).await.unwrap();
+    tenant.replace_with(&backup, &options).await.unwrap();
+    tenant.assert_replaced(&settings).await;
+}
+
+#[lantern_virtual_time::test]
+async fn replacement_during_an_adoption_has_the_state_of_the_replaced_database() {
+    let (mut tenant, backup) = create_backup(0).await;
+    tenant.lose_bucket(&backup).await;
+    tenant.upsert_row("bad", "x").await;
+    sleep_seconds(60).await;
+    let listing_lag = Duration::from_secs(30);
+    let options = BackupOptions { adopts_target: true, listing_lag, ..Default::default() };
+    let (backup_result, result) =
+        tokio::join!(tenant.write_backup_with(&backup, &options), async {
+            sleep_seconds(10).await;
+            tenant.replace_from(&backup).await
+        });
+    backup_result.unwrap();
+    result.unwrap();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
+}
+
+#[lantern_virtual_time::test]
+async fn replacement_reads_a_backup_without_a_record() {
+    let (tenant, backup, settings) = create_changed_tenant().await;
+    remove_backup_record(&backup);
+    tenant.replace_from(&backup).await.unwrap();
+    tenant.assert_replaced(&settings).await;
+}
+
+#[lantern_virtual_time::test]
+async fn replacement_by_a_generation_does_not_need_the_newest_manifest() {
+    for manifest in [None, Some("damaged".into())] {
+        let (tenant, backup, settings) = create_changed_tenant().await;
+        let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
+        tenant.write_backup(&backup).await.unwrap();
+        backup.overwrite_object(MANIFEST_KEY, manifest);
+        tenant.replace_from(&backup).await.unwrap_err();
+        assert_eq!(tenant.list_ids(json!({})).await, json!(["b"]));
+        tenant.replace_with(&backup, &create_options(None, Some(time_ms))).await.unwrap();
+        tenant.assert_replaced(&settings).await;
+    }
 }
