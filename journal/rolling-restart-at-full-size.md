@@ -1,4 +1,4 @@
-# A draining reader keeps answering
+# A draining node keeps answering queries
 
 [The runs at full size](customer-on-0.4.md) left three results unexplained or unfixed: 951 failed queries in a rolling restart, 20 in the window of a pause, and a commit p99 of 338 ms
 a minute after a lost zone had returned. This page traces each from the nodes' metrics, their logs and the generators' results for each second.
@@ -29,6 +29,28 @@ The cost is that the drain's checkpoints share the cores with those queries, as 
 
 On virtual time, a draining reader answered 22 to 24 queries in half a second of its drain with each of 20 seeds, where it had answered none. The same load on four nodes, with 100 small tenants, had 4,579 to 4,630 answers in 15 s
 instead of 4,409 to 4,429. Its slowest query took 0.6 to 0.8 s instead of 0.3 to 0.4 s, because a simulated node has one core, which the reader now shares with its drain.
+
+With four nodes, two of the seeds also had 2 to 6 refusals during the moves, with and without the change: that load needs three whole nodes. So the test has five, and proves no freedom from refusals at the limit.
+
+## The second rolling restart: 1,185 queries
+
+The third run had neither change of this page. It stopped a node every 25 s, and all but one of its failed queries were scheduled after the drain of the largest tenant's **owner** had started. Of them, 766 were that tenant's.
+The owner handed it to a reader after 2.5 s, and then used about 0.7 cores for the remaining 12 s of its drain, while the targets of its other tenants were warming. The tenant had lost
+a third of its nodes, and its new owner refused 480 to 620 attempts a second until the tenant returned, 28 s later.
+
+| Option | Verdict |
+|---|---|
+| Move a tenant with readers last | Not built. It gains at most 10 s, and takes them from the time that the slowest checkpoint has before the drain's timeout |
+| The planned owner is a reader whenever another node owns the tenant | Tried and dropped. It also covers the seconds after the restart, but the node then runs queries while it opens the returning tenant. On virtual time, a commit waited 0.4 to 1.1 s then, and 4.2 s with one of nine seeds; I have no baseline for that phase |
+| **The planned owner is a reader while it drains** | Chosen. It is the second option with one more condition. Its caches are warm, and it already keeps them for the tenant's return |
+
+On virtual time, the former owner of three nodes answered about 1,300 queries in the 15 s from the start of a suspended drain, and no query was refused in the last 10 s, with each of 12 seeds. Neither change has run at full size.
+In that run, the change would have shortened the 28 s to 16: 6 s until the process had exited, and 10 s from its start until the tenant was back. So some of those queries may still fail.
+
+Most other refusals of that window were on a node of whose machine the hypervisor took 3 to 3.6 cores. It refused 100 to 200 attempts a second for 35 s, and got 19 more tenants from the drain, because
+a drain sends each tenant to its standby whatever the load there. It then shed at most 25 of its 300 tenants in 5 s. Four other machines had lost over 2 cores too. That is open.
+
+The same run seemed to fail 4,811 queries without any fault. Its generators start 10 s after the script's clock, so that window contained the kill of all nodes.
 
 ## The pause: 20 queries
 

@@ -350,10 +350,18 @@ impl ClusterView {
 
     /// Iterates over the healthy readers of `tenant`. That includes a draining one, because a drain takes
     /// longer than the restart after it, and no other node can replace a large tenant's reader that soon.
+    ///
+    /// For the same reason, the planned owner of a tenant with readers is one too while it drains. It hands
+    /// the tenant to a warm reader within seconds, and would then be idle until its other tenants have moved.
     pub fn iterate_readers(&self, tenant: &TenantName) -> impl Iterator<Item = &Peer> + use<'_> {
         let assignment = self.plan.find_assignment(tenant).into_iter();
+        let is_draining =
+            |host: &&HostId| self.find_host(**host).is_some_and(|member| member.report.is_draining);
         assignment
-            .flat_map(|assignment| &assignment.readers)
+            .filter(|assignment| !assignment.readers.is_empty())
+            .flat_map(move |assignment| {
+                assignment.readers.iter().chain(Some(&assignment.planned_owner).filter(is_draining))
+            })
             .filter_map(|host| self.find_healthy(*host))
     }
 

@@ -66,7 +66,7 @@ impl QueryDispatcher {
         let view = self.context.cluster.get_view();
         let mut peers = view
             .iterate_readers(tenant.get_log().get_tenant())
-            // After a takeover, the plan may still name this node as a reader.
+            // While this node drains, and after a takeover, the view may name it as a reader.
             .filter(|peer| peer.id != self.context.get_local().id)
             .peekable();
         peers.peek()?;

@@ -5,7 +5,7 @@ use std::{cell::Cell, time::Duration};
 use futures::future::join_all;
 use lantern_api::TenantOperation;
 use lantern_bucket::Connectivity;
-use lantern_node::Layout;
+use lantern_node::{Layout, NodeOptions};
 use serde_json::{Value, json};
 
 use crate::harness::{Reply, TestCluster, create_options, get_address, sleep_seconds};
@@ -33,7 +33,10 @@ struct LoadResult {
 impl HotTenant {
     /// Returns after the load has run for long enough to get readers.
     async fn start(node_count: usize) -> Self {
-        let mut options = create_options(Layout::Shared);
+        Self::start_with_options(node_count, create_options(Layout::Shared)).await
+    }
+
+    async fn start_with_options(node_count: usize, mut options: NodeOptions) -> Self {
         options.tenant.checkpoint_bytes = 4 << 10;
         let cluster = TestCluster::start(node_count, options).await;
         (0..node_count).for_each(|index| cluster.get_node(index).process.set_poll_time(POLL_TIME));
@@ -239,6 +242,37 @@ async fn draining_reader_answers_queries_until_it_has_moved_its_tenants() {
     println!("{result:?}, {query_count} queries during the drain");
     assert!(query_count > 0);
     assert_eq!(result.refusal_count, 0);
+    assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
+}
+
+#[lantern_virtual_time::test]
+async fn draining_owner_answers_queries_as_a_reader_after_it_has_moved_the_tenant() {
+    let options = NodeOptions { is_rebalancing_enabled: true, ..create_options(Layout::Shared) };
+    let tenant = HotTenant::start_with_options(3, options).await;
+    let first_owner = tenant.owner;
+    // The clients use a node that keeps running.
+    let tenant = HotTenant { owner: (first_owner + 1) % 3, ..tenant };
+    let (cluster, node) = (&tenant.cluster, tenant.cluster.get_node(first_owner));
+    // The drain is suspended after this move, as if the targets of other tenants were still warming.
+    let drain = node.process.get_runtime().spawn(async move {
+        let wait_until_moved = async {
+            while node.node.get_metrics().moves_total == 0 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_until_moved => {}
+            () = node.node.drain() => panic!("the drain has ended"),
+        }
+    });
+    tokio::join!(tenant.run_load(5), drain);
+    let result = tenant.run_load(10).await;
+    let query_count = cluster.get_metrics(first_owner).reader_queries_total;
+    println!("{result:?}, {query_count} queries during the drain");
+    assert_eq!(result.refusal_count, 0);
+    assert!(query_count as usize > result.query_count / 5);
+    tokio::join!(tenant.run_load(5), cluster.drain_and_stop_node(first_owner));
     assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
 }
 
