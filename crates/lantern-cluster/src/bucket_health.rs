@@ -3,6 +3,14 @@
 //! The poll of the member list shows a complete loss. When a transfer stays pending although small
 //! requests may work, the poll also tests a transfer of that size, and so do the polls of all peers:
 //! a node counts as working only if it can do what the stalled one cannot.
+//!
+//! A store that delays a random share of all writes can make one node fail several attempts in a row
+//! while another fails none. Both sides therefore make about four attempts a second: the stalled node
+//! within one test, and each witness in consecutive tests. A false failure then needs 10 to 15
+//! consecutive delayed writes on one node, and about as many timely ones on another at the same time,
+//! which is improbable for every share. The stalled node omits the additional attempts if the recent
+//! PUTs of its peers rule out such a store. They would only let a node pass the test although most of
+//! its own writes hang. Both sides omit them if tests of that size would congest their link.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -22,8 +30,14 @@ const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(500);
 const MAX_HEALTHY_FAILURE_PERCENT: u64 = 50;
 
 /// Hedges hide a store that delays writes. An overdue PUT is a sign of that if this percentage of
-/// those in the last [`ERROR_SAMPLE_COUNT`] samples was overdue.
+/// those in this many samples, or 2 s, was overdue. That is shorter than any stall that fails a node,
+/// so the PUTs from before a brown-out no longer count by then.
 const MAX_HEALTHY_OVERDUE_PERCENT: u64 = 15;
+const OVERDUE_SAMPLE_COUNT: usize = 8;
+
+/// The peers rule out a store that delays writes if they have made this many recent PUTs for each
+/// overdue one, and for two more. Three consecutive delays then have a probability below 1 in 100,000.
+const MIN_PUTS_PER_OVERDUE_PUT: u64 = 50;
 
 /// The status reports failed attempts over this many samples, or 10 s, from this percentage and
 /// count. An idle node makes one request a second.
@@ -55,6 +69,39 @@ pub(crate) struct BucketState {
     pub counted_stall: Duration,
     /// The totals at the latest samples, newest first.
     totals: VecDeque<Totals>,
+    /// The number of transfer tests that this process has started.
+    test_count: u64,
+}
+
+impl BucketState {
+    /// Returns the numbers of PUTs and of overdue PUTs in the last [`ERROR_SAMPLE_COUNT`] samples.
+    pub fn count_recent_puts(&self) -> (u64, u64) {
+        let [latest, earliest] =
+            [self.totals.front(), self.totals.back()].map(|totals| totals.unwrap_or(&[0; 4]));
+        let [.., put_count, overdue_count] = subtract_totals(latest, earliest);
+        (put_count, overdue_count)
+    }
+}
+
+impl State {
+    /// Returns whether the reports of the reachable peers leave open that the store delays writes.
+    fn may_store_delay_writes(&self) -> bool {
+        let (mut put_count, mut overdue_count) = (0, 0);
+        for peer in self.peers.values().filter(|peer| !peer.observation.is_unreachable) {
+            let (peer_put_count, peer_overdue_count) = peer.observation.report.recent_put_counts;
+            put_count += peer_put_count;
+            overdue_count += peer_overdue_count;
+        }
+        put_count < (overdue_count + 2) * MIN_PUTS_PER_OVERDUE_PUT
+    }
+
+    /// Returns the test that covers the stalls of all reachable peers, if any reports one.
+    fn find_peer_transfer_test(&self) -> Option<TransferTest> {
+        (self.peers.values().map(|peer| &peer.observation))
+            .filter(|seen| !seen.is_unreachable && seen.report.has_bucket_stall())
+            .map(|seen| seen.report.transfer_test.unwrap_or_default())
+            .max()
+    }
 }
 
 type TestTask = AbortOnDrop<Result<(), BucketError>>;
@@ -125,14 +172,22 @@ impl Cluster {
         let test = {
             let mut state = self.0.state.lock();
             state.bucket.pending_poll_start.get_or_insert(self.0.runtime.now());
-            let peer_tests = (state.peers.values().map(|peer| &peer.observation))
-                .filter(|seen| !seen.is_unreachable && seen.report.has_bucket_stall())
-                .map(|seen| seen.report.transfer_test.unwrap_or_default());
-            peer_tests.chain(self.find_transfer_test()).max()
+            state.find_peer_transfer_test().max(self.find_transfer_test())
         };
         if let (Some(TransferTest { size, includes_download }), None) = (test, &test_task) {
-            let (bucket, id) = (self.0.bucket.clone(), self.0.local.id.0);
-            let test = async move { bucket.test_transfer(id, size, includes_download).await };
+            let (cluster, id) = (self.clone(), self.0.local.id.0);
+            let test_index = {
+                let state = &mut self.0.state.lock().bucket;
+                state.test_count += 1;
+                state.test_count
+            };
+            let test = async move {
+                let needs_more_attempts = || cluster.0.state.lock().may_store_delay_writes();
+                let bucket = &cluster.0.bucket;
+                bucket
+                    .test_transfer(id, test_index, size, includes_download, needs_more_attempts)
+                    .await
+            };
             *test_task = Some(self.0.runtime.spawn(test).abort_on_drop());
         }
         let finish_test = async {
@@ -157,6 +212,8 @@ impl Cluster {
         let stall = self.measure_bucket_stall(state);
         // Congestion delays bucket requests too, so a stall then counts at half its length.
         let step = self.0.options.probe_interval / if self.is_congested(state) { 2 } else { 1 };
+        let can_repeat_peer_test = (state.find_peer_transfer_test())
+            .is_some_and(|test| self.0.bucket.has_capacity_for_frequent_tests(test.size));
         let state = &mut state.bucket;
         state.counted_stall = stall.min(state.counted_stall + step);
 
@@ -167,8 +224,9 @@ impl Cluster {
             [put + get + head + list + delete, failure_total, put, metrics.overdue_put_count];
         let [attempt_count, failure_count, _, new_overdue_count] =
             subtract_totals(&totals, state.totals.front().unwrap_or(&[0; 4]));
+        let earlier_totals = state.totals.iter().take(OVERDUE_SAMPLE_COUNT).next_back();
         let [.., put_count, overdue_count] =
-            subtract_totals(&totals, state.totals.back().unwrap_or(&[0; 4]));
+            subtract_totals(&totals, earlier_totals.unwrap_or(&[0; 4]));
         state.totals.truncate(ERROR_SAMPLE_COUNT);
         state.totals.push_front(totals);
         // The extra attempts keep one failure on an idle node from counting.
@@ -179,8 +237,11 @@ impl Cluster {
         {
             state.last_trouble_time = now;
         }
-        // An early poll starts the stall's clock sooner.
-        if state.pending_poll_start.is_none() && self.find_transfer_test().is_some() {
+        // A node with recent trouble is no witness, so it needs no more tests.
+        let is_witness = can_repeat_peer_test && now - state.last_trouble_time > POLL_INTERVAL;
+        // For a node's own pending transfer, an early poll starts the stall's clock sooner.
+        if state.pending_poll_start.is_none() && (is_witness || self.find_transfer_test().is_some())
+        {
             self.0.poll_request.notify_one();
         }
     }

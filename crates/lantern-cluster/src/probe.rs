@@ -49,6 +49,9 @@ pub struct PeerReport {
     /// The sender's monotonic clock when it created this report.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub monotonic_time: Option<Duration>,
+    /// The PUT attempts of its last 10 s, and how many of them were overdue.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub recent_put_counts: (u64, u64),
 }
 
 impl PeerReport {

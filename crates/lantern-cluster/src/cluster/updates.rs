@@ -35,6 +35,7 @@ impl Cluster {
             first_unconfirmed_slot: state.first_unconfirmed_slot,
             record_rate: state.record_rate,
             monotonic_time: Some(now),
+            recent_put_counts: state.bucket.count_recent_puts(),
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod bucket_outage;
 mod cold_restart;
+mod delayed_writes;
 mod detection;
 mod lost_responses;
 mod member_list;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lantern_bucket::{Connectivity, FaultProfile, MemoryBucket, Priority};
+use lantern_bucket::{Bucket, Connectivity, FaultProfile, MemoryBucket, Priority};
 use lantern_cluster::{Cluster, ClusterOptions, Health, MemoryNetwork, NodeId, Peer};
 use lantern_node::Layout;
 use lantern_runtime::Runtime;
@@ -50,23 +50,8 @@ async fn congested_third_of_a_three_way_split_takes_all_tenants_within_9_seconds
 #[lantern_virtual_time::test]
 async fn old_timeouts_do_not_delay_a_takeover() {
     let (store, network) = (MemoryBucket::new(FaultProfile::STANDARD, 1), MemoryNetwork::new(2));
-    let start_member = async |index: usize| {
-        let (address, runtime) = (get_address(index), Runtime::new_simulated(index as u64));
-        let (store, transport) = (store.create_client(&address), network.get_transport(&address));
-        let bucket = store.open_bucket(&runtime);
-        let peer = Peer { id: NodeId(index as u64), address: address.as_str().into() };
-        let options = ClusterOptions::default();
-        let join = Cluster::join(peer, "", options, runtime.clone(), bucket.clone(), transport);
-        let member = join.await.unwrap();
-        let listener = member.clone();
-        network.add_listener(&address, runtime, move |message| {
-            let listener = listener.clone();
-            async move { listener.receive_message::<NoNodeMessage>(&message).await.unwrap_err() }
-        });
-        (member, store, bucket)
-    };
-    let (owner, owner_store, _) = start_member(1).await;
-    let (witness, witness_store, witness_bucket) = start_member(2).await;
+    let (owner, owner_store, _) = start_member(&store, &network, 1).await;
+    let (witness, witness_store, witness_bucket) = start_member(&store, &network, 2).await;
     sleep_seconds(10).await;
 
     // About half of the requests in flight stay lost when the connection returns.
@@ -83,6 +68,27 @@ async fn old_timeouts_do_not_delay_a_takeover() {
         assert!(witness_bucket.get_metrics().timeout_count > 8);
         assert_eq!(witness.get_view().get_health(owner.get_local().id), Health::Failed);
     });
+}
+
+/// Starts a member without a node, which only polls the bucket and answers probes.
+pub async fn start_member(
+    store: &MemoryBucket,
+    network: &MemoryNetwork,
+    index: usize,
+) -> (Cluster, MemoryBucket, Bucket) {
+    let (address, runtime) = (get_address(index), Runtime::new_simulated(index as u64));
+    let (store, transport) = (store.create_client(&address), network.get_transport(&address));
+    let bucket = store.open_bucket(&runtime);
+    let peer = Peer { id: NodeId(index as u64), address: address.as_str().into() };
+    let options = ClusterOptions::default();
+    let join = Cluster::join(peer, "", options, runtime.clone(), bucket.clone(), transport);
+    let member = join.await.unwrap();
+    let listener = member.clone();
+    network.add_listener(&address, runtime, move |message| {
+        let listener = listener.clone();
+        async move { listener.receive_message::<NoNodeMessage>(&message).await.unwrap_err() }
+    });
+    (member, store, bucket)
 }
 
 /// The messages of a member that answers only probes.
