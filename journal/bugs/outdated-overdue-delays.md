@@ -16,5 +16,9 @@ afterwards, and took 10 s for the store's latency. Its next segments were lost i
 
 **The fix is incomplete.** The second test's schedule is not determined by its seeds, and it failed in 15 of 80 executions of its eight seeds. Of 300 seeds, 7 stalled for 12 to 15 s.
 The guess was that no response corrects the estimate when every PUT in flight is lost. Resending the oldest slot after the usual delay left 7 long stalls, and also letting that resend pass the window left 5, so neither was kept.
+Both are in the commit "Resend the oldest slot as on a fast store".
 The cause is open. That test is now an expected failure, with the same scenario and limit and 1,000 seeds.
 A second reader noted that this alone would hide a deadlock, or a stall on every seed. So every run must now confirm within a minute, and another test bounds the share of stalls.
+
+**An untested explanation.** The second attempt resent with the priority `Log`, whose responses do not update the latency estimate, so the other lost PUTs would have kept their delays and their share of the window.
+A fixed upper bound on every overdue delay was not built. On a store that takes 8 s, it would make every PUT overdue and keep the window stalled, at one PUT in 2 s.

@@ -128,8 +128,8 @@ impl Permit {
     /// slow store and later responses show that the store is fast again. It returns the time that it took.
     pub fn wait_until_overdue(&self) -> impl Future<Output = Duration> + use<> {
         let (bucket, Grant { demand, size, overdue_delay, .. }) = (self.bucket.clone(), self.grant);
-        let usual_delay = self.get_usual_overdue_delay();
         async move {
+            let usual_delay = demand.service_time + compute_max_usual_overdue_delay(size);
             let mut elapsed_time = overdue_delay.min(usual_delay);
             sleep(elapsed_time).await;
             while elapsed_time < overdue_delay {
@@ -150,14 +150,10 @@ impl Permit {
         }
     }
 
-    /// Returns the longest overdue delay of this attempt on a store that is not slow.
-    pub fn get_usual_overdue_delay(&self) -> Duration {
-        self.grant.demand.service_time + compute_max_usual_overdue_delay(self.grant.size)
-    }
-
     /// Returns whether [`Self::wait_until_overdue`] may end before [`Self::get_overdue_delay`].
     pub fn assumes_slow_store(&self) -> bool {
-        self.grant.overdue_delay > self.get_usual_overdue_delay()
+        let Grant { demand, size, overdue_delay, .. } = self.grant;
+        overdue_delay > demand.service_time + compute_max_usual_overdue_delay(size)
     }
 
     /// Says that the attempt repeats another, so that one stuck key does not stall the whole link.

@@ -60,8 +60,6 @@ enum Event {
     /// The PUT was sent while the store was slow, and the latencies since then make it overdue sooner.
     PutOverdue {
         index: PutIndex,
-        /// It is overdue only because all earlier slots are confirmed.
-        is_oldest: bool,
     },
     /// `header` is `None` after a 404 or an error. `follows_rejection` if a 412 caused the probe.
     ProbeReturned {
@@ -91,8 +89,6 @@ struct Upload<'a> {
     failure_count: u32,
     /// How often all PUTs in flight were overdue.
     overdue_count: u32,
-    /// The priority of the next resend. `Log` passes a window that lost PUTs have filled.
-    resend_priority: Priority,
     /// The PUTs that are in flight, or ended without a response that rules out a late effect.
     unresolved_put_count: u32,
     /// Whether a PUT was in flight after a hedge or a later segment could confirm the slot.
@@ -120,7 +116,6 @@ pub(crate) async fn upload_segment(
         pending_resend: None,
         failure_count: 0,
         overdue_count: 0,
-        resend_priority: Priority::Segment,
         unresolved_put_count: 0,
         may_land_after_confirmation: false,
         cost: UploadCost::default(),
@@ -236,10 +231,7 @@ impl Upload<'_> {
                 self.overdue_times.remove(&index);
                 self.handle_failure(index, error.get_kind());
             }
-            Event::PutOverdue { index, is_oldest } => {
-                if is_oldest && self.overdue_times.contains_key(&index) {
-                    self.resend_priority = Priority::Log;
-                }
+            Event::PutOverdue { index } => {
                 let now = self.writer.log.0.runtime.now();
                 self.overdue_times.entry(index).and_modify(|time| *time = now.min(*time));
             }
@@ -300,12 +292,11 @@ impl Upload<'_> {
 
     fn schedule_resend(&mut self, backoff_count: Option<u32>, replaces_failure: bool) {
         let (bucket, size) = (&self.writer.log.0.store.bucket, self.payload.get_size());
-        let priority = std::mem::replace(&mut self.resend_priority, Priority::Segment);
         let resend = async move {
             if let Some(backoff_count) = backoff_count {
                 bucket.back_off(Priority::Segment, backoff_count).await;
             }
-            let permit = bucket.acquire_upload_permit(size, priority).await;
+            let permit = bucket.acquire_upload_permit(size, Priority::Segment).await;
             Event::ResendAdmitted { permit, replaces_failure }
         };
         self.pending_resend = Some(resend.boxed());
@@ -334,26 +325,9 @@ impl Upload<'_> {
             (self.transfer_time * 8u32.pow(self.overdue_count.min(8))).min(MAX_RESEND_BACKOFF);
         self.overdue_times.insert(index, start_time + delay.max(backoff));
         if permit.assumes_slow_store() {
-            let (writer, slot) = (self.writer, self.slot);
-            let (overdue, usual_delay) =
-                (permit.wait_until_overdue(), permit.get_usual_overdue_delay());
-            // If all PUTs in flight are lost, no response corrects the estimate of the latency. So the
-            // oldest slot is resent as on a fast store.
-            let oldest_overdue = async move {
-                sleep(usual_delay).await;
-                while writer.state.lock().queue.first_unconfirmed_slot < slot {
-                    sleep(QUEUED_PROBE_INTERVAL).await;
-                }
-            };
-            let event = async move {
-                let is_oldest = tokio::select! {
-                    biased;
-                    _ = overdue => false,
-                    () = oldest_overdue => true,
-                };
-                Event::PutOverdue { index, is_oldest }
-            };
-            self.events.push(event.boxed());
+            self.events.push(
+                permit.wait_until_overdue().map(move |_| Event::PutOverdue { index }).boxed(),
+            );
         }
         let put = async move {
             let result = permit.try_create(key, payload).await;
