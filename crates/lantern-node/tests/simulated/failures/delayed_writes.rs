@@ -6,11 +6,12 @@ use bytes::Bytes;
 use lantern_bucket::{FaultProfile, MemoryBucket, Priority};
 use lantern_cluster::{Health, MemoryNetwork};
 use lantern_node::Layout;
+use lantern_virtual_time::run_with_seed;
 use tokio::time::sleep;
 
 use super::detection::start_member;
 use crate::{
-    harness::{TestCluster, create_options, run_with_seed, sleep_seconds},
+    harness::{TestCluster, create_options, sleep_seconds},
     traffic::Traffic,
 };
 
