@@ -21,9 +21,10 @@ use parking_lot::Mutex;
 use crate::{
     BlockRange, CacheError, CacheHomes, ObjectHandle, StoredObject,
     disk::{DiskTier, FreeBytesReader, PAGE_SIZE, WriteSource, read_free_bytes},
-    disk_queue::DiskQueue,
+    disk_queue::{DiskQueue, ThreadUse},
     fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WHOLE_OBJECT_SIZE},
     memory::MemoryTier,
+    writeback::{WRITEBACK_DELAY, Writeback, write_dirty_pages},
 };
 
 /// The number of concurrent GETs of one prefetch.
@@ -89,6 +90,8 @@ pub(crate) struct CacheState {
     pub(crate) disk_reads: Arc<DiskQueue>,
     /// Separate from `disk_reads`, so that slow writes leave the cached data readable.
     disk_writes: Arc<DiskQueue>,
+    /// A simulated runtime has none, since it has no threads.
+    writeback: Option<Writeback>,
     pub(crate) homes: OnceLock<Arc<dyn CacheHomes>>,
     /// The objects built here that have a home on another node, oldest first.
     pub(crate) remote_objects: Mutex<VecDeque<ObjectHandle>>,
@@ -115,7 +118,13 @@ impl Cache {
                 .inspect_err(|error| tracing::warn!(?directory, %error, "disk cache is disabled"))
                 .ok()
         });
+        let writeback = disk.as_ref().filter(|_| !runtime.is_simulated()).and_then(|_| {
+            Writeback::start(&runtime, WRITEBACK_DELAY, write_dirty_pages)
+                .inspect_err(|error| tracing::warn!(%error, "the writeback thread did not start"))
+                .ok()
+        });
         Self(Arc::new(CacheState {
+            writeback,
             bucket,
             disk_reads: DiskQueue::new(&runtime),
             disk_writes: DiskQueue::new(&runtime),
@@ -336,10 +345,17 @@ impl Cache {
             let write = move || {
                 cache.0.disk.iter().try_for_each(|disk| {
                     let result = disk.write(&handle, offset, chunks.get_chunks(), source, now);
-                    result.inspect_err(|_| disk.remove_object(&handle.key))
+                    result.inspect_err(|_| disk.remove_object(&handle.key))?;
+                    if let Some(writeback) = &cache.0.writeback
+                        && let Some(file) = disk.find_descriptor(&handle)
+                    {
+                        writeback.queue_range(&file, offset..offset + chunks.get_size());
+                    }
+                    Ok(())
                 })
             };
-            let Err(error) = self.0.disk_writes.try_operation(write).await.flatten() else {
+            let result = self.0.disk_writes.try_operation(ThreadUse::Exclusive, write).await;
+            let Err(error) = result.flatten() else {
                 return self.0.failed_write_count.store(0, Relaxed);
             };
             self.0.failed_write_count.fetch_add(1, Relaxed);
@@ -360,7 +376,11 @@ impl Cache {
     ) -> impl Future<Output = ()> {
         let cache = self.clone();
         let operation = move || cache.0.disk.as_ref().map(remove);
-        let removal = self.0.disk.is_some().then(|| self.0.disk_writes.start_operation(operation));
+        let removal = self
+            .0
+            .disk
+            .is_some()
+            .then(|| self.0.disk_writes.start_operation(ThreadUse::Exclusive, operation));
         OptionFuture::from(removal).map(drop)
     }
 

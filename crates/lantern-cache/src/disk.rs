@@ -211,6 +211,12 @@ impl DiskTier {
         self.files.read().get(&object.id).is_some_and(|file| file.contains(range))
     }
 
+    /// Returns the file of `object` if it is open.
+    pub(crate) fn find_descriptor(&self, object: &ObjectHandle) -> Option<Arc<File>> {
+        let file_number = self.files.read().get(&object.id)?.number;
+        self.descriptors.get(&file_number)
+    }
+
     /// Reads `range` if it is cached. Unless `may_block` is set, a read that would wait for the
     /// device fails with `WouldBlock`.
     pub(crate) fn read(

@@ -16,7 +16,7 @@ use futures::FutureExt;
 use lantern_bucket::Priority;
 use tokio::{sync::oneshot, time::timeout};
 
-use crate::{BlockRange, Cache, CacheError, ObjectHandle};
+use crate::{BlockRange, Cache, CacheError, ObjectHandle, disk_queue::ThreadUse};
 
 /// The bucket is also asked if a home has not replied after this delay. With a shorter one, a
 /// shortage of CPU time would also exhaust the bucket's read limit.
@@ -137,18 +137,51 @@ impl Cache {
         object: ObjectHandle,
         ranges: Vec<BlockRange>,
     ) -> Option<Vec<Bytes>> {
-        if ranges.iter().any(|range| range.to_byte_range().end > object.size) {
-            return None;
-        }
         let result = match self.read_local_blocks(&object, &ranges, false) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 let (cache, object) = (self.clone(), object.clone());
                 let read = move || cache.read_local_blocks(&object, &ranges, true);
-                self.0.disk_reads.try_operation(read).await.ok()?
+                self.0.disk_reads.try_operation(ThreadUse::Exclusive, read).await.ok()?
             }
             result => result,
         };
         result.inspect_err(|error| self.discard_local_copy(&object, error)).ok()?
+    }
+
+    /// Like [`Self::read_stored_blocks`] for each of `requests`, but on one blocking thread. The calling thread
+    /// makes no system call on the disk, so it may be an I/O thread. `record_cpu_time` gets the time of the
+    /// reads, without the wait for the device.
+    pub async fn read_stored_batch(
+        &self,
+        requests: Vec<(ObjectHandle, Vec<BlockRange>)>,
+        record_cpu_time: impl FnOnce(Duration) + Send + 'static,
+    ) -> Vec<Option<Vec<Bytes>>> {
+        let (cache, request_count) = (self.clone(), requests.len());
+        let read_batch = move || {
+            let start_time = cache.0.runtime.now();
+            let results = Vec::from_iter(
+                requests
+                    .iter()
+                    .map(|(object, ranges)| cache.read_local_blocks(object, ranges, false)),
+            );
+            record_cpu_time(cache.0.runtime.measure_poll(start_time));
+            let finish_read = |((object, ranges), result): ((_, Vec<_>), io::Result<_>)| {
+                let result = result.or_else(|error| match error.kind() {
+                    io::ErrorKind::WouldBlock => cache.read_local_blocks(&object, &ranges, true),
+                    _ => Err(error),
+                });
+                (object, result)
+            };
+            Vec::from_iter(requests.into_iter().zip(results).map(finish_read))
+        };
+        let Ok(results) = self.0.disk_reads.try_operation(ThreadUse::Exclusive, read_batch).await
+        else {
+            return vec![None; request_count];
+        };
+        let accept_result = |(object, result): (_, io::Result<_>)| {
+            result.inspect_err(|error| self.discard_local_copy(&object, error)).ok()?
+        };
+        results.into_iter().map(accept_result).collect()
     }
 
     /// The home also verifies the blocks, because only it can replace a corrupt copy.
@@ -158,6 +191,9 @@ impl Cache {
         ranges: &[BlockRange],
         may_block: bool,
     ) -> io::Result<Option<Vec<Bytes>>> {
+        if ranges.iter().any(|range| range.to_byte_range().end > object.size) {
+            return Ok(None);
+        }
         let spans = || ranges.chunk_by(|left, right| left.to_byte_range().end == right.offset);
         let read_span = |span: &[BlockRange]| {
             let range = span[0].offset..span[0].offset + BlockRange::sum_lengths(span);

@@ -5,6 +5,7 @@
 //! time but never changes an answer. Keys are never reused, so nothing is ever invalidated.
 
 mod block;
+mod blocking_batch;
 mod cache;
 mod disk;
 mod disk_queue;
@@ -16,6 +17,7 @@ mod object;
 mod read;
 mod resident;
 mod shard;
+mod writeback;
 
 pub use block::{
     BLOCK_TRAILER_SIZE, BlockRange, append_block, apply_checksum_seed, finish_block, verify_block,

@@ -7,7 +7,10 @@ use lantern_bucket::Priority;
 use lantern_scheduler::Counter;
 use lantern_threshold::Threshold;
 
-use crate::{BLOCK_TRAILER_SIZE, BlockRange, Cache, CacheError, ObjectHandle, ReadOptions};
+use crate::{
+    BLOCK_TRAILER_SIZE, BlockRange, Cache, CacheError, ObjectHandle, ReadOptions,
+    disk_queue::ThreadUse,
+};
 
 /// Blocks at most this far apart share one disk read. Copying the gap costs less than a system call.
 const MAX_SPAN_GAP: Threshold = Threshold::new(4096, 1..=64);
@@ -181,12 +184,14 @@ impl BlockRead<'_> {
     async fn read_from_device(&mut self, spans: Vec<Span>) {
         let (cache, object) = (self.cache.clone(), self.object.clone());
         let blocks = Vec::from_iter(spans.iter().map(|span| span.blocks.clone()));
+        let byte_count = spans.iter().map(|span| span.bytes.end - span.bytes.start).sum();
+        let thread_use = ThreadUse::select_for_retry(byte_count);
         let read_spans = move || {
             let read =
                 |span: Span| (cache.read_local_range(&object, span.bytes.clone(), true), span);
             spans.into_iter().map(read).collect::<Vec<_>>()
         };
-        match self.cache.0.disk_reads.try_operation(read_spans).await {
+        match self.cache.0.disk_reads.try_operation(thread_use, read_spans).await {
             Ok(reads) => {
                 for (result, span) in reads {
                     self.accept_span(&span, result, BlockSource::Other);

@@ -65,6 +65,11 @@ impl CpuScheduler {
         self.threads.set_checkpoint_priority(is_urgent);
     }
 
+    /// Counts `cpu_time` of work that has run outside the queue towards the share of `context`.
+    pub fn charge_cpu_time(&self, context: WorkContext, cpu_time: Duration) {
+        self.threads.charge_cpu_time(context.tenant, context.class, cpu_time);
+    }
+
     /// Returns the CPU time that each tenant has used since the previous call.
     pub fn take_cpu_times(&self) -> CpuTimes {
         self.threads.take_cpu_times()

@@ -161,10 +161,13 @@ impl PoolState {
             self.long_poll_count -= usize::from(task.group.has_long_polls());
             self.running_class_counts[task.group.class as usize] -= 1;
             self.get_group(task).running_count -= 1;
-            let GroupKey { tenant, class, .. } = task.group;
-            self.queue.charge(class, tenant, (cpu_time.as_nanos() as u64).max(1));
-            self.meter.record_poll(tenant, class, cpu_time);
+            self.charge_cpu_time(task.group.tenant, task.group.class, cpu_time);
         }
+    }
+
+    fn charge_cpu_time(&mut self, tenant: TenantKey, class: Class, cpu_time: Duration) {
+        self.queue.charge(class, tenant, (cpu_time.as_nanos() as u64).max(1));
+        self.meter.record_poll(tenant, class, cpu_time);
     }
 
     /// Returns the task's key in the queue, unless it bypasses the queue.
@@ -213,6 +216,10 @@ impl PoolThreads {
 
     pub fn set_checkpoint_priority(&self, is_urgent: bool) {
         self.state.lock().are_checkpoints_urgent = is_urgent;
+    }
+
+    pub fn charge_cpu_time(&self, tenant: TenantKey, class: Class, cpu_time: Duration) {
+        self.state.lock().charge_cpu_time(tenant, class, cpu_time.min(MAX_POLL_CHARGE));
     }
 
     pub fn take_cpu_times(&self) -> CpuTimes {

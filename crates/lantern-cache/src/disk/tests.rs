@@ -7,7 +7,7 @@ use lantern_runtime::Runtime;
 use tempfile::TempDir;
 
 use super::*;
-use crate::{BlockRange, Cache, CacheOptions, ReadOptions, append_block};
+use crate::{BlockRange, Cache, CacheOptions, ReadOptions, append_block, verify_block};
 
 struct Fixture {
     executor: tokio::runtime::Runtime,
@@ -95,6 +95,44 @@ fn hung_read_falls_back_to_the_bucket() {
     let _pending_open = descriptors.get_value_or_guard(&0, None);
     fixture.assert_readable(&object);
     assert_eq!(fixture.cache.get_metrics().miss_count, 1);
+}
+
+#[test]
+fn home_answers_each_request_of_a_batch_separately() {
+    let fixture = Fixture::new();
+    let [(cached, range), (closed, _), (corrupt, _)] =
+        ["cached", "closed", "corrupt"].map(|key| fixture.insert_object(key));
+    // Without its descriptor, the first read of a file fails with `WouldBlock`.
+    let descriptors = &fixture.get_disk().descriptors;
+    descriptors.remove(&1).unwrap();
+    descriptors.get(&2).unwrap().write_all_at(&vec![0; range.length as usize], 0).unwrap();
+    let requests = vec![
+        (corrupt, vec![range]),
+        (closed, vec![range]),
+        (ObjectHandle::new("absent", cached.size), vec![range]),
+        (cached.clone(), vec![BlockRange { offset: 1, ..range }]),
+        (cached, vec![range]),
+    ];
+    let (sender, cpu_times) = std::sync::mpsc::channel();
+    let read = fixture.cache.read_stored_batch(requests, move |time| sender.send(time).unwrap());
+    let results = fixture.run_with_timeout(read).into_iter();
+    let payloads = Vec::from_iter(results.map(|chunks| verify_block(chunks?.concat().into())));
+    let payload = Some(Bytes::from("payload"));
+    assert_eq!(payloads, [None, payload.clone(), None, None, payload]);
+    let metrics = fixture.cache.get_metrics();
+    assert_eq!((metrics.served_block_count, metrics.disk_error_count), (2, 1));
+    assert_eq!(cpu_times.iter().count(), 1);
+}
+
+#[test]
+fn home_with_a_hung_read_answers_with_misses() {
+    let fixture = Fixture::new();
+    let (object, range) = fixture.insert_object("cached");
+    let descriptors = &fixture.get_disk().descriptors;
+    descriptors.remove(&0).unwrap();
+    let _pending_open = descriptors.get_value_or_guard(&0, None);
+    let read = fixture.cache.read_stored_batch(vec![(object, vec![range]); 2], drop);
+    assert_eq!(fixture.run_with_timeout(read), [None, None]);
 }
 
 #[test]

@@ -241,3 +241,13 @@ async fn backlog_of_the_io_threads_does_not_delay_checkpoints() {
     let latencies = join_all((0..2).map(|_| spawn_polls(&cpu, context, TaskSize::Unbounded, 10)));
     assert_eq!(latencies.await, [10, 10]);
 }
+
+#[test]
+fn work_outside_the_queue_is_charged_to_its_tenant_and_class() {
+    let executor = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let _guard = executor.enter();
+    let (cpu, context) = (create_scheduler(), create_context(Class::Query, 0));
+    cpu.charge_cpu_time(context, POLL_TIME);
+    assert_eq!(cpu.get_usage()[Class::Query as usize].cpu_time, POLL_TIME);
+    assert_eq!(cpu.take_cpu_times()[&context.tenant][Class::Query as usize], POLL_TIME);
+}
