@@ -44,7 +44,8 @@ a third of its nodes, and its new owner refused 480 to 620 attempts a second unt
 | The planned owner is a reader whenever another node owns the tenant | Tried and dropped. It also covers the seconds after the restart, but the node then runs queries while it opens the returning tenant. On virtual time, a commit waited 0.4 to 1.1 s then, and 4.2 s with one of nine seeds; I have no baseline for that phase |
 | **The planned owner is a reader while it drains** | Chosen. It is the second option with one more condition. Its caches are warm, and it already keeps them for the tenant's return |
 
-On virtual time, the former owner of three nodes answered about 1,300 queries in the 15 s from the start of a suspended drain, and no query was refused in the last 10 s, with each of 12 seeds. Neither change has run at full size.
+On virtual time, the former owner of three nodes answered about 1,300 queries in the 15 s from the start of a suspended drain, and no query was refused in the last 10 s, with each of 12 seeds.
+Those 10 s had about 2,900 answers. Without the change, one seed had 1,940 answers and 611 refusals. Neither change has run at full size.
 In that run, the change would have shortened the 28 s to 16: 6 s until the process had exited, and 10 s from its start until the tenant was back. So some of those queries may still fail.
 
 Most other refusals of that window were on a node of whose machine the hypervisor took 3 to 3.6 cores. It refused 100 to 200 attempts a second for 35 s, and got 19 more tenants from the drain, because
