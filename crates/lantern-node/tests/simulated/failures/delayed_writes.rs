@@ -28,7 +28,7 @@ async fn is_writer_failed(seed: u64, held_write_probability: f64) -> bool {
     let segment = Bytes::from(vec![0; 200]);
     for index in 0..80 {
         let (bucket, segment) = (bucket.clone(), segment.clone());
-        tokio::spawn(async move {
+        bucket.get_runtime().clone().spawn(async move {
             bucket.try_create(&format!("segments/{index}"), segment, Priority::Segment).await
         });
         sleep(Duration::from_millis(100)).await;
