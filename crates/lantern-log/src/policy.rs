@@ -95,7 +95,8 @@ impl FlushPolicy {
 /// How the node changes the request rates of its streams, in PUTs a second.
 #[derive(Clone, Copy, Debug)]
 pub struct RequestRates {
-    /// What checkpoints and merges leave of their allowance. The shared stream spends it too.
+    /// What the node's other requests leave of their allowance, which is negative if they exceed it.
+    /// It is added to the request rate of the shared stream.
     pub spare_rate: f64,
     /// The limit for each stream.
     pub max_stream_rate: f64,
