@@ -60,7 +60,7 @@ The cluster is the same, but the generators have 6 cores and 4 sending threads. 
 
 [The benchmarks](../docs/benchmarks.md#customer-at-full-size) have its figures. It took 75 core-hours, and four sending threads ended the generators' lag, apart from 12.5 ms on one of them.
 
-1. **No commit failed,** where 68,424 had. During the loss of the zone 13% of the queries failed instead of 24%, and none from 19 s after its return. The crash failed no query, and the pause 20.
+1. **No commit failed,** where 68,424 had. During the loss of the zone 13% of the queries failed instead of 24%, and none from 19 s after its return. The crash and the pause failed no query.
    After the return, 1% of the commits still took over 778 ms, and over 338 ms a minute later. That was not traced.
 2. The planner moved no tenant in five steady minutes, and changed 8 roles. The query p99 was 78 to 122 ms, with the same causes as before: the vector search and the graph step of the three largest tenants.
 3. The nodes used 16.0 cores instead of 22.1, on other machines of the same kind, so the share of each change is unknown. A query made 58 reads of the disk cache instead of 120. One node reached 1.02 times its memory limit.
@@ -72,3 +72,30 @@ The cluster is the same, but the generators have 6 cores and 4 sending threads. 
 3. Which requests fail after a restart of all nodes on their disks?
 
 The cluster is the same. The run is short, and precedes the last changes, so that they can act on it.
+
+## The third run
+
+The build was the commit "Record the questions of the third run at full size", with the profile `experiment`. It took 67 core-hours. **It is void for latencies:** three generators lagged by 15 to 20 ms at p99,
+and the hypervisor withheld 0.3 to 3.5 of each server's six cores, 1.1 on average. No commit failed, and 18 million commits had no violation.
+
+| Seconds | Event | Commit p99, ms | Query p99, ms | Failed queries |
+|---|---|---|---|---|
+| 0-50 | A step to the peak | 4,915 | Infinite | 3,877 |
+| 50-189 | No fault | 224 | 1,507 | 112 |
+| 189-599 | A rolling restart, one node every 25 s | 234 | 3,949 | 1,185 |
+| 599-630 | All nodes are killed, and restart on their disks | 7,864 | Infinite | 8,533 |
+| 630-720 | No fault | 189 | 18,481 | 207 |
+
+1. The slowest queries wait [mostly for the hypervisor, and otherwise for writeback](query-tail.md). My guess of sequential disk reads was wrong.
+2. The rolling restart still failed queries, because [a draining node stopped answering them](rolling-restart-at-full-size.md).
+3. After the restart of all nodes, queries failed for 83 s. That and the first minute were not traced.
+
+The analysis of this run also showed that the second run's pause had failed no query. Its 20 belong to the loss of the zone, whose window had begun a second late.
+
+## Questions for the final run, written before it
+
+1. Does the release build hold its latencies for 30 minutes, without a growing backlog, and what is the bill now that [all requests count](default-bill.md)?
+2. Which requests fail through a crash, a pause, a rolling restart, the loss of a zone, and restarts of all nodes with and without their disks?
+3. Is a final read of all 40 million rows clean after those faults?
+
+The servers and the bucket are the same, and the generators have 8 cores. Before the preload, a server or a generator is replaced if the hypervisor withholds much of a busy loop's time, because the workload specifies four cores.
