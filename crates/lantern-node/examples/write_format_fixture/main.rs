@@ -1,7 +1,7 @@
 //! Writes a small bucket as files, for `tests/formats`.
 //!
 //! Usage: `write_format_fixture NAME OUTPUT_DIRECTORY`, where `NAME` is `library`, `archive`, `times`, `time-ranges`,
-//! `overlays`, `lazy-overlays`, `packs`, `history`, `backup`, `conditions`, `indexing` or `reserved-keys`.
+//! `overlays`, `lazy-overlays`, `packs`, `history`, `backup`, `conditions`, `indexing`, `reserved-keys`, `merges` or `repeats`.
 
 mod recorded;
 mod time_ranges;
@@ -179,7 +179,7 @@ async fn main() -> std::io::Result<()> {
     let [_, name, output_directory] = &arguments[..] else {
         panic!("expected NAME OUTPUT_DIRECTORY")
     };
-    let _thresholds = matches!(name.as_str(), "archive" | "lazy-overlays")
+    let _thresholds = matches!(name.as_str(), "archive" | "lazy-overlays" | "merges")
         .then(|| ShrunkThresholds::new(Shrinking::All));
     match name.as_str() {
         "library" => write_library(&store).await,

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use indicatif::ProgressBar;
 use lantern_api::TenantOperation::{self, *};
 use lantern_backup::{BackupOptions, Database, back_up_database};
-use lantern_bucket::MemoryBucket;
+use lantern_bucket::{FaultProfile, MemoryBucket};
 use lantern_node::{Layout, Node, NodeRequest};
 use lantern_runtime::Runtime;
 use serde_json::{Value, json};
@@ -233,6 +234,67 @@ impl Recorder {
         self.record_reply(tenant, ListSnapshots, json!({})).await;
     }
 
+    /// `merged` has an `f16` field in its runs and in its tail, a merged run that reuses row files with
+    /// dead rows and inherits its quantizers, and dead marks that are a delta on a base.
+    async fn write_merges(&mut self) {
+        let tenant = "merged";
+        let send = async |operation, body| send_request(&self.node, tenant, operation, body).await;
+        let vectors = json!({
+            "half": {"dimensions": 3, "metric": "euclidean", "type": "f16"},
+            "full": {"dimensions": 2, "metric": "dot"},
+        });
+        send(PutSchema, json!({"vectors": vectors})).await;
+        let create_upsert = |index: u32| {
+            let (x, y) = (f64::from(index * 37 % 101) / 10.0, f64::from(index * 53 % 103) / 10.0);
+            let fields = json!({"half": [x, y, 0.1], "full": [x - 5.0, y - 5.0]});
+            json!({"op": "upsert", "id": format!("chunk:{index:03}"), "fields": fields})
+        };
+        let create_deletion =
+            |index: u32| json!({"op": "delete", "id": format!("chunk:{index:03}")});
+        let write_checkpoint = async |request_id: String, operations: Vec<Value>| {
+            send(Commit, json!({"request_id": request_id, "operations": operations})).await;
+            send(Checkpoint, json!({})).await;
+            sleep(Duration::from_secs(5)).await;
+        };
+        // The ids of the batches interleave, and each batch deletes one row of the previous one.
+        for batch in 0..4 {
+            let upserts = (0..96).map(|index| create_upsert(4 * index + batch));
+            let operations = upserts.chain(batch.checked_sub(1).map(create_deletion)).collect();
+            write_checkpoint(format!("load-{batch}"), operations).await;
+        }
+        let deletions = (10..384).step_by(11).map(create_deletion).collect();
+        write_checkpoint("base".into(), deletions).await;
+        write_checkpoint("delta".into(), vec![create_deletion(100)]).await;
+        sleep(Duration::from_secs(20)).await;
+        let vectors = json!({"later": {"dimensions": 2, "metric": "cosine", "type": "f16"}});
+        send(PutSchema, json!({"vectors": vectors})).await;
+        self.commit_operation(tenant, "tail", create_upsert(400)).await;
+
+        self.record_state(tenant, None).await;
+        for (field, value) in [("half", json!([4.2, 6.1, 0])), ("full", json!([1, -2]))] {
+            let search =
+                json!({"type": "search", "vector": {"field": field, "value": value}, "limit": 5});
+            self.record_reply(tenant, Query, json!({"queries": [search]})).await;
+        }
+    }
+
+    /// `repeated` has rows only in an unsealed stream, whose segments repeat the sections of
+    /// the earlier segments that were still in flight.
+    async fn write_repeats(&mut self, store: &MemoryBucket) {
+        self.create_tenant("repeated", 0).await;
+        // A writer repeats sections only after it has stored an end record.
+        commit_chunk(&self.node, "repeated", 20, "first").await;
+        sleep(Duration::from_secs(20)).await;
+        store.set_profile(FaultProfile::STANDARD);
+        let node = &self.node;
+        join_all((0..20).map(async |index| {
+            sleep(index * Duration::from_millis(10)).await;
+            commit_chunk(node, "repeated", index, "in flight").await;
+        }))
+        .await;
+        self.record_state("repeated", None).await;
+    }
+
     /// Each tenant has the row `plain`, and a row `reserved` and an edge with the key that
     /// `serde_json` reserves, followed by a field drop. Format 3 stored that key in `reserved-key`,
     /// and 127 nested arrays instead of it in `reserved-depth`. It could read neither again.
@@ -269,6 +331,8 @@ pub async fn write_fixture(name: &str, output: &MemoryBucket) -> Vec<Value> {
     match name {
         "overlays" => recorder.write_overlays().await,
         "conditions" => recorder.write_conditions().await,
+        "merges" => recorder.write_merges().await,
+        "repeats" => recorder.write_repeats(store).await,
         "packs" => recorder.write_packs().await,
         "indexing" => recorder.write_indexing().await,
         "reserved-keys" => recorder.write_reserved_keys().await,

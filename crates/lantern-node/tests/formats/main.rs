@@ -19,6 +19,9 @@ use lantern_node::{MemoryNetwork, Node, NodeOptions, NodeRequest};
 use lantern_runtime::SimulatedProcess;
 use serde_json::{Value, json};
 
+const ARCHIVES: [&str; 5] =
+    ["0.1-archive", "format-2-archive", "format-3-archive", "format-4-archive", "format-5-archive"];
+
 fn load_objects(store: &MemoryBucket, root: &Path, directory: &Path) {
     for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
         if path.is_dir() {
@@ -105,7 +108,7 @@ async fn open_fixture(name: &str) -> Node {
 
 #[lantern_virtual_time::test]
 async fn released_buckets_are_readable_before_and_after_compaction() {
-    for fixture in ["0.1", "format-2", "format-3", "format-4"] {
+    for fixture in ["0.1", "format-2", "format-3", "format-4", "format-5"] {
         let node = open_fixture(fixture).await;
         check_library(&node).await;
         let reply = send_request(&node, "library", TenantOperation::Compact, json!({})).await;
@@ -160,7 +163,7 @@ async fn check_archive(node: &Node) {
 
 #[lantern_virtual_time::test]
 async fn released_large_layouts_are_readable_before_and_after_compaction() {
-    for fixture in ["0.1-archive", "format-2-archive", "format-3-archive", "format-4-archive"] {
+    for fixture in ARCHIVES {
         let node = open_fixture(fixture).await;
         check_archive(&node).await;
         let reply = send_request(&node, "archive", TenantOperation::Compact, json!({})).await;
@@ -198,7 +201,7 @@ async fn vector_searches_have_an_uncalibrated_run_rewritten_once() {
 
 #[lantern_virtual_time::test]
 async fn released_runs_accept_a_bulk_patch() {
-    for fixture in ["0.1-archive", "format-2-archive", "format-3-archive", "format-4-archive"] {
+    for fixture in ARCHIVES {
         let node = open_fixture(fixture).await;
         let send = async |operation, body| send_request(&node, "archive", operation, body).await;
         let patch = json!({"op": "patch_where", "filter": {"is_even": true}, "set": {"n": 1}});

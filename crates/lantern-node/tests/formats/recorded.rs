@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use crate::{find_chunks, get_fixture_path, load_fixture, open_fixture, send_request, start_node};
 
 /// Where their replies are equal, they share the file of the first.
-const FORMATS: [&str; 3] = ["format-2", "format-3", "format-4"];
+const FORMATS: [&str; 4] = ["format-2", "format-3", "format-4", "format-5"];
 
 /// Removes the keys that later releases have added to a reply. The fields of a row stay whole.
 fn remove_new_keys(actual: &mut Value, expected: &Value) {
@@ -175,12 +175,38 @@ async fn pending_and_activated_fields_of_releases_are_readable() {
 }
 
 #[lantern_virtual_time::test]
-async fn preconditions_pin_calls_and_field_sizes_of_format_4_are_readable() {
-    let node = &open_fixture("format-4-conditions").await;
-    // The manifest records this call, so its repetition must leave the later pin of that id.
-    let deletion = DeletePin { id: "nightly".into() };
-    let mut deletion = NodeRequest::new("conditional".parse().unwrap(), deletion, "{}".into());
-    deletion.conditions.idempotency_key = Some("key".into());
-    assert_eq!(node.handle_request(deletion).await.status, 200);
-    check_replies(node, "format-4-conditions.jsonl").await;
+async fn preconditions_pin_calls_and_field_sizes_of_releases_are_readable() {
+    for format in &FORMATS[2..] {
+        let node = &open_fixture(&format!("{format}-conditions")).await;
+        // The manifest records this call, so its repetition must leave the later pin of that id.
+        let deletion = DeletePin { id: "nightly".into() };
+        let mut deletion = NodeRequest::new("conditional".parse().unwrap(), deletion, "{}".into());
+        deletion.conditions.idempotency_key = Some("key".into());
+        assert_eq!(node.handle_request(deletion).await.status, 200);
+        check_replies(node, &format!("{format}-conditions.jsonl")).await;
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn f16_vectors_row_files_inherited_quantizers_and_mark_deltas_are_readable() {
+    let store = load_fixture("format-5-merges");
+    let manifest = store.inspect_object("tenants/merged/manifest").unwrap();
+    // In MessagePack, 0xc3 is `true`, 0x93 starts a list of three values, and 0x83 a map with three.
+    for field in [&b"f16"[..], b"row_files\x93", b"has_inherited_quantizer\xc3", b"marks_base\x83"]
+    {
+        let is_stored = manifest.windows(field.len()).any(|window| window == field);
+        assert!(is_stored, "the manifest lacks {}", field.escape_ascii());
+    }
+    let node = &start_node(&store, Duration::ZERO).await;
+    check_replies(node, "format-5-merges.jsonl").await;
+    let schema = send_request(node, "merged", Describe, json!({})).await["schema"].take();
+    assert_eq!(["half", "later"].map(|field| &schema["vectors"][field]["type"]), ["f16"; 2]);
+}
+
+#[lantern_virtual_time::test]
+async fn segments_with_repeated_sections_are_readable() {
+    let store = load_fixture("format-5-repeats");
+    let has_repeats = |key: &String| store.inspect_object(key).unwrap().starts_with(b"LNSG\x02");
+    assert!(store.inspect_keys("streams/").iter().any(has_repeats));
+    check_replies(&start_node(&store, Duration::ZERO).await, "format-5-repeats.jsonl").await;
 }
