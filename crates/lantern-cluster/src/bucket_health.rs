@@ -39,9 +39,10 @@ const OVERDUE_SAMPLE_COUNT: usize = 8;
 /// overdue one, and for two more. Three consecutive delays then have a probability below 1 in 100,000.
 const MIN_PUTS_PER_OVERDUE_PUT: u64 = 50;
 
-/// A node that has uploaded less than this in 10 s, its tests included, may test frequently whatever
-/// its link's estimated capacity is. Small uploads cannot show a high capacity, and leave room for tests.
+/// Small uploads cannot show a high capacity of the link. So a node that has uploaded less than the
+/// first value in 10 s, its tests included, may frequently test a transfer of up to the second.
 const MAX_LIGHT_UPLOAD_BYTES: u64 = 640_000;
+const MAX_LIGHT_TEST_BYTES: u64 = 32 << 10;
 
 /// The status reports failed attempts over this many samples, or 10 s, from this percentage and
 /// count. An idle node makes one request a second.
@@ -164,7 +165,7 @@ impl Cluster {
     /// Returns whether four tests a second for a transfer of `size` bytes would not displace the log.
     fn can_test_frequently(&self, state: &State, size: u64) -> bool {
         let [_, _, uploaded_bytes, ..] = state.bucket.compute_recent_totals();
-        uploaded_bytes < MAX_LIGHT_UPLOAD_BYTES
+        (uploaded_bytes < MAX_LIGHT_UPLOAD_BYTES && size <= MAX_LIGHT_TEST_BYTES)
             || self.0.bucket.has_capacity_for_frequent_tests(size)
     }
 
