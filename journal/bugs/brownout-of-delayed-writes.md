@@ -54,6 +54,22 @@ The median is then 4.9 s, and 32 of 32 runs replace the node.
 **Additional attempts of every size** repeated [an earlier bug](transfer-tests-congest-the-link.md). On a link of 100 kB/s, all 60 seeds of `congested_link_fails_no_commit_with_any_seed` failed a commit, and two other tests of slow links failed.
 Frequent tests now take at most an eighth of the link's estimated capacity, or 32 kB/s.
 
+## The remaining takeover
+
+One run of 100 s still had a takeover. Its trace has no sizes, but earlier traces show pending uploads of 8 to 13 kB late in such runs. Segments of 200 bytes show a capacity of far less than eight times the rate
+of such tests, so neither side tests frequently. The commit "Let a node with few uploads test its transfers frequently" also allows that below 640 kB of uploads in 10 s, and the next one limits it to 32 KiB.
+
+| Variant | Takeovers in 100 s | Longest stall | Failing seeds of `blind_write_passes_a_tail_that_a_congested_link_left_unpacked` |
+|---|---|---|---|
+| Before the whole fix | 7 of 587 | 100% | 7 of 200 |
+| The released fix | 1 of 287 | 100% | 7 of 200 |
+| Below 640 kB, any size | 0 of 518 | 42% | 18 of 40 |
+| Below 320 kB, any size | Not measured | | 27 of 200 |
+| Below 640 kB, up to 32 KiB | 0 of 353 | 42% | 7 of 200 |
+
+The last variant also passed the 182 simulated tests of failures and slow links. It worked, but came after the release's build had been measured, so it was removed, and is the next step. It would not cover larger uploads.
+`idle_witnesses_do_not_fail_a_writer_with_one_large_upload` is the expected failure.
+
 ## Tests
 
 `brownout_of_delayed_writes_starts_no_takeover` is unchanged. `idle_witnesses_do_not_fail_a_writer_when_a_brownout_starts` has 90 runs of a scenario in which about 6% failed before the fix.
@@ -63,5 +79,5 @@ Frequent tests now take at most an eighth of the link's estimated capacity, or 3
 
 - While a node reports a stall, each peer makes four reads, PUTs and DELETEs a second instead of one.
 - A node that really loses the bucket during such a brown-out keeps its tenants until another has recovered.
-- The rule is statistical. A false failure remains possible, most of all with idle witnesses, or with large transfers on a link too slow for frequent tests.
+- The rule is statistical. A false failure remains possible, most of all with idle witnesses, or with transfers too large for frequent tests at the estimated capacity.
 - If 50 to 90% of only one node's writes hang, a commit waits for over 10 s in about one run in eight, as it did before. That is a known issue.

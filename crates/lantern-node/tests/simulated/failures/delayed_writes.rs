@@ -15,9 +15,16 @@ use crate::{
     traffic::Traffic,
 };
 
+const SEGMENT_BYTES: usize = 200;
+
 /// Starts a writer of ten segments a second and two idle witnesses. Returns whether the writer fails
-/// within 8 s, once the store delays `held_write_probability` of all writes.
-async fn is_writer_failed(seed: u64, held_write_probability: f64) -> bool {
+/// within 8 s, once the store delays `held_write_probability` of all writes. The first upload after that
+/// has `first_upload_bytes`.
+async fn is_writer_failed(
+    seed: u64,
+    held_write_probability: f64,
+    first_upload_bytes: usize,
+) -> bool {
     let (store, network) =
         (MemoryBucket::new(FaultProfile::STANDARD, seed), MemoryNetwork::new(seed));
     let (writer, _, bucket) = start_member(&store, &network, 1).await;
@@ -25,9 +32,9 @@ async fn is_writer_failed(seed: u64, held_write_probability: f64) -> bool {
     start_member(&store, &network, 3).await;
     sleep_seconds(6).await;
     store.set_profile(FaultProfile { held_write_probability, ..FaultProfile::STANDARD });
-    let segment = Bytes::from(vec![0; 200]);
     for index in 0..80 {
-        let (bucket, segment) = (bucket.clone(), segment.clone());
+        let size = if index == 0 { first_upload_bytes } else { SEGMENT_BYTES };
+        let (bucket, segment) = (bucket.clone(), Bytes::from(vec![0; size]));
         bucket.get_runtime().clone().spawn(async move {
             bucket.try_create(&format!("segments/{index}"), segment, Priority::Segment).await
         });
@@ -43,9 +50,20 @@ async fn is_writer_failed(seed: u64, held_write_probability: f64) -> bool {
 fn idle_witnesses_do_not_fail_a_writer_when_a_brownout_starts() {
     for held_write_probability in [0.5, 0.6, 0.7] {
         for seed in 1..=30 {
-            let is_failed = run_with_seed(seed, is_writer_failed(seed, held_write_probability));
+            let is_failed =
+                run_with_seed(seed, is_writer_failed(seed, held_write_probability, SEGMENT_BYTES));
             assert!(!is_failed, "seed {seed}, held_write_probability {held_write_probability}");
         }
+    }
+}
+
+/// The small segments show no capacity of the link, so neither side tests that size frequently.
+#[test]
+#[should_panic(expected = "known issue: ")]
+fn idle_witnesses_do_not_fail_a_writer_with_one_large_upload() {
+    for seed in 1..=1000 {
+        let is_failed = run_with_seed(seed, is_writer_failed(seed, 0.4, 100_000));
+        assert!(!is_failed, "known issue: the writer has failed with seed {seed}");
     }
 }
 
