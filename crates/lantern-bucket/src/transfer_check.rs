@@ -74,7 +74,7 @@ impl Bucket {
     /// Uploads a temporary object that stands for a transfer of `size` bytes, and downloads it if
     /// `includes_download`. A process always passes the same `id` and numbers its tests with
     /// `test_index`, so it leaves at most eight objects behind. A slow upload gets additional attempts
-    /// while `needs_more_attempts` returns `true`, if the link has the capacity.
+    /// while `needs_more_attempts` returns `true`.
     pub async fn test_transfer(
         &self,
         id: u64,
@@ -84,8 +84,6 @@ impl Bucket {
         needs_more_attempts: impl Fn() -> bool,
     ) -> Result<(), BucketError> {
         let key = format!("probes/{:016x}{id:016x}", test_index % TEST_KEY_COUNT);
-        let needs_more_attempts =
-            || self.has_capacity_for_frequent_tests(size) && needs_more_attempts();
         let size = compute_test_size(size);
         let payload = Payload::from(Bytes::from(vec![0; size as usize]));
         // Tests mostly run on a congested link, where an early hedge would displace the log.

@@ -39,6 +39,11 @@ const OVERDUE_SAMPLE_COUNT: usize = 8;
 /// overdue one, and for two more. Three consecutive delays then have a probability below 1 in 100,000.
 const MIN_PUTS_PER_OVERDUE_PUT: u64 = 50;
 
+/// Small uploads cannot show a high capacity of the link. So a node that has uploaded less than the
+/// first value in 10 s, its tests included, may frequently test a transfer of up to the second.
+const MAX_LIGHT_UPLOAD_BYTES: u64 = 640_000;
+const MAX_LIGHT_TEST_BYTES: u64 = 32 << 10;
+
 /// The status reports failed attempts over this many samples, or 10 s, from this percentage and
 /// count. An idle node makes one request a second.
 const ERROR_SAMPLE_COUNT: usize = 40;
@@ -74,11 +79,16 @@ pub(crate) struct BucketState {
 }
 
 impl BucketState {
-    /// Returns the numbers of PUTs and of overdue PUTs in the last [`ERROR_SAMPLE_COUNT`] samples.
-    pub fn count_recent_puts(&self) -> (u64, u64) {
+    /// Returns the increase of the totals in the last [`ERROR_SAMPLE_COUNT`] samples.
+    fn compute_recent_totals(&self) -> Totals {
         let [latest, earliest] =
-            [self.totals.front(), self.totals.back()].map(|totals| totals.unwrap_or(&[0; 4]));
-        let [.., put_count, overdue_count] = subtract_totals(latest, earliest);
+            [self.totals.front(), self.totals.back()].map(|totals| totals.unwrap_or(&[0; 5]));
+        subtract_totals(latest, earliest)
+    }
+
+    /// Returns the numbers of recent PUTs and of the overdue ones among them.
+    pub fn count_recent_puts(&self) -> (u64, u64) {
+        let [.., put_count, overdue_count] = self.compute_recent_totals();
         (put_count, overdue_count)
     }
 }
@@ -106,8 +116,8 @@ impl State {
 
 type TestTask = AbortOnDrop<Result<(), BucketError>>;
 
-/// The numbers of all attempts, the failed ones, the PUTs and the overdue PUTs.
-type Totals = [u64; 4];
+/// The numbers of all attempts, the failed ones, the uploaded bytes, the PUTs and the overdue PUTs.
+type Totals = [u64; 5];
 
 fn subtract_totals(later: &Totals, earlier: &Totals) -> Totals {
     std::array::from_fn(|index| later[index].saturating_sub(earlier[index]))
@@ -121,8 +131,7 @@ impl Cluster {
 
     /// Returns the percentage of this node's recent attempts that have failed, if it is high.
     pub fn find_bucket_error_percent(&self) -> Option<u64> {
-        let totals = &self.0.state.lock().bucket.totals;
-        let [attempt_count, failure_count, ..] = subtract_totals(totals.front()?, totals.back()?);
+        let [attempt_count, failure_count, ..] = self.0.state.lock().bucket.compute_recent_totals();
         let percent = (100 * failure_count).checked_div(attempt_count.max(failure_count))?;
         (failure_count >= MIN_REPORTED_ERROR_COUNT && percent >= MIN_REPORTED_ERROR_PERCENT)
             .then_some(percent)
@@ -151,6 +160,13 @@ impl Cluster {
             Some(TransferTest { size, includes_download })
         });
         tests.max()
+    }
+
+    /// Returns whether four tests a second for a transfer of `size` bytes would not displace the log.
+    fn can_test_frequently(&self, state: &State, size: u64) -> bool {
+        let [_, _, uploaded_bytes, ..] = state.bucket.compute_recent_totals();
+        (uploaded_bytes < MAX_LIGHT_UPLOAD_BYTES && size <= MAX_LIGHT_TEST_BYTES)
+            || self.0.bucket.has_capacity_for_frequent_tests(size)
     }
 
     pub(crate) async fn run_poller(self) {
@@ -182,7 +198,10 @@ impl Cluster {
                 state.test_count
             };
             let test = async move {
-                let needs_more_attempts = || cluster.0.state.lock().may_store_delay_writes();
+                let needs_more_attempts = || {
+                    let state = cluster.0.state.lock();
+                    state.may_store_delay_writes() && cluster.can_test_frequently(&state, size)
+                };
                 let bucket = &cluster.0.bucket;
                 bucket
                     .test_transfer(id, test_index, size, includes_download, needs_more_attempts)
@@ -213,20 +232,25 @@ impl Cluster {
         // Congestion delays bucket requests too, so a stall then counts at half its length.
         let step = self.0.options.probe_interval / if self.is_congested(state) { 2 } else { 1 };
         let can_repeat_peer_test = (state.find_peer_transfer_test())
-            .is_some_and(|test| self.0.bucket.has_capacity_for_frequent_tests(test.size));
+            .is_some_and(|test| self.can_test_frequently(state, test.size));
         let state = &mut state.bucket;
         state.counted_stall = stall.min(state.counted_stall + step);
 
         let RequestCounts { put, get, head, list, delete } = metrics.requests;
         // A timeout reports on the bucket as it was seconds ago; the poll shows a present stall.
         let failure_total = metrics.throttled_count + metrics.failure_count - metrics.timeout_count;
-        let totals =
-            [put + get + head + list + delete, failure_total, put, metrics.overdue_put_count];
-        let [attempt_count, failure_count, _, new_overdue_count] =
-            subtract_totals(&totals, state.totals.front().unwrap_or(&[0; 4]));
+        let totals = [
+            put + get + head + list + delete,
+            failure_total,
+            metrics.uploaded_bytes,
+            put,
+            metrics.overdue_put_count,
+        ];
+        let [attempt_count, failure_count, .., new_overdue_count] =
+            subtract_totals(&totals, state.totals.front().unwrap_or(&[0; 5]));
         let earlier_totals = state.totals.iter().take(OVERDUE_SAMPLE_COUNT).next_back();
         let [.., put_count, overdue_count] =
-            subtract_totals(&totals, earlier_totals.unwrap_or(&[0; 4]));
+            subtract_totals(&totals, earlier_totals.unwrap_or(&[0; 5]));
         state.totals.truncate(ERROR_SAMPLE_COUNT);
         state.totals.push_front(totals);
         // The extra attempts keep one failure on an idle node from counting.
