@@ -10,7 +10,9 @@
 //! consecutive delayed writes on one node, and about as many timely ones on another at the same time,
 //! which is improbable for every share. The stalled node omits the additional attempts if the recent
 //! PUTs of its peers rule out such a store. They would only let a node pass the test although most of
-//! its own writes hang. Both sides omit them if tests of that size would congest their link.
+//! its own writes hang. Both sides omit them if tests of that size would congest their link. The
+//! estimate of its capacity can be outdated, so the stalled node also omits them while no peer could
+//! be a witness against it, as when the links of all nodes have become slow.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -94,6 +96,12 @@ impl BucketState {
 }
 
 impl State {
+    /// Returns whether a reachable peer is a witness, or may become one during this node's test.
+    fn has_possible_witness(&self) -> bool {
+        (self.peers.values().map(|peer| &peer.observation))
+            .any(|seen| !seen.is_unreachable && seen.report.bucket_uptime > POLL_INTERVAL)
+    }
+
     /// Returns whether the reports of the reachable peers leave open that the store delays writes.
     fn may_store_delay_writes(&self) -> bool {
         let (mut put_count, mut overdue_count) = (0, 0);
@@ -200,7 +208,9 @@ impl Cluster {
             let test = async move {
                 let needs_more_attempts = || {
                     let state = cluster.0.state.lock();
-                    state.may_store_delay_writes() && cluster.can_test_frequently(&state, size)
+                    state.has_possible_witness()
+                        && state.may_store_delay_writes()
+                        && cluster.can_test_frequently(&state, size)
                 };
                 let bucket = &cluster.0.bucket;
                 bucket
