@@ -54,7 +54,7 @@ The median is then 4.9 s, and 32 of 32 runs replace the node.
 **Additional attempts of every size** repeated [an earlier bug](transfer-tests-congest-the-link.md). On a link of 100 kB/s, all 60 seeds of `congested_link_fails_no_commit_with_any_seed` failed a commit, and two other tests of slow links failed.
 Frequent tests now take at most an eighth of the link's estimated capacity, or 32 kB/s.
 
-## The remaining takeover
+## Lightly loaded nodes
 
 One run of 100 s still had a takeover. Its trace has no sizes, but earlier traces show pending uploads of 8 to 13 kB late in such runs. Segments of 200 bytes show a capacity of far less than eight times the rate
 of such tests, so neither side tests frequently. The commit "Let a node with few uploads test its transfers frequently" also allows that below 640 kB of uploads in 10 s, and the next one limits it to 32 KiB.
@@ -62,13 +62,20 @@ of such tests, so neither side tests frequently. The commit "Let a node with few
 | Variant | Takeovers in 100 s | Longest stall | Failing seeds of `blind_write_passes_a_tail_that_a_congested_link_left_unpacked` |
 |---|---|---|---|
 | Before the whole fix | 7 of 587 | 100% | 7 of 200 |
-| The released fix | 1 of 287 | 100% | 7 of 200 |
+| Only the limit by capacity | 1 of 287 | 100% | 7 of 200 |
 | Below 640 kB, any size | 0 of 518 | 42% | 18 of 40 |
 | Below 320 kB, any size | Not measured | | 27 of 200 |
-| Below 640 kB, up to 32 KiB | 0 of 353 | 42% | 7 of 200 |
+| Below 640 kB, up to 32 KiB (chosen) | 0 of 353 | 42% | 7 of 200 |
 
-The last variant also passed the 182 simulated tests of failures and slow links. It worked, but came after the release's build had been measured, so it was removed, and is the next step. It would not cover larger uploads.
-`idle_witnesses_do_not_fail_a_writer_with_one_large_upload` is the expected failure.
+The chosen variant does not cover larger uploads. `idle_witnesses_do_not_fail_a_writer_with_one_large_upload` is the expected failure for them.
+
+## A link that has just become slow
+
+The limit by capacity failed in CI, in two tests of `quota_takeover` that were not among those run beforehand. They slow the link of a single node to 50 and 114 kB/s during a checkpoint, and a commit got 504.
+The estimate of the capacity stays high for up to 16 s, which allows additional attempts of 128 KiB. Those attempts only serve to refute a witness, so a node now makes none unless a peer has had no trouble for 1 s.
+The first of those tests then passed 20 of 20 seeds, instead of 2. If only one node's link becomes slow and its peers are idle, it still makes them until the estimate expires. That case was not measured.
+
+The final version had no takeover in 224 runs of 100 s at shares of 20 to 70%, and none in 1,873 runs of 12 s with three tenants.
 
 ## Tests
 
