@@ -17,11 +17,13 @@ The roofline is about 3,800 reads a second in each bucket, or 260 s for each rea
 
 ## What changed
 
+Each time is one run on 20,000 tenants, on a busy machine, and includes a `--listing-lag` of 5 s.
+
 - **Lookups.** A listing looked up each name with runs but no listed manifest, one after the other. A backup stores the runs of 5,000 tenants before their manifests, so a lagging listing or an interrupted run
-  leaves thousands. The first backup made 18 requests a second until it was stopped, after two and a half minutes. With 32 lookups at once it took 54 s in all.
+  leaves thousands. The first backup then made 18 requests a second, and took 308 s. With 32 lookups at once it took 54 s.
 - **Expiry.** Before a generation expired, every present manifest was read, in case that generation had the last copy of a lost one. A tenant that the newest retained generation has cannot be in that position,
-  so only the other names are read now. With `--keep 0` nothing is retained, and all are still read.
-- **Ranges.** The catalog's names divide each listing into up to 16 ranges. They only choose the bounds, so no listing is trusted more than before.
+  so only the other names are read now. With `--keep 0` nothing is retained, and all are still read. An unchanged backup with an expiry took 35 s before, and 28 s now.
+- **Ranges.** The catalog's names divide each listing into up to 16 ranges. They only choose the bounds, so no listing is trusted more than before. An unchanged backup without an expiry took 27.6 s before, and 25.6 s now.
 - **Buffers.** The manifests of a generation each kept the receive buffer of their response. They are copied out of it now.
 
 ## Rejected

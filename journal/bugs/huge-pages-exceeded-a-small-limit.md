@@ -16,4 +16,6 @@ They save up to a tenth of the CPU time ([transfer window](../transfer-window.md
 one burst would then slow a large node for the rest of its life.
 
 What remains has two parts, and neither belongs to shards. The executable, the stacks and the allocator take 100 to 165 MiB, where the limit's division leaves them a tenth. And one merge always
-runs, with 100 MiB or more, which took the node without shards to a peak of 320 MiB. That node's other memory did not grow in 130,000 commits. The sharded owner's rose from 88 to 114 MiB in the next 110 s.
+runs, with 100 MiB or more, which took the node without shards to a peak of 320 MiB. That node's other memory did not grow in 130,000 commits. In a run of 560 s with the change, the sharded owner's stayed
+between 109 and 127 MiB from the fourth minute on, so nothing leaks at a rate that shows in that time. Its resident memory was about 262 MiB, but its peak was 328 MiB. So the change removes
+the lasting excess and not the peaks, for which `test_merge_stays_within_the_smallest_memory_limit` is an expected failure.
