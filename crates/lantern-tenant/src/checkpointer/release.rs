@@ -43,8 +43,10 @@ impl Checkpointer {
                     edge_count: usage.edge_count,
                 });
             }
-            if let Some(seconds) = state.pins.iter().flat_map(|pin| pin.1.values()).min() {
-                store_reminder(&self.scope, seconds * 1000).await?;
+            // The pin of a copy's cleaning has the expiry `u64::MAX`, and `schedule_reminder` covers it.
+            let expiries = state.pins.iter().flat_map(|pin| pin.1.values());
+            if let Some(time_ms) = expiries.filter_map(|seconds| seconds.checked_mul(1000)).min() {
+                store_reminder(&self.scope, time_ms).await?;
             }
             if has_orphans {
                 // The reminder would open the tenant again, so it is only the fallback for a crash.

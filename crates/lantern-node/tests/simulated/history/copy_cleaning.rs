@@ -28,7 +28,14 @@ async fn create_padded_copy(
     retention_seconds: u64,
     padding_bytes: usize,
 ) -> (TestTenant, impl Sized, u64, Value) {
-    let mut source = TestTenant::start(retention_seconds).await;
+    create_copy_of(TestTenant::start(retention_seconds).await, padding_bytes).await
+}
+
+/// Like [`create_padded_copy`], for an empty `source` whose node restarts with its present options.
+async fn create_copy_of(
+    mut source: TestTenant,
+    padding_bytes: usize,
+) -> (TestTenant, impl Sized, u64, Value) {
     source.cluster.options.tenant.min_bulk_patch_row_count = 1;
     source.crash_node().await;
     let ids = (0..40).map(|id| id.to_string()).chain([SECRETS[0].into()]);
@@ -151,5 +158,24 @@ async fn merge_before_the_cleaning_reuses_no_row_file_of_the_source() {
     drop(guard);
     sleep_seconds(600).await;
     assert_eq!(count_stored_secrets(&target), 0);
+    assert_eq!(target.scan_rows(json!({})).await, rows);
+}
+
+#[lantern_virtual_time::test]
+async fn copy_that_is_released_before_its_cleaning_is_cleaned_and_leaves_no_reminder() {
+    let _thresholds = ShrunkThresholds::new(Shrinking::All);
+    let mut source = TestTenant::start(0).await;
+    source.cluster.options.max_open_tenant_count = 0;
+    let (target, guard, _, rows) = create_copy_of(source, 0).await;
+    let get_epoch = async || target.call_operation(Describe, json!({})).await["epoch"].as_u64();
+    let first_epoch = get_epoch().await;
+    sleep_seconds(30).await;
+    assert!(get_epoch().await > first_epoch, "the copy was not released");
+    assert_eq!(target.cluster.get_node(0).process.get_panic_messages(), [""; 0]);
+    assert_eq!(count_stored_secrets(&target), 2);
+    drop(guard);
+    sleep_seconds(1800).await;
+    assert_eq!(count_stored_secrets(&target), 0);
+    assert_eq!(target.cluster.store.inspect_keys("expiry/"), [""; 0]);
     assert_eq!(target.scan_rows(json!({})).await, rows);
 }
