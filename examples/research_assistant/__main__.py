@@ -51,7 +51,12 @@ def parse_arguments() -> argparse.Namespace:
     related.add_argument("paper_id")
     suggest = commands.add_parser("suggest", help="complete a title or an author, despite typing errors")
     suggest.add_argument("text")
-    for command in (search, search_all, influential, connect, years, count, related, suggest):
+    add_note = commands.add_parser("add-note", help="save a note through LlamaIndex")
+    add_note.add_argument("text")
+    add_note.add_argument("--groups", default="public", help="the groups that may read it, A,B")
+    search_notes = commands.add_parser("search-notes", help="print the best notes")
+    search_notes.add_argument("question")
+    for command in (search, search_all, influential, connect, years, count, related, suggest, search_notes):
         command.add_argument("--groups", default="public", help="the reader's groups, A,B")
     share = commands.add_parser("share", help="let more groups read a paper")
     share.add_argument("paper_id")
@@ -97,6 +102,15 @@ def run_command(arguments: argparse.Namespace) -> None:
         names = arguments.tenants.split(",")
         for name, paper_id in search_libraries(client, embedder, names, arguments.question, groups, arguments.limit):
             print(f"{paper_id} in {name}")
+    elif arguments.command in ("add-note", "search-notes"):
+        # Importing LlamaIndex takes seconds, so the other commands avoid it.
+        from .notes import Notebook
+
+        notebook = Notebook(client.get_tenant(f"{arguments.tenant}-notes"), embedder)
+        if arguments.command == "add-note":
+            notebook.add_note(arguments.text, groups)
+        else:
+            print(*notebook.search_notes(arguments.question, groups), sep="\n")
     else:
         run_search(library, groups, arguments)
 

@@ -15,6 +15,7 @@ from local_cluster import EXECUTABLE, REPOSITORY, TIMEOUT_SECONDS, create_creden
 from research_assistant.__main__ import parse_arguments, run_command
 from research_assistant.embedding import Embedder
 from research_assistant.library import Library, search_libraries
+from research_assistant.notes import Notebook
 from research_assistant.papers import Paper, read_papers
 
 BREAD = Paper("bread", "Sourdough", "Yeast and lactobacilli ferment flour and water into dough.")
@@ -124,6 +125,15 @@ async def test_token_confines_a_reader_of_several_libraries_and_an_agent(tmp_pat
         assert [row["id"] for row in json.loads(result.content[0].text)["rows"]] == ["chunk:wings:0"]
 
 
+def test_notes_match_meaning_and_hide_other_groups(tenant, embedder):
+    for paper, groups in [(BREAD, ["public"]), (WINGS, ["lab", "public"]), (STEALTH, ["staff"])]:
+        Notebook(tenant, embedder).add_note(paper.body, groups)
+    notebook = Notebook(tenant, embedder)
+    assert notebook.search_notes("baking loaves", ["public"]) == [BREAD.body, WINGS.body]
+    assert notebook.search_notes("aircraft radar", ["public"]) == [WINGS.body, BREAD.body]
+    assert notebook.search_notes("aircraft radar", ["lab", "staff"]) == [STEALTH.body, WINGS.body]
+
+
 def test_replacement_is_atomic_and_keeps_incoming_citations(library, tenant):
     revisions = [
         Paper("wings", "first", "# A\nfirst wing\n# B\nfirst lift\n# C\nfirst drag", ("bread",)),
@@ -185,6 +195,7 @@ def test_commands_of_the_readme(cluster):
     paper_ids = re.findall(r"^\S.* \[(.*)\]$", output, re.M)
     assert len(paper_ids) == 6
     assert "CONTRIBUTING in contributors" in output
+    assert output.endswith("Rotate the signing keys in March.\n")
     assert "access" in paper_ids[:3]
     assert all((REPOSITORY / f"docs/{paper_id}.md").exists() for paper_id in paper_ids[:3])
     page_ids = [f"paper:{page.stem}" for page in REPOSITORY.glob("docs/*.md")]
