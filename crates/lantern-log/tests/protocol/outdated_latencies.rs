@@ -69,7 +69,7 @@ async fn writer_rarely_stalls_after_a_slow_store_and_an_outage() {
     assert!(stall_count < 15, "stall_count is {stall_count} of 100");
 }
 
-/// About one run in forty stalls, and a seed does not fix the schedule, so this takes many.
+/// About one seed in forty stalls, so this takes many.
 #[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: ")]
 async fn writer_resumes_soon_after_a_slow_store_and_an_outage() {
