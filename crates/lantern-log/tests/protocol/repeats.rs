@@ -60,7 +60,8 @@ async fn segment_that_beats_a_later_seal_of_the_fence_counts() {
         let key = old.get_slot_key(slot + offset);
         let seal = new.backend.add_gate(RequestKind::Put, &key, Stage::BeforeEffect);
         let claim = new.claim("t").await;
-        seal.wait_reached().await;
+        let arrival = tokio::time::timeout(Duration::from_secs(60), seal.wait_reached()).await;
+        assert!(arrival.is_ok(), "the fence has no seal at offset {offset}");
         sleep(Duration::from_millis(1)).await;
         assert!(bucket.inspect_object(&old.get_slot_key(slot)).is_some());
         append_text(&log, "a");
