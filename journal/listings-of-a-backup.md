@@ -26,6 +26,9 @@ Each time is one run on 20,000 tenants, on a busy machine, and includes a `--lis
 - **Ranges.** The catalog's names divide each listing into up to 16 ranges. They only choose the bounds, so no listing is trusted more than before. An unchanged backup without an expiry took 27.6 s before, and 25.6 s now.
 - **Buffers.** The manifests of a generation each kept the receive buffer of their response. They are copied out of it now.
 
+On 200,000 tenants, a first backup then took 382 s and an unchanged one 200 s, which is 32 and 17 minutes for a million. **The unchanged backup still misses its 15 minutes.** It used 0.8 ms of CPU time for each tenant,
+and its reads account for about 160 s of the 200; the rest was not profiled. Its memory was 865 MiB, or 4.4 KiB for each tenant, where 20,000 tenants had taken 260 MiB before the buffers were copied.
+
 ## Rejected
 
 | Option | Gain | Why not |

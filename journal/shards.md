@@ -59,8 +59,19 @@ was 1.000, and the audit was clean. At 80 queries/s the 4 cores were saturated, 
 **A query is expensive at this scale.** The nodes took about 2 cores for 40 queries/s, and only a quarter of the profile was the phases on the holders. The I/O threads took 53%, mostly for
 wake-ups and HTTP/2, with no large item. My estimate of 30 µs a message was therefore too low, at least for 15 mostly idle processes on 4 cores. The number of messages does not grow with the rows.
 
+### The model of `corpus` at its rates
+
+Each row is one run of 120 s with a million rows on 8 cores, which other work shared. Both had a recall of 1.000 and a clean audit.
+
+| Each node | Commit p99 | Failed commits | Failed queries | The nodes' cores | Largest resident memory |
+|---|---|---|---|---|---|
+| `--cores 1`, the default on 8 cores | 2,261 ms | 1 of 239,397 | 50% | 5.2 | 1.26 times the limit |
+| `--cores 4`, as at full size | 112 ms | 0 | 19% | 7.0 | 1.15 times |
+
+The first is limited by the owner's one core, and the second by the machine. So 8 cores answered about 245 of the 300 queries a second, and the model's latency on enough cores is unknown.
+
 ## Not done
 
-- `corpus` has run neither at its model's rates nor at full size.
+- `corpus` has not run at full size, nor has its model on a machine with enough cores.
 - The vector side and the text statistics could share their first message, which would save a third of the broadcasts, but the text side would then wait for the vector scan.
 - Merges still run on the owner. Its load rate is bounded by that: one node indexed 4,500 to 6,200 rows a CPU-second, so 4 cores cannot load 50,000 rows a second.
