@@ -68,7 +68,7 @@ asked on the request's headers. The threads count as saturated for 1 s after the
 | After | 16,000/s | 10,946/s | 5 / 91 |
 | After | 24,000/s | 12,118/s | 6 / 91 |
 
-On an idle machine, refusals then had a p99 of 17 ms at twice the capacity; [the manual](../docs/benchmarks.md#one-node-beyond-its-capacity) has the runs. Two faults remain:
+On an idle machine, refusals then had a p99 of 17 ms at twice the capacity; [the manual](earlier-measurements.md#one-node-beyond-its-capacity) has the runs. Two faults remain:
 
 - One connection with 28,000 commits a second had a goodput of 5,810. I suspect that turns wait for the connection's busy task. A task of its own for
   each turn was built, but the machine was too busy to measure it, so it was not kept.

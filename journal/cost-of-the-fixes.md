@@ -1,6 +1,6 @@
 # What the correctness fixes cost
 
-The main job with a killed node ran alternately with `4e462dd`, three times each, for two builds. [Benchmarks](../docs/benchmarks.md#against-the-previous-release) has the method and the later build's figures. Nothing was tuned.
+The main job with a killed node ran alternately with `4e462dd`, three times each, for two builds. [Benchmarks](earlier-measurements.md#against-the-previous-release) has the method and the later build's figures. Nothing was tuned.
 
 | | `4e462dd` | `453681e` |
 |---|---|---|

@@ -58,7 +58,7 @@ The cluster is the same, but the generators have 6 cores and 4 sending threads. 
 
 ## The second run
 
-[The benchmarks](../docs/benchmarks.md#customer-at-full-size) have its figures. It took 75 core-hours, and four sending threads ended the generators' lag, apart from 12.5 ms on one of them.
+[The benchmarks](earlier-measurements.md#customer-at-full-size) have its figures. It took 75 core-hours, and four sending threads ended the generators' lag, apart from 12.5 ms on one of them.
 
 1. **No commit failed,** where 68,424 had. During the loss of the zone 13% of the queries failed instead of 24%, and none from 19 s after its return. The crash and the pause failed no query.
    After the return, 1% of the commits still took over 778 ms, and over 338 ms a minute later. That was not traced.

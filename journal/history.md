@@ -2,7 +2,7 @@
 
 Nothing could be undone in 0.1: a bad `delete_where` and a deletion were final, and a backup needed every node stopped. The goal was
 a restore of a million rows in 2 s and a copy in 5 s, with at most 10% more commit latency and requests. The figures are in
-[the benchmarks](../docs/benchmarks.md#history). Only the chosen options were built; the others' numbers are estimates.
+[the benchmarks](earlier-measurements.md#history). Only the chosen options were built; the others' numbers are estimates.
 
 ## Where records go
 

@@ -7,7 +7,7 @@ The compiler can lay out and inline such code better if it knows the branch coun
 
 ## Measurements
 
-[The benchmarks](../docs/benchmarks.md#profile-guided-optimization) have the figures: 14 to 19% more commits a CPU-second than the release build of the same commit.
+[The benchmarks](earlier-measurements.md#profile-guided-optimization) have the figures: 14 to 19% more commits a CPU-second than the release build of the same commit.
 The measured workload has other seeds and sizes than the training run, but is of the same kind, so other workloads may gain less. Latency was not compared.
 
 The first training run recorded nothing, because `lantern bench` kills its nodes and a process writes its counts when it exits. The script therefore uses `lantern dev`.
