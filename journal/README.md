@@ -38,6 +38,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A slow filter commit keeps its reads for the next evaluation](cached-reads-of-slow-commits.md)
 - [A small commit is sequenced straight from its body](direct-commits.md)
 - [Handling a segment's commits together](commit-groups.md)
+- [Holding the default bill](default-bill.md)
 
 ## Storage engine
 
@@ -55,6 +56,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Dead marks as a base and a delta](marks-deltas.md)
 - [Overlapping the checkpoints of a bulk load](overlapped-checkpoints.md)
 - [f16 vectors](f16-vectors.md)
+- [What of history stands above the engine](tenant-layers.md)
 
 ## Indexes and queries
 
@@ -85,6 +87,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Thresholds, lists of boosts and diversity](ranking-controls.md)
 - [Paths to a target, followed edges and PageRank](graph-queries.md)
 - [One ranking over several tenants](multi-tenant-search.md)
+- [The slowest queries at full size](query-tail.md)
 
 ## Cluster and placement
 
@@ -106,6 +109,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Many tenants: releases, rosters and scans](many-tenants.md)
 - [Shards for a tenant whose index exceeds one cache](shards.md)
 - [The failed requests of the first run of 0.4 at full size](zone-loss-at-full-size.md)
+- [A draining node keeps answering queries](rolling-restart-at-full-size.md)
 
 ## Scheduling and overload
 
@@ -138,6 +142,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Clocks are bounds, not votes](clocks-are-bounds.md)
 - [Identifiers of pins and incarnations](identifiers-from-the-node.md)
 - [The source of a copy records the target's name](source-records-its-copies.md)
+- [The listings and reads of a backup of many tenants](listings-of-a-backup.md)
 
 ## Clients, import and operations
 
@@ -166,6 +171,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A release build takes 39 CPU-minutes instead of 64](build-time.md)
 - [The customer's load at full size, with 0.4](customer-on-0.4.md)
 - [Profile-guided optimization is a separate build](profile-guided-optimization.md)
+- [Measurements of earlier builds](earlier-measurements.md)
 
 ## Testing and reviews
 
@@ -182,3 +188,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [An independent check of backups, loads and imports](check-of-backups-loads-and-import.md)
 - [A check of the faster paths](check-of-the-faster-paths.md)
 - [A check of shards and direct commits](check-of-shards-and-direct-commits.md)
+- [Tests in virtual time repeat exactly](repeatable-tests.md)
+- [The tasks of a demanding user, repeated](check-of-the-user-tasks.md)
+- [A check of the release build](check-of-the-release-build.md)
+- [A check of the earlier releases, and 10,500 new seeds](check-of-releases-and-seeds.md)

@@ -21,7 +21,7 @@ Build A is `ebc59c7e`. Build B is "Store no reminder for a pin that never expire
   The fifth tenant's last checkpoints took 8 s, with 186 GETs of shrunk blocks and a cache of 78 KiB. The seed also fails on B. A directed test, which is expected to fail, has an outage of 17.8 s.
 - **Seeds 7004439 and 7009819 exceeded the runner's limit of 120 s of real time.** I first blamed the busy machine, but it is only part of the cause: both have shrunk thresholds and 24 clients on one tenant.
   Replayed without that limit, both passed, in 99 s and 138 s of CPU time.
-- **Under `OmitLastSeal`, one test waited forever for the omitted seal**, so `scripts/check-mutations.sh` would never have ended. That wait now has a timeout in virtual time.
+- **Under `OmitLastSeal`, one test waited forever for the omitted seal**, so `scripts/check-mutations.sh` would never have ended. That wait now has a timeout in virtual time. A second reader found the test as strict, since it only turns a hang into a failure.
 
 ## Buckets and backups
 
