@@ -98,4 +98,18 @@ The analysis of this run also showed that the second run's pause had failed no q
 2. Which requests fail through a crash, a pause, a rolling restart, the loss of a zone, and restarts of all nodes with and without their disks?
 3. Is a final read of all 40 million rows clean after those faults?
 
-The servers and the bucket are the same, and the generators have 8 cores. Before the preload, a server or a generator is replaced if the hypervisor withholds much of a busy loop's time, because the workload specifies four cores.
+The servers and the bucket are the same, and the generators have 8 cores.
+
+## The final runs
+
+[The benchmarks](../docs/benchmarks.md#customer-at-full-size) have their figures. Together they took 230 core-hours.
+
+Before the preload, the hypervisor withheld at most half a core from three busy loops on any server, and I replaced one generator that lost 0.7. That check predicted nothing: under the load, servers lost up to five cores and generators up to four.
+
+Two of the bucket's machines were lost after nine minutes of the first run, for a reason that I do not know. I had checked the run a minute earlier, and noticed the loss 19 minutes later.
+The time that remained allowed a new preload and 16 minutes, so the faults came sooner and the restarts of all nodes were left out. A run this long needs an alarm on its goodput.
+
+1. The 30 minutes are not shown. No tenant had over 15 runs in the nine and four minutes without a fault, and the bill was $0.185 and $0.186.
+2. No fault failed a commit. The rolling restart failed 2,100 queries, so [the changes for draining nodes](rolling-restart-at-full-size.md) have shown no gain at full size. It began six seconds after the last failure from the zone's loss.
+   The first run's step to the peak failed 5,508 queries, and the second's none. None of these was traced.
+3. The final audit was clean, from warm caches.
