@@ -1,10 +1,13 @@
 //! Writes a small bucket as files, for `tests/formats`.
 //!
 //! Usage: `write_format_fixture NAME OUTPUT_DIRECTORY`, where `NAME` is `library`, `archive`, `times`, `time-ranges`,
-//! `overlays`, `lazy-overlays`, `packs`, `history`, `backup`, `conditions`, `indexing`, `reserved-keys`, `merges` or `repeats`.
+//! `overlays`, `lazy-overlays`, `packs`, `history`, `backup`, `conditions`, `indexing`, `reserved-keys`, `merges`, `repeats`,
+//! `zones` or `pending`.
 
+mod pending;
 mod recorded;
 mod time_ranges;
+mod zones;
 
 use std::{fs, path::PathBuf, time::Duration};
 
@@ -179,19 +182,28 @@ async fn main() -> std::io::Result<()> {
     let [_, name, output_directory] = &arguments[..] else {
         panic!("expected NAME OUTPUT_DIRECTORY")
     };
-    let _thresholds = matches!(name.as_str(), "archive" | "lazy-overlays" | "merges")
+    let _thresholds = matches!(name.as_str(), "archive" | "lazy-overlays" | "merges" | "zones")
         .then(|| ShrunkThresholds::new(Shrinking::All));
     match name.as_str() {
         "library" => write_library(&store).await,
         "archive" => write_archive(&store).await,
         "times" => write_times(&store).await,
         "time-ranges" => time_ranges::write_fixture(&store).await,
+        "zones" => zones::write_fixture(&store).await,
+        "pending" => {
+            let backup = pending::write_fixture(&store).await;
+            write_objects(&backup, &format!("{output_directory}-backup"))?;
+        }
         _ => {
             let exchanges = recorded::write_fixture(name.trim_start_matches("lazy-"), &store).await;
             let lines = String::from_iter(exchanges.iter().map(|exchange| format!("{exchange}\n")));
             fs::write(format!("{output_directory}.jsonl"), lines)?;
         }
     }
+    write_objects(&store, output_directory)
+}
+
+fn write_objects(store: &MemoryBucket, output_directory: &str) -> std::io::Result<()> {
     let output_directory = PathBuf::from(output_directory);
     for key in store.inspect_keys("") {
         let path = output_directory.join(&key);

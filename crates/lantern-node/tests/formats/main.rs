@@ -4,6 +4,7 @@
 //! `write_format_fixture`; `docs/testing.md` has the commands.
 
 mod backup_generations;
+mod cluster_state;
 mod recorded;
 mod time_ranges;
 
