@@ -153,6 +153,47 @@ def test_search_of_several_tenants_needs_the_right_to_query_each(deployment, tok
     assert find_status(None, {"name": "shared"}) == 401
 
 
+def nest_filter(operand, level_count, sibling):
+    for value in range(level_count):
+        operand = {"$not": operand, sibling: value + 100}
+    return operand
+
+
+@pytest.mark.parametrize(
+    ("own_filter", "tenant_filter"),
+    [
+        # With the request's own object, it has the 64 levels of the limit.
+        ({"$and": [{"index": {"$gt": 1}}], "$not": nest_filter({"index": 4}, 61, "absent")}, None),
+        # Any other spelling of it exceeds the limit of 256 operators.
+        (None, {"readers": {"$elemMatch": nest_filter({"$eq": 1}, 55, "$ne")}}),
+    ],
+    ids=["depth", "operators"],
+)
+def test_filter_at_a_limit_has_the_same_result_on_every_route(deployment, token, own_filter, tenant_filter):
+    search = {"type": "search", "text": {"field": "body", "query": "wave"}, "limit": 30, "select": []}
+    body = {"queries": [search | {"filter": tenant_filter or {}}], "filter": own_filter or {}}
+    read_token = run_lantern("token", "create", "--auth-keys", deployment.key_path, "--all-tenants", "--scopes=read")
+    replies = [deployment.query(read_token, "visible", body), deployment.query(token, "shared", body)]
+    if tenant_filter:
+        body = {"tenants": [{"name": "shared"}], "queries": body["queries"]}
+        replies.append(deployment.send_request(token, "POST", "/v1/query", body)[:2])
+    assert [status for status, _ in replies] == [200] * len(replies), replies
+    expected_ids, *other_ids = [[row["id"] for row in reply["results"][0]["rows"]] for _, reply in replies]
+    assert len(expected_ids) >= 19
+    assert other_ids == [expected_ids] * len(other_ids)
+
+
+def test_request_is_charged_for_its_memory_before_it_is_parsed(tmp_path):
+    key_path, _ = create_credentials(tmp_path)
+    with start_cluster(tmp_path / "cluster", 1, ["--auth-keys", key_path, "--memory-limit=128MiB"]) as cluster:
+        deployment = Deployment(cluster.urls, key_path, None)
+        body = {"filter": {"$or": [{"": [[]]}] * 80_000}, "queries": [], "explain": True}
+        # Only parsing finds the forbidden key.
+        status, reply = deployment.query(deployment.create_token(), "absent", body)
+        assert (status, reply["error"]["code"]) == (413, "limit_exceeded")
+        assert "memory" in reply["error"]["message"]
+
+
 def test_every_other_route_is_refused(deployment, token):
     paths = deployment.send_request(token, "GET", "/openapi.json")[1]["paths"]
     routes = {(method.upper(), path) for path, methods in paths.items() for method in methods if method != "parameters"}

@@ -1,7 +1,7 @@
 //! Filters in MongoDB's spelling, parsed into a small normal form.
 
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::Value;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema};
 
 use crate::{
@@ -87,7 +87,7 @@ pub enum Comparison {
     LessOrEqual,
 }
 
-const COMPARISON_OPERATORS: [(&str, Comparison); 4] = [
+pub(crate) const COMPARISON_OPERATORS: [(&str, Comparison); 4] = [
     ("$gt", Comparison::Greater),
     ("$gte", Comparison::GreaterOrEqual),
     ("$lt", Comparison::Less),
@@ -196,7 +196,7 @@ fn parse_entry(key: String, value: Value, subject: Subject) -> Result<Filter, St
         "$and" => parse_members(value).map(Filter::And),
         "$or" => parse_members(value).map(Filter::Or),
         "$not" => parse_filter(value, subject).map(Filter::negate),
-        "$reachable" => serde_path_to_error::deserialize(value)
+        "$reachable" => parse_reachable(value)
             .map(Filter::Reachable)
             .map_err(|error| format!("$reachable: {error}")),
         operator if !is_valid_path(operator) && subject == Subject::Element => {
@@ -212,6 +212,29 @@ fn parse_entry(key: String, value: Value, subject: Subject) -> Result<Filter, St
         )),
         path => parse_field(path, value),
     }
+}
+
+/// The filters of the steps are taken out first. Deserializing would copy each of them once for every
+/// enclosing `$reachable`.
+fn parse_reachable(mut value: Value) -> Result<Reachable, String> {
+    let mut step_filters = Vec::new();
+    let steps = value.get_mut("steps").and_then(Value::as_array_mut).into_iter().flatten();
+    for (index, step) in steps.enumerate() {
+        let mut take_filter = |key| {
+            let filter = step.get_mut(key).filter(|filter| filter.is_object());
+            let filter = filter.map(|filter| std::mem::replace(filter, Fields::new().into()));
+            let filter = filter.map(Filter::try_from).transpose();
+            filter.map_err(|message| format!("steps[{index}].{key}: {message}"))
+        };
+        step_filters.push((take_filter("filter")?, take_filter("edge_filter")?));
+    }
+    let mut reachable: Reachable =
+        serde_path_to_error::deserialize(value).map_err(|error| error.to_string())?;
+    for (step, (filter, edge_filter)) in reachable.steps.iter_mut().zip(step_filters) {
+        step.filter = filter.or(step.filter.take());
+        step.edge_filter = edge_filter.or(step.edge_filter.take());
+    }
+    Ok(reachable)
 }
 
 fn is_operator_name(key: &str) -> bool {
@@ -329,52 +352,6 @@ pub(crate) fn parse_operator(path: &str, operator: &str, operand: Value) -> Resu
             "unknown operator `{operator}` on field {path:?}, expected $eq, $ne, $gt, $gte, $lt, \
              $lte, $in, $nin, $exists, $prefix, $match, $elemMatch or $not"
         )),
-    }
-}
-
-impl From<Filter> for Value {
-    fn from(filter: Filter) -> Self {
-        let encode_operator = |path: String, operator: &str, operand: Value| match path.as_str() {
-            ELEMENT_PATH => json!({operator: operand}),
-            _ => json!({path: {operator: operand}}),
-        };
-        match filter {
-            Filter::And(members) if members.is_empty() => json!({}),
-            Filter::And(members) => json!({"$and": Value::from(members)}),
-            Filter::Or(members) => json!({"$or": Value::from(members)}),
-            Filter::Not(negated) => json!({"$not": Value::from(*negated)}),
-            Filter::Reachable(Reachable { start, steps }) => {
-                // Fingerprints hash the normal form, which `Serialize` does not always give.
-                let steps = steps.into_iter().map(|mut step| {
-                    let filters =
-                        [("filter", step.filter.take()), ("edge_filter", step.edge_filter.take())];
-                    let mut value = json!(step);
-                    for (key, filter) in filters {
-                        if let Some(filter) = filter {
-                            value[key] = filter.into();
-                        }
-                    }
-                    value
-                });
-                json!({"$reachable": {"start": start, "steps": Value::from_iter(steps)}})
-            }
-            Filter::TextMatch { path, query } => encode_operator(path, "$match", query.into()),
-            Filter::ElementMatch { path, filter } => {
-                encode_operator(path, "$elemMatch", Value::from(*filter))
-            }
-            Filter::Field { path, condition } => {
-                let (operator, operand) = match condition {
-                    Condition::Equal(value) => ("$eq", value),
-                    Condition::In(values) => ("$in", values.into()),
-                    Condition::Exists => ("$exists", true.into()),
-                    Condition::Prefix(prefix) => ("$prefix", prefix.into()),
-                    Condition::Compare(comparison, value) => {
-                        (COMPARISON_OPERATORS[comparison as usize].0, value)
-                    }
-                };
-                encode_operator(path, operator, operand)
-            }
-        }
     }
 }
 

@@ -9,8 +9,8 @@ use utoipa::ToSchema;
 use crate::limits::MAX_SEARCHED_TENANT_COUNT;
 use crate::query_validation::{check_count, check_filter};
 use crate::{
-    ApiError, DEFAULT_TIMEOUT_MS, Filter, Position, Query, QueryRequest, QueryResult, TenantName,
-    Validate, VectorEncoding, check_each, is_default, reject_null,
+    ApiError, DEFAULT_TIMEOUT_MS, Filter, ObjectText, Position, Query, QueryRequest, QueryResult,
+    TenantName, Validate, VectorEncoding, check_each, is_default, parse_request, reject_null,
 };
 
 /// The path of the route.
@@ -63,6 +63,45 @@ impl MultiTenantRequest {
         let Self { vector_encoding, timeout_ms, .. } = *self;
         let queries = self.queries.clone();
         QueryRequest { vector_encoding, timeout_ms, queries, ..QueryRequest::default() }
+    }
+}
+
+/// A validated [`MultiTenantRequest`] with its text, from which the owners' requests are copied.
+pub struct MultiTenantSearch {
+    pub request: MultiTenantRequest,
+    /// The request's keys other than `tenants`, as a JSON object.
+    common_text: String,
+    /// For each tenant, its keys other than `name`, as a JSON object.
+    tenant_texts: Vec<String>,
+}
+
+impl MultiTenantSearch {
+    /// Parses `body`. The owners also apply the JSON `token_filter` to each tenant.
+    pub fn parse(body: &[u8], token_filter: Option<&str>) -> Result<Self, ApiError> {
+        let request = parse_request(body)?;
+        let (mut text, mut tenant_texts) = (ObjectText::parse(body)?, Vec::new());
+        text.edit_objects("tenants", |_, tenant| {
+            tenant.remove_value("name");
+            token_filter.map_or(Ok(()), |filter| tenant.add_filter(filter))?;
+            tenant_texts.push(tenant.encode());
+            Ok(())
+        })?;
+        text.remove_value("tenants");
+        // An `offset` would make the owner keep the snapshot for pages that cannot name it.
+        text.edit_objects("queries", |_, search| {
+            search.remove_value("offset");
+            Ok(())
+        })?;
+        Ok(Self { request, common_text: text.encode(), tenant_texts })
+    }
+
+    /// Returns the [`QueryRequest`] for the owner of the tenant at `index`, as JSON.
+    pub fn encode_tenant_request(&self, index: usize) -> String {
+        // Both are objects without whitespace at their ends, and the common one has `queries`.
+        match self.tenant_texts[index].strip_suffix('}').filter(|start| *start != "{") {
+            Some(start) => format!("{start},{}", &self.common_text[1..]),
+            None => self.common_text.clone(),
+        }
     }
 }
 

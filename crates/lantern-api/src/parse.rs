@@ -35,7 +35,7 @@ pub trait Validate {
 pub fn parse_request<T: DeserializeOwned + Validate>(body: &[u8]) -> Result<T, ApiError> {
     check_limit("the request size in bytes", body.len(), MAX_REQUEST_BYTES)?;
     check_json_depth(body)?;
-    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let body = strip_byte_order_mark(body);
     if body.trim_ascii_start().first() != Some(&b'{') {
         return Err(ApiError::invalid_request("the request body must be a JSON object"));
     }
@@ -47,6 +47,10 @@ pub fn parse_request<T: DeserializeOwned + Validate>(body: &[u8]) -> Result<T, A
     };
     request.validate()?;
     Ok(request)
+}
+
+pub(crate) fn strip_byte_order_mark(body: &[u8]) -> &[u8] {
+    body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body)
 }
 
 /// Tracking the path of an error costs time, so only a body that has failed is parsed with it.

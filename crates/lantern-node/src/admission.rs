@@ -21,6 +21,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use lantern_api::{
     ApiError, Gate, TenantName, TenantOperation, Validate, estimate_parsed_bytes, parse_request,
 };
@@ -165,6 +166,21 @@ impl Admission {
             || (body_bytes > MAX_UNQUEUED_BODY_BYTES
                 && self.context.runtime.count_backlogged_io_threads() > 0);
         is_queued.then_some(size)
+    }
+
+    /// See [`crate::Node::process_query_text`].
+    pub async fn process_query_text<T: Send + 'static>(
+        &self,
+        account: &MemoryAccount,
+        text: Bytes,
+        process: impl FnOnce(Bytes) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let Some(size) = self.find_task_size(text.len()) else { return process(text) };
+        let work = WorkContext::new(Class::Query, account.get_tenant().unwrap_or(TenantKey::NODE));
+        if !self.cpu.admit_task(work, size) {
+            return Err(Class::Query.report_exceeded_share(Gate::Cpu));
+        }
+        self.cpu.spawn(work, size, async move { process(text) }).abort_on_drop().await
     }
 
     /// Samples the delay of the I/O threads' timers, and whether the node has a [`CpuBacklog`].

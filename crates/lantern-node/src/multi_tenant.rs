@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use lantern_api::{
-    ApiError, ErrorCode, ErrorResponse, Gate, MULTI_TENANT_QUERY_PATH, MultiTenantRequest,
+    ApiError, ErrorCode, ErrorResponse, Gate, MULTI_TENANT_QUERY_PATH, MultiTenantSearch,
     RELEASE_0_4_WRITE_VERSION, TenantName, TenantOperation,
 };
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
@@ -66,14 +66,15 @@ impl TenantConnector for Connector {
 }
 
 impl Node {
-    /// Returns the JSON response to a validated `request`. The merging counts toward the CPU share of its
+    /// Returns the JSON response to `search`. The merging counts toward the CPU share of its
     /// first tenant, and toward the current memory account.
     #[lantern_runtime::boxed_future]
     pub async fn search_tenants(
         &self,
-        request: MultiTenantRequest,
+        search: MultiTenantSearch,
         trace_id: u128,
     ) -> Result<Bytes, ApiError> {
+        let request = &search.request;
         let (context, timeout) = (self.0.context.tenant_context.clone(), request.get_timeout());
         let write_version = context.get_write_version();
         if write_version < RELEASE_0_4_WRITE_VERSION {
@@ -96,7 +97,7 @@ impl Node {
         let connector: Arc<dyn TenantConnector> =
             Arc::new(Connector { node: self.clone(), trace_id });
         let search = async move {
-            match encode_query_response(context.search_tenants(&request, &connector).await?) {
+            match encode_query_response(context.search_tenants(&search, &connector).await?) {
                 Ok(body) => Ok(body),
                 Err(TenantError::Api(error)) => Err(error),
                 Err(TenantError::NotOwner) => unreachable!("encoding does not involve a tenant"),

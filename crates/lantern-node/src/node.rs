@@ -175,6 +175,18 @@ impl Node {
         self.0.admission.reserve_request(tenant, body_bytes)
     }
 
+    /// Calls `process` with the `text` of a query or of its reply, on a node that only passes it on. Like
+    /// the owner's parser, it needs admission to the CPU share of `account` unless `text` is short.
+    pub async fn process_query_text<T: Send + 'static>(
+        &self,
+        account: &MemoryAccount,
+        text: Bytes,
+        process: impl FnOnce(Bytes) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        (self.0.admission.process_query_text(account, text, process).await)
+            .inspect_err(|error| self.0.context.counters.record_refusal(error))
+    }
+
     /// Executes a request here or on the tenant's owner. It always ends with a reply.
     pub fn handle_request(&self, request: NodeRequest) -> impl Future<Output = NodeReply> + Send {
         self.0.router.handle_request(request)

@@ -5,10 +5,11 @@
 //! with another one. It is no authentication: a cursor only chooses where a result starts, among
 //! rows that the request may read anyway. The server signs the cursors of tokens that may not read the past.
 
-use std::hash::Hasher;
+use std::{hash::Hasher, sync::OnceLock};
 
 use lantern_api::{ApiError, EdgesQuery, Position, Query, QueryRequest, TenantName};
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
+use serde::Serialize;
 use serde_json::json;
 use twox_hash::XxHash64;
 
@@ -21,6 +22,9 @@ pub(crate) struct CursorScope<'a> {
     pub tenant: &'a TenantName,
     pub request: &'a QueryRequest,
     pub query: &'a Query,
+    /// The start of the checksum, which covers the tenant and the permission filter. All queries of
+    /// `request` share it.
+    pub request_hasher: &'a OnceLock<XxHash64>,
 }
 
 impl CursorScope<'_> {
@@ -67,25 +71,41 @@ impl CursorScope<'_> {
 
     /// Covers what decides the sequence of results. `limit` and `select` may differ between pages.
     fn compute_checksum(&self, payload: &[u8]) -> u64 {
+        // The hashed text is the JSON array `[tenant, permission filter, selection]`.
+        let request_hasher = self.request_hasher.get_or_init(|| {
+            let (mut hasher, start) =
+                (XxHash64::with_seed(0), encode_json((self.tenant, &self.request.filter)));
+            hasher.write(&start[..start.len() - 1]);
+            hasher.write(b",");
+            hasher
+        });
+        // `json!` sorts the keys of a struct. A filter sorts its own, and would only be copied.
         let selection = match self.query {
-            Query::Scan(scan) => json!(["scan", scan.filter, scan.order_by]),
-            Query::Edges(edges @ EdgesQuery { order_by: Some(order), .. }) => {
-                json!(["edges", edges.source, edges.target, edges.label, edges.edge_filter, order])
+            Query::Scan(scan) => encode_json(("scan", &scan.filter, json!(scan.order_by))),
+            Query::Edges(EdgesQuery { source, target, label, edge_filter, order_by, .. }) => {
+                match (edge_filter, order_by) {
+                    (_, Some(order)) => {
+                        encode_json(("edges", source, target, label, edge_filter, json!(order)))
+                    }
+                    (Some(filter), None) => encode_json(("edges", source, target, label, filter)),
+                    (None, None) => encode_json(("edges", source, target, label)),
+                }
             }
-            Query::Edges(edges) => match &edges.edge_filter {
-                Some(filter) => json!(["edges", edges.source, edges.target, edges.label, filter]),
-                None => json!(["edges", edges.source, edges.target, edges.label]),
-            },
             Query::Aggregate(aggregate) => {
-                json!(["aggregate", aggregate.filter, aggregate.group_by])
+                encode_json(("aggregate", &aggregate.filter, json!(aggregate.group_by)))
             }
-            _ => json!(null),
+            _ => encode_json(()),
         };
-        let mut hasher = XxHash64::with_seed(0);
-        hasher.write(json!([self.tenant, self.request.filter, selection]).to_string().as_bytes());
+        let mut hasher = request_hasher.clone();
+        hasher.write(&selection);
+        hasher.write(b"]");
         hasher.write(payload);
         hasher.finish()
     }
+}
+
+fn encode_json(value: impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(&value).expect("a query has only string keys")
 }
 
 pub(crate) fn reject_cursor(reason: &str) -> ApiError {
@@ -98,10 +118,12 @@ pub fn get_cursor_position(
     tenant: &TenantName,
     request: &QueryRequest,
 ) -> Result<Option<Position>, ApiError> {
-    let mut common_position = None;
+    let (mut common_position, request_hasher) = (None, &OnceLock::new());
     for (index, query) in request.queries.iter().enumerate() {
         let locate = |error: ApiError| error.with_location(format_args!("queries[{index}]"));
-        let cursor = CursorScope { tenant, request, query }.decode_cursor().map_err(locate)?;
+        let cursor = CursorScope { tenant, request, query, request_hasher }
+            .decode_cursor()
+            .map_err(locate)?;
         let Some((position, _)) = cursor else { continue };
         let expected = common_position.or(request.at_position).unwrap_or(position);
         if position != expected {
@@ -130,8 +152,13 @@ mod tests {
 
     fn encode_scan_cursor(tenant: &TenantName, position: u64, id: &str) -> String {
         let request = &create_request(json!({"type": "scan"}), None);
-        CursorScope { tenant, request, query: &request.queries[0] }
-            .encode_cursor(Position(position), &[id])
+        CursorScope {
+            tenant,
+            request,
+            query: &request.queries[0],
+            request_hasher: &OnceLock::new(),
+        }
+        .encode_cursor(Position(position), &[id])
     }
 
     #[test]
@@ -154,6 +181,20 @@ mod tests {
         }
     }
 
+    /// The cursors are those that release 0.4.0 returned for these requests.
+    #[test]
+    fn cursors_of_the_previous_release_are_valid() {
+        let exchanges: Vec<(Value, String)> =
+            serde_json::from_str(include_str!("../tests/cursors-0.4.0.json")).unwrap();
+        assert_eq!(exchanges.len(), 7);
+        for (mut request, cursor) in exchanges {
+            request["queries"][0]["cursor"] = cursor.into();
+            let request = parse_request(request.to_string().as_bytes()).unwrap();
+            let position = get_cursor_position(&TenantName::new("main").unwrap(), &request);
+            assert!(matches!(position, Ok(Some(_))), "{position:?} for {request:?}");
+        }
+    }
+
     proptest! {
         #[test]
         fn cursor_round_trips_and_rejects_mutations(
@@ -162,7 +203,7 @@ mod tests {
             let tenant = &TenantName::new("first").unwrap();
             let decode = |cursor: &str| {
                 let request = &create_request(json!({"type": "scan"}), Some(cursor));
-                CursorScope { tenant, request, query: &request.queries[0] }.decode_key()
+                CursorScope { tenant, request, query: &request.queries[0], request_hasher: &OnceLock::new() }.decode_key()
             };
             let cursor = encode_scan_cursor(tenant, position, &id);
             prop_assert_eq!(decode(&cursor), Ok(Some([id.clone()])));

@@ -107,9 +107,11 @@ impl<'a> Execution<'a> {
         request: &QueryRequest,
         tenant: &TenantName,
     ) -> Result<Vec<QueryResult>, ApiError> {
+        let request_hasher = &std::sync::OnceLock::new();
         try_join_all(request.queries.iter().enumerate().map(|(index, query)| async move {
-            let result = (self.run_query(CursorScope { tenant, request, query }).await)
-                .map_err(|error| error.with_location(format_args!("queries[{index}]")))?;
+            let result =
+                (self.run_query(CursorScope { tenant, request, query, request_hasher }).await)
+                    .map_err(|error| error.with_location(format_args!("queries[{index}]")))?;
             if index + 1 < request.queries.len() {
                 let ids = result.rows.iter().flatten().map(|row| row.id.clone()).collect();
                 self.result_ids[index].set(ids).expect("each query runs once");

@@ -1,9 +1,10 @@
 //! `POST /v1/query`: authorizes a search of several tenants, which this node then coordinates.
 
 use axum::{body::Body, http::request::Parts, response::Response};
+use bytes::Bytes;
 use lantern_api::{
     ApiError, DROP_GENERATION_HEADER, INCARNATION_HEADER, MULTI_TENANT_QUERY_PATH,
-    MultiTenantRequest, estimate_parsed_bytes, parse_request,
+    MultiTenantSearch, estimate_parsed_bytes,
 };
 
 use crate::{
@@ -11,14 +12,14 @@ use crate::{
     access::{authenticate, open_token_account},
     body::{attach_body, read_body},
     reply::{JSON_CONTENT_TYPE, create_response},
-    restricted_query::restrict_filter,
+    restricted_query::check_permission_filter,
     token::{Claims, Scope},
 };
 
-/// These requests are parsed on an I/O thread.
+/// These requests are parsed before the quotas of their tenants apply.
 const MAX_BODY_BYTES: usize = 1 << 20;
-/// The parsed request, its copy as the request of one tenant, and the copy that is being encoded.
-const PARSED_COPY_COUNT: usize = 3;
+/// The parsed request, and its copy as the request of one tenant.
+const PARSED_COPY_COUNT: usize = 2;
 
 pub(crate) async fn search_tenants(
     state: &ServerState,
@@ -34,22 +35,33 @@ pub(crate) async fn search_tenants(
     }
     let account = open_token_account(state, claims, MULTI_TENANT_QUERY_PATH);
     let body = read_body(body, MAX_BODY_BYTES, &account).await?;
-    let _reservation = account.reserve_bytes(PARSED_COPY_COUNT * estimate_parsed_bytes(&body))?;
-    let mut request: MultiTenantRequest = parse_request(&body)?;
     // The token can expire or be revoked while the body arrives.
     let claims = authenticate(state, head)?;
+    let parser_account = account.clone();
+    let parse = move |body: Bytes| {
+        let byte_count = PARSED_COPY_COUNT * estimate_parsed_bytes(&body);
+        let reservation = parser_account.reserve_bytes(byte_count)?;
+        Ok((authorize_search(&claims, &body)?, reservation))
+    };
+    let (search, _reservation) = state.node.process_query_text(&account, body, parse).await?;
+    let execution_account = state.node.reserve_request(&search.request.tenants[0].name, 0)?;
+    let body = execution_account.attach_to(state.node.search_tenants(search, trace_id)).await?;
+    Ok(attach_body(create_response(JSON_CONTENT_TYPE, Body::empty()), body, account))
+}
+
+/// Parses `body`, and confines it to what `claims` allow.
+fn authorize_search(claims: &Claims, body: &[u8]) -> Result<MultiTenantSearch, ApiError> {
     let scope = match claims.scopes.contains(&Scope::Query) && !claims.scopes.contains(&Scope::Read)
     {
         true => Scope::Query,
         false => Scope::Read,
     };
-    for tenant in &mut request.tenants {
+    let search = MultiTenantSearch::parse(body, claims.encode_filter().as_deref())?;
+    for tenant in &search.request.tenants {
         claims.authorize(scope, Some(&tenant.name))?;
         if scope == Scope::Query {
-            restrict_filter(&claims, &mut tenant.filter)?;
+            check_permission_filter(tenant.filter.as_ref())?;
         }
     }
-    let execution_account = state.node.reserve_request(&request.tenants[0].name, 0)?;
-    let body = execution_account.attach_to(state.node.search_tenants(request, trace_id)).await?;
-    Ok(attach_body(create_response(JSON_CONTENT_TYPE, Body::empty()), body, account))
+    Ok(search)
 }

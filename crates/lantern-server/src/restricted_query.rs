@@ -1,6 +1,6 @@
 //! Confines the queries of a token with the scope `query` to the present state of its rows.
 //!
-//! The node that receives the request rewrites its body, so the owner needs to know nothing about
+//! The node that receives the request edits its body, so the owner needs to know nothing about
 //! the token. Three rules together hide every other row:
 //!
 //! - The token's filter joins the request's permission filter. That filter is evaluated on all rows,
@@ -10,23 +10,27 @@
 //!   for this token, and only those are accepted. Otherwise the holder could read a past state, from
 //!   before a permission was revoked.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use lantern_api::{ApiError, ErrorCode, Filter, QueryRequest, check_limit, parse_request};
+use lantern_api::{
+    ApiError, ErrorCode, Filter, ObjectText, QueryRequest, estimate_parsed_bytes, parse_request,
+};
+use lantern_node::Node;
+use lantern_scheduler::MemoryAccount;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use subtle::ConstantTimeEq;
 
 use crate::token::{Claims, sign_message};
 
-/// These requests are parsed on an I/O thread.
-const MAX_BODY_BYTES: usize = 1 << 20;
+/// These requests are parsed before the quota of their tenant applies.
+pub(crate) const MAX_RESTRICTED_BODY_BYTES: usize = 1 << 20;
 /// Separates a cursor from its signature. Base64 has no such character.
 const SIGNATURE_SEPARATOR: char = '.';
 
-pub(crate) struct RestrictedQuery<'a> {
-    claims: &'a Claims,
+pub(crate) struct RestrictedQuery {
+    claims: Arc<Claims>,
     can_return_cursor: bool,
 }
 
@@ -42,29 +46,32 @@ fn report_forbidden_key(key: &str) -> ApiError {
     ApiError::new(ErrorCode::Forbidden, format!("a token with the scope query cannot use {key}"))
 }
 
-/// Joins the filter of `claims` with the permission `filter` that their holder has sent.
-pub(crate) fn restrict_filter(
-    claims: &Claims,
-    filter: &mut Option<Filter>,
-) -> Result<(), ApiError> {
-    if filter.as_ref().is_some_and(Filter::reads_edges) {
+/// Checks the permission `filter` that the holder of a token has sent.
+pub(crate) fn check_permission_filter(filter: Option<&Filter>) -> Result<(), ApiError> {
+    if filter.is_some_and(Filter::reads_edges) {
         return Err(report_forbidden_key("$reachable in the top-level filter"));
     }
-    *filter = match (claims.filter.clone(), filter.take()) {
-        (Some(token_filter), Some(filter)) => Some(Filter::And(vec![token_filter, filter])),
-        (token_filter, filter) => token_filter.or(filter),
-    };
     Ok(())
 }
 
-impl<'a> RestrictedQuery<'a> {
-    /// Replaces `body` by the request that `claims` allow.
-    pub fn restrict_request(claims: &'a Claims, body: &mut Bytes) -> Result<Self, ApiError> {
-        check_limit(
-            "the size in bytes of a request under the scope query",
-            body.len(),
-            MAX_BODY_BYTES,
-        )?;
+impl RestrictedQuery {
+    /// Also returns `body` as the request that `claims` allow. `account` is charged for the work.
+    #[lantern_runtime::boxed_future]
+    pub async fn restrict_request(
+        node: &Node,
+        account: &MemoryAccount,
+        claims: Arc<Claims>,
+        body: Bytes,
+    ) -> Result<(Self, Bytes), ApiError> {
+        let parser_account = account.clone();
+        let edit_request = move |body: Bytes| {
+            let _reservation = parser_account.reserve_bytes(estimate_parsed_bytes(&body))?;
+            Self::edit_request(claims, &body)
+        };
+        node.process_query_text(account, body, edit_request).await
+    }
+
+    fn edit_request(claims: Arc<Claims>, body: &[u8]) -> Result<(Self, Bytes), ApiError> {
         let mut request: QueryRequest = parse_request(body)?;
         // A key that is added to the request must be considered here before this compiles.
         let QueryRequest {
@@ -87,22 +94,41 @@ impl<'a> RestrictedQuery<'a> {
         if let Some((key, _)) = uses.iter().find(|(_, is_used)| *is_used) {
             return Err(report_forbidden_key(key));
         }
-        restrict_filter(claims, filter)?;
-        let mut restricted_query = Self { claims, can_return_cursor: false };
-        for cursor in queries.iter_mut().filter_map(|query| query.get_cursor_mut()) {
-            restricted_query.can_return_cursor = true;
-            *cursor =
-                cursor.as_deref().map(|text| restricted_query.verify_cursor(text)).transpose()?;
-        }
-        *body = serde_json::to_vec(&request).expect("a request has only string keys").into();
-        Ok(restricted_query)
+        check_permission_filter(filter.as_ref())?;
+        let mut text = ObjectText::parse(body)?;
+        claims.encode_filter().map_or(Ok(()), |filter| text.add_filter(&filter))?;
+        let can_return_cursor = queries.iter_mut().any(|query| query.get_cursor_mut().is_some());
+        let restricted_query = Self { claims, can_return_cursor };
+        text.edit_objects("queries", |index, query| {
+            if let Some(signed_cursor) = queries[index].get_cursor() {
+                let cursor = restricted_query.verify_cursor(signed_cursor)?;
+                query.insert_value("cursor", serde_json::Value::from(cursor).to_string());
+            }
+            Ok(())
+        })?;
+        Ok((restricted_query, text.encode().into()))
     }
 
     /// Signs the cursors in `body`, the reply to a successful request.
-    pub fn sign_cursors(&self, body: &mut Bytes) -> Result<(), serde_json::Error> {
+    #[lantern_runtime::boxed_future]
+    pub async fn sign_reply(
+        self,
+        node: &Node,
+        account: &MemoryAccount,
+        body: Bytes,
+    ) -> Result<Bytes, ApiError> {
         if !self.can_return_cursor {
-            return Ok(());
+            return Ok(body);
         }
+        let sign_cursors = move |body: Bytes| {
+            self.sign_cursors(&body).map_err(|error| {
+                ApiError::new(ErrorCode::Internal, format!("cannot sign the cursors: {error}"))
+            })
+        };
+        node.process_query_text(account, body, sign_cursors).await
+    }
+
+    fn sign_cursors(&self, body: &[u8]) -> Result<Bytes, serde_json::Error> {
         let mut response: RawResponse = serde_json::from_slice(body)?;
         let mut signed_cursors = Vec::new();
         for cursor in response.results.iter().filter_map(|result| result.get("next_cursor")) {
@@ -112,8 +138,7 @@ impl<'a> RestrictedQuery<'a> {
         let cursors =
             response.results.iter_mut().filter_map(|result| result.get_mut("next_cursor"));
         cursors.zip(&signed_cursors).for_each(|(cursor, signed_cursor)| *cursor = signed_cursor);
-        *body = serde_json::to_vec(&response)?.into();
-        Ok(())
+        Ok(serde_json::to_vec(&response)?.into())
     }
 
     fn sign_cursor(&self, cursor: &str) -> String {

@@ -34,7 +34,7 @@ use crate::{
     reply::{
         convert_error, convert_reply, create_json_response, create_response, report_handler_panic,
     },
-    restricted_query::RestrictedQuery,
+    restricted_query::{MAX_RESTRICTED_BODY_BYTES, RestrictedQuery},
     route_table::{Route, decode_parameters, list_allowed_methods, select_route},
     token::{Claims, Scope, TenantSelection},
     traces::find_sampled_span_id,
@@ -179,7 +179,11 @@ async fn execute_route(
             let body_bytes = body.size_hint().lower() as usize;
             let reservation = state.node.admit_headers(&account, &operation, body_bytes)?;
             let start_time = Instant::now();
-            let body = read_body(body, MAX_REQUEST_BYTES, &account).await?;
+            let is_restricted =
+                operation == TenantOperation::Query && !claims.scopes.contains(&Scope::Read);
+            let max_bytes =
+                if is_restricted { MAX_RESTRICTED_BODY_BYTES } else { MAX_REQUEST_BYTES };
+            let body = read_body(body, max_bytes, &account).await?;
             drop(reservation);
             // The token can expire or be revoked while the body arrives, or while a long poll waits.
             if start_time.elapsed() > MAX_AUTHENTICATION_AGE {
@@ -196,11 +200,13 @@ async fn execute_route(
             if let Some(audit_entry) = audit_entry {
                 audit_entry.record_request(&request);
             }
-            let is_restricted = request.operation == TenantOperation::Query
-                && !claims.scopes.contains(&Scope::Read);
-            let restricted_query = is_restricted
-                .then(|| RestrictedQuery::restrict_request(&claims, &mut request.body))
-                .transpose()?;
+            let mut restricted_query = None;
+            if is_restricted {
+                let (query, body) =
+                    RestrictedQuery::restrict_request(&state.node, &account, claims, request.body)
+                        .await?;
+                (restricted_query, request.body) = (Some(query), body);
+            }
             let tenant = request.tenant.clone();
             let mut reply = if is_long_poll {
                 let reply = execution_account.attach_to(execute_long_poll(state, request)).await;
@@ -210,9 +216,7 @@ async fn execute_route(
                 execution_account.attach_to(state.node.handle_request(request)).await
             };
             if let Some(query) = restricted_query.filter(|_| reply.status == 200) {
-                query.sign_cursors(&mut reply.body).map_err(|error| {
-                    ApiError::new(ErrorCode::Internal, format!("cannot sign the cursors: {error}"))
-                })?;
+                reply.body = query.sign_reply(&state.node, &account, reply.body).await?;
             }
             if let Some(timer) = timer {
                 timer.record_quota_refusal(tenant, &reply);

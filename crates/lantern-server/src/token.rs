@@ -107,6 +107,12 @@ impl Claims {
             .map_err(|error| format!("the token's filter is invalid: {}", error.message))
     }
 
+    /// Returns `filter` as JSON.
+    pub(crate) fn encode_filter(&self) -> Option<String> {
+        let encode = |filter| serde_json::to_string(filter).expect("a filter has only string keys");
+        self.filter.as_ref().map(encode)
+    }
+
     pub(crate) fn has_only_query_scope(&self) -> bool {
         self.scopes.iter().eq(&[Scope::Query])
     }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use lantern_api::{ApiError, ErrorCode, MultiTenantRequest, MultiTenantResponse, TenantName};
+use lantern_api::{ApiError, ErrorCode, MultiTenantResponse, MultiTenantSearch, TenantName};
 use lantern_cache::Cache;
 use lantern_encoding::Encoding;
 use lantern_log::SharedListing;
@@ -180,10 +180,10 @@ impl TenantContext {
     /// Coordinates a validated search of several tenants, which may be open on any nodes.
     pub async fn search_tenants(
         &self,
-        request: &MultiTenantRequest,
+        search: &MultiTenantSearch,
         connector: &Arc<dyn TenantConnector>,
     ) -> Result<MultiTenantResponse, ApiError> {
-        lantern_query::search_tenants(&self.store, request, connector).await
+        lantern_query::search_tenants(&self.store, search, connector).await
     }
 
     pub fn get_run_store(&self) -> &RunStore {

@@ -21,8 +21,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 use lantern_api::{
-    ApiError, ErrorCode, MultiTenantRequest, MultiTenantResponse, Query, QueryRequest,
-    SearchedTenant, TenantName, TenantOperation,
+    ApiError, ErrorCode, MultiTenantResponse, MultiTenantSearch, TenantName, TenantOperation,
 };
 use lantern_run::RunStore;
 use lantern_snapshot::{RowLocation, Snapshot};
@@ -94,15 +93,15 @@ fn name_tenant(error: ApiError, tenant: &TenantName) -> ApiError {
     error.with_location(format_args!("tenant {tenant}")).with_detail("tenant", tenant.as_str())
 }
 
-/// Runs a validated `request`. The caller applies its timeout.
+/// Runs `search`. The caller applies its timeout.
 #[lantern_runtime::boxed_future]
 pub async fn search_tenants(
     store: &RunStore,
-    request: &MultiTenantRequest,
+    search: &MultiTenantSearch,
     connector: &Arc<dyn TenantConnector>,
 ) -> Result<MultiTenantResponse, ApiError> {
     for _ in 0..MAX_ATTEMPT_COUNT {
-        match run_attempt(store, request, connector).await {
+        match run_attempt(store, search, connector).await {
             Err(error) if error.code == ErrorCode::SnapshotExpired => {}
             result => return result,
         }
@@ -114,13 +113,15 @@ pub async fn search_tenants(
 #[lantern_runtime::boxed_future]
 async fn run_attempt(
     store: &RunStore,
-    request: &MultiTenantRequest,
+    search: &MultiTenantSearch,
     connector: &Arc<dyn TenantConnector>,
 ) -> Result<MultiTenantResponse, ApiError> {
+    let request = &search.request;
     let query_request = &request.to_query_request();
     let mut holds = Vec::new();
-    for tenant in &request.tenants {
-        holds.push(hold_snapshot(connector, tenant, query_request));
+    for (index, tenant) in request.tenants.iter().enumerate() {
+        let body = search.encode_tenant_request(index).into();
+        holds.push(hold_snapshot(connector, &tenant.name, body));
     }
     let (searchers, descriptions): (Vec<_>, Vec<_>) =
         try_join_all(holds).await?.into_iter().unzip();
@@ -151,19 +152,9 @@ async fn run_attempt(
 
 async fn hold_snapshot(
     connector: &Arc<dyn TenantConnector>,
-    SearchedTenant { name, filter, min_position }: &SearchedTenant,
-    request: &QueryRequest,
+    name: &TenantName,
+    body: Bytes,
 ) -> Result<(TenantSearcher, SnapshotDescription), ApiError> {
-    let mut request =
-        QueryRequest { filter: filter.clone(), min_position: *min_position, ..request.clone() };
-    // An `offset` would make the owner keep the snapshot for pages that cannot name it.
-    for query in &mut request.queries {
-        if let Query::Search(search) = query {
-            search.offset = None;
-        }
-    }
-    let body = serde_json::to_vec(&request).expect("a request has only string keys").into();
-    drop(request);
     let reply = connector.call_owner(name, TenantOperation::HoldSnapshot, body).await;
     let description: SnapshotDescription =
         decode_message(&reply.map_err(|error| name_tenant(error, name))?)?;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use lantern_api::{
-    ApiError, MultiTenantRequest, MultiTenantResponse, QueryResponse, TenantName, TenantOperation,
-    parse_request,
+    ApiError, MultiTenantRequest, MultiTenantResponse, MultiTenantSearch, QueryResponse,
+    TenantName, TenantOperation, parse_request,
 };
 use lantern_check::{compare_responses, search_tenants};
 use lantern_tenant::{Tenant, TenantConnector};
@@ -104,14 +104,15 @@ async fn run_request(
     connector: &Arc<LocalConnector>,
     request: &Value,
 ) -> Option<[QueryResponse; 2]> {
-    let request: MultiTenantRequest = parse_request(request.to_string().as_bytes()).ok()?;
+    let search = MultiTenantSearch::parse(request.to_string().as_bytes(), None).ok()?;
+    let request = &search.request;
     let models = Vec::from_iter(comparisons.iter().map(|comparison| &comparison.model));
     let connector: Arc<dyn TenantConnector> = connector.clone();
-    let actual = comparisons[0].owner.context.search_tenants(&request, &connector).await;
+    let actual = comparisons[0].owner.context.search_tenants(&search, &connector).await;
     let convert = |response: MultiTenantResponse| {
         QueryResponse { results: response.results, ..Default::default() }.parse_fields().unwrap()
     };
-    match (actual, search_tenants(&models, &request)) {
+    match (actual, search_tenants(&models, request)) {
         (Ok(actual), Ok(expected)) => {
             assert_eq!(actual.positions, expected.positions);
             Some([actual, expected].map(convert))

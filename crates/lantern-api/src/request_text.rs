@@ -1,0 +1,93 @@
+//! Edits the JSON text of a validated request, for the node that passes it on to a tenant's owner.
+//!
+//! The parts that stay are copied as the client wrote them. So an edit takes a pass over the text, and
+//! the owner applies the limits to the same spelling as on every other route.
+
+use std::{borrow::Cow, collections::BTreeMap};
+
+use compact_str::CompactString;
+
+use crate::{
+    ApiError, find_excessive_nesting, limits::MAX_JSON_DEPTH, parse::strip_byte_order_mark,
+    split_json_array, split_json_object, write_json_object,
+};
+
+/// The depth of a request's `filter` that leaves room for an enclosing `$and` and its list.
+const MAX_WRAPPED_FILTER_DEPTH: usize = MAX_JSON_DEPTH - 3;
+
+/// A JSON object whose values are unparsed text.
+#[derive(Default)]
+pub struct ObjectText<'a>(BTreeMap<CompactString, Cow<'a, str>>);
+
+impl<'a> ObjectText<'a> {
+    pub fn parse(json: &'a [u8]) -> Result<Self, ApiError> {
+        let members = split_json_object(strip_byte_order_mark(json))
+            .ok_or_else(|| ApiError::invalid_request("expected a JSON object"))?;
+        Ok(Self(members.into_iter().map(|(key, value)| (key, value.into())).collect()))
+    }
+
+    pub fn insert_value(&mut self, key: &str, json: impl Into<Cow<'a, str>>) {
+        self.0.insert(key.into(), json.into());
+    }
+
+    pub fn remove_value(&mut self, key: &str) -> Option<Cow<'a, str>> {
+        self.0.remove(key)
+    }
+
+    /// Calls `edit` with the index and the members of each object in the list at `key`.
+    pub fn edit_objects(
+        &mut self,
+        key: &str,
+        mut edit: impl FnMut(usize, &mut ObjectText) -> Result<(), ApiError>,
+    ) -> Result<(), ApiError> {
+        let list = self.remove_value(key).unwrap_or_default();
+        let objects = split_list(key, &list)?.into_iter().enumerate().map(|(index, json)| {
+            let mut object = ObjectText::parse(json.as_bytes())
+                .map_err(|error| error.with_location(format_args!("{key}[{index}]")))?;
+            edit(index, &mut object).map(|()| object.encode())
+        });
+        let objects = objects.collect::<Result<Vec<_>, _>>()?;
+        self.insert_value(key, format!("[{}]", objects.join(",")));
+        Ok(())
+    }
+
+    /// Makes the key `filter` the conjunction of its present value, if any, and the JSON `filter`.
+    pub fn add_filter(&mut self, filter: &str) -> Result<(), ApiError> {
+        let conjunction = match self.remove_value("filter") {
+            Some(own_filter) => join_filters(filter, &own_filter)?,
+            None => filter.to_owned(),
+        };
+        self.insert_value("filter", conjunction);
+        Ok(())
+    }
+
+    /// The key `type` comes first, which lets the parser of a query stream the others.
+    pub fn encode(&self) -> String {
+        let mut members = Vec::from_iter(self.0.iter().map(|(key, value)| (key, value.as_ref())));
+        members.sort_by_key(|(key, _)| *key != "type");
+        let mut output = Vec::new();
+        write_json_object(&mut output, members);
+        String::from_utf8(output).expect("all keys and values are strings")
+    }
+}
+
+fn split_list<'a>(key: &str, json: &'a str) -> Result<Vec<&'a str>, ApiError> {
+    split_json_array(json).ok_or_else(|| ApiError::invalid_request(format!("{key} is not a list")))
+}
+
+/// Returns the conjunction of two filters. One that is too deep for a list takes the other into its own
+/// `$and`, which leaves its depth unchanged.
+fn join_filters(first: &str, second: &str) -> Result<String, ApiError> {
+    let is_deep = |filter: &str| {
+        find_excessive_nesting(filter.as_bytes(), MAX_WRAPPED_FILTER_DEPTH).next().is_some()
+    };
+    let (mut outer, mut inner_filters) = match (is_deep(first), is_deep(second)) {
+        (false, false) => (ObjectText::default(), vec![first, second]),
+        (true, _) => (ObjectText::parse(first.as_bytes())?, vec![second]),
+        (false, true) => (ObjectText::parse(second.as_bytes())?, vec![first]),
+    };
+    let list = outer.remove_value("$and").unwrap_or("[]".into());
+    inner_filters.extend(split_list("$and", &list)?);
+    outer.insert_value("$and", format!("[{}]", inner_filters.join(",")));
+    Ok(outer.encode())
+}
