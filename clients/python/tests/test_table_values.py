@@ -48,3 +48,15 @@ def test_arrow_time_is_refused_only_if_it_would_be_rounded(tenant):
         tenant.load(pa.table({"id": ["a"], "time": pa.array([1_234_567_891], pa.time64("ns"))}))
     tenant.load(pa.table({"id": ["a"], "time": pa.array([datetime.time(17, 30)], pa.time64("ns"))}))
     assert read_fields(tenant) == [{"time": "17:30:00"}]
+
+
+@pytest.mark.parametrize("index_names", [["parent"], ["id", "parent"], ["parent", "time", "id"]])
+def test_integers_of_a_named_index_are_exact_beside_a_missing_value(tenant, index_names):
+    tenant.put_schema()
+    parents, times = pd.Series([2**60 + 1, None], dtype=object), pd.to_datetime([None, "2024-03-04 05:06:07Z"])
+    frame = pd.DataFrame({"id": ["a", "b"], "parent": parents, "time": times})
+    tenant.load(frame)
+    expected_fields = read_fields(tenant)
+    tenant.load(frame.set_index(index_names))
+    assert read_fields(tenant) == expected_fields
+    assert expected_fields[0] == {"parent": 2**60 + 1}

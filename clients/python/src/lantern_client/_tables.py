@@ -48,25 +48,41 @@ def _check_column_names(names: list[str]) -> list[str]:
 def _iterate_data_frame(
     pandas: Any, frame: Any, vector_fields: Collection[str], default_keys: Collection[str]
 ) -> Iterator[dict[str, Any]]:
-    if index_names := [name for name in frame.index.names if name is not None and name not in frame.columns]:
-        frame = frame.reset_index(index_names)
-    names = _check_column_names([str(name) for name in frame.columns])
-    types = {name: getattr(dtype, "pyarrow_dtype", None) for name, dtype in zip(names, frame.dtypes, strict=True)}
+    index_columns = [
+        (name, _read_index_level(pandas, frame.index, level_number))
+        for level_number, name in enumerate(frame.index.names)
+        if name is not None and name not in frame.columns
+    ]
+    named_columns = [*index_columns, *frame.items()]
+    names = _check_column_names([str(name) for name, _ in named_columns])
+    columns = dict(zip(names, (column for _, column in named_columns), strict=True))
+    types = {name: getattr(column.dtype, "pyarrow_dtype", None) for name, column in columns.items()}
     converter = RecordConverter(types, frame.attrs.get(EXPORT_METADATA_KEY), default_keys, is_from_pandas=True)
-    for name, (_, column) in zip(names, frame.items(), strict=True):
+    for name, column in columns.items():
         converter.check_column(name, _iterate_present_cells(column))
         if isinstance(column.dtype, pandas.CategoricalDtype) or hasattr(types[name], "index_type"):
             converter.check_categories(name, _iterate_present_cells(column))
         if types[name] is not None:
             pyarrow = importlib.import_module("pyarrow")
             _check_arrow_column(pyarrow, pyarrow.field(name, types[name]), pyarrow.array(column))
-    for cells in frame.itertuples(index=False, name=None):
+    for cells in zip(*columns.values(), strict=True):
         record = {
             name: cell.tolist() if is_float_vector(cell) and name not in vector_fields else cell
             for name, cell in zip(names, cells, strict=True)
             if not (pandas.api.types.is_scalar(cell) and pandas.isna(cell))
         }
         yield converter.convert_record(record)
+
+
+def _read_index_level(pandas: Any, index: Any, level_number: int) -> Any:
+    """Returns a level of `index` as a Series. `reset_index` would convert integers beside a missing value to floats."""
+    if not isinstance(index, pandas.MultiIndex):
+        return pandas.Series(index, dtype=index.dtype)
+    level = index.levels[level_number]
+    if isinstance(level.dtype, np.dtype) and level.dtype.kind in "iu":
+        level = level.astype(object)
+    # The code -1 marks a missing value.
+    return pandas.Series(level, dtype=level.dtype).reindex(index.codes[level_number])
 
 
 def _iterate_series(pandas: Any, series: Any, vector_fields: Collection[str]) -> Iterator[dict[str, Any]]:
