@@ -1,5 +1,6 @@
 """`--generate-ids` for files that the release of format 3 has imported."""
 
+import contextlib
 import json
 import subprocess
 from pathlib import Path
@@ -189,7 +190,7 @@ def test_released_id_is_kept_for_a_row_with_a_source_and_a_target(run_command, t
 
 @pytest.mark.parametrize(
     ("records", "appended_record", "quoting"),
-    [('1\t"Title"\n', '2\tA 5" disk\n', "double"), ("\\N\ta\\nb\n", "2\t\\alpha\n", "backslash")],
+    [('1\t"A 3"" disk"\n', '2\tA 5" disk\n', "double"), ("\\N\ta\\nb\n", "2\t\\alpha\n", "backslash")],
 )
 def test_appended_record_cannot_change_the_quoting_of_ids(
     run_command, tenant, tmp_path, records, appended_record, quoting
@@ -275,6 +276,39 @@ def test_new_first_shard_that_changes_a_type_of_released_shards_is_refused(run_c
     write_shards(tmp_path / "shards", {})
     (tmp_path / "shards/0.csv").write_text("Body,zip,year,code\nx,01,1,1\n")
     assert_refused_as_retyped(run_command, tenant, "shards", "--text=body")
+
+
+def store_released_rows(run_command, tmp_path, records):
+    """Stores the rows of `log.csv` as 0.2.0 did. It hashed the converted fields, as JSON Lines still does."""
+    (tmp_path / "log.csv").write_text("\n".join(["", *(json.dumps(record) if record else "" for record in records)]))
+    run_command("import", "log.csv", "--generate-ids", "--format=jsonl")
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_stray_line_that_changes_many_types_of_a_released_import_is_refused(run_command, tenant, tmp_path, is_removed):
+    names = [f"c{index}" for index in range(12)]
+    store_released_rows(run_command, tmp_path, [dict.fromkeys(names, "1" if is_removed else 1)])
+    lines = [names, ["1"] * len(names), *([] if is_removed else [["x"] * len(names)])]
+    (tmp_path / "log.csv").write_text("\n".join(map(",".join, lines)))
+    assert_refused_as_retyped(run_command, tenant, "log.csv")
+
+
+@pytest.mark.parametrize("first_record", [{"name": "a"}, None], ids=["no_cell", "deleted"])
+def test_narrower_type_of_a_released_import_is_refused(run_command, tenant, tmp_path, first_record):
+    store_released_rows(run_command, tmp_path, [first_record, {"name": "b", "zip": "10001"}])
+    (tmp_path / "log.csv").write_text(f"name,zip\na,{'' if first_record else 10000}\nb,10001\n")
+    assert_refused_as_retyped(run_command, tenant, "log.csv", line=3)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the first four cells are checked for a narrower type"
+)
+def test_narrower_type_duplicates_no_released_row_after_deleted_ones(run_command, tenant, tmp_path):
+    store_released_rows(run_command, tmp_path, [None] * 4 + [{"zip": "10001"}])
+    (tmp_path / "log.csv").write_text("zip\n" + "10000\n" * 4 + "10001\n")
+    with contextlib.suppress(subprocess.CalledProcessError):
+        run_command("import", "log.csv", "--generate-ids")
+    assert sum("10001" in line for line in run_command("export").splitlines()) == 1
 
 
 def test_ambiguous_cells_need_one_lookup_for_each_batch_and_one_for_the_files(cluster, tenant, tmp_path):

@@ -2,9 +2,12 @@
 
 import contextlib
 import json
+import os
 import shutil
 import subprocess
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from commit_proxy import start_commit_proxy
@@ -94,12 +97,13 @@ def test_running_import_does_not_continue_in_a_recreated_tenant(importer, tenant
     assert importer.count_rows(revision=1) == 0
 
 
-def test_unrelated_schema_and_settings_changes_repeat_no_commit(importer, tenant):
-    importer.interrupt_import("--concurrency=1", "rows.jsonl")
+@pytest.mark.parametrize("path", ["rows.jsonl", "-"])
+def test_unrelated_schema_and_settings_changes_repeat_no_commit(importer, tenant, path):
+    importer.interrupt_import("--concurrency=1", path)
     first_version = importer.read_first_version()
     tenant.put_schema({"text": {"summary": {}}})
     tenant.put_settings({"retention_seconds": 7200})
-    importer.run_import("rows.jsonl")
+    importer.run_import(path)
     assert (importer.count_rows(revision=1), importer.read_first_version()) == (ROW_COUNT, first_version)
 
 
@@ -158,6 +162,46 @@ def test_late_commit_does_not_overwrite_the_next_import(cluster, importer, first
     importer.run_import(second_path, url=cluster.urls[1])
     importer.proxy.deliver_commits()
     assert importer.count_rows(revision=20) == ROW_COUNT
+
+
+def test_changed_file_of_the_same_size_and_time_is_a_new_import(importer):
+    path = importer.directory / "rows.jsonl"
+    status = path.stat()
+    importer.interrupt_import("rows.jsonl")
+    importer.write_rows("rows.jsonl", revision=2)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    importer.run_import("rows.jsonl")
+    assert importer.count_rows(revision=2) == ROW_COUNT
+
+
+def test_batch_that_a_read_error_has_shortened_is_not_skipped(importer):
+    importer.run_import("rows.jsonl")
+    path = importer.directory / "rows.parquet"
+    table = pa.table({"id": range(ROW_COUNT), "revision": [2] * ROW_COUNT})
+    pq.write_table(table, path, row_group_size=ROW_COUNT - BATCH_SIZE // 2)
+    content, status = path.read_bytes(), path.stat()
+    last_group_offset = pq.read_metadata(path).row_group(1).column(0).dictionary_page_offset
+
+    def truncate_file_and_delay_last_batch(body):
+        os.truncate(path, last_group_offset)
+        return b'"id":"%d"' % (ROW_COUNT - BATCH_SIZE) in body
+
+    importer.proxy.is_delayed = truncate_file_and_delay_last_batch
+    # On one core, the reader is less than one batch ahead of the two that wait for the first commit.
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [min(cores)])
+    try:
+        with pytest.raises(RuntimeError, match="run the same command again"):
+            importer.run_import("--concurrency=1", "rows.parquet")
+    finally:
+        os.sched_setaffinity(0, cores)
+    importer.proxy.is_delayed = lambda body: False
+    importer.proxy.deliver_commits()
+    assert ROW_COUNT - BATCH_SIZE < importer.count_rows(revision=2) < ROW_COUNT
+    path.write_bytes(content)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    importer.run_import("rows.parquet")
+    assert importer.count_rows(revision=2) == ROW_COUNT
 
 
 def test_late_commit_has_no_effect_after_a_restart(importer, tenant):
@@ -342,10 +386,19 @@ def test_resumption_detects_a_deletion_with_a_query_quota_of_zero(importer, tena
         importer.run_import(*arguments)
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="only a query can read an edge")
+class UnreadableEdgesError(Exception):
+    """The import has refused to resume because it cannot read its edges."""
+
+
+@pytest.mark.xfail(strict=True, raises=UnreadableEdgesError, reason="only a query can read an edge")
 def test_import_of_edges_is_resumed_beside_another_writer_without_queries(importer, tenant):
     tenant.put_settings({"quotas": {"queries_per_second": 0}})
     (importer.directory / "edges.jsonl").write_text('{"source": "a", "label": "cites", "target": "b"}')
     importer.interrupt_import("edges.jsonl", "rows.jsonl")
     tenant.commit(Transaction().upsert("other", {}))
-    importer.run_import("edges.jsonl", "rows.jsonl")
+    try:
+        importer.run_import("edges.jsonl", "rows.jsonl")
+    except RuntimeError as error:
+        if "which a queries_per_second of 0 hides" in str(error):
+            raise UnreadableEdgesError from error
+        raise

@@ -234,14 +234,14 @@ def test_partition_of_a_key_keeps_its_text(run_command, tmp_path, key, values):
     for value in values:
         (tmp_path / f"records/{key}={value}").mkdir(parents=True)
         (tmp_path / f"records/{key}={value}/part.jsonl").write_text(json.dumps(record))
-    run_command("import", "records", "--label", "cites")
+    run_command("import", "records", *([] if key == "id" else ["--label", "cites"]))
     assert [json.loads(line).get(key) for line in run_command("export").splitlines()[1:-1]] == values
 
 
 def test_label_partition_of_rows_has_a_type(run_command, tmp_path):
     (tmp_path / "rows/label=1").mkdir(parents=True)
     (tmp_path / "rows/label=1/part.jsonl").write_text('{"id": "a", "source": "b", "target": "c"}')
-    run_command("import", "rows")
+    run_command("import", "rows", "--id-key=id")
     assert json.loads(run_command("export").splitlines()[1])["fields"]["label"] == 1
 
 

@@ -8,4 +8,4 @@
 
 **Test.** `test_table_in_a_quoted_cell_is_not_the_header` failed before the fix.
 
-**Limit.** Only cells that end within the first 256 KiB are seen.
+**Later.** That fix saw only cells that end within the first 256 KiB. A cell that is still open there now counts too: `test_header_is_not_taken_from_a_cell_that_ends_after_the_searched_prefix` fails on 0.4.0.

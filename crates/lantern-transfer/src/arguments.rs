@@ -38,9 +38,9 @@ pub struct ImportArguments {
     /// or f16
     #[arg(long, value_name = "NAME:DIMENSIONS[:METRIC[:TYPE]]", value_parser = parse_vector_field)]
     vector: Vec<(String, VectorFlag)>,
-    /// The key that names a row
-    #[arg(long, value_name = "KEY", default_value = "id")]
-    pub(crate) id_key: String,
+    /// The key that names a row [default: id]
+    #[arg(long, value_name = "KEY")]
+    pub(crate) id_key: Option<String>,
     /// Give each row without an id one that is derived from its file name, line and fields
     #[arg(long)]
     pub(crate) generate_ids: bool,
@@ -54,7 +54,7 @@ pub struct ImportArguments {
     /// The line of a CSV file's header, counted from 1 [default: detected]
     #[arg(long, value_name = "LINE")]
     pub(crate) header_line: Option<NonZeroU64>,
-    /// How CSV cells are quoted [default: double; detected in a tab-separated file]
+    /// How CSV cells are quoted [default: double; detected if tabs or vertical bars separate the cells]
     #[arg(long)]
     pub(crate) quoting: Option<Quoting>,
     /// The encoding of a file without a byte-order mark, such as windows-1252 [default: UTF-8]
@@ -79,6 +79,10 @@ struct VectorFlag {
 }
 
 impl ImportArguments {
+    pub(crate) fn get_id_key(&self) -> &str {
+        self.id_key.as_deref().unwrap_or("id")
+    }
+
     /// Returns whether `--text` or `--vector` declares the field `name`.
     pub(crate) fn has_field_flag(&self, name: &str) -> bool {
         self.text.iter().any(|(text_name, _)| text_name == name)

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use lantern_api::{
     Fields, MAX_FIELDS_DEPTH, Operation, Schema, Upsert, UpsertEdge, VectorEncoding,
@@ -155,7 +155,7 @@ pub(crate) fn convert_record(
         |id_fields: &Fields| dataset.id_generator.generate_id(file, location, id_fields);
     let mut legacy_ids = Vec::new();
     let mut operation = match record {
-        Record::Operation(operation) => check_id_key(operation, &arguments.id_key)?,
+        Record::Operation(operation) => check_id_key(operation, arguments.get_id_key())?,
         Record::Flat(fields) => convert_flat_record(fields, arguments, schema, generate_id)?,
         Record::Converted { fields, id_fields, legacy_readings } => {
             convert_flat_record(fields, arguments, schema, |fields| {
@@ -216,12 +216,18 @@ fn convert_flat_record(
     schema: &Schema,
     generate_id: impl FnOnce(&Fields) -> String,
 ) -> Result<Operation> {
-    let id = take_id(&mut fields, &arguments.id_key)?;
+    let id = take_id(&mut fields, arguments.get_id_key())?;
     let has_edge_key = |key: &&str| {
         (*key == "label" && arguments.label.is_some())
             || fields.iter().any(|(name, value)| name.eq_ignore_ascii_case(key) && !value.is_null())
     };
-    let needs_id = arguments.generate_ids && !EDGE_KEYS.iter().all(has_edge_key);
+    let has_edge_keys = EDGE_KEYS.iter().all(has_edge_key);
+    ensure!(
+        !(id.is_some() && has_edge_keys && arguments.id_key.is_none()),
+        "the record has an \"id\", but also a source, a target and a label, so it is either a row or \
+         an edge; pass --id-key id if it is a row, or --id-key none if it is an edge"
+    );
+    let needs_id = arguments.generate_ids && !has_edge_keys;
     if let Some(id) = id.or_else(|| needs_id.then(|| generate_id(&fields))) {
         // Data frames write null for a missing vector or text.
         let is_declared =
@@ -235,7 +241,7 @@ fn convert_flat_record(
         bail!(
             "the record has no value for {:?}, nor for both \"source\" and \"target\"; its keys are \
              {key_names}; name the id with --id-key, or pass --generate-ids",
-            arguments.id_key
+            arguments.get_id_key()
         );
     };
     let label = label?.or(arguments.label.clone());

@@ -1,4 +1,4 @@
-//! The check that the declared fields of an import occur in its rows.
+//! The checks that the declared fields of an import occur in its rows, and that `--label` has an edge.
 
 use std::collections::BTreeSet;
 
@@ -66,8 +66,43 @@ pub(crate) fn check_declared_fields(
         "no valid row has a value for the declared fields {missing_names:?}, so nothing was \
          imported; the rows have the keys {keys:?}; correct or remove the declaration in --text, \
          --vector or --schema{}",
-        first_error
-            .map(|error| format!("; the first invalid record is {error:#}"))
-            .unwrap_or_default()
+        describe_first_error(first_error)
     )
+}
+
+/// With `--label`, reads `dataset` until a valid edge has been seen. An edge list whose records are
+/// taken for rows would otherwise replace the rows that have their ids.
+pub(crate) fn check_label_flag(dataset: &Dataset) -> Result<()> {
+    if dataset.arguments.label.is_none() {
+        return Ok(());
+    }
+    let (mut has_edge, mut has_row, mut first_error) = (false, false, None);
+    let result = dataset.read_chunks(|file, chunk| {
+        for (location, record) in (chunk.parse_records)() {
+            match record.and_then(|record| convert_record(record, file, location, dataset)) {
+                Ok(ConvertedRecord { operation: Operation::Upsert(_), .. }) => has_row = true,
+                Ok(_) => has_edge = true,
+                Err(error) if dataset.arguments.skip_invalid => {
+                    first_error.get_or_insert(error.context(location).context(file.name.clone()));
+                }
+                Err(error) => return Err(error.context(location)),
+            }
+            ensure!(!has_edge, "an edge was found");
+        }
+        Ok(())
+    });
+    if has_edge || !has_row {
+        return Ok(());
+    }
+    result?;
+    bail!(
+        "--label is given, but all valid records are rows, so nothing was imported; an edge has a \
+         \"source\", a \"target\" and no {:?}; correct the keys or --id-key, or omit --label{}",
+        dataset.arguments.get_id_key(),
+        describe_first_error(first_error)
+    )
+}
+
+fn describe_first_error(first_error: Option<anyhow::Error>) -> String {
+    first_error.map(|error| format!("; the first invalid record is {error:#}")).unwrap_or_default()
 }

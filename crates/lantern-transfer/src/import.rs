@@ -17,7 +17,7 @@ use crate::{
     ImportArguments,
     batch::{Batch, EncodedChunk, encode_chunk},
     commit_window::CommitWindow,
-    declarations::check_declared_fields,
+    declarations::{check_declared_fields, check_label_flag},
     overload::OverloadRetries,
     resumption::{BatchRequest, ImportIdentity, RESTART_ADVICE},
     source::{Dataset, list_files, read_export_schema},
@@ -45,7 +45,7 @@ pub async fn import_file(mut tenant: TenantClient, arguments: ImportArguments) -
             "vector field {name:?} has been dropped, or its stored values are still being indexed"
         );
     }
-    let identity = ImportIdentity::load_or_create(&dataset, &tenant).await?;
+    let mut identity = ImportIdentity::load_or_create(&dataset, &tenant).await?;
     if identity.is_resumed {
         eprintln!("resuming an interrupted import; --restart would start from the first record");
     }
@@ -53,7 +53,12 @@ pub async fn import_file(mut tenant: TenantClient, arguments: ImportArguments) -
     let start_time = Instant::now();
     let mut committer = Committer::new(tenant, &dataset.arguments, &identity);
     let input_result = committer.add_chunks(read_chunks(dataset)).await;
-    // The records before an invalid one are stored too.
+    // The records before an error are stored too. If the reader has failed, a later run may read
+    // further, and must not take this shorter batch for the complete one with its request id.
+    if committer.has_reader_failed {
+        identity.forbid_resumption()?;
+        committer.is_resumable = false;
+    }
     let last_batch = std::mem::take(&mut committer.batch);
     let commit_result =
         committer.submit_batch(last_batch).await.and(committer.wait_for_all().await);
@@ -80,7 +85,7 @@ async fn prepare_import(
     tenant: &TenantClient,
     arguments: ImportArguments,
 ) -> Result<(Arc<Dataset>, TenantDescription)> {
-    let files = list_files(&arguments)?;
+    let files = Vec::from_iter(list_files(&arguments)?.into_iter().map(Arc::new));
     let description = match tenant.describe().await {
         Err(error) if error.get_code() == Some(ErrorCode::TenantNotFound) => None,
         result => Some(result?),
@@ -103,6 +108,7 @@ async fn prepare_import(
     let schema = merge_schemas(existing_schema.clone(), required_schema.clone());
     let dataset = Arc::new(Dataset::scan_files(files, arguments, schema)?);
     check_declared_fields(&dataset, &declared_schema, &existing_schema)?;
+    check_label_flag(&dataset)?;
     let row_count = description.as_ref().map_or(0, |description| description.row_count);
     if row_count > 0 && dataset.arguments.generate_ids {
         check_legacy_types(tenant, dataset.clone(), row_count).await?;
@@ -155,6 +161,7 @@ struct Committer {
     retries: OverloadRetries,
     import_id: String,
     is_resumable: bool,
+    has_reader_failed: bool,
     /// The records that are not submitted yet.
     batch: Batch,
     batch_index: usize,
@@ -183,6 +190,7 @@ impl Committer {
             tenant,
             import_id: identity.import_id.clone(),
             is_resumable: identity.is_resumable(),
+            has_reader_failed: false,
             batch: Batch::default(),
             batch_index: 0,
             max_commit_count: arguments.concurrency.get(),
@@ -208,7 +216,10 @@ impl Committer {
         chunks: impl Stream<Item = Result<Option<EncodedChunk>>>,
     ) -> Result<()> {
         let mut chunks = std::pin::pin!(chunks);
-        while let Some(chunk) = chunks.next().await.context("the reader failed")?? {
+        loop {
+            let result = chunks.next().await.unwrap_or_else(|| Err(anyhow!("the reader failed")));
+            self.has_reader_failed = result.is_err();
+            let Some(chunk) = result? else { return Ok(()) };
             for record in chunk.records {
                 match record {
                     Ok(record) => {
@@ -226,7 +237,6 @@ impl Committer {
                 }
             }
         }
-        Ok(())
     }
 
     async fn submit_batch(&mut self, batch: Batch) -> Result<()> {

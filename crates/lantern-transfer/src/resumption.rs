@@ -23,12 +23,13 @@ use crate::{
     batch::{Batch, encode_chunk},
     overload::OverloadRetries,
     overwrites::find_record_change,
-    source::{Dataset, InputFile, list_files},
+    source::{Dataset, InputFile},
     state_file::{ImportState, StateDirectory, StateFile},
     stored_records::RecordChange,
 };
 
 pub(crate) const RESTART_ADVICE: &str = "pass --restart to import every record again";
+const HASH_BUFFER_BYTES: usize = 256 << 10;
 
 pub(crate) struct ImportIdentity {
     pub(crate) import_id: String,
@@ -135,15 +136,20 @@ impl ImportIdentity {
         self.state_file.is_some()
     }
 
-    /// Makes the next run of the same command a new import. Each commit of this run must have an
-    /// outcome. Unless it `is_complete`, an earlier run may have sent further ones.
-    pub(crate) fn finish_import(self, is_complete: bool) -> Result<()> {
-        let Some(mut file) = self.state_file else { return Ok(()) };
-        if is_complete || !self.is_resumed {
-            return file.remove_file();
-        }
+    /// Makes the next run of the same command a new import, which first aborts this one's commits.
+    pub(crate) fn forbid_resumption(&mut self) -> Result<()> {
+        let Some(file) = &mut self.state_file else { return Ok(()) };
         file.state.input_hash = None;
         file.save_state()
+    }
+
+    /// Makes the next run of the same command a new import. Each commit of this run must have an
+    /// outcome. Unless it `is_complete`, an earlier run may have sent further ones.
+    pub(crate) fn finish_import(mut self, is_complete: bool) -> Result<()> {
+        if is_complete || !self.is_resumed {
+            return self.state_file.map_or(Ok(()), StateFile::remove_file);
+        }
+        self.forbid_resumption()
     }
 }
 
@@ -275,8 +281,7 @@ async fn find_removal(state: &ImportState, mut tenant: TenantClient) -> Result<O
 }
 
 fn scan_with_schema(dataset: &Dataset, schema: &Schema) -> Result<Dataset> {
-    let arguments = dataset.arguments.clone();
-    Dataset::scan_files(list_files(&arguments)?, arguments, schema.clone())
+    Dataset::scan_files(dataset.files.clone(), dataset.arguments.clone(), schema.clone())
 }
 
 /// Hashes the valid records up to the end of the input, or up to an error of its reader.
@@ -291,25 +296,21 @@ fn hash_records(dataset: &Dataset) -> (u128, bool) {
     (hasher.finish_128(), result.is_ok())
 }
 
+/// Hashes the content, since a changed file can keep its size and its modification time.
 fn identify_file(file: &InputFile) -> Result<String> {
-    if file.spool.is_none() {
-        let metadata = file.path.metadata()?;
-        return Ok(format!(
-            "{:?}",
-            (file.path.canonicalize()?, &file.shard_name, metadata.len(), metadata.modified()?)
-        ));
-    }
-    let (mut reader, mut hasher) = (BufReader::new(File::open(&file.path)?), XxHash3_128::new());
+    let path = file.spool.is_none().then(|| file.path.canonicalize()).transpose()?;
+    let mut reader = BufReader::with_capacity(HASH_BUFFER_BYTES, File::open(&file.path)?);
+    let mut hasher = XxHash3_128::new();
     while let byte_count @ 1.. = reader.fill_buf()?.len() {
         hasher.write(reader.buffer());
         reader.consume(byte_count);
     }
-    Ok(format!("{:?}", (&file.shard_name, hasher.finish_128())))
+    Ok(format!("{:?}", (path, &file.shard_name, hasher.finish_128())))
 }
 
 fn hash_inputs(dataset: &Dataset) -> Result<String> {
-    let files: Vec<_> =
-        dataset.files.iter().map(|file| identify_file(file)).collect::<Result<_>>()?;
+    let files = dataset.files.iter().map(|file| identify_file(file).context(file.name.clone()));
+    let files: Vec<_> = files.collect::<Result<_>>()?;
     let arguments = &dataset.arguments;
     let ImportArguments { format, id_key, label, column_type, encoding, skip_invalid, .. } =
         arguments;

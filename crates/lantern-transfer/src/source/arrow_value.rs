@@ -14,11 +14,16 @@ use serde_json::{Number, Value};
 
 use super::{ColumnType, number::has_same_digits, parse_exact_json};
 
+/// The metadata key of a field that the file declares as JSON only by its converted type.
+pub(super) const CONVERTED_JSON_KEY: &str = "lantern.converted_json";
+
 /// Converts the values of one top-level column.
 pub(super) struct ColumnConverter<'a> {
     pub(super) name: &'a str,
     /// The type from `--column-type`, which is applied to the text of each scalar.
     pub(super) column_type: Option<ColumnType>,
+    /// Generated ids hash the text of a field with [`CONVERTED_JSON_KEY`], as stored rows require.
+    pub(super) is_for_id: bool,
 }
 
 impl ColumnConverter<'_> {
@@ -80,6 +85,7 @@ impl ColumnConverter<'_> {
     fn convert_scalar(&self, field: &Field, array: &dyn Array, index: usize) -> Result<Value> {
         let format_text = || self.format_scalar(field, array, index);
         match (field.extension_type_name(), array.data_type()) {
+            _ if self.is_for_id && field.metadata().contains_key(CONVERTED_JSON_KEY) => {}
             (Some("arrow.json"), _) => {
                 return parse_exact_json(&format_text()?).with_context(|| {
                     format!("correct the JSON, or pass --column-type \"{}=string\"", self.name)

@@ -124,6 +124,9 @@ impl ColumnType {
             Self::Python => parse_python_literal(text, false),
             Self::LegacyPython => parse_python_literal(text, true),
             Self::NumberArray => parse_sql_array(text, |element, is_quoted| {
+                if !is_quoted && element.eq_ignore_ascii_case("nan") {
+                    return Some(Value::Null);
+                }
                 let number = element.parse().ok()?;
                 (!is_quoted && is_exact(&number, element)).then_some(number.into())
             }),
@@ -135,13 +138,14 @@ impl ColumnType {
     }
 
     /// Like [`Self::parse_value`], but without the conversions that only `--column-type` selects:
-    /// rounding a number, reading a code such as `F` or `1` as a boolean, and reading `{k=1}`, which
-    /// may be a map of DuckDB, as an array.
+    /// rounding a number, reading a code such as `F` or `1` as a boolean, reading `{k=1}`, which
+    /// may be a map of DuckDB, as an array, and reading the word in `{NaN}` as null.
     pub(super) fn infer_value(self, text: &str) -> Option<Value> {
         let is_word = |word: &str| word.eq_ignore_ascii_case(text) || word[..1] == *text;
         match self {
             Self::Boolean if !is_word("true") && !is_word("false") => return None,
             Self::Json if !text.starts_with(['[', '{']) => return None,
+            Self::NumberArray if text.to_ascii_lowercase().contains("nan") => return None,
             Self::StringArray
                 if text.starts_with('{') && text.split([',', '"']).next()?.contains('=') =>
             {

@@ -11,6 +11,9 @@ use super::{
     Record, decode_utf8,
     dialect::Dialect,
     inference::TableInference,
+    key_cells::KeyColumn,
+    quoting::DoubleQuoteEvidence,
+    retyped_ids::LEADING_CELL_COUNT,
     tokenizer::{Cell, Row},
 };
 use crate::{ImportArguments, batch::EDGE_KEYS};
@@ -44,11 +47,21 @@ impl CsvTable {
     ) -> Result<Option<Self>> {
         let Some(mut dialect) = Dialect::detect_in_file(file, arguments)? else { return Ok(None) };
         let has_column = |name| dialect.header.has_cell(name);
-        let key_names = match has_column(&arguments.id_key) {
-            true => &[arguments.id_key.as_str()][..],
+        let find_type_flag = |name: &str| {
+            let mut flags = arguments.column_type.iter();
+            flags.find(|(other, _)| other.eq_ignore_ascii_case(name)).map(|(_, flag)| *flag)
+        };
+        let id_key = arguments.get_id_key();
+        // Generated ids depend on the key names, so no `--column-type` may change those.
+        let skips_id = find_type_flag(id_key) == Some(ColumnType::Skip) && !arguments.generate_ids;
+        let key_names = match has_column(id_key) && !skips_id {
+            true => &[id_key][..],
             false if has_column("source") && has_column("target") => &EDGE_KEYS,
             false => &[],
         };
+        let has_only_generated_ids = arguments.generate_ids
+            && key_names == EDGE_KEYS
+            && !(has_column("label") || arguments.label.is_some());
         let (mut column_names, mut column_indexes) = (Vec::new(), Vec::new());
         let (mut legacy_names, mut legacy_indexes) = (Vec::new(), Vec::new());
         let mut id_inference =
@@ -73,15 +86,22 @@ impl CsvTable {
             bail!("the header row has the column {name:?} twice");
         }
 
-        let is_valid =
-            |row: &Row| row.fits_columns(column_indexes.len()) && !row.has_text_after_quote;
+        let mut key_columns = Vec::from_iter(
+            (column_names.iter().enumerate())
+                .filter(|(_, name)| key_names.contains(&name.as_str()) && !has_only_generated_ids)
+                .filter(|(_, name)| find_type_flag(name).is_none())
+                .map(|(index, name)| KeyColumn::new(name, index)),
+        );
+        let mut quotes = DoubleQuoteEvidence::default();
         let initial_type = TypeChange { line: 0, column_type: ColumnType::String };
         let mut last_type_changes = Vec::from_iter(
             (legacy_indexes.iter())
                 .map(|index| legacy_inference.is_inferred(*index).then_some(initial_type)),
         );
         let mut observe_row = |row: &Row| {
-            if is_valid(row) {
+            quotes.observe_row(row, &dialect);
+            if dialect.is_valid_row(row) {
+                key_columns.iter_mut().for_each(|column| column.observe_row(row));
                 for (index, cell) in legacy_indexes.iter().zip(row.iterate_cells()) {
                     legacy_inference.observe_cell(*index, cell, &file.name, row.line);
                 }
@@ -89,8 +109,7 @@ impl CsvTable {
                     inference.observe_cell(*index, cell, &file.name, row.line);
                 }
                 if let Some(id_inference) = &mut id_inference {
-                    for (index, cell) in row.iterate_cells().take(column_indexes.len()).enumerate()
-                    {
+                    for (index, cell) in row.iterate_cells().enumerate() {
                         id_inference.observe_cell(index, cell, &file.name, row.line);
                     }
                     for (index, change) in last_type_changes.iter_mut().enumerate() {
@@ -115,15 +134,16 @@ impl CsvTable {
         // Releases up to format 3 took a repeated header with a byte-order mark for a record.
         let mut marked_header = None;
         dialect.visit_rows_and_headers(file.open_text()?.0, visit_row, |row| {
-            if row.bytes != dialect.header.bytes && is_valid(row) {
+            if row.bytes != dialect.header.bytes && dialect.is_valid_row(row) {
                 marked_header = Some(row.clone());
             }
         })?;
+        let mut total_line = None;
         if let Some(row) = labelled_row {
             let location = format!("{}: line {}", file.name, row.line);
             if holds_column_sums(&row, &dialect, file)? {
                 eprintln!("{location}: skipped the last row, which is the total of the others");
-                dialect.total_line = Some(row.line);
+                total_line = Some(row.line);
             } else {
                 eprintln!(
                     "warning: {location}: the last row is not the total of the others, so it is a record"
@@ -131,6 +151,11 @@ impl CsvTable {
                 observe_row(&row);
             }
         }
+        dialect.total_line = total_line;
+        if arguments.quoting.is_none() {
+            quotes.check_merged_rows()?;
+        }
+        key_columns.iter().try_for_each(KeyColumn::check_cells)?;
         if let Some(row) = marked_header {
             for (index, cell) in legacy_indexes.iter().zip(row.iterate_cells()) {
                 legacy_inference.observe_cell(*index, cell, &file.name, row.line);
@@ -172,17 +197,22 @@ impl CsvTable {
         let settled_lines = Vec::from_iter(
             self.legacy_names.iter().zip(&self.last_type_changes).map(get_settled_line),
         );
-        let mut is_first = true;
+        let mut cell_counts = vec![0; settled_lines.len()];
         self.dialect.visit_rows(file.open_text()?.0, |row| {
-            let cells = (self.legacy_names.iter().zip(&settled_lines).zip(row.iterate_cells()))
-                .filter(|((_, line), cell)| {
-                    (is_first || row.line < **line) && !cell.bytes.is_empty()
-                })
-                .filter_map(|((name, _), cell)| {
-                    Some((name.as_str(), str::from_utf8(cell.bytes).ok()?))
-                });
-            let cells = Vec::from_iter(cells);
-            if !std::mem::take(&mut is_first) && cells.is_empty() && !has_unsettled_partition {
+            let mut cells = Vec::new();
+            for ((index, name), cell) in
+                self.legacy_names.iter().enumerate().zip(row.iterate_cells())
+            {
+                let Some(text) = str::from_utf8(cell.bytes).ok().filter(|text| !text.is_empty())
+                else {
+                    continue;
+                };
+                cell_counts[index] += 1;
+                if cell_counts[index] <= LEADING_CELL_COUNT || row.line < settled_lines[index] {
+                    cells.push((name.as_str(), text));
+                }
+            }
+            if cells.is_empty() && !has_unsettled_partition {
                 return Ok(());
             }
             let records = vec![(Location::Line(row.line), parse_record(row.clone()))];
@@ -265,7 +295,7 @@ fn parse_row(
         describe_lines()
     );
     ensure!(
-        row.fits_columns(columns.len()),
+        row.count_cells() == columns.len(),
         "{}the row has {} cells, but the header has {}",
         describe_lines(),
         row.count_cells(),

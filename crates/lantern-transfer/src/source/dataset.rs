@@ -52,7 +52,7 @@ pub(crate) fn read_export_schema(file: &InputFile) -> Result<Option<Schema>> {
 impl Dataset {
     /// Infers the column types, which takes a pass over each CSV file.
     pub(crate) fn scan_files(
-        files: Vec<InputFile>,
+        files: Vec<Arc<InputFile>>,
         arguments: ImportArguments,
         schema: Schema,
     ) -> Result<Self> {
@@ -74,7 +74,7 @@ impl Dataset {
             tables.push(table.context(file.name.clone())?);
             for (key, value) in &file.partitions {
                 // An export names its own id column, so that `id` can be a field.
-                let is_id = key.eq_ignore_ascii_case(&arguments.id_key)
+                let is_id = key.eq_ignore_ascii_case(arguments.get_id_key())
                     && read_export_schema(file)?.is_none();
                 let key_names = is_id.then_some(key.as_str());
                 inference.observe_partition(key, value, key_names.as_slice(), &file.name);
@@ -97,7 +97,6 @@ impl Dataset {
                 .collect();
             eprintln!("columns: {}", descriptions.join(", "));
         }
-        let files = files.into_iter().map(Arc::new).collect();
         let id_generator = IdGenerator::default();
         let legacy_types = legacy_inference.resolve_id_types().into_iter().collect();
         let mut dataset =
@@ -125,7 +124,12 @@ impl Dataset {
             }
             let mut hash_counts = HashMap::new();
             self.read_files(indexes.into_values(), |file, chunk| {
-                generator.count_collisions(file, chunk, &self.arguments.id_key, &mut hash_counts);
+                generator.count_collisions(
+                    file,
+                    chunk,
+                    self.arguments.get_id_key(),
+                    &mut hash_counts,
+                );
                 Ok(())
             })?;
         }
@@ -176,7 +180,7 @@ impl Dataset {
         let Ok(Record::Converted { fields, legacy_readings, .. }) = record else { return None };
         let generate_id = |fields: &Fields| self.id_generator.generate_id(file, location, fields);
         let legacy_fields = legacy_readings.fields.as_ref().unwrap_or(&fields);
-        (!fields.contains_key(&self.arguments.id_key)).then(|| RecordIds {
+        (!fields.contains_key(self.arguments.get_id_key())).then(|| RecordIds {
             file_name: file.name.clone(),
             location,
             legacy_ids: legacy_readings.generate_ids(&fields, generate_id),
@@ -222,12 +226,8 @@ impl Dataset {
         match (file.format, &self.tables[index]) {
             (Format::Jsonl, _) => jsonl::read_chunks(file, &self.schema, sink),
             (Format::Parquet, _) => {
-                // A null has a partition of its own, so an empty name is the empty string.
-                let cells =
-                    partition_fields.iter().filter_map(|PartitionField { name, value, .. }| {
-                        let is_string = self.column_types.get(name) == Some(&ColumnType::String);
-                        Some((name.clone(), value.clone().or(is_string.then(|| "".into()))?))
-                    });
+                let cells = (partition_fields.iter())
+                    .filter_map(|field| Some((field.name.clone(), field.value.clone()?)));
                 parquet::read_chunks(file, &self.arguments, &self.schema, cells.collect(), sink)
             }
             (Format::Csv, Some(table)) => {
@@ -247,9 +247,11 @@ impl Dataset {
                 let value = inference.resolve_id_types()[0].1.parse_cell(name, text);
                 value.ok().flatten().unwrap_or_else(|| text.as_str().into())
             });
+            // Beside Parquet, a null has a partition of its own, so an empty name is the empty string.
+            let is_string = file.format == Format::Parquet && *column_type == ColumnType::String;
             Ok(PartitionField {
                 name: name.clone(),
-                value: column_type.parse_cell(name, text)?,
+                value: column_type.parse_cell(name, text)?.or(is_string.then(|| "".into())),
                 id_value,
                 edge_key_text: (EDGE_KEYS.iter().any(|key| key.eq_ignore_ascii_case(name))
                     && !self
@@ -319,7 +321,7 @@ fn add_fields(
     arguments: &ImportArguments,
 ) -> Chunk {
     let (id_key, needs_label) =
-        (arguments.id_key.clone(), arguments.generate_ids && arguments.label.is_none());
+        (arguments.get_id_key().to_owned(), arguments.generate_ids && arguments.label.is_none());
     let parse_records = Box::new(move || {
         let mut records = (chunk.parse_records)();
         for record in records.iter_mut().filter_map(|(_, record)| record.as_mut().ok()) {

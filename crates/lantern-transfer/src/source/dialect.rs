@@ -3,25 +3,17 @@
 use std::io::Read;
 
 use anyhow::{Result, bail};
-use memchr::{memchr, memchr2};
 
 use super::{
     InputFile,
-    column_type::is_missing_value,
     header::find_header,
-    tokenizer::{Quoting, Row, RowReader, decode_escape},
+    quoting::detect_quoting,
+    tokenizer::{Quoting, Row, RowReader},
 };
 use crate::ImportArguments;
 
 /// The bytes that are searched for the header, which may follow a title and notes.
 const HEADER_SEARCH_BYTES: u64 = 256 << 10;
-
-/// What the quotes at the start of a tab-separated file's cells are.
-enum QuoteUsage {
-    Literal,
-    Enclosing,
-    Ambiguous,
-}
 
 #[derive(Clone)]
 pub(super) struct Dialect {
@@ -45,17 +37,28 @@ impl Dialect {
             return Ok(None);
         }
         let quoting = arguments.quoting.unwrap_or(Quoting::Double);
-        let (header, delimiter) = find_header(&prefix, quoting, arguments)?;
+        let is_whole_file = (prefix.len() as u64) < HEADER_SEARCH_BYTES;
+        let (header, delimiter) = find_header(&prefix, is_whole_file, quoting, arguments)?;
         let has_header_flag = arguments.header_line.is_some();
         let mut dialect = Self { header, delimiter, quoting, has_header_flag, total_line: None };
         let has_quoted_header = dialect.header.iterate_cells().any(|cell| cell.is_quoted);
-        if arguments.quoting.is_none() && dialect.delimiter == b'\t' && !has_quoted_header {
-            dialect.quoting = dialect.detect_tsv_quoting(file, arguments.generate_ids)?;
+        if arguments.quoting.is_none() && matches!(delimiter, b'\t' | b'|') && !has_quoted_header {
+            dialect.quoting = detect_quoting(file, &dialect, arguments.generate_ids)?;
         }
         if dialect.header.line > 1 {
             eprintln!("{}: the header is on line {}", file.name, dialect.header.line);
         }
         Ok(Some(dialect))
+    }
+
+    pub(super) fn with_quoting(&self, quoting: Quoting) -> Self {
+        Self { quoting, ..self.clone() }
+    }
+
+    /// A surplus cell makes `row` invalid even if it is empty, since an unquoted separator in any
+    /// earlier cell gives the same line.
+    pub(super) fn is_valid_row(&self, row: &Row) -> bool {
+        row.count_cells() == self.header.count_cells() && !row.has_text_after_quote
     }
 
     /// Calls `visit_row` with each row below the header, except empty ones, repeated headers and
@@ -96,112 +99,4 @@ impl Dialect {
         }
         Ok(())
     }
-
-    /// Tab-separated files come in all three quotings, so the whole file is the evidence. If it
-    /// conflicts, a prefix of the file may have had another quoting, and so other generated ids.
-    fn detect_tsv_quoting(&self, file: &InputFile, generates_ids: bool) -> Result<Quoting> {
-        let column_count = self.header.count_cells();
-        let (mut invalid_row_count, mut first_escape_line) = (0, None);
-        let (mut first_quote_line, mut has_null_marker) = (None, false);
-        let (mut has_invalid_escape, mut has_doubled_quote) = (false, false);
-        let unquoted = Self { quoting: Quoting::None, ..self.clone() };
-        unquoted.visit_rows(file.open_text()?.0, |row| {
-            invalid_row_count += u64::from(!row.fits_columns(column_count));
-            has_null_marker |= row.has_null_marker;
-            for mut text in row.iterate_cells().map(|cell| cell.bytes) {
-                if text.starts_with(b"\"") {
-                    first_quote_line.get_or_insert(row.line);
-                }
-                if let [b'"', content @ .., b'"'] = text {
-                    has_doubled_quote |= content.windows(2).any(|pair| pair == b"\"\"");
-                }
-                while let Some(index) = memchr(b'\\', text) {
-                    first_escape_line.get_or_insert(row.line);
-                    has_invalid_escape |=
-                        text.get(index + 1).copied().and_then(decode_escape).is_none();
-                    text = text.get(index + 2..).unwrap_or_default();
-                }
-            }
-            Ok(())
-        })?;
-        let may_have_escapes = (has_null_marker || first_escape_line.is_some())
-            && !has_invalid_escape
-            && invalid_row_count == 0;
-        if let Some(line) =
-            first_escape_line.filter(|_| generates_ids && has_null_marker && !may_have_escapes)
-        {
-            bail!(
-                "line {line}: a backslash is ambiguous, and generated ids depend on it; pass --quoting \
-                 backslash if it starts an escape sequence, or else --quoting none or --quoting double"
-            );
-        }
-        if let Some(line) = first_quote_line {
-            match self.classify_quotes(file, invalid_row_count)? {
-                QuoteUsage::Literal if !generates_ids || (may_have_escapes && has_null_marker) => {}
-                QuoteUsage::Enclosing if !may_have_escapes => return Ok(Quoting::Double),
-                // A writer that doubles quotes does not escape with backslashes.
-                QuoteUsage::Enclosing if has_doubled_quote && !has_null_marker => {
-                    return Ok(Quoting::Double);
-                }
-                _ => bail!(
-                    "line {line}: a quote is ambiguous; pass --quoting double if quotes enclose \
-                     cells, as DuckDB and pandas write them, or --quoting {} if they are text",
-                    if may_have_escapes { "backslash" } else { "none" }
-                ),
-            }
-        }
-        if may_have_escapes && has_null_marker {
-            return Ok(Quoting::Backslash);
-        }
-        if let Some(line) = first_escape_line.filter(|_| !has_invalid_escape) {
-            bail!(
-                "line {line}: a backslash is ambiguous; pass --quoting backslash if \\n, \\t and \
-                 \\\\ are escape sequences, as PostgreSQL writes them, or --quoting none if they \
-                 are text"
-            );
-        }
-        Ok(Quoting::None)
-    }
-
-    /// Compares double quoting with no quoting, under which `unquoted_invalid_count` rows are invalid.
-    fn classify_quotes(&self, file: &InputFile, unquoted_invalid_count: u64) -> Result<QuoteUsage> {
-        let (mut invalid_row_count, mut has_literal_quote, mut has_line_break) = (0, false, false);
-        // For each column: whether it has plain text without quotes, and with quotes.
-        let mut text_styles = vec![[false; 2]; self.header.count_cells()];
-        let result = self.visit_rows(file.open_text()?.0, |row| {
-            let is_valid = row.fits_columns(self.header.count_cells()) && !row.has_text_after_quote;
-            invalid_row_count += u64::from(!is_valid);
-            for (styles, cell) in text_styles.iter_mut().zip(row.iterate_cells()) {
-                // A quoting writer leaves no quote in an unquoted cell.
-                has_literal_quote |= !cell.is_quoted && memchr(b'"', cell.bytes).is_some();
-                has_line_break |= memchr2(b'\n', b'\r', cell.bytes).is_some();
-                let has_style = &mut styles[usize::from(cell.is_quoted)];
-                *has_style = *has_style || is_plain_text(cell.bytes);
-            }
-            Ok(())
-        });
-        // Most writers quote either all text of a column, or only the cells that need it. A quoted
-        // cell whose lines are valid rows by themselves may be a pair of unrelated quotes.
-        let is_irregular = has_line_break || text_styles.contains(&[true; 2]);
-        Ok(match result {
-            // The next pass reports the unclosed quote.
-            Err(_) if unquoted_invalid_count > 0 => QuoteUsage::Enclosing,
-            Ok(()) if invalid_row_count < unquoted_invalid_count => QuoteUsage::Enclosing,
-            Ok(()) if invalid_row_count == unquoted_invalid_count && !has_literal_quote => {
-                if is_irregular {
-                    QuoteUsage::Ambiguous
-                } else {
-                    QuoteUsage::Enclosing
-                }
-            }
-            _ => QuoteUsage::Literal,
-        })
-    }
-}
-
-/// Returns whether `bytes` is a value with letters that no writer needs to quote.
-fn is_plain_text(bytes: &[u8]) -> bool {
-    bytes.iter().any(u8::is_ascii_alphabetic)
-        && !bytes.iter().any(|byte| b"\",;\t\r\n".contains(byte))
-        && !str::from_utf8(bytes).is_ok_and(is_missing_value)
 }

@@ -149,11 +149,16 @@ fn parse_partitions(shard_path: &Path) -> Result<Vec<(String, String)>> {
 
 /// Copies standard input or a pipe to a temporary file, since the readers make several passes.
 fn spool_stream(path: &Path) -> Result<Option<TempPath>> {
-    let path = if path == "-" { Path::new("/dev/stdin") } else { path };
-    let mut input = File::open(path)?;
-    if input.metadata()?.is_file() && path != "/dev/stdin" {
-        return Ok(None);
-    }
+    // Opening `/dev/stdin` would fail for a socket, and would rewind a redirected file.
+    let mut input: Box<dyn Read> = if path == "-" || path == "/dev/stdin" {
+        Box::new(std::io::stdin())
+    } else {
+        let file = File::open(path)?;
+        if file.metadata()?.is_file() {
+            return Ok(None);
+        }
+        Box::new(file)
+    };
     let mut file = tempfile::NamedTempFile::new()?;
     std::io::copy(&mut input, &mut file)?;
     Ok(Some(file.into_temp_path()))

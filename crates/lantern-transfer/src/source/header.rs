@@ -13,34 +13,46 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 struct Table {
     delimiter: u8,
     rows: Vec<Row>,
+    /// The line of a row whose quoted cell continues after the searched prefix.
+    unfinished_line: Option<u64>,
 }
 
 /// Returns the earliest header in `prefix` under any delimiter, and that delimiter. Of several on one
 /// line, it takes one with quoted names, or else the widest.
 pub(super) fn find_header(
     prefix: &[u8],
+    is_whole_file: bool,
     quoting: Quoting,
     arguments: &ImportArguments,
 ) -> Result<(Row, u8)> {
     let tables = DELIMITERS.map(|delimiter| {
         let (mut reader, mut row) = (RowReader::new(prefix, delimiter, quoting), Row::default());
-        let rows = std::iter::from_fn(|| reader.read_row(&mut row).ok()?.then(|| row.clone()))
-            .filter(|row| arguments.header_line.is_none_or(|line| row.line == line.get()));
-        Table { delimiter, rows: rows.collect() }
+        let mut table = Table { delimiter, rows: Vec::new(), unfinished_line: None };
+        loop {
+            match (reader.read_row(&mut row), arguments.header_line) {
+                (Ok(true), Some(line)) if row.line != line.get() => {}
+                (Ok(true), _) => table.rows.push(row.clone()),
+                (Err(_), None) if !is_whole_file => {
+                    return Table { unfinished_line: Some(row.line), ..table };
+                }
+                _ => return table,
+            }
+        }
     });
     let select_header = |find_row: &dyn Fn(&[Row]) -> Option<&Row>| {
         (tables.iter().filter_map(|table| Some((find_row(&table.rows)?, table.delimiter))))
             .min_by_key(|(row, _)| (row.line, !has_quoted_names(row), Reverse(row.count_cells())))
     };
-    let header = match select_header(&|rows| find_key_row(rows, &arguments.id_key)) {
+    let header = match select_header(&|rows| find_key_row(rows, arguments.get_id_key())) {
         None if arguments.generate_ids => {
             select_header(&find_full_width_row).or_else(|| select_header(&<[Row]>::first))
         }
         header => header,
     };
     let (header, delimiter) = header.with_context(|| {
-        let key_row =
-            select_header(&|rows| rows.iter().find(|row| has_key_names(row, &arguments.id_key)));
+        let key_row = select_header(&|rows| {
+            rows.iter().find(|row| has_key_names(row, arguments.get_id_key()))
+        });
         if let Some((row, _)) = key_row {
             return format!(
                 "line {0} has the name of a key column, but it may be a record; pass --header-line \
@@ -52,18 +64,20 @@ pub(super) fn find_header(
             "no header row names the column {:?}, or \"source\" and \"target\"; pass the name \
              of the id column with --id-key, --generate-ids if there is none, or the line of the \
              header with --header-line",
-            arguments.id_key
+            arguments.get_id_key()
         )
     })?;
     let enclosing_row = (tables.iter().flat_map(|table| &table.rows)).find(|row| {
         row.line < header.line && header.line <= row.last_line && !row.has_text_after_quote
     });
-    if let Some(row) = enclosing_row {
+    let unfinished_lines = tables.iter().filter_map(|table| table.unfinished_line);
+    let enclosing_line = (enclosing_row.map(|row| row.line))
+        .or(unfinished_lines.min().filter(|line| *line < header.line));
+    if let Some(line) = enclosing_line {
         bail!(
-            "line {} is either the header or part of a quoted cell of line {}; pass the line of the \
-             header with --header-line",
-            header.line,
-            row.line
+            "line {} is either the header or part of a quoted cell of line {line}; pass the line of \
+             the header with --header-line",
+            header.line
         );
     }
     let count_fitting_rows = |table: &Table| {
@@ -71,7 +85,7 @@ pub(super) fn find_header(
         let has_header = rows.clone().next()?.count_cells() == header.count_cells();
         has_header.then(|| rows.filter(|row| row.fits_columns(header.count_cells())).count())
     };
-    let has_key = find_key_row(std::slice::from_ref(header), &arguments.id_key).is_some();
+    let has_key = find_key_row(std::slice::from_ref(header), arguments.get_id_key()).is_some();
     if !has_key && header.count_cells() > 1 && !has_quoted_names(header) {
         let (chosen, others): (Vec<_>, Vec<_>) =
             tables.iter().partition(|table| table.delimiter == delimiter);

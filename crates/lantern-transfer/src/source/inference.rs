@@ -294,6 +294,15 @@ impl ColumnInference {
             }
             ([], ..) => ColumnType::String,
         };
+        if let (StringArray, Some(cell)) =
+            (column_type, self.number_spellings.find_non_finite_cell())
+        {
+            bail!(
+                "{cell} in column {name:?} is either an array of strings or has a number that is not \
+                 finite; pass --column-type \"{name}=string-array\", or \"{name}=number-array\", in \
+                 which NaN is null and an infinity is an error"
+            );
+        }
         match self
             .number_spellings
             .find_ambiguous_cell(column_type, !self.has_non_semicolon_delimiter)

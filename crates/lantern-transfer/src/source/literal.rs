@@ -4,11 +4,11 @@ use lantern_api::{Fields, limits::MAX_JSON_DEPTH};
 use serde_json::{Number, Value};
 
 /// Parses a list, tuple, set or dict of Python, or an array of NumPy, which has no commas.
-pub(super) fn parse_python_literal(text: &str, allows_mixed_separators: bool) -> Option<Value> {
+pub(super) fn parse_python_literal(text: &str, is_legacy: bool) -> Option<Value> {
     if !(is_tuple(text) || text.starts_with(['[', '{']) || matches!(text, "()" | "set()")) {
         return None;
     }
-    let mut parser = Parser { remainder: text, allows_mixed_separators };
+    let mut parser = Parser { remainder: text, is_legacy };
     parser.parse_python_value(0).filter(|_| parser.remainder.is_empty())
 }
 
@@ -49,13 +49,13 @@ type ElementParser = fn(&str, bool) -> Option<Value>;
 
 struct Parser<'a> {
     remainder: &'a str,
-    /// Whether `[1 2, 3]` has three elements, as in releases up to format 3.
-    allows_mixed_separators: bool,
+    /// Whether to parse as releases up to format 3 did, for which `[1 2, 3]` had three elements.
+    is_legacy: bool,
 }
 
 impl<'a> Parser<'a> {
     fn new(text: &'a str) -> Self {
-        Self { remainder: text, allows_mixed_separators: false }
+        Self { remainder: text, is_legacy: false }
     }
 
     /// Consumes whitespace, and then `token` if it is next.
@@ -129,7 +129,7 @@ impl<'a> Parser<'a> {
         let (mut uses_commas, mut follows_comma) = (None, None);
         while !self.consume_token(closing_bracket) {
             uses_commas = uses_commas.or(follows_comma);
-            if uses_commas != follows_comma && !self.allows_mixed_separators {
+            if uses_commas != follows_comma && !self.is_legacy {
                 return None;
             }
             elements.push(self.parse_python_value(depth + 1)?);
@@ -143,6 +143,8 @@ impl<'a> Parser<'a> {
         let may_be_set = self.remainder.starts_with('\'');
         let mut fields = Fields::new();
         while !self.consume_token("}") {
+            // DuckDB encloses each key in single quotes. In `{"a": Infinity}`, the word is no string.
+            let may_be_struct = self.remainder.starts_with('\'') || self.is_legacy;
             let key = self.parse_python_value(depth + 1)?;
             // `{12:30:00}` is an array of times.
             if !self.consume_token(if key.is_string() { ":" } else { ": " }) {
@@ -150,7 +152,11 @@ impl<'a> Parser<'a> {
                 return self.parse_python_sequence(vec![key], "}", depth).filter(|_| is_set);
             }
             let name = key.as_str().map_or_else(|| key.to_string(), str::to_owned);
-            fields.insert(name, self.parse_member_value(depth + 1)?);
+            let value = match may_be_struct {
+                true => self.parse_member_value(depth + 1),
+                false => self.parse_python_value(depth + 1),
+            };
+            fields.insert(name, value?);
             self.consume_token(",");
         }
         Some(fields.into())
@@ -182,6 +188,7 @@ impl<'a> Parser<'a> {
             "True" | "true" => Some(true.into()),
             "False" | "false" => Some(false.into()),
             "None" | "null" | "NULL" | "nan" | "NaN" => Some(Value::Null),
+            "<NA>" | "NaT" if !self.is_legacy => Some(Value::Null),
             _ => {
                 // NumPy prints 1.0 as "1." and 1e-9 as "1.e-09".
                 let padding = if word.ends_with('.') { "0" } else { "" };

@@ -3,8 +3,9 @@
 
 use super::{
     ColumnType,
+    column_type::is_missing_value,
     literal::{is_tuple, split_at_strings},
-    number::is_exact,
+    number::{is_exact, is_infinity},
 };
 
 /// What the spellings of a column's cells say about their meaning. A field named `*_cell` describes
@@ -23,10 +24,14 @@ pub(super) struct NumberSpellings {
     version_cell: Option<String>,
     /// `2026-03-04 14:00-15:30`: a time with an offset, or a range of times.
     time_range_cell: Option<String>,
-    /// `{3F2504E0-4F89-11D3-9A0C-0305E82C3301}`: an array of PostgreSQL, or a GUID of Microsoft.
-    guid_cell: Option<String>,
-    /// Whether a cell has anything but such a GUID.
-    has_non_guid: bool,
+    /// `[INFO]` or `{3F2504E0-4F89-11D3-9A0C-0305E82C3301}`: an array of one string, or text.
+    enclosed_text_cell: Option<String>,
+    /// Whether a cell has anything but such enclosed text.
+    has_other_array: bool,
+    /// `{NaN,0.5}` or `[inf 0.5]`, which of the inferred types only `string-array` can parse.
+    non_finite_cell: Option<String>,
+    /// Whether an array has an element that is not a number, whether finite or not.
+    has_text_element: bool,
     /// Whether a value has a sign or a group separator, which codes do not have.
     has_quantity: bool,
     has_point: bool,
@@ -45,16 +50,23 @@ impl NumberSpellings {
         let has_only_digits = |text: &str, separator| {
             text.bytes().all(|byte| byte == separator || byte.is_ascii_digit())
         };
-        let is_guid = text
-            .strip_prefix('{')
-            .and_then(|text| text.strip_suffix('}'))
-            .is_some_and(|text| text.split('-').map(str::len).eq([8, 4, 4, 4, 12]));
-        self.has_non_guid |= !is_guid;
-        record_cell(&mut self.guid_cell, is_guid);
+        let is_enclosed_text = text.len() > 2
+            && text.starts_with(['[', '{'])
+            && !text[1..].contains([',', '"', '\'', '[', '{']);
+        self.has_other_array |= !is_enclosed_text;
+        record_cell(&mut self.enclosed_text_cell, is_enclosed_text);
         let mut separators: &[char] = &[];
         if text.starts_with(['[', '{']) || is_tuple(text) {
             separators = &['[', ']', '{', '}', '(', ')', ',', ' '];
             self.has_tuple |= text.contains('(');
+            if !self.has_text_element {
+                let words = text.split(separators).flat_map(str::split_whitespace);
+                for word in words.filter(|word| word.parse::<serde_json::Number>().is_err()) {
+                    let is_non_finite = is_infinity(word) || word.eq_ignore_ascii_case("nan");
+                    self.has_text_element |= !is_non_finite && !is_missing_value(word);
+                    record_cell(&mut self.non_finite_cell, is_non_finite);
+                }
+            }
             let elements = text.trim_matches(['[', ']']);
             record_cell(
                 &mut self.spaced_list_cell,
@@ -95,6 +107,11 @@ impl NumberSpellings {
         record_cell(&mut self.lossy_cell, !self.has_quantity && numbers.any(is_numeric_code));
     }
 
+    /// Returns a cell with NaN or an infinity, if all elements of the column's arrays are numbers.
+    pub(super) fn find_non_finite_cell(&self) -> Option<&str> {
+        self.non_finite_cell.as_deref().filter(|_| !self.has_text_element)
+    }
+
     /// Returns a cell that may be a code although it fits `column_type`, and the type that keeps its
     /// text. Locales with a decimal comma separate cells by semicolons.
     pub(super) fn find_ambiguous_cell(
@@ -116,7 +133,7 @@ impl NumberSpellings {
             DateDmy | DateMdy if self.time_range_cell.is_some() => {
                 (&self.time_range_cell, ColumnType::String)
             }
-            StringArray if !self.has_non_guid => (&self.guid_cell, ColumnType::String),
+            StringArray if !self.has_other_array => (&self.enclosed_text_cell, ColumnType::String),
             DateDmy | DateMdy => (&self.version_cell, ColumnType::String),
             Python if self.lossy_struct_cell.is_some() => {
                 (&self.lossy_struct_cell, ColumnType::String)

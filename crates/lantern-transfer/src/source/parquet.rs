@@ -1,25 +1,26 @@
 //! Parquet files. A null is a missing field.
 
-use std::{collections::BTreeSet, fs::File, sync::Arc};
+use std::{collections::BTreeSet, fs::File, slice::Iter, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::Float32Type};
-use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
+use arrow_schema::{DataType, Field, FieldRef, TimeUnit, extension::EXTENSION_TYPE_NAME_KEY};
 use lantern_api::{Fields, Schema, VectorEncoding, encode_vector};
 use parquet::{
     arrow::{
         ProjectionMask,
         arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder},
     },
-    basic::{LogicalType, Type as PhysicalType},
+    basic::{ConvertedType, LogicalType, Type as PhysicalType},
     file::metadata::{FileMetaData, ParquetMetaData, ParquetMetaDataReader},
+    schema::types::ColumnDescPtr,
 };
 use serde_json::Value;
 
 use super::{
     Chunk, ChunkSink, ColumnType, ColumnTypes, InputFile, Location, MAX_CHUNK_BYTES,
     MAX_CHUNK_RECORD_COUNT, Record,
-    arrow_value::{ColumnConverter, get_list},
+    arrow_value::{CONVERTED_JSON_KEY, ColumnConverter, get_list},
     range_index::RangeIndex,
 };
 use crate::{
@@ -43,18 +44,18 @@ pub(super) fn read_metadata(file: &InputFile) -> Result<ArrowReaderMetadata> {
         footer.column_orders().cloned(),
     );
     let metadata = Arc::new(ParquetMetaData::new(footer, row_groups.to_vec()));
-    widen_int96_columns(ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new())?)
+    correct_leaf_fields(ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new())?)
 }
 
 /// Reads Spark's INT96 timestamps in microseconds, since nanoseconds overflow after the year 2262.
-fn widen_int96_columns(metadata: ArrowReaderMetadata) -> Result<ArrowReaderMetadata> {
-    let mut leaf_types =
-        metadata.parquet_schema().columns().iter().map(|column| column.physical_type());
+/// Marks the columns that have only the older, converted type JSON, which the reader ignores.
+fn correct_leaf_fields(metadata: ArrowReaderMetadata) -> Result<ArrowReaderMetadata> {
+    let mut leaf_columns = metadata.parquet_schema().columns().iter();
     let fields: Vec<FieldRef> = metadata
         .schema()
         .fields()
         .iter()
-        .map(|field| widen_int96_field(field, &mut leaf_types))
+        .map(|field| correct_field(field, &mut leaf_columns))
         .collect();
     if fields[..] == metadata.schema().fields()[..] {
         return Ok(metadata);
@@ -65,29 +66,34 @@ fn widen_int96_columns(metadata: ArrowReaderMetadata) -> Result<ArrowReaderMetad
     Ok(ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?)
 }
 
-/// `leaf_types` yields the physical type of each leaf column, in depth-first order.
-fn widen_int96_field(
-    field: &Field,
-    leaf_types: &mut impl Iterator<Item = PhysicalType>,
-) -> FieldRef {
+/// `leaf_columns` yields each leaf column, in depth-first order.
+fn correct_field(field: &Field, leaf_columns: &mut Iter<ColumnDescPtr>) -> FieldRef {
     use DataType::{
         FixedSizeList, LargeList, LargeListView, List, ListView, Map, Struct, Timestamp,
     };
-    let mut widen_child = |child: &FieldRef| widen_int96_field(child, leaf_types);
+    let mut metadata = field.metadata().clone();
+    let mut correct_child = |child: &FieldRef| correct_field(child, leaf_columns);
     let data_type = match field.data_type() {
-        Struct(children) => Struct(children.iter().map(widen_child).collect()),
-        List(child) => List(widen_child(child)),
-        LargeList(child) => LargeList(widen_child(child)),
-        ListView(child) => ListView(widen_child(child)),
-        LargeListView(child) => LargeListView(widen_child(child)),
-        FixedSizeList(child, length) => FixedSizeList(widen_child(child), *length),
-        Map(child, is_sorted) => Map(widen_child(child), *is_sorted),
+        Struct(children) => Struct(children.iter().map(correct_child).collect()),
+        List(child) => List(correct_child(child)),
+        LargeList(child) => LargeList(correct_child(child)),
+        ListView(child) => ListView(correct_child(child)),
+        LargeListView(child) => LargeListView(correct_child(child)),
+        FixedSizeList(child, length) => FixedSizeList(correct_child(child), *length),
+        Map(child, is_sorted) => Map(correct_child(child), *is_sorted),
         leaf_type => {
             let value_type = match leaf_type {
                 DataType::Dictionary(_, value_type) => value_type,
                 _ => leaf_type,
             };
-            match (leaf_types.next(), value_type) {
+            let column = leaf_columns.next();
+            if column.is_some_and(|column| column.converted_type() == ConvertedType::JSON)
+                && field.extension_type_name().is_none()
+            {
+                metadata.insert(EXTENSION_TYPE_NAME_KEY.to_owned(), "arrow.json".to_owned());
+                metadata.insert(CONVERTED_JSON_KEY.to_owned(), String::new());
+            }
+            match (column.map(|column| column.physical_type()), value_type) {
                 (Some(PhysicalType::INT96), Timestamp(_, zone)) => {
                     Timestamp(TimeUnit::Microsecond, zone.clone())
                 }
@@ -95,7 +101,7 @@ fn widen_int96_field(
             }
         }
     };
-    field.clone().with_data_type(data_type).into()
+    field.clone().with_data_type(data_type).with_metadata(metadata).into()
 }
 
 /// Returns the column names, or an error for a column whose values would be misread.
@@ -157,7 +163,7 @@ fn may_be_decoded(
     column_index: usize,
 ) -> Result<bool> {
     let field = metadata.schema().field(column_index);
-    let converter = ColumnConverter { name: field.name(), column_type: None };
+    let converter = ColumnConverter { name: field.name(), column_type: None, is_for_id: false };
     let projection = ProjectionMask::roots(metadata.parquet_schema(), [column_index]);
     let input = File::open(&file.path)?;
     let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(input, metadata.clone());
@@ -219,7 +225,7 @@ pub(super) fn read_chunks(
         column_types: vector_types.chain(arguments.column_type.iter().cloned()).collect(),
         layout: ExportLayout::read_from_metadata(&metadata)?,
         generates_ids: arguments.generate_ids,
-        id_key: arguments.id_key.clone(),
+        id_key: arguments.get_id_key().to_owned(),
         edge_needs_label_cell: arguments.generate_ids
             && arguments.label.is_none()
             && !file.partitions.iter().any(|(key, _)| key.eq_ignore_ascii_case("label")),
@@ -365,7 +371,7 @@ impl RowConverter {
         {
             return encode_elements(&elements);
         }
-        let converter = ColumnConverter { name: field.name(), column_type };
+        let converter = ColumnConverter { name: field.name(), column_type, is_for_id: false };
         let value = converter.convert_value(field, column, index)?;
         match (&self.layout, column_type) {
             (Some(layout), None) => layout.restore_cell(field, value, table),
@@ -391,7 +397,8 @@ fn convert_id_cell(field: &Field, column: &dyn Array, index: usize) -> Value {
         return vector;
     }
     let convert_value = |column_type| {
-        ColumnConverter { name: field.name(), column_type }.convert_value(field, column, index).ok()
+        let converter = ColumnConverter { name: field.name(), column_type, is_for_id: true };
+        converter.convert_value(field, column, index).ok()
     };
     [None, Some(ColumnType::String), Some(ColumnType::Hex)]
         .into_iter()

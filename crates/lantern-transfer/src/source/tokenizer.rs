@@ -197,7 +197,7 @@ impl<R: BufRead> RowReader<R> {
     }
 }
 
-/// Decodes the byte after a backslash, if PostgreSQL's COPY writes that escape sequence.
+/// Decodes the byte after a backslash, if PostgreSQL, MySQL or ClickHouse writes that escape sequence.
 pub(super) fn decode_escape(byte: u8) -> Option<u8> {
-    memchr(byte, br"\nrtbfv").map(|index| b"\\\n\r\t\x08\x0c\x0b"[index])
+    memchr(byte, br"\nrtbfv0'").map(|index| b"\\\n\r\t\x08\x0c\x0b\0'"[index])
 }

@@ -1,0 +1,148 @@
+//! The choice of a file's quoting.
+//!
+//! A tab or a vertical bar is also the separator of writers that never quote, such as `sqlite3`, and
+//! of those that escape with backslashes, such as PostgreSQL. A quoting is chosen only if the file
+//! rules out each other one that would read it differently. Otherwise the import names `--quoting`.
+
+use anyhow::{Result, bail};
+use memchr::{memchr, memchr2, memmem};
+
+use super::{
+    InputFile,
+    dialect::Dialect,
+    tokenizer::{Quoting, Row, decode_escape},
+};
+
+/// What the rows of a file show if they are read with [`Quoting::None`].
+#[derive(Default)]
+struct PlainTextEvidence {
+    has_invalid_row: bool,
+    has_null_marker: bool,
+    /// The first line with a cell that starts with a quote.
+    first_quote_line: Option<u64>,
+    first_backslash_line: Option<u64>,
+    /// Whether a backslash starts no escape sequence.
+    has_literal_backslash: bool,
+    /// Whether a cell is `"a \"b\""`, which Spark writes and no quoting reads.
+    has_escaped_quote: bool,
+}
+
+impl PlainTextEvidence {
+    fn observe_row(&mut self, row: &Row, dialect: &Dialect) {
+        self.has_invalid_row |= !dialect.is_valid_row(row);
+        self.has_null_marker |= row.has_null_marker;
+        for mut text in row.iterate_cells().map(|cell| cell.bytes) {
+            if text.starts_with(b"\"") {
+                self.first_quote_line.get_or_insert(row.line);
+                self.has_escaped_quote |= memmem::find(text, b"\\\"").is_some();
+            }
+            while let Some(index) = memchr(b'\\', text) {
+                self.first_backslash_line.get_or_insert(row.line);
+                self.has_literal_backslash |=
+                    text.get(index + 1).copied().and_then(decode_escape).is_none();
+                text = text.get(index + 2..).unwrap_or_default();
+            }
+        }
+    }
+}
+
+/// What the rows of a file show if they are read with [`Quoting::Double`].
+#[derive(Default)]
+pub(super) struct DoubleQuoteEvidence {
+    /// The first line with a quote at a position where RFC 4180 allows none.
+    first_misplaced_quote_line: Option<u64>,
+    /// The first line with a cell that holds both a separator and a line break. That cell may be
+    /// several records between two unrelated quotes, so it is no evidence of a quoting writer.
+    first_merged_row_line: Option<u64>,
+    /// Whether another cell of a valid row needs its quotes.
+    has_required_quotes: bool,
+}
+
+impl DoubleQuoteEvidence {
+    pub(super) fn observe_row(&mut self, row: &Row, dialect: &Dialect) {
+        for cell in row.iterate_cells() {
+            let has_quote = memchr(b'"', cell.bytes).is_some();
+            if !cell.is_quoted && has_quote {
+                self.first_misplaced_quote_line.get_or_insert(row.line);
+            } else if cell.is_quoted && dialect.is_valid_row(row) {
+                let has_separator = memchr(dialect.delimiter, cell.bytes).is_some();
+                let has_line_break = memchr2(b'\n', b'\r', cell.bytes).is_some();
+                if has_separator && has_line_break {
+                    self.first_merged_row_line.get_or_insert(row.line);
+                } else {
+                    self.has_required_quotes |= has_quote || has_separator || has_line_break;
+                }
+            }
+        }
+        if row.has_text_after_quote {
+            self.first_misplaced_quote_line.get_or_insert(row.line);
+        }
+    }
+
+    /// Fails if a cell may be several records, in a file that no quoting writer has produced.
+    pub(super) fn check_merged_rows(&self) -> Result<()> {
+        if let (Some(line), Some(quote_line)) =
+            (self.first_merged_row_line, self.first_misplaced_quote_line)
+        {
+            bail!(
+                "line {line}: a quoted cell may be several records, since line {quote_line} has a \
+                 quote that is text; pass --quoting double if it is one cell, or --quoting none if \
+                 all quotes are text"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Returns the quoting of a file whose separator is a tab or a vertical bar.
+///
+/// Generated ids depend on the quoting. With `generates_ids`, it therefore also fails if a prefix of
+/// the file may have been imported with another one.
+pub(super) fn detect_quoting(
+    file: &InputFile,
+    dialect: &Dialect,
+    generates_ids: bool,
+) -> Result<Quoting> {
+    let mut plain = PlainTextEvidence::default();
+    dialect.with_quoting(Quoting::None).visit_rows(file.open_text()?.0, |row| {
+        plain.observe_row(row, dialect);
+        Ok(())
+    })?;
+    let may_have_escapes = !plain.has_literal_backslash
+        && (plain.has_null_marker || plain.first_backslash_line.is_some());
+    let has_escapes = may_have_escapes && plain.has_null_marker && dialect.delimiter == b'\t';
+
+    if let Some(line) = plain.first_quote_line {
+        let mut quotes = DoubleQuoteEvidence::default();
+        let result = dialect.with_quoting(Quoting::Double).visit_rows(file.open_text()?.0, |row| {
+            quotes.observe_row(row, dialect);
+            Ok(())
+        });
+        let is_rfc_4180 = match result {
+            Err(error) if error.is::<std::io::Error>() => return Err(error),
+            result => result.is_ok() && quotes.first_misplaced_quote_line.is_none(),
+        };
+        if is_rfc_4180 && quotes.has_required_quotes && (!has_escapes || plain.has_invalid_row) {
+            return Ok(Quoting::Double);
+        }
+        let may_enclose_cells = is_rfc_4180
+            || quotes.has_required_quotes
+            || plain.has_invalid_row
+            || plain.has_escaped_quote;
+        if may_enclose_cells || (generates_ids && !has_escapes) {
+            bail!(
+                "line {line}: a quote is ambiguous; pass --quoting double if quotes enclose cells, \
+                 as DuckDB and pandas write them, or --quoting {} if they are text",
+                if may_have_escapes { "backslash" } else { "none" }
+            );
+        }
+    }
+    match plain.first_backslash_line {
+        _ if has_escapes => Ok(Quoting::Backslash),
+        Some(line) if may_have_escapes || plain.has_null_marker => bail!(
+            "line {line}: a backslash is ambiguous; pass --quoting backslash if \\n, \\t and \\\\ \
+             are escape sequences, as PostgreSQL writes them, or --quoting none if they are text"
+        ),
+        _ => Ok(Quoting::None),
+    }
+}

@@ -1,0 +1,205 @@
+"""Inputs of `lantern import` that have two readings, and similar ones that have only one."""
+
+import json
+import socket
+import subprocess
+from pathlib import Path
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from local_cluster import EXECUTABLE
+
+FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
+# The ids that release 0.4.0 generated.
+RELEASED_FASTPARQUET_IDS = ["445b69649b358f6b53bdb33d23e32c2d", "62f2e73dfccc6f8ce6093bb9e28200de"]
+
+
+@pytest.fixture
+def import_text(run_command, tenant, tmp_path):
+    """A function that imports a file with the given text, and returns the tenant's records."""
+    tenant.put_schema()
+
+    def import_file(text, *flags, name="table.csv"):
+        (tmp_path / name).write_text(text)
+        run_command("import", name, *flags)
+        return read_records(run_command)
+
+    return import_file
+
+
+def read_records(run_command):
+    """Returns the fields of each row by its id, and those of each edge by its source and target."""
+    records = map(json.loads, run_command("export").splitlines()[1:-1])
+    return {record.get("id") or (record["source"], record["target"]): record.get("fields", {}) for record in records}
+
+
+def get_error(function, *arguments, **options):
+    with pytest.raises(subprocess.CalledProcessError) as error:
+        function(*arguments, **options)
+    return error.value.stderr
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "flags"),
+    [
+        ("edges.csv", "id,source,target\n1,1,2\n", ["--label=cites"]),
+        ("edges.csv", "Source,Target,Id,Label\n1,2,1,cites\n", []),
+        ("edges.jsonl", '{"id": 1, "source": 1, "target": 2}', ["--label=cites"]),
+    ],
+)
+def test_edge_with_an_id_does_not_replace_a_row(import_text, run_command, name, text, flags):
+    rows = import_text("id,body\n1,paper\n")
+    assert "--id-key none if it is an edge" in get_error(import_text, text, *flags, name=name)
+    assert read_records(run_command) == rows
+    records = import_text(text, *flags, "--id-key=none", name=name)
+    assert (records.keys(), records["1"]) == ({"1", ("1", "2")}, rows["1"])
+
+
+def test_row_with_the_keys_of_an_edge_needs_the_id_key(import_text):
+    text = "id,source,target,label\n1,Haus,house,correct\n"
+    assert "--id-key id if it is a row" in get_error(import_text, text)
+    assert import_text(text, "--id-key=id") == {"1": {"source": "Haus", "target": "house", "label": "correct"}}
+
+
+@pytest.mark.parametrize(
+    ("text", "flags"), [("id,from,to\n1,1,2\n", []), ("edge_id,source,target\n1,1,2\n", ["--id-key=edge_id"])]
+)
+def test_label_without_any_edge_is_refused(import_text, run_command, text, flags):
+    assert "--label is given, but all valid records are rows" in get_error(import_text, text, "--label=cites", *flags)
+    assert not read_records(run_command)
+
+
+def test_label_applies_to_the_edges_after_rows(import_text):
+    assert import_text("id,source,target\n1,web,\n,1,2\n", "--label=cites") == {"1": {"source": "web"}, ("1", "2"): {}}
+
+
+def test_edge_keys_keep_their_text_beside_a_skipped_id(import_text):
+    text = "id,source,target\n1,2024/01/02,t\n"
+    assert import_text(text, "--label=cites", "--column-type=id=skip") == {("2024/01/02", "t"): {}}
+
+
+@pytest.mark.parametrize("key", ["NA", "NULL", "nan", "#N/A", "2.0", "1e+05", "1.23457E+11", "1,234", "1 234"])
+@pytest.mark.parametrize("column", ["id", "target"])
+def test_missing_or_formatted_key_needs_a_column_type(import_text, run_command, column, key):
+    text, flags = f"{column};source\n7;a\n{key};a\n", ["--label=cites"] if column == "target" else []
+    error = get_error(import_text, text, *flags)
+    assert f'line 3: "{key}" in key column "{column}"' in error
+    assert not read_records(run_command)
+    records = import_text(text, *flags, f"--column-type={column}=string")
+    assert (key if column == "id" else ("a", key)) in records
+
+
+@pytest.mark.parametrize("ids", [["1.0", "1.1"], ["12e45", "12f45"], ["007", "-1"], ['"NA"', '"DE"']])
+def test_key_that_can_only_be_text_needs_no_column_type(import_text, ids):
+    assert import_text("\n".join(["id", *ids])).keys() == {row_id.strip('"') for row_id in ids}
+
+
+@pytest.mark.parametrize("separator", ["\t", "|", ",", ";"])
+@pytest.mark.parametrize("first_title", ['the "plan"', "plan"])
+def test_short_row_between_unrelated_quotes_merges_no_records(import_text, separator, first_title):
+    rows = [("id", "title", "name"), ("1", first_title, "a"), ("2", '"We', "b"), ("3", "short"), ("4", '5"', "c")]
+    text = "\n".join(map(separator.join, rows))
+    if separator in ",;" and first_title == "plan":
+        # This file is valid RFC 4180, and every CSV reader finds two records in it.
+        assert import_text(text).keys() == {"1", "2"}
+        return
+    assert "--quoting none" in get_error(import_text, text)
+    assert "line 4: the row has 2 cells" in get_error(import_text, text, "--quoting=none")
+
+
+@pytest.mark.parametrize("last_cell", ["", "\\N"])
+def test_surplus_empty_cell_makes_a_row_invalid(import_text, last_cell):
+    text = f"id,price,stock,notes\n1,5,7,\n2,1,200,3,{last_cell}\n"
+    assert "line 3: the row has 5 cells, but the header has 4" in get_error(import_text, text)
+
+
+def test_separator_at_the_end_of_every_line_is_ignored(import_text):
+    assert import_text("id,price,\n1,5,\n") == {"1": {"price": 5}}
+
+
+def test_escapes_of_clickhouse_are_decoded(import_text):
+    text = "id\ttext\tyear\nO\\'Brien\ta\\nb\\0\t\\N\n"
+    assert import_text(text) == {"O'Brien": {"text": "a\nb\0"}}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id\ta\tb\n1\tx\\ny\t\\N\n2\t\\Z\tz\n",
+        "id|a|b\n1|x\\ny|\\N\n",
+        'id\ta\n1\t"say \\"no\\""\n',
+        'id\ta\n1\t"5"" disk"\n2\t3" disk\n',
+        'id\ta\n1\t"Hello, Dolly!"\n2\tb\n',
+    ],
+    ids=["unknown_escape", "vertical_bar", "spark", "edited_row", "optional_quotes"],
+)
+def test_conflicting_evidence_of_a_quoting_is_refused(import_text, text):
+    assert "is ambiguous; pass --quoting" in get_error(import_text, text)
+
+
+def test_header_is_not_taken_from_a_cell_that_ends_after_the_searched_prefix(import_text):
+    table = "\n".join(["id | name", *(f"{index} | user" for index in range(30_000))])
+    text = f'question,answer\na,b\nc,"The users are:\n\n{table}"\n'
+    assert "--header-line" in get_error(import_text, text, "--generate-ids")
+    assert len(import_text(text, "--generate-ids", "--header-line=1")) == 2
+
+
+def format_column(cells):
+    return pd.DataFrame({"id": range(len(cells)), "a": cells}).to_csv(index=False)
+
+
+@pytest.mark.parametrize(
+    ("cells", "column_type", "expected"),
+    [
+        (["{NaN,0.5}", "{2.5,1}"], "number-array", [None, 0.5]),
+        (["[Infinity, 0.5]", "[2.5, 1]"], "string-array", ["Infinity", "0.5"]),
+        (["[inf 0.5]", "[2.5 1. ]"], "string", "[inf 0.5]"),
+        (['{"x": Infinity}', '{"x": 1}'], "string", '{"x": Infinity}'),
+        (["[INFO]", "[WARN]"], "string", "[INFO]"),
+    ],
+)
+def test_ambiguous_array_or_object_needs_a_column_type(import_text, cells, column_type, expected):
+    assert "--column-type" in get_error(import_text, format_column(cells))
+    assert import_text(format_column(cells), f"--column-type=a={column_type}")["0"] == {"a": expected}
+
+
+@pytest.mark.parametrize(
+    ("cell", "expected"), [("[<NA>, 0.5]", [None, 0.5]), ("[True, <NA>]", [True, None]), ("{nan,tea}", ["nan", "tea"])]
+)
+def test_missing_element_changes_no_other_element(import_text, cell, expected):
+    assert import_text(format_column([cell])) == {"0": {"a": expected}}
+
+
+def test_json_columns_of_fastparquet_are_parsed(run_command):
+    run_command("import", FIXTURE_DIRECTORY / "fastparquet.parquet")
+    assert read_records(run_command)["a"] == {"groups": ["staff", "lab"], "meta": {"year": 2020}}
+
+
+def test_json_columns_of_fastparquet_keep_their_generated_ids(run_command):
+    run_command("import", FIXTURE_DIRECTORY / "fastparquet.parquet", "--generate-ids", "--id-key=none")
+    assert list(read_records(run_command)) == RELEASED_FASTPARQUET_IDS
+
+
+def test_empty_string_in_a_partition_of_parquet_is_kept(run_command, tmp_path):
+    pq.write_to_dataset(pa.table({"id": ["a", "b", "c"], "team": ["", "x", None]}), tmp_path / "rows", ["team"])
+    run_command("import", "rows")
+    assert read_records(run_command) == {"a": {"team": ""}, "b": {"team": "x"}, "c": {}}
+
+
+@pytest.mark.parametrize("path", ["-", "/dev/stdin"])
+@pytest.mark.parametrize("input_type", ["socket", "file"])
+def test_standard_input_is_read_from_its_present_offset(cluster, run_command, tenant, tmp_path, path, input_type):
+    content = b'{"id": "consumed"}\n{"id": "remaining"}\n'
+    (tmp_path / "rows.jsonl").write_bytes(content)
+    sender, receiver = socket.socketpair()
+    with sender:
+        sender.sendall(content)
+    with receiver, receiver.makefile("rb", 0) as stream, (tmp_path / "rows.jsonl").open("rb", 0) as regular_file:
+        file = stream if input_type == "socket" else regular_file
+        file.readline()
+        command = [EXECUTABLE, "import", "--url", cluster.urls[0], "--tenant", tenant.name, path]
+        subprocess.run(command, stdin=file, check=True, env={"XDG_STATE_HOME": tmp_path})
+    assert list(read_records(run_command)) == ["remaining"]
