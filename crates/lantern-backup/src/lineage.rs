@@ -8,7 +8,8 @@ use lantern_history::backup::contains_last_request;
 use lantern_log::ManifestState;
 
 use crate::{
-    Database, TENANT_CONCURRENCY, database::list_object_keys, keys::format_source_key, tail::Tails,
+    Database, TENANT_CONCURRENCY, database::list_object_keys, keys::format_source_key,
+    tail::read_tails,
 };
 
 /// Returns whether `source` is a later state of `backup`. One common object proves that, since keys
@@ -33,13 +34,13 @@ pub(crate) async fn continues_backup(source: &Database, backup: &Database) -> Re
         pairs.push((old, new));
     }
     let manifests = pairs.iter().filter_map(|(_, new)| new.as_deref());
-    let tails = Tails::read_streams(&source.bucket, manifests).await?;
+    let tails = read_tails(&source.bucket, manifests).await?;
     for (old, new) in &pairs {
         let Some(new) = new.as_ref().filter(|new| new.state != ManifestState::Deleted) else {
             return Ok(false);
         };
         if !list_object_keys(old)?.is_empty() {
-            let records = tails.resolve_records(&source.bucket, new).await?;
+            let records = tails[&new.tenant].clone()?.resolve_records(&source.bucket, new).await?;
             if !contains_last_request(&source.context, new, &records, &backup.context, old).await? {
                 return Ok(false);
             }

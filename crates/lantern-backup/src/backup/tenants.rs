@@ -1,7 +1,10 @@
 //! Copies the tenants of one backup run in groups: their checkpoints, their records, then their manifests.
 //!
-//! The owner may delete an object or trim a record before it has been copied. The tenant is then
-//! tried again with its newer manifest, for which only the newer objects are missing.
+//! Each tenant's [`Tail`] fixes the position that its copy must reach. No tenant with a log is written
+//! without one, however its checkpoints advance meanwhile.
+//!
+//! The owner may delete an object before it has been copied. The tenant is then tried again with the
+//! same tail and its newer manifest, for which only the newer objects and fewer records are missing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,7 +31,7 @@ use crate::{
     database::{PRIORITY, list_object_keys},
     keys::{format_backup_key, format_source_key},
     record::ADOPTION_ADVICE,
-    tail::Tails,
+    tail::{Tail, read_tails},
 };
 
 const MAX_ATTEMPT_COUNT: usize = 10;
@@ -55,9 +58,8 @@ struct TenantBackup {
     copied_keys: BTreeSet<String>,
     /// The source's manifest with the backup's keys, and the records after it; or the attempt's error.
     attempt: Result<(Manifest, Vec<(Position, Bytes)>)>,
-    /// The distinct checkpoint positions that this run has read. A checkpoint begins after the one
-    /// before it is published, so the third has every commit from before the first was read.
-    seen_positions: BTreeSet<Position>,
+    /// The records that the log had at some time during this run, once they have been read.
+    tail: Option<Tail>,
     is_written: bool,
     /// Whether the backup had lost an object of `old_manifest`.
     has_lost_objects: bool,
@@ -175,13 +177,6 @@ async fn run_step(group: &mut [TenantBackup], step: impl AsyncFn(&mut TenantBack
 }
 
 impl Backup<'_> {
-    /// Reads the tails of `manifests`, and then checks that the source is still the same database.
-    async fn read_tails(&self, manifests: impl Iterator<Item = &Manifest>) -> Result<Tails> {
-        let tails = Tails::read_streams(&self.source.bucket, manifests).await?;
-        self.verify_source_id().await?;
-        Ok(tails)
-    }
-
     /// An absent name gets a tombstone at position 0, above which the source may later create it.
     async fn read_source_manifest(
         &self,
@@ -226,7 +221,7 @@ impl Backup<'_> {
             copied_keys,
             old_manifest,
             attempt: Ok((self.read_source_manifest(name, may_be_absent).await?, Vec::new())),
-            seen_positions: BTreeSet::new(),
+            tail: None,
             is_written: false,
         })
     }
@@ -237,31 +232,63 @@ impl Backup<'_> {
         is_first_attempt: bool,
         progress: &ProgressBar,
     ) {
-        // The first pass may take long. The second leaves checkpoints whose tails still exist.
-        for is_first_pass in [true, false] {
-            let copy_checkpoint = async |tenant: &mut TenantBackup| {
-                // A released manifest that this run has read has every commit from before the run.
-                let manifest = match &tenant.attempt {
-                    Ok(_) if tenant.is_released() && !is_first_pass => return,
-                    Ok((manifest, _)) if tenant.is_released() && is_first_attempt => {
-                        Ok(manifest.clone())
-                    }
-                    _ => self.read_source_manifest(&tenant.name, tenant.may_be_absent).await,
-                };
-                let copy = async { self.copy_checkpoint(tenant, manifest?).await };
-                tenant.attempt = copy.await.map(|manifest| (manifest, Vec::new()));
+        // This copy may take long, so it precedes the tails, whose blobs then still exist afterwards.
+        let copy_first = async |tenant: &mut TenantBackup| {
+            let manifest = match &tenant.attempt {
+                Ok((manifest, _)) if is_first_attempt && tenant.is_released() => {
+                    Ok(manifest.clone())
+                }
+                _ => self.read_source_manifest(&tenant.name, tenant.may_be_absent).await,
             };
-            stream::iter(&mut *group).for_each_concurrent(SCAN_CONCURRENCY, copy_checkpoint).await;
-        }
-        let manifests =
-            group.iter().flat_map(|tenant| &tenant.attempt).map(|(manifest, _)| manifest);
-        let tails = self.read_tails(manifests).await;
+            self.start_attempt(tenant, manifest).await;
+        };
+        stream::iter(&mut *group).for_each_concurrent(SCAN_CONCURRENCY, copy_first).await;
+
+        // A released manifest that this run has read has every commit from before the run.
+        let mut open_tenants =
+            Vec::from_iter(group.iter_mut().filter(|tenant| !tenant.is_released()));
+        self.read_missing_tails(&mut open_tenants).await;
+        let copy_again = async |tenant: &mut TenantBackup| {
+            let manifest = self.read_source_manifest(&tenant.name, tenant.may_be_absent).await;
+            self.start_attempt(tenant, manifest).await;
+        };
+        open_tenants.retain(|tenant| tenant.tail.is_some());
+        stream::iter(open_tenants).for_each_concurrent(SCAN_CONCURRENCY, copy_again).await;
+
+        let id_check = self.verify_source_id().await;
         run_step(group, async |tenant| {
-            self.read_records(tenant, tails.as_ref().map_err(|error| anyhow!("{error:#}"))?).await
+            id_check.as_ref().map_err(|error| anyhow!("{error:#}"))?;
+            self.resolve_records(tenant).await
         })
         .await;
         run_step(group, async |tenant| self.write_tenant(tenant).await.map(|()| progress.inc(1)))
             .await;
+    }
+
+    /// Gives each of `tenants` a tail unless it has one, or else fails its attempt.
+    async fn read_missing_tails(&self, tenants: &mut [&mut TenantBackup]) {
+        let mut tenants = Vec::from_iter(tenants.iter_mut().filter(|tenant| tenant.tail.is_none()));
+        // The log may no longer have the records that follow the checkpoint which has been copied.
+        let reads = stream::iter(&tenants)
+            .map(|tenant| self.read_source_manifest(&tenant.name, tenant.may_be_absent));
+        let manifests: Vec<_> = reads.buffered(SCAN_CONCURRENCY).collect().await;
+        let mut tails = read_tails(&self.source.bucket, manifests.iter().flatten()).await;
+        for (tenant, manifest) in tenants.iter_mut().zip(manifests) {
+            let tail = manifest.and_then(|_| {
+                let tails = tails.as_mut().map_err(|error| anyhow!("{error:#}"))?;
+                Ok(tails.remove(&tenant.name).expect("each manifest has a result")?)
+            });
+            match tail {
+                Ok(tail) => tenant.tail = Some(tail),
+                Err(error) => tenant.attempt = Err(error),
+            }
+        }
+    }
+
+    /// Copies the checkpoint of `manifest`, and makes it the tenant's attempt.
+    async fn start_attempt(&self, tenant: &mut TenantBackup, manifest: Result<Manifest>) {
+        let copy = async { self.copy_checkpoint(tenant, manifest?).await };
+        tenant.attempt = copy.await.map(|manifest| (manifest, Vec::new()));
     }
 
     async fn copy_checkpoint(
@@ -269,7 +296,6 @@ impl Backup<'_> {
         tenant: &mut TenantBackup,
         manifest: Manifest,
     ) -> Result<Manifest> {
-        tenant.seen_positions.insert(manifest.checkpoint_position);
         if manifest.state == ManifestState::Deleted {
             return Ok(manifest);
         }
@@ -286,20 +312,15 @@ impl Backup<'_> {
         Ok(rename_checkpoint_objects(&manifest, get_new_key)?)
     }
 
-    /// Moves the attempt to a state that is no older than the start of the backup.
-    async fn read_records(&self, tenant: &mut TenantBackup, tails: &Tails) -> Result<()> {
+    /// Adds the records of the tenant's tail to its attempt, whose manifest was read after that tail.
+    async fn resolve_records(&self, tenant: &mut TenantBackup) -> Result<()> {
         let Ok((manifest, records)) = &mut tenant.attempt else { return Ok(()) };
-        if manifest.binding.is_none() || tenant.seen_positions.len() >= 3 {
-            return Ok(());
+        if manifest.binding.is_some() {
+            let tail = tenant.tail.as_ref().expect("an attempt with a binding has a tail");
+            let result = tail.resolve_records(&self.source.bucket, manifest).await;
+            tenant.tail.take_if(|tail| tail.epoch != manifest.epoch);
+            *records = result?;
         }
-        *records = tails.resolve_records(&self.source.bucket, manifest).await?;
-        // Only a checkpoint beyond these records can have let a later one be trimmed unseen.
-        let last_position = Position(manifest.checkpoint_position.0 + records.len() as u64);
-        let current = self.read_source_manifest(&tenant.name, false).await?;
-        ensure!(
-            current.checkpoint_position <= last_position,
-            "its checkpoints keep overtaking the backup"
-        );
         Ok(())
     }
 

@@ -9,6 +9,7 @@ mod generations;
 mod host_clocks;
 mod identity;
 mod indexing;
+mod late_checkpoints;
 mod positions;
 mod read_faults;
 mod replacements;

@@ -27,6 +27,8 @@ pub(super) enum ReadFault {
     FailAfterWrites(AtomicI32),
     /// Changes each response.
     Change(Box<dyn Fn(&mut Object) + Send + Sync>),
+    /// Is called after the store has executed each request.
+    Observe(Arc<dyn Fn() + Send + Sync>),
 }
 
 impl ReadFault {
@@ -44,6 +46,15 @@ impl TestTenant {
 
 struct FaultyBackend(MemoryBucket, ReadFault);
 
+impl FaultyBackend {
+    fn notify_observer<T>(&self, result: T) -> T {
+        if let ReadFault::Observe(observer) = &self.1 {
+            observer();
+        }
+        result
+    }
+}
+
 #[async_trait::async_trait]
 impl Backend for FaultyBackend {
     async fn put(
@@ -55,7 +66,7 @@ impl Backend for FaultyBackend {
         if let ReadFault::DenyWrites = self.1 {
             return Err(BackendError::new(ErrorKind::Rejected, "access denied"));
         }
-        let etag = self.0.put(key, payload, condition).await?;
+        let etag = self.notify_observer(self.0.put(key, payload, condition).await)?;
         if let ReadFault::FailAfterWrites(remaining_count) = &self.1
             && remaining_count.fetch_sub(1, Relaxed) <= 0
         {
@@ -74,7 +85,7 @@ impl Backend for FaultyBackend {
         {
             sleep_until(deadline).await;
         }
-        let mut object = self.0.get(key, range).await?;
+        let mut object = self.notify_observer(self.0.get(key, range).await)?;
         if let (ReadFault::Change(change_object), Some(object)) = (&self.1, &mut object) {
             change_object(object);
         }
@@ -82,14 +93,14 @@ impl Backend for FaultyBackend {
     }
 
     async fn head(&self, key: &str) -> Result<Option<ObjectMetadata>, BackendError> {
-        self.0.head(key).await
+        self.notify_observer(self.0.head(key).await)
     }
 
     async fn list_page(&self, request: &ListRequest) -> Result<ListPage, BackendError> {
-        self.0.list_page(request).await
+        self.notify_observer(self.0.list_page(request).await)
     }
 
     async fn delete_many(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {
-        self.0.delete_many(keys).await
+        self.notify_observer(self.0.delete_many(keys).await)
     }
 }
