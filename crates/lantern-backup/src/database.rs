@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use lantern_api::TenantName;
 use lantern_bucket::{Bucket, CasOutcome, Etag, Object, Priority};
@@ -71,9 +72,14 @@ impl Database {
         self.bucket.get_expiry_cutoff().as_millis() as u64
     }
 
+    /// Returns `None` until a node or a restore has started on this prefix.
+    pub async fn read_id(&self) -> Result<Option<String>> {
+        Ok(read_database_id(&self.bucket).await?)
+    }
+
     /// Tells this database's nodes that a backup has every commit from before `time_ms`.
     pub async fn write_backup_time(&self, time_ms: u64) -> Result<()> {
-        if read_database_id(&self.bucket).await?.is_some() {
+        if self.read_id().await?.is_some() {
             let etag = self.bucket.get(BACKUP_TIME_KEY, PRIORITY).await?.map(|object| object.etag);
             self.replace_object(BACKUP_TIME_KEY, etag.as_ref(), time_ms.to_string().into()).await?;
         }
@@ -143,10 +149,34 @@ impl Database {
             copied_keys.extend(missing_keys.iter().map(|key| get_new_key(key)));
             return Ok(());
         }
-        if missing_keys.is_empty() {
-            return Ok(());
+        let store_object = async |key: String, bytes: Bytes| {
+            let new_key = get_new_key(&key);
+            self.bucket.create_unique(&new_key, bytes, PRIORITY).await?;
+            Ok(new_key)
+        };
+        let results = source.map_verified_objects(manifest, missing_keys, store_object).await?;
+        copied_keys.extend(results.iter().flatten().cloned());
+        results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// Fails unless every object of the checkpoint of `manifest` exists and has the right checksums.
+    pub(crate) async fn verify_objects(&self, manifest: &Manifest) -> Result<()> {
+        let keys = list_object_keys(manifest)?;
+        self.map_verified_objects(manifest, keys, async |_, _| Ok(())).await?.into_iter().collect()
+    }
+
+    /// Downloads those objects of the checkpoint of `manifest` that have `keys`, checks their
+    /// checksums, and passes each key with its bytes to `consume_object`.
+    async fn map_verified_objects<T>(
+        &self,
+        manifest: &Manifest,
+        keys: BTreeSet<String>,
+        consume_object: impl AsyncFn(String, Bytes) -> Result<T>,
+    ) -> Result<Vec<Result<T>>> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
         }
-        let runs = load_run_references(&source.context, manifest).await?;
+        let runs = load_run_references(&self.context, manifest).await?;
         let run_objects = BTreeMap::from_iter(runs.iter().flat_map(|run| {
             run.get_object_keys().enumerate().map(move |(index, key)| (key, (run, index)))
         }));
@@ -154,11 +184,11 @@ impl Database {
         let sizes = BTreeMap::from_iter(
             objects.iter().map(|object| (object.handle.get_key(), object.handle.get_size())),
         );
-        let copy_object = async |key: String| {
+        let map_object = async |key: String| {
             let size = sizes[key.as_str()];
             let charged_bytes = size.clamp(MIN_CHARGED_BYTES, MAX_COPY_BYTES);
             let _permit = self.copy_permits.acquire_many(charged_bytes as u32).await?;
-            let object = source.bucket.get_with_size(&key, size, PRIORITY).await?;
+            let object = self.bucket.get_with_size(&key, size, PRIORITY).await?;
             let bytes = object.with_context(|| format!("object {key} is missing"))?.bytes;
             match run_objects.get(&key) {
                 Some((run, object_index)) => run.verify_object(*object_index, &bytes)?,
@@ -168,13 +198,9 @@ impl Database {
                     "object {key} has a wrong checksum"
                 ),
             }
-            let new_key = get_new_key(&key);
-            self.bucket.create_unique(&new_key, bytes, PRIORITY).await?;
-            anyhow::Ok(new_key)
+            consume_object(key, bytes).await
         };
-        let results = join_all(missing_keys.into_iter().map(&copy_object)).await;
-        copied_keys.extend(results.iter().flatten().cloned());
-        results.into_iter().try_for_each(|result| result.map(drop))
+        Ok(join_all(keys.into_iter().map(&map_object)).await)
     }
 
     /// Takes whether each tenant was written, and the bytes uploaded before. Fails if any of them failed.

@@ -17,7 +17,7 @@ use crate::{
     Database,
     checked_json::{decode_named_object, decode_object, encode_object},
     database::PRIORITY,
-    replacement::PendingReplacement,
+    replacement::{AppliedReplacement, PendingReplacement},
 };
 
 /// The key of a database's object with the unfinished restores and replacements.
@@ -52,6 +52,9 @@ pub(crate) struct PendingRestores {
     pub restores: Vec<PendingRestore>,
     /// By the name of the tenant to replace.
     pub replacements: BTreeMap<TenantName, PendingReplacement>,
+    /// The last replacement that each command has applied to each name. They are never removed.
+    #[serde(default)]
+    pub applied_replacements: Vec<AppliedReplacement>,
 }
 
 impl PendingRestores {

@@ -8,14 +8,23 @@
 //! 4. Purge the staging tenant.
 //!
 //! A [`PendingReplacement`] in the database precedes step 1 and is removed after step 4. A rerun of
-//! the same command reads it and the two manifests, and continues with the first unfinished step.
-//! After step 1 it no longer reads the backup, so a scheduled run may copy the purge or expire the
-//! generation.
+//! the same command reads it, and continues with the first unfinished step. After step 1 it no longer
+//! reads the backup, so a scheduled run may copy the purge or expire the generation.
+//!
+//! Step 3 takes effect with one manifest write. The entry names that manifest's incarnation
+//! beforehand, and an [`AppliedReplacement`] is stored afterwards, for good. From then on the same
+//! command never changes the tenant, whatever has happened to it, unless it names that replacement
+//! with `--supersede`. Nothing else can tell a new request from the rerun of a command that was
+//! killed just before its exit.
 //!
 //! Between steps 2 and 3 the name does not exist, and a client may create it. Such a tenant has
 //! acknowledged commits that the operator has not asked to discard. So step 2 purges only the
 //! incarnation that existed when the replacement began, and step 3 is a compare-and-swap on the
 //! tombstone. If either finds another tenant, the command fails and leaves both tenants as they are.
+
+mod applied;
+
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use lantern_api::{Epoch, Position, TenantName, format_time_ms};
@@ -23,11 +32,12 @@ use lantern_history::backup::encode_backup_state;
 use lantern_log::{Manifest, ManifestState};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::applied::AppliedReplacement;
 use crate::{
     Database, RestoreOptions,
     claim::format_hash,
     selection::Selection,
-    tenant_restore::{NameState, restore_tenant},
+    tenant_restore::{NameState, copy_tenant, get_restored_epoch, restore_tenant},
 };
 
 /// Step 3 starts again if the staging tenant's owner has merged runs, or a node has rewritten the tombstone.
@@ -41,6 +51,8 @@ const MAX_STAGING_PREFIX_LENGTH: usize = 100;
 
 /// The calls that a replacement sends to a node of the target's cluster. They need `admin` on all
 /// tenants: any other purge leaves the history of the name's earlier tenants, which fails step 3.
+/// A node of another database must refuse them, since a restored database has the same names and
+/// incarnations.
 pub trait ClusterConnection {
     /// Returns the incarnation that a purge of `name` needs, or `None` if the name has neither a
     /// tenant nor a history. A tenant with an unreadable manifest has incarnation 0.
@@ -59,7 +71,7 @@ pub trait ClusterConnection {
 pub struct ReplacementOutcome {
     /// The position of the backup's copy. The replaced tenant's later commits are discarded.
     pub source_position: Position,
-    /// If this call has only completed an interrupted one, the Unix time at which that selected the copy.
+    /// If this call has continued or repeated an earlier one, the Unix time at which that selected the copy.
     pub resumed_start_time_ms: Option<u64>,
 }
 
@@ -80,6 +92,34 @@ pub(crate) struct PendingReplacement {
     position: Option<Position>,
     /// The `position` of a superseded command, whose step 3 may still take effect.
     old_position: Option<Position>,
+    /// The incarnation that step 3 creates at `position`. Release 0.4.0 does not store it.
+    #[serde(default)]
+    new_incarnation: Option<Epoch>,
+    /// Whether step 4 has begun. A staging tenant that is missing before then was purged by the operator.
+    #[serde(default)]
+    is_purging_staging_tenant: bool,
+}
+
+impl PendingReplacement {
+    /// Returns the random suffix of the staging tenant's name.
+    fn get_id(&self) -> &str {
+        self.staging_name.as_str().rsplit('-').next().unwrap_or_default()
+    }
+
+    fn create_outcome(&self, is_resumed: bool) -> ReplacementOutcome {
+        let resumed_start_time_ms = is_resumed.then_some(self.start_time_ms);
+        ReplacementOutcome { source_position: self.source_position, resumed_start_time_ms }
+    }
+
+    /// Returns the manifest in `state` if it is that of the tenant which step 3 has created.
+    fn find_new_manifest<'a>(
+        &self,
+        target: &Database,
+        state: &'a NameState,
+    ) -> Option<&'a Manifest> {
+        (target.find_restored_manifest(state, self.position?))
+            .filter(|manifest| self.new_incarnation.is_none_or(|new| new == manifest.incarnation))
+    }
 }
 
 struct Replacement<'a, C> {
@@ -87,10 +127,13 @@ struct Replacement<'a, C> {
     cluster: &'a C,
     name: &'a TenantName,
     entry: PendingReplacement,
+    /// Whether the database has the [`AppliedReplacement`] of `entry`, so that step 3 is complete.
+    is_applied: bool,
 }
 
 /// Replaces a tenant of `target`, which `cluster` serves, by the one that `options` select in
-/// `backup`. It continues an interrupted call with the same `backup_location` and `options`.
+/// `backup`. It continues an interrupted call with the same `backup_location` and `options`, and never
+/// discards a commit that follows the result of such a call, unless `options.superseded_id` names it.
 pub async fn replace_tenant(
     backup: &Database,
     backup_location: &str,
@@ -106,16 +149,31 @@ pub async fn replace_tenant(
     );
     let command_hash = format_hash(&(backup_location, source_name, options.time_ms))?;
     let old_entry = target.read_pending_restores().await?.replacements.remove(name);
-    let mut interrupted = old_entry.map(|entry| Replacement { target, cluster, name, entry });
-    if let Some(old) = interrupted.as_mut().filter(|old| old.entry.command_hash == command_hash)
-        && (old.is_copied().await? || old.read_staging_manifest().await?.is_some())
+    let mut interrupted = match old_entry {
+        Some(entry) => Some(Replacement::load_progress(target, cluster, name, entry).await?),
+        None => None,
+    };
+    let is_same_request = |entry: &PendingReplacement| {
+        entry.command_hash == command_hash
+            && options.superseded_id.as_deref() != Some(entry.get_id())
+    };
+    if let Some(old) = interrupted.as_mut().filter(|old| is_same_request(&old.entry)) {
+        let has_staging_tenant = old.read_staging_manifest().await?.is_some();
+        if old.is_applied || has_staging_tenant {
+            let is_abandoned = !has_staging_tenant && !old.entry.is_purging_staging_tenant;
+            let is_rerun = !old.is_applied || (old.is_recent() && !is_abandoned);
+            old.finish_steps().await?;
+            if is_rerun {
+                return Ok(old.entry.create_outcome(true));
+            }
+        }
+    }
+    let applied_replacements = target.read_pending_restores().await?.applied_replacements;
+    if let Some(applied) =
+        applied_replacements.iter().find(|old| old.name == *name && is_same_request(&old.entry))
     {
-        old.finish_steps().await?;
-        let PendingReplacement { source_position, start_time_ms, .. } = old.entry;
-        return Ok(ReplacementOutcome {
-            source_position,
-            resumed_start_time_ms: Some(start_time_ms),
-        });
+        applied.confirm_result(backup, target, options).await?;
+        return Ok(applied.entry.create_outcome(true));
     }
 
     let mut incarnation = match target.read_name_state(name).await? {
@@ -124,7 +182,7 @@ pub async fn replace_tenant(
         NameState::Damaged => Some(Epoch(0)),
     };
     if let Some(old) = &interrupted
-        && !old.is_copied().await?
+        && !old.is_applied
         && old.has_staging_tenant().await?
     {
         // That command may have purged the tenant, and a client may have created the present one.
@@ -143,20 +201,22 @@ pub async fn replace_tenant(
         position: None,
         old_position: interrupted
             .as_ref()
+            .filter(|old| !old.is_applied)
             .and_then(|old| old.entry.position.or(old.entry.old_position)),
+        new_incarnation: None,
+        is_purging_staging_tenant: false,
     };
-    let mut replacement = Replacement { target, cluster, name, entry };
+    let mut replacement = Replacement { target, cluster, name, entry, is_applied: false };
     let old_entry = interrupted.map(|old| old.entry);
     replacement.write_entry(old_entry.as_ref(), Some(&replacement.entry)).await?;
-    let (origin, source_position) =
-        (selection.compute_origin(target, &source), source.checkpoint_position);
+    let origin = selection.compute_origin(target, &source);
     restore_tenant(backup, target, source, &replacement.entry.staging_name, origin, None)
         .await
         .with_context(|| {
             format!("tenant {name} is unchanged, because its copy was not restored")
         })?;
     replacement.finish_steps().await?;
-    Ok(ReplacementOutcome { source_position, resumed_start_time_ms: None })
+    Ok(replacement.entry.create_outcome(false))
 }
 
 fn create_staging_name(target: &Database, name: &TenantName) -> Result<TenantName> {
@@ -164,20 +224,46 @@ fn create_staging_name(target: &Database, name: &TenantName) -> Result<TenantNam
     Ok(TenantName::new(&format!("{prefix:.MAX_STAGING_PREFIX_LENGTH$}.staging-{suffix:016x}"))?)
 }
 
-impl<C: ClusterConnection> Replacement<'_, C> {
+impl<'a, C: ClusterConnection> Replacement<'a, C> {
+    /// Returns the interrupted replacement of `entry`. If it has not yet stored the end of step 3, this does.
+    async fn load_progress(
+        target: &'a Database,
+        cluster: &'a C,
+        name: &'a TenantName,
+        entry: PendingReplacement,
+    ) -> Result<Self> {
+        let applied_replacements = target.read_pending_restores().await?.applied_replacements;
+        let is_applied =
+            applied_replacements.iter().any(|old| old.entry.staging_name == entry.staging_name);
+        let mut replacement = Self { target, cluster, name, entry, is_applied };
+        if !is_applied
+            && replacement
+                .entry
+                .find_new_manifest(target, &target.read_name_state(name).await?)
+                .is_some()
+        {
+            replacement.mark_applied().await?;
+        }
+        Ok(replacement)
+    }
+
     /// Runs those of steps 2 to 4 that are unfinished.
     async fn finish_steps(&mut self) -> Result<()> {
         let (name, staging_name) = (self.name, self.entry.staging_name.clone());
-        if !self.is_copied().await? {
+        if !self.is_applied {
             let swap = async {
                 self.purge_old_tenant().await?;
-                self.copy_staging_tenant().await
+                self.copy_staging_tenant().await?;
+                self.mark_applied().await
             };
             swap.await.map_err(|error| {
                 anyhow!("{error:#}\nthe backup's copy is in tenant {staging_name}; repeat this command to continue, or purge that tenant to abandon the replacement")
             })?;
         }
         let cleanup = async {
+            if self.read_staging_manifest().await?.is_some() {
+                self.update_entry(|entry| entry.is_purging_staging_tenant = true).await?;
+            }
             for staging_name in self.list_staging_names() {
                 if !matches!(
                     self.target.read_name_state(&staging_name).await?,
@@ -187,14 +273,10 @@ impl<C: ClusterConnection> Replacement<'_, C> {
                     self.cluster.purge_tenant(&staging_name, incarnation).await?;
                 }
             }
-            anyhow::Ok(())
+            self.write_entry(Some(&self.entry), None).await
         };
         cleanup.await.map_err(|error| {
             anyhow!("{error:#}\ntenant {name} is replaced; repeat this command to purge tenant {staging_name}")
-        })?;
-        // A failed write may have taken effect, and a rerun is then a new replacement.
-        self.write_entry(Some(&self.entry), None).await.map_err(|error| {
-            anyhow!("{error:#}\nrepeat this command before you start the writers of tenant {name}, because it may replace the tenant again")
         })
     }
 
@@ -209,12 +291,12 @@ impl<C: ClusterConnection> Replacement<'_, C> {
         ensure!(
             Some(incarnation) == self.entry.incarnation
                 || is_damaged
-                || self.is_restored_at(self.entry.old_position).await?,
+                || self.has_superseded_copy().await?,
             self.format_recreation()
         );
         let PendingReplacement { start_time_ms, staging_name, .. } = &self.entry;
         ensure!(
-            self.target.get_unix_time_ms() < start_time_ms + MAX_SELECTION_AGE_MS,
+            self.is_recent(),
             "this replacement selected its copy more than a day ago, at {}, so tenant {name} is unchanged; before you repeat it, purge tenant {staging_name} to select a copy again, or tenant {name} to use that one",
             format_time_ms(*start_time_ms),
             name = self.name
@@ -226,10 +308,13 @@ impl<C: ClusterConnection> Replacement<'_, C> {
     async fn copy_staging_tenant(&mut self) -> Result<()> {
         let (target, name, mut result) = (self.target, self.name, Ok(()));
         for _ in 0..MAX_COPY_ATTEMPT_COUNT {
-            let tombstone_position = match target.read_name_state(name).await? {
-                NameState::Unused(position) => position,
-                // The manifest write of a failed attempt or of a killed run has taken effect.
-                _ if self.is_copied().await? => return Ok(()),
+            let state = target.read_name_state(name).await?;
+            // The manifest write of a failed attempt or of a killed run may have taken effect.
+            if self.entry.find_new_manifest(target, &state).is_some() {
+                return Ok(());
+            }
+            let old_tombstone = match state {
+                NameState::Unused(tombstone) => tombstone,
                 NameState::InUse(old) if Some(old.incarnation) == self.entry.incarnation => bail!(
                     "the name {name} still has the history of an earlier tenant, which only a --token with admin on all tenants can purge"
                 ),
@@ -238,12 +323,26 @@ impl<C: ClusterConnection> Replacement<'_, C> {
             let mut source =
                 self.read_staging_manifest().await?.context("the staging tenant was deleted")?;
             source.checkpoint_state = encode_backup_state(&target.context, &source, &[]).await?;
-            let position = tombstone_position.max(source.checkpoint_position);
-            let entry = PendingReplacement { position: Some(position), ..self.entry.clone() };
-            self.write_entry(Some(&self.entry), Some(&entry)).await?;
-            self.entry = entry;
-            let origin = (position, source.epoch);
-            result = restore_tenant(target, target, source, name, origin, None).await;
+            // The new tombstone fences the manifest writes of earlier attempts, so the entry may forget them.
+            let reservation = target.log.reserve_name(
+                name,
+                old_tombstone.as_deref(),
+                source.checkpoint_position,
+                source.epoch,
+            );
+            let tombstone = match reservation.await {
+                Ok(tombstone) => tombstone,
+                Err(error) => {
+                    result = Err(error.into());
+                    continue;
+                }
+            };
+            self.update_entry(|entry| {
+                entry.position = Some(tombstone.checkpoint_position);
+                entry.new_incarnation = Some(get_restored_epoch(&tombstone));
+            })
+            .await?;
+            result = copy_tenant(target, target, source, &tombstone, BTreeSet::new()).await;
             if result.is_ok() {
                 break;
             }
@@ -253,26 +352,27 @@ impl<C: ClusterConnection> Replacement<'_, C> {
 
     fn format_recreation(&self) -> String {
         format!(
-            "tenant {} was created again after its replacement began, and keeps its commits; stop its clients, save what you need with `lantern copy`, and delete it with purge=true",
+            "tenant {} was created again or undeleted after its replacement began, and keeps its commits; stop its clients, save what you need with `lantern copy`, and delete it with purge=true",
             self.name
         )
     }
 
-    /// Fails unless the cluster has the tenant `staging_name`, which proves that it serves the target.
+    /// Fails unless the cluster has the tenant `staging_name`.
     async fn get_staging_incarnation(&self, staging_name: &TenantName) -> Result<Epoch> {
         self.cluster.find_incarnation(staging_name).await?.with_context(|| {
-            format!("the node at --url has no tenant {staging_name}, so it does not serve --bucket")
+            format!("the node at --url has no tenant {staging_name}, so that was purged, or the node does not serve --bucket")
         })
     }
 
-    /// Returns whether step 3 is complete.
-    async fn is_copied(&self) -> Result<bool> {
-        self.is_restored_at(self.entry.position).await
+    fn is_recent(&self) -> bool {
+        self.target.get_unix_time_ms() < self.entry.start_time_ms + MAX_SELECTION_AGE_MS
     }
 
-    async fn is_restored_at(&self, position: Option<Position>) -> Result<bool> {
-        let Some(position) = position else { return Ok(false) };
-        Ok(self.target.is_restored_at(&self.target.read_name_state(self.name).await?, position))
+    /// Returns whether step 3 of a superseded command has created the name's tenant.
+    async fn has_superseded_copy(&self) -> Result<bool> {
+        let Some(position) = self.entry.old_position else { return Ok(false) };
+        let state = self.target.read_name_state(self.name).await?;
+        Ok(self.target.find_restored_manifest(&state, position).is_some())
     }
 
     fn list_staging_names(&self) -> Vec<TenantName> {
@@ -298,6 +398,32 @@ impl<C: ClusterConnection> Replacement<'_, C> {
         })
     }
 
+    /// Stores that step 3 is complete.
+    async fn mark_applied(&mut self) -> Result<()> {
+        let applied = AppliedReplacement { name: self.name.clone(), entry: self.entry.clone() };
+        let update = self.target.update_pending_restores(|pending| {
+            self.check_entry(pending.replacements.get(self.name) == Some(&self.entry))?;
+            pending.applied_replacements.retain(|old| {
+                (&old.name, &old.entry.command_hash) != (self.name, &self.entry.command_hash)
+            });
+            pending.applied_replacements.push(applied.clone());
+            // The replacement has superseded the unfinished restores into its name.
+            pending.restores.retain(|old| old.name != *self.name);
+            Ok(())
+        });
+        update.await?;
+        self.is_applied = true;
+        Ok(())
+    }
+
+    async fn update_entry(&mut self, update: impl FnOnce(&mut PendingReplacement)) -> Result<()> {
+        let mut entry = self.entry.clone();
+        update(&mut entry);
+        self.write_entry(Some(&self.entry), Some(&entry)).await?;
+        self.entry = entry;
+        Ok(())
+    }
+
     /// Replaces the stored entry of this name, which must be `expected`, by `new`.
     async fn write_entry(
         &self,
@@ -306,18 +432,19 @@ impl<C: ClusterConnection> Replacement<'_, C> {
     ) -> Result<()> {
         let update = self.target.update_pending_restores(|pending| {
             let stored = pending.replacements.remove(self.name);
-            ensure!(
-                [expected, new].contains(&stored.as_ref()),
-                "another `lantern restore --replace` of tenant {} is running",
-                self.name
-            );
-            match new {
-                Some(new) => _ = pending.replacements.insert(self.name.clone(), new.clone()),
-                // The replacement has superseded the unfinished restores into its name.
-                None => pending.restores.retain(|old| old.name != *self.name),
-            }
+            self.check_entry([expected, new].contains(&stored.as_ref()))?;
+            pending.replacements.extend(new.map(|new| (self.name.clone(), new.clone())));
             Ok(())
         });
         update.await
+    }
+
+    fn check_entry(&self, is_expected: bool) -> Result<()> {
+        ensure!(
+            is_expected,
+            "another `lantern restore --replace` of tenant {} is running",
+            self.name
+        );
+        Ok(())
     }
 }

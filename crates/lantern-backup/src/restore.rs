@@ -190,15 +190,17 @@ impl Restore<'_> {
         if let Some(old) = pending.restores.iter().rfind(|old| old.name == *name)
             && old.command_hash == selection.command_hash
             && [old.source_position, old.position.next()].contains(&source.checkpoint_position)
-            && target.is_restored_at(&state, old.position)
+            && (target.find_restored_manifest(&state, old.position))
+                .is_some_and(|manifest| manifest.state != ManifestState::Deleted)
         {
             return Ok(None);
         }
-        let NameState::Unused(tombstone_position) = state else {
+        let NameState::Unused(tombstone) = state else {
             bail!(
                 "the name {name} is in use in the target, by a tenant or its history; pass --replace to replace it, or --as with an unused name"
             )
         };
+        let tombstone_position = tombstone.map(|old| old.checkpoint_position).unwrap_or_default();
         // With `--as`, this manifest may be damaged, and no backup then copies it.
         let object = target.bucket.get(&get_manifest_key(source_name), PRIORITY).await?;
         let original = object.and_then(|object| decode_manifest(source_name, &object.bytes).ok());

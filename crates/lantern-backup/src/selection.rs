@@ -23,6 +23,8 @@ pub struct RestoreOptions {
     pub new_name: Option<TenantName>,
     /// Selects the generation that was the newest at this Unix time.
     pub time_ms: Option<u64>,
+    /// Lets a replacement discard the result of the one with this id, which had the same options.
+    pub superseded_id: Option<String>,
 }
 
 /// The tenants that [`RestoreOptions`] select in a backup.
@@ -46,7 +48,7 @@ impl Selection {
     pub async fn read_backup(
         backup: &Database,
         target: &Database,
-        RestoreOptions { tenants, new_name, time_ms }: &RestoreOptions,
+        RestoreOptions { tenants, new_name, time_ms, .. }: &RestoreOptions,
     ) -> Result<Self> {
         ensure!(new_name.is_none() || tenants.len() == 1, "--as needs exactly one --tenant");
         let new_name = new_name.clone().filter(|name| !tenants.contains(name));

@@ -26,8 +26,8 @@ use crate::{
 
 /// What a database has under a tenant's name.
 pub(crate) enum NameState {
-    /// The name has neither a tenant nor a history. Its tombstone, if any, is at this position.
-    Unused(Position),
+    /// The name has neither a tenant nor a history. It may have this tombstone.
+    Unused(Option<Box<StoredManifest>>),
     /// The name has a tenant, or the history of a deleted one.
     InUse(Box<StoredManifest>),
     /// The manifest is unreadable or lost, so only a deletion through a node fences its owner.
@@ -46,16 +46,20 @@ impl Database {
         };
         Ok(match manifest {
             Some(manifest) if is_name_in_use(&manifest) => NameState::InUse(manifest.into()),
-            Some(tombstone) => NameState::Unused(tombstone.checkpoint_position),
+            Some(tombstone) => NameState::Unused(Some(tombstone.into())),
             None if has_tenant_objects(&self.bucket, name, PRIORITY).await? => NameState::Damaged,
-            None => NameState::Unused(Position(0)),
+            None => NameState::Unused(None),
         })
     }
 
-    /// Returns whether `state` is the live tenant that [`restore_tenant`] has created at `position`.
-    pub(crate) fn is_restored_at(&self, state: &NameState, position: Position) -> bool {
-        matches!(state, NameState::InUse(manifest) if manifest.state != ManifestState::Deleted
-            && is_recovered_after(&self.context, manifest, position))
+    /// Returns the manifest in `state` if [`restore_tenant`] has created that tenant at `position` or later.
+    pub(crate) fn find_restored_manifest<'a>(
+        &self,
+        state: &'a NameState,
+        position: Position,
+    ) -> Option<&'a Manifest> {
+        let NameState::InUse(manifest) = state else { return None };
+        is_recovered_after(&self.context, manifest, position).then_some(manifest)
     }
 
     /// Fails if a node of this database may be unable to read `copy`.
@@ -117,22 +121,38 @@ pub(crate) async fn restore_tenant(
         }
         return Ok(());
     }
+    copy_tenant(backup, target, source, &tombstone, old_keys).await
+}
 
+/// Returns the first epoch of a restored tenant that replaces `tombstone`. A creation that has
+/// looked the absent name up expects the epoch before it as its incarnation.
+pub(crate) fn get_restored_epoch(tombstone: &Manifest) -> Epoch {
+    tombstone.epoch.next().next()
+}
+
+/// Replaces `tombstone`, which reserves a name in `target`, by a copy of `source`. It reuses those
+/// of `old_keys` that have objects of `source`.
+pub(crate) async fn copy_tenant(
+    backup: &Database,
+    target: &Database,
+    source: Manifest,
+    tombstone: &StoredManifest,
+    old_keys: BTreeSet<String>,
+) -> Result<()> {
     let mut copied_keys = target.filter_existing_keys(old_keys.clone()).await?;
     let old_keys = BTreeMap::from_iter(
-        old_keys.into_iter().map(|key| (format_copied_key(&tombstone, &key), key)),
+        old_keys.into_iter().map(|key| (format_copied_key(tombstone, &key), key)),
     );
     let get_new_key = |key: &str| {
-        let new_key = format_copied_key(&tombstone, key);
+        let new_key = format_copied_key(tombstone, key);
         old_keys.get(&new_key).cloned().unwrap_or(new_key)
     };
     let copy = async {
         target.copy_objects(backup, &source, &mut copied_keys, get_new_key).await?;
-        anyhow::Ok(encode_recovered_state(&target.context, &source, &tombstone, get_new_key).await?)
+        anyhow::Ok(encode_recovered_state(&target.context, &source, tombstone, get_new_key).await?)
     };
-    let checkpoint_state = run_with_reminders(&target.context, &tombstone, copy).await??;
-    // A creation that has looked the absent name up expects the next epoch as its incarnation.
-    let epoch = tombstone.epoch.next().next();
+    let checkpoint_state = run_with_reminders(&target.context, tombstone, copy).await??;
+    let (name, epoch) = (&tombstone.tenant, get_restored_epoch(tombstone));
     // A late copy of the request that deleted the tenant here must not find its incarnation.
     let keeps_incarnation = tombstone.incarnation == Epoch(0) && *name == source.tenant;
     let manifest = Manifest {
@@ -143,6 +163,6 @@ pub(crate) async fn restore_tenant(
         checkpoint_state,
         ..source
     };
-    target.log.write_unowned_manifest(Some(&tombstone), manifest).await?;
+    target.log.write_unowned_manifest(Some(tombstone), manifest).await?;
     Ok(())
 }

@@ -147,6 +147,12 @@ impl Client {
         Ok(())
     }
 
+    /// Makes the nodes of other databases refuse every request. For `lantern restore --replace`.
+    #[doc(hidden)]
+    pub fn require_database(&self, database_id: header::HeaderValue) {
+        self.0.headers.lock().insert(lantern_api::DATABASE_HEADER, database_id);
+    }
+
     /// Returns the handle of a tenant, without a request.
     pub fn get_tenant(&self, name: TenantName) -> TenantClient {
         let session = self.0.sessions.lock().entry(name.clone()).or_default().clone();

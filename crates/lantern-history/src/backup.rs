@@ -120,17 +120,16 @@ pub async fn encode_backup_state(
     Ok(state.encode())
 }
 
-/// Returns whether the last restore of the tenant of `manifest` was from a backup, in place of a
-/// tombstone at `position`.
+/// Returns whether the tenant of `manifest` was restored from a backup, in place of a tombstone at
+/// `position` or later. Only such a restore raises the generation to a position, and no rollback
+/// lowers it.
 pub fn is_recovered_after(
     context: &TenantContext,
     manifest: &Manifest,
     position: Position,
 ) -> bool {
-    open_manifest(context, manifest).is_ok_and(|snapshot| {
-        let schema = snapshot.get_schema();
-        schema.is_restored_after(position.0) && !schema.is_restored_after(position.next().0)
-    })
+    open_manifest(context, manifest)
+        .is_ok_and(|snapshot| snapshot.get_schema().is_restored_after(position.0))
 }
 
 /// Returns the state of `backup` as the one that replaces `tombstone`. Its objects must have

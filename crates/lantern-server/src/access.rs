@@ -54,8 +54,9 @@ pub(crate) fn open_token_account(
     state.node.get_ledger().open_account(key, MemoryUse::Request)
 }
 
+/// Returns the value of the header `Lantern-Database`.
 /// A node also starts with a damaged `database_id`, which can have any length and characters.
-pub(crate) fn encode_database_id(database_id: &str) -> HeaderValue {
+pub fn encode_database_id(database_id: &str) -> HeaderValue {
     let bytes = Vec::from_iter(database_id.bytes().filter(u8::is_ascii_alphanumeric).take(64));
     HeaderValue::try_from(bytes).expect("letters and digits are a header value")
 }

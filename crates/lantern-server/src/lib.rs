@@ -41,6 +41,7 @@ use std::{
     },
 };
 
+pub use access::encode_database_id;
 pub use credentials::TlsFiles;
 use lantern_bucket::{Bucket, BucketError};
 use lantern_node::{ClusterError, Node, NodeOptions};

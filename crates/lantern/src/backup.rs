@@ -13,6 +13,7 @@ use lantern_backup::{
 };
 use lantern_client::Client;
 use lantern_runtime::Runtime;
+use lantern_server::encode_database_id;
 use serde::de::IgnoredAny;
 
 use crate::{connection::ConnectionArguments, serve::BucketArguments};
@@ -73,6 +74,9 @@ pub struct RestoreArguments {
     /// Replace the one --tenant in the cluster at --url, which erases its present state and its history
     #[arg(long, requires = "tenants")]
     replace: bool,
+    /// Replace the tenant again, although the same command has replaced it; the refusal names the id
+    #[arg(long, value_name = "ID", requires = "replace")]
+    supersede: Option<String>,
     #[command(flatten, next_help_heading = "Options of --replace")]
     connection: ConnectionArguments,
 }
@@ -112,15 +116,19 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let backup =
         database.locate_backup(arguments.from, arguments.from_endpoint, arguments.from_region);
     let time_ms = at.map(|time| parse_time_ms("--at", &time)).transpose()?;
-    let options = RestoreOptions { tenants, new_name, time_ms };
+    let options = RestoreOptions { tenants, new_name, time_ms, superseded_id: arguments.supersede };
     run_transfer(backup, database, async |source, target, progress| {
         if !replace {
             return restore_database(source, target, &options, progress).await.map(format_summary);
         }
         progress.set_length(1);
         let cluster = ClientConnection(connection.create_client()?);
-        (cluster.0.get_cluster_status::<IgnoredAny>().await)
-            .context("--replace needs a node at --url, and admin on all tenants")?;
+        let database_id = (target.read_id().await?)
+            .context("--replace needs a running cluster, but --bucket has no object cluster/id")?;
+        cluster.0.require_database(encode_database_id(&database_id));
+        cluster.0.get_cluster_status::<IgnoredAny>().await.context(
+            "the node at --url is unavailable or does not serve --bucket, or --token lacks admin on all tenants",
+        )?;
         replace_tenant(source, &location, target, &cluster, &options).await.map(format_replacement)
     })
     .await
@@ -140,7 +148,9 @@ fn format_replacement(outcome: ReplacementOutcome) -> String {
         outcome.source_position
     );
     match outcome.resumed_start_time_ms.map(format_time_ms) {
-        Some(time) => format!("completed the interrupted replacement of {time}: {result}"),
+        Some(time) => format!(
+            "the replacement of {time} is complete, and any later commits are kept: {result}"
+        ),
         None => result,
     }
 }

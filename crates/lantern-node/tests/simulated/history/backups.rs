@@ -9,6 +9,7 @@ mod generations;
 mod host_clocks;
 mod identity;
 mod indexing;
+mod kill_sweeps;
 mod late_checkpoints;
 mod positions;
 mod read_faults;
@@ -49,7 +50,12 @@ async fn create_backup(retention_seconds: u64) -> (TestTenant, MemoryBucket) {
 
 fn create_options(new_name: Option<&str>, time_ms: Option<u64>) -> RestoreOptions {
     let new_name = new_name.map(|name| name.parse().unwrap());
-    RestoreOptions { tenants: vec!["tenant".parse().unwrap()], new_name, time_ms }
+    RestoreOptions {
+        tenants: vec!["tenant".parse().unwrap()],
+        new_name,
+        time_ms,
+        superseded_id: None,
+    }
 }
 
 /// Leaves a backup without a record, generations and markers, as an earlier release has written it.

@@ -193,7 +193,8 @@ async fn adoption_ends_without_a_damaged_tenant_and_keeps_its_replaced_copy() {
 
     let time_ms = parse_time_ms("--at", advice.rsplit_once("--at ").unwrap().1).unwrap();
     let tenants = vec!["common".parse().unwrap()];
-    let options = RestoreOptions { tenants, time_ms: Some(time_ms + 1), new_name: None };
+    let options =
+        RestoreOptions { tenants, time_ms: Some(time_ms + 1), new_name: None, superseded_id: None };
     let message = restored.restore_backup_with(backup, &options).await.unwrap_err();
     assert!(message.contains("no generation"), "{message}");
     let options = RestoreOptions { time_ms: Some(time_ms), ..options };
@@ -263,8 +264,12 @@ async fn partial_adoption_keeps_no_tenant_of_an_abandoned_adoption() {
 /// Restores `common` with the `--at` in `advice`, starts a node, and returns the tenant's row ids.
 async fn restore_last_copy(target: &TestTenant, backup: &MemoryBucket, advice: &str) -> Value {
     let time_ms = Some(parse_time_ms("--at", advice.rsplit_once("--at ").unwrap().1).unwrap());
-    let options =
-        RestoreOptions { tenants: vec!["common".parse().unwrap()], time_ms, new_name: None };
+    let options = RestoreOptions {
+        tenants: vec!["common".parse().unwrap()],
+        time_ms,
+        new_name: None,
+        superseded_id: None,
+    };
     target.restore_backup_with(backup, &options).await.unwrap();
     target.cluster.start_nodes([0]).await;
     target.with_name("common").list_ids(json!({})).await

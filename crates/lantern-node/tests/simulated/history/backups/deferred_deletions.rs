@@ -135,8 +135,12 @@ async fn generation_stays_while_a_restore_reads_it() {
     tenant.write_backup(&backup).await.unwrap();
     sleep_seconds(RETENTION_SECONDS - 5).await;
     let source = tenant.open_with_fault(&backup, ReadFault::delay_prefix("runs/", 15));
-    let options =
-        RestoreOptions { tenants: vec![tenant.name.parse().unwrap()], new_name: None, time_ms };
+    let options = RestoreOptions {
+        tenants: vec![tenant.name.parse().unwrap()],
+        new_name: None,
+        time_ms,
+        superseded_id: None,
+    };
     let (result, _backup_result) =
         tokio::join!(restore_database(&source, &target, &options, &progress), async {
             sleep_seconds(7).await;

@@ -38,6 +38,7 @@ impl TestTenant {
             tenants: vec![self.name.parse().unwrap()],
             new_name: copy.name.parse().ok(),
             time_ms: Some(time_ms),
+            superseded_id: None,
         };
         self.restore_backup_with(backup, &options).await?;
         Ok(copy.list_ids(json!({})).await)

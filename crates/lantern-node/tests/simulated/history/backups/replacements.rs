@@ -20,9 +20,9 @@ use crate::harness::{TestCluster, create_commit, sleep_seconds};
 const MANIFEST_KEY: &str = "tenants/tenant/manifest";
 
 /// Calls node 0. With `stops_after_purge`, the replacement fails once its first purge has taken effect.
-struct NodeConnection<'a> {
-    cluster: &'a TestCluster,
-    stops_after_purge: bool,
+pub(super) struct NodeConnection<'a> {
+    pub cluster: &'a TestCluster,
+    pub stops_after_purge: bool,
 }
 
 impl ClusterConnection for NodeConnection<'_> {
@@ -63,7 +63,7 @@ impl TestTenant {
         Box::pin(replacement).await.map_err(|error| format!("{error:#}"))
     }
 
-    async fn replace_with(
+    pub(super) async fn replace_with(
         &self,
         backup: &MemoryBucket,
         options: &RestoreOptions,
@@ -72,7 +72,10 @@ impl TestTenant {
         self.replace_through(connection, backup, options).await
     }
 
-    async fn replace_from(&self, backup: &MemoryBucket) -> Result<ReplacementOutcome, String> {
+    pub(super) async fn replace_from(
+        &self,
+        backup: &MemoryBucket,
+    ) -> Result<ReplacementOutcome, String> {
         self.replace_with(backup, &create_options(None, None)).await
     }
 
@@ -84,7 +87,7 @@ impl TestTenant {
     }
 
     /// Returns the staging tenants that exist or can be undeleted.
-    async fn list_staging_tenants(&self) -> Vec<TestTenant> {
+    pub(super) async fn list_staging_tenants(&self) -> Vec<TestTenant> {
         let mut tenants = Vec::new();
         for key in self.cluster.store.inspect_keys("tenants/tenant.staging-") {
             let staging = self.with_name(key.leak().split('/').nth(1).unwrap());
@@ -108,8 +111,14 @@ impl TestTenant {
     }
 }
 
+/// Returns the options that the refusal `message` advises.
+pub(super) fn create_superseding_options(message: &str) -> RestoreOptions {
+    let (_, id) = message.rsplit_once("add --supersede ").expect(message);
+    RestoreOptions { superseded_id: Some(id.to_owned()), ..create_options(None, None) }
+}
+
 /// Returns a tenant that has changed its rows and settings since a backup, that backup, and the old settings.
-async fn create_changed_tenant() -> (TestTenant, MemoryBucket, Value) {
+pub(super) async fn create_changed_tenant() -> (TestTenant, MemoryBucket, Value) {
     let (tenant, backup) = (TestTenant::start(DAY_SECONDS).await, MemoryBucket::default());
     tenant.upsert_row("a", "x").await;
     let quotas =
@@ -141,9 +150,14 @@ async fn replacement_restores_rows_settings_and_request_ids_and_erases_the_rest(
     }
     assert_eq!(tenant.list_damaged_keys(&tenant.cluster.store).await, [""; 0]);
 
-    // A command that has succeeded leaves no state, so the same one replaces the tenant again.
-    tenant.replace_from(&backup).await.unwrap();
+    // The same command may be the rerun of one that was killed just before its exit.
+    let options = create_superseding_options(&tenant.replace_from(&backup).await.unwrap_err());
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "d"]));
+    tenant.replace_with(&backup, &options).await.unwrap();
     tenant.assert_replaced(&settings).await;
+    tenant.upsert_row("e", "x").await;
+    assert!(tenant.replace_with(&backup, &options).await.unwrap_err().contains("--supersede"));
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "e"]));
     tenant.write_backup(&backup).await.unwrap();
 }
 
@@ -413,7 +427,7 @@ async fn staging_tenant_from_an_earlier_day_replaces_no_tenant_until_one_of_them
 
 #[lantern_virtual_time::test]
 async fn rerun_that_is_advised_only_for_the_cleanup_keeps_later_commits() {
-    let mut warning_count = 0;
+    let mut cleanup_count = 0;
     for write_count in 0.. {
         let (tenant, backup, _) = create_changed_tenant().await;
         let fault = ReadFault::FailAfterWrites(write_count.into());
@@ -426,13 +440,17 @@ async fn rerun_that_is_advised_only_for_the_cleanup_keeps_later_commits() {
         if format!("{error:#}").contains("is replaced; repeat this command to purge") {
             tenant.upsert_row("later", "x").await;
             expected_ids.push("later");
+            cleanup_count += 1;
         }
-        warning_count += usize::from(format!("{error:#}").contains("may replace the tenant again"));
-        tenant.replace_from(&backup).await.unwrap();
+        if let Err(message) = tenant.replace_from(&backup).await {
+            // The failed PUT has removed the entry, so this may be a new request.
+            assert!(message.contains("--supersede") && expected_ids.len() == 2, "{message}");
+        }
+        assert!(tenant.list_staging_tenants().await.is_empty());
         assert_eq!(tenant.list_ids(json!({})).await, json!(expected_ids), "{error:#}");
         tenant.cluster.kill_node(0);
     }
-    assert!(warning_count > 0, "no write_count has failed the last PUT");
+    assert_eq!(cleanup_count, 2, "step 4 has two PUTs");
 }
 
 #[lantern_virtual_time::test]
@@ -530,4 +548,25 @@ async fn replacement_by_a_generation_does_not_need_the_newest_manifest() {
         tenant.replace_with(&backup, &create_options(None, Some(time_ms))).await.unwrap();
         tenant.assert_replaced(&settings).await;
     }
+}
+
+#[lantern_virtual_time::test]
+async fn repeated_command_succeeds_only_while_the_tenant_equals_the_selected_copy() {
+    let (tenant, backup, settings) = create_changed_tenant().await;
+    tenant.replace_from(&backup).await.unwrap();
+    tenant.write_backup(&backup).await.unwrap();
+    assert!(tenant.replace_from(&backup).await.unwrap().resumed_start_time_ms.is_some());
+
+    let (other, other_backup) = create_backup(0).await;
+    other.upsert_row("b", "x").await;
+    other.upsert_row("c", "x").await;
+    other.write_backup(&other_backup).await.unwrap();
+    let message = tenant.replace_from(&other_backup).await.unwrap_err();
+    assert!(message.contains("copy is now at position 3"), "{message}");
+
+    tenant.replace_objects("runs/tenant/", None);
+    let message = tenant.replace_from(&backup).await.unwrap_err();
+    assert!(message.contains("is missing"), "{message}");
+    tenant.replace_with(&backup, &create_superseding_options(&message)).await.unwrap();
+    tenant.assert_replaced(&settings).await;
 }

@@ -32,7 +32,7 @@ fn create_options(names: &[&str], new_name: Option<&str>) -> RestoreOptions {
     RestoreOptions {
         tenants: names.iter().map(|name| name.parse().unwrap()).collect(),
         new_name: new_name.map(|name| name.parse().unwrap()),
-        time_ms: None,
+        ..Default::default()
     }
 }
 

@@ -1,0 +1,41 @@
+# The database remembers each replacement
+
+## Problem
+
+`restore --replace` had two promises that conflict: a rerun keeps later commits, and the same command replaces the tenant again once it has succeeded.
+It chose between them by looking at the tenant, and chose wrongly in both directions: it [purged later commits](bugs/repeated-replacement-purged-later-commits.md),
+and it [reported a replacement that it had not made](bugs/abandoned-replacement-made-the-next-a-no-op.md).
+A command that is killed just before its exit leaves the same bucket as one that has exited, so no stored state can tell its rerun from a new request.
+
+## Options
+
+| Option | Result |
+|---|---|
+| An optional request id | The default stays unsafe |
+| A required request id | Every runbook changes, also for the first replacement of a tenant |
+| Remember a finished command for a day | A later rerun still discards commits, and the answer depends on a clock |
+| Replace again if the tenant has no later commit | A commit between that check and the purge is lost, since a purge has no condition on the position |
+| **Remember it for good, and let a new request name it** | Chosen. `--supersede ID` works once, because the new replacement gets a new id, so that command is safe to repeat too |
+
+## What is stored
+
+| Time | In `cluster/pending-restores` |
+|---|---|
+| Before the staging tenant | The entry, with the incarnation to purge |
+| Before the manifest write of the swap | The position and the incarnation that this write creates |
+| After that write | An applied replacement, which is never removed |
+| Before the purge of the staging tenant | A flag in the entry |
+
+The manifest and the entry are two objects, so a kill can fall between the swap and its record. The rerun then compares the manifest with the stored incarnation and position.
+The incarnation alone is not enough: a client that creates, deletes and creates the name reaches the same number. A rollback changes neither. An undelete in that interval changes both,
+and the rerun then purges nothing and reports a tenant that was created again.
+
+The entries do not repeat the database's id. They are in that database's prefix, no backup copies them, and a `cluster/id` that is lost and created again must not make the command forget them.
+The id goes to the nodes instead, with [every request](bugs/replacement-purged-a-tenant-of-another-database.md).
+
+## The check
+
+`kill_sweeps.rs` kills a replacement, a backup and both kinds of restore after each of their bucket requests. It then applies commits, rollbacks, undeletes, compactions and node crashes, and compares the rerun's result with the acknowledged rows.
+
+I had expected the flag to separate an abandoned replacement from an interrupted one entirely. The sweep found the one request at which it cannot: the flag is stored, the purge is not sent, and the operator purges the staging tenant.
+That bucket equals the one after the command's own purge, so for a day the same command counts as the rerun. It exits with 0, and prints the time of the replacement and that later commits are kept.
