@@ -1,6 +1,9 @@
 //! Combines the data of one snapshot with the request ids of another, without rewriting a run.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+};
 
 use futures::future::try_join_all;
 use lantern_run::{CompactString, DeadEdges, PartData, PartSummary, Run, RunError, TenantSchema};
@@ -59,10 +62,13 @@ impl Snapshot {
     }
 
     /// Returns the keys of the runs in which `source` reads nothing that this snapshot does not read,
-    /// and those of their row files.
-    pub async fn list_covering_run_keys(&self, source: &Self) -> Result<Vec<String>, RunError> {
+    /// and those of their row files that no other run of `source` references.
+    pub async fn list_covering_run_keys(
+        &self,
+        source: &Self,
+    ) -> Result<BTreeSet<String>, RunError> {
         let (parts, source_parts) = futures::try_join!(self.load_parts(), source.load_parts())?;
-        let mut keys = Vec::new();
+        let mut keys = BTreeSet::new();
         for part in parts {
             if let Some(run) = part.data.get_run()
                 && let Some(shared) =
@@ -76,6 +82,12 @@ impl Snapshot {
                     == shared.data.get_masked_fields(source.get_schema())
             {
                 keys.extend(run.get_reference().iterate_file_keys().cloned());
+            }
+        }
+        // A run that is not covered may read other rows of a shared file.
+        for run in source_parts.iter().filter_map(|part| part.data.get_run()) {
+            if !keys.contains(&run.get_reference().key) {
+                run.get_reference().iterate_file_keys().for_each(|key| _ = keys.remove(key));
             }
         }
         Ok(keys)

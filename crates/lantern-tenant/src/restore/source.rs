@@ -1,6 +1,6 @@
 //! Does the transfers of a restore while the tenant still accepts commits.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use lantern_bucket::Priority;
@@ -30,8 +30,7 @@ impl PreparedRestore {
         present: &Snapshot,
         has_history: bool,
     ) -> Result<()> {
-        let mut skipped_keys =
-            BTreeSet::from_iter(present.list_covering_run_keys(&self.source.snapshot).await?);
+        let mut skipped_keys = present.list_covering_run_keys(&self.source.snapshot).await?;
         let bucket = scope.get_context().store.cache.get_bucket();
         if let (RestoreBase::Snapshot(encoding), false) = (&self.base, has_history) {
             let mut errors = verify_new_objects(bucket, encoding, &mut skipped_keys).await;

@@ -113,3 +113,29 @@ async fn backup_copies_each_row_file_once() {
     tenant.lose_bucket(backup).await;
     assert_eq!(tenant.scan_rows(json!({})).await, rows);
 }
+
+#[lantern_virtual_time::test]
+async fn restore_checks_a_row_file_that_it_shares_with_an_unchanged_run() {
+    let _thresholds = ShrunkThresholds::new(Shrinking::All);
+    for (retention_seconds, content) in [(0, Some("damaged")), (0, None), (DAY_SECONDS, None)] {
+        let tenant = TestTenant::start(retention_seconds).await;
+        let first_position = tenant.checkpoint_new_rows(&[SECRET_ID]).await;
+        tenant.call_operation(CreatePin { id: "first".into() }, json!({})).await;
+        let file_key = tenant.list_keys_with_secret().into_iter().find(|key| key.contains(".rows"));
+        tenant.merge_present_runs().await;
+        sleep_seconds(10).await;
+        // The merged run stays for its request ids, and references the row file of the restored one.
+        tenant.restore_position(first_position).await;
+        let pin = tenant.call_operation(CreatePin { id: "second".into() }, json!({})).await;
+        let position = tenant.commit_operations([json!({"op": "delete", "id": SECRET_ID})]).await;
+        tenant.replace_objects(&file_key.unwrap(), content.map(Into::into));
+        let restore = json!({"request_id": "restore", "position": pin["position"]});
+        let case = format!("retention_seconds={retention_seconds}, content={content:?}");
+        assert_eq!(tenant.get_error_code(Restore, restore).await, "corruption", "{case}");
+        assert_eq!(
+            tenant.call_operation(Describe, json!({})).await["position"],
+            position,
+            "{case}"
+        );
+    }
+}
