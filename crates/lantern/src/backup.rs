@@ -95,7 +95,8 @@ impl ClusterConnection for ClientConnection {
 
 pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
     let BackupArguments { database, tenants, listing_lag, keep, adopt, .. } = arguments;
-    let backup = database.locate_backup(arguments.to, arguments.to_endpoint, arguments.to_region);
+    let backup =
+        database.locate_backup(arguments.to, arguments.to_endpoint, arguments.to_region)?;
     let options = BackupOptions { tenants, listing_lag, adopts_target: adopt, retention: keep };
     run_transfer(database, backup, async |source, target, progress| {
         let start_time_ms = source.get_unix_time_ms();
@@ -114,7 +115,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let RestoreArguments { database, tenants, new_name, at, replace, connection, .. } = arguments;
     let location = arguments.from.trim_end_matches('/').to_owned();
     let backup =
-        database.locate_backup(arguments.from, arguments.from_endpoint, arguments.from_region);
+        database.locate_backup(arguments.from, arguments.from_endpoint, arguments.from_region)?;
     let time_ms = at.map(|time| parse_time_ms("--at", &time)).transpose()?;
     let options = RestoreOptions { tenants, new_name, time_ms, superseded_id: arguments.supersede };
     run_transfer(backup, database, async |source, target, progress| {

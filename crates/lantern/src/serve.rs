@@ -135,11 +135,11 @@ impl BucketArguments {
         bucket: String,
         endpoint: Option<String>,
         region: Option<String>,
-    ) -> Self {
+    ) -> Result<Self> {
         let mut overrides = read_store_variables("LANTERN_BACKUP_");
         // Each setting has several names, here in the order of their precedence.
-        let find_value = |names: &[&str]| {
-            let find_variable = |name| overrides.iter().find(|(other, _)| other == name);
+        let find_value = |variables: &[(String, String)], names: &[&str]| {
+            let find_variable = |name| variables.iter().find(|(other, _)| other == name);
             names.iter().find_map(find_variable).map(|(_, value)| value.clone())
         };
         let is_azure = bucket.starts_with(AZURE_SCHEME);
@@ -148,12 +148,25 @@ impl BucketArguments {
             false => &["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"],
         };
         let has_same_protocol = is_azure == self.bucket.starts_with(AZURE_SCHEME);
-        let endpoint = endpoint
-            .or(find_value(endpoint_names))
-            .or(self.endpoint.clone().filter(|_| has_same_protocol));
-        let region = region.or(find_value(&["AWS_REGION", "AWS_DEFAULT_REGION"]));
+        let endpoint = endpoint.or(find_value(&overrides, endpoint_names));
+        let database_endpoint = self.endpoint.clone().filter(|_| has_same_protocol);
+        // An Azure endpoint selects an account, whatever the account's name is set to.
+        let variables = read_store_variables("");
+        if is_azure
+            && endpoint.is_none()
+            && (database_endpoint.is_some() || find_value(&variables, endpoint_names).is_some())
+            && let [Some(account), Some(backup_account)] = [&variables, &overrides]
+                .map(|variables| find_value(variables, &["AZURE_STORAGE_ACCOUNT_NAME"]))
+        {
+            ensure!(
+                account == backup_account,
+                "the backup is in the Azure account {backup_account:?}, but the endpoint is that of the account {account:?}; pass --to-endpoint or --from-endpoint, or set LANTERN_BACKUP_AZURE_STORAGE_ENDPOINT"
+            );
+        }
+        let endpoint = endpoint.or(database_endpoint);
+        let region = region.or(find_value(&overrides, &["AWS_REGION", "AWS_DEFAULT_REGION"]));
         overrides.extend(region.map(|region| ("AWS_REGION".to_owned(), region)));
-        Self { bucket, endpoint, overrides, ..*self }
+        Ok(Self { bucket, endpoint, overrides, ..*self })
     }
 
     pub fn create_bucket(self, runtime: &Runtime) -> Result<Bucket> {
