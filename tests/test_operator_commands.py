@@ -63,3 +63,14 @@ def test_backup_in_another_azure_account_does_not_inherit_the_endpoint(endpoint_
         assert paths == []
         assert "403" in run_failing_command([*arguments, f"{flag}-endpoint={url}/offsite"], environment).stderr
         assert all(path.startswith(("/database/live", "/offsite/backup")) for path in paths), paths
+
+
+@pytest.mark.parametrize("flags", [[], ["--json"], ["--deleted"], ["--deleted", "--json"]])
+def test_failed_listing_prints_the_names_before_the_cursor_that_it_advises(flags):
+    time = "2027-01-01T00:00:00Z"
+    deleted_tenant = {"name": "first-deleted", "deleted_at": time, "restorable_until": time}
+    first_page = {"tenants": ["first-live"], "deleted_tenants": [deleted_tenant], "next_cursor": "last"}
+    with serve_replies(lambda path: (400, {}) if "cursor=" in path else (200, first_page)) as url:
+        result = run_failing_command(["tenants", f"--url={url}", *flags], {})
+    assert "continue with --after last" in result.stderr
+    assert ("first-deleted" if "--deleted" in flags else "first-live") in result.stdout

@@ -3,10 +3,10 @@
 
 use std::{collections::BTreeSet, fs, io::ErrorKind, path::Path, pin::pin};
 
-use futures::TryStreamExt;
+use futures::{TryStreamExt, future::try_join_all};
 use lantern_api::TenantName;
 use lantern_backup::{
-    CATALOG_KEY, LEGACY_RECORD_KEY, ManifestVersions, RECORD_KEY, is_empty_tombstone,
+    CATALOG_KEY, LEGACY_RECORD_KEY, ManifestVersions, RECORD_KEY, VERSIONS_KEY, is_empty_tombstone,
     is_unfinished_tombstone,
 };
 use lantern_bucket::{Bucket, BucketError};
@@ -25,6 +25,14 @@ use crate::{
 /// largest object, so 16 large tenants or hundreds of small ones are checked at once.
 const MAX_CHARGED_BYTES: u64 = 16 << 20;
 const MEMORY_BYTES: usize = 256 << 20;
+
+/// The file in which a check of all tenants keeps its progress.
+#[derive(Clone, Copy)]
+pub struct ProgressFile<'a> {
+    pub path: &'a Path,
+    /// Identifies the store and the prefix. The file of another location is refused.
+    pub location: &'a str,
+}
 
 /// The content of the progress file, as JSON.
 #[derive(Default, Serialize, Deserialize)]
@@ -56,7 +64,7 @@ impl ScanProgress {
             true => Ok(progress),
             false => Err(report_file_error(
                 path,
-                "it belongs to another database or backup run; delete it",
+                "it belongs to another location, database or backup run; delete it",
             )),
         }
     }
@@ -82,12 +90,14 @@ pub(crate) fn remove_progress_file(path: Option<&Path>) -> Result<(), VerifyErro
     }
 }
 
-/// Returns the ETags of a database's id and of a backup's record, which each run rewrites.
-async fn read_identity(bucket: &Bucket) -> Result<String, BucketError> {
-    let read_etag = async |key| {
+/// Returns `location`, and the ETags of the objects that change when another database takes its
+/// prefix or a backup run ends. The ETags alone are equal in two copies of one prefix, and an
+/// earlier release may have written none of those objects.
+async fn read_identity(bucket: &Bucket, location: &str) -> Result<String, BucketError> {
+    let reads = [DATABASE_ID_KEY, RECORD_KEY, LEGACY_RECORD_KEY, VERSIONS_KEY].map(async |key| {
         Ok::<_, BucketError>(bucket.get(key, PRIORITY).await?.map(|object| object.etag))
-    };
-    Ok(format!("{:?}", futures::try_join!(read_etag(DATABASE_ID_KEY), read_etag(RECORD_KEY))?))
+    });
+    Ok(format!("{location} {:?}", try_join_all(reads).await?))
 }
 
 /// A name that needs no round.
@@ -129,11 +139,13 @@ impl Verifier<'_> {
     /// Returns whether the bucket has any name.
     pub(crate) async fn run_first_pass(
         &mut self,
-        progress_file: Option<&Path>,
+        progress_file: Option<ProgressFile<'_>>,
     ) -> Result<bool, VerifyError> {
         let bucket = self.bucket;
         let mut progress = match progress_file {
-            Some(path) => ScanProgress::load_file(path, read_identity(bucket).await?)?,
+            Some(file) => {
+                ScanProgress::load_file(file.path, read_identity(bucket, file.location).await?)?
+            }
             None => ScanProgress::default(),
         };
         let mut is_backup = !self.cataloged_tenants.is_empty();
@@ -186,7 +198,7 @@ impl Verifier<'_> {
                 self.verified_keys.extend(is_backup.then_some((tenant, keys)));
             }
             progress.last_name = next_cursor;
-            if let Some((path, last_name)) = progress_file.zip(progress.last_name.clone()) {
+            if let Some((file, last_name)) = progress_file.zip(progress.last_name.clone()) {
                 // The rounds must also check the names of a catalog that the listing has lacked.
                 let sort_key = format!("{last_name}/");
                 let names =
@@ -194,7 +206,7 @@ impl Verifier<'_> {
                 progress
                     .remaining_tenants
                     .extend(names.filter(|name| format!("{name}/") <= sort_key).cloned());
-                progress.store_file(path)?;
+                progress.store_file(file.path)?;
             }
         }
         self.report.tenant_count += progress.tenant_count;

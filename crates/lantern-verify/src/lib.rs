@@ -21,9 +21,10 @@ mod tenant;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::Write,
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
+pub use crate::first_pass::ProgressFile;
 use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use lantern_api::TenantName;
@@ -91,15 +92,19 @@ pub enum VerifyError {
     Output(#[from] std::io::Error),
 }
 
-/// Checks `bucket` and prints the report. Fails unless everything was checked and is intact.
-pub async fn run_command(bucket: &Bucket, arguments: Arguments) -> Result<(), VerifyError> {
+/// Checks `bucket`, which is at `location`, and prints the report. Fails unless everything was checked and is intact.
+pub async fn run_command(
+    bucket: &Bucket,
+    location: &str,
+    arguments: Arguments,
+) -> Result<(), VerifyError> {
     let style = ProgressStyle::with_template("{spinner} {human_pos} tenants checked in {elapsed}");
     let progress = ProgressBar::no_length().with_style(style.expect("the template is valid"));
     let result = resume_verification(
         bucket,
         arguments.tenants,
         &progress,
-        arguments.progress_file.as_deref(),
+        arguments.progress_file.as_deref().map(|path| ProgressFile { path, location }),
     )
     .await;
     progress.finish_and_clear();
@@ -135,7 +140,7 @@ pub async fn resume_verification(
     bucket: &Bucket,
     tenants: Vec<TenantName>,
     progress: &ProgressBar,
-    progress_file: Option<&Path>,
+    progress_file: Option<ProgressFile<'_>>,
 ) -> Result<Report, VerifyError> {
     let mut verifier = Verifier {
         bucket,
@@ -172,7 +177,7 @@ pub async fn resume_verification(
         verifier.run_round().await?;
     }
     verifier.check_generations().await?;
-    first_pass::remove_progress_file(progress_file)?;
+    first_pass::remove_progress_file(progress_file.map(|file| file.path))?;
     let mut report = verifier.report;
     report.unchecked_tenants = verifier.suspects.into_keys().collect();
     report.read_bytes = bucket.get_metrics().downloaded_bytes - start_bytes;

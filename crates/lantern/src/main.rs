@@ -138,8 +138,9 @@ fn run_command(command: Command) -> Result<()> {
         #[cfg(feature = "tools")]
         Command::Bench(arguments) => run_async(lantern_bench::run_bench(arguments)),
         Command::Verify { location, options } => run_async(async {
+            let description = location.format_location();
             let bucket = location.create_bucket(&lantern_runtime::Runtime::from_current())?;
-            anyhow::Ok(lantern_verify::run_command(&bucket, options).await?)
+            anyhow::Ok(lantern_verify::run_command(&bucket, &description, options).await?)
         }),
         Command::Backup(arguments) => run_async(backup::run_backup(arguments)),
         Command::Restore(arguments) => run_async(backup::run_restore(arguments)),

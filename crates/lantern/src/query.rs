@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args};
 use lantern_api::{
     Boost, CountQuery, ErrorCode, Filter, GetQuery, Position, Query, QueryRequest, QueryResult,
-    ResultRow, ScanQuery, Schema, SearchQuery, SnippetOptions, TextQuery, VectorQuery,
+    ResultGroup, ResultRow, ScanQuery, Schema, SearchQuery, SnippetOptions, TextQuery, VectorQuery,
     parse_request,
 };
 use lantern_client::TenantClient;
@@ -238,9 +238,10 @@ fn print_result(result: QueryResult) -> io::Result<()> {
         print_table(["source", "label", "target", "fields"], rows)?;
     }
     if let Some(groups) = result.groups.filter(|groups| !groups.is_empty()) {
-        let rows =
-            groups.iter().map(|group| vec![format_value(&group.value), group.count.to_string()]);
-        print_table(["value", "count"], rows)?;
+        print_groups(&groups)?;
+    }
+    if let Some(error_bound) = result.error_bound {
+        writeln!(io::stdout(), "error bound {error_bound}")?;
     }
     if let Some(count) = result.count {
         writeln!(io::stdout(), "count {count}")?;
@@ -267,6 +268,35 @@ fn print_rows(rows: &[ResultRow]) -> io::Result<()> {
             .collect()
     };
     print_table(header.chain(field_names.iter().copied()), rows.iter().map(format_row))
+}
+
+/// The groups of a `count` have a value, and those of an `aggregate` have a key and metrics.
+fn print_groups(groups: &[ResultGroup]) -> io::Result<()> {
+    let metric_names: BTreeSet<&str> = groups
+        .iter()
+        .flat_map(|group| group.metrics.iter().flatten())
+        .map(|(name, _)| name.as_str())
+        .collect();
+    let has_keys = groups.iter().any(|group| group.key.is_some());
+    let header = [if has_keys { "key" } else { "value" }, "count"];
+    let format_group = |group: &ResultGroup| {
+        let key = group.key.clone().map(Value::Array);
+        let format_metric = |name: &&str| {
+            group
+                .metrics
+                .as_ref()
+                .and_then(|metrics| metrics.get(*name))
+                .map(format_value)
+                .unwrap_or_default()
+        };
+        ([format_value(key.as_ref().unwrap_or(&group.value)), group.count.to_string()].into_iter())
+            .chain(metric_names.iter().map(format_metric))
+            .collect()
+    };
+    print_table(
+        header.into_iter().chain(metric_names.iter().copied()),
+        groups.iter().map(format_group),
+    )
 }
 
 fn format_value(value: &Value) -> String {

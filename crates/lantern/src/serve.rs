@@ -180,6 +180,14 @@ impl BucketArguments {
         flags.into_iter().map(str::to_owned).collect()
     }
 
+    /// Returns the settings that select the store and the prefix, without any credentials.
+    pub fn format_location(&self) -> String {
+        let mut variables = read_store_variables("");
+        variables.retain(|(name, _)| name.contains("ENDPOINT") || name.ends_with("ACCOUNT_NAME"));
+        variables.sort();
+        format!("{} {:?} {variables:?}", self.bucket.trim_end_matches('/'), self.endpoint)
+    }
+
     pub fn create_backend(self, runtime: &Runtime) -> Result<Arc<dyn Backend>> {
         if self.bucket.starts_with(AZURE_SCHEME) {
             let options = AzureOptions {

@@ -105,7 +105,14 @@ impl TenantPages {
 pub async fn print_tenants(arguments: TenantsArguments) -> Result<()> {
     let mut pages = TenantPages::start(arguments.connection.create_client()?, arguments.after);
     let (mut tenants, mut deleted_tenants) = (Vec::new(), Vec::new());
-    while let Some(page) = pages.receive_page().await? {
+    let listing_result = loop {
+        let page = match pages.receive_page().await {
+            Ok(Some(page)) => page,
+            Ok(None) => break Ok(()),
+            Err(error) if tenants.is_empty() && deleted_tenants.is_empty() => return Err(error),
+            // The names before a failed page are printed, so that `--after` can add the others.
+            Err(error) => break Err(error),
+        };
         match (arguments.deleted, arguments.json) {
             (false, false) => {
                 let lines = String::from_iter(page.tenants.iter().map(|name| format!("{name}\n")));
@@ -114,10 +121,10 @@ pub async fn print_tenants(arguments: TenantsArguments) -> Result<()> {
             (false, true) => tenants.extend(page.tenants),
             (true, _) => deleted_tenants.extend(page.deleted_tenants),
         }
-    }
+    };
     drop(pages);
     deleted_tenants.sort_by(|left, right| right.deleted_at.cmp(&left.deleted_at));
-    Ok(match (arguments.deleted, arguments.json) {
+    let output = match (arguments.deleted, arguments.json) {
         (false, false) => Ok(()),
         (false, true) => print_json(&tenants),
         (true, false) => print_table(
@@ -127,7 +134,9 @@ pub async fn print_tenants(arguments: TenantsArguments) -> Result<()> {
             }),
         ),
         (true, true) => print_json(&deleted_tenants),
-    }?)
+    };
+    listing_result?;
+    Ok(output?)
 }
 
 pub async fn print_usage(arguments: UsageArguments) -> Result<()> {

@@ -13,7 +13,10 @@ const MAX_LISTING_LAG: Duration = Duration::from_secs(60);
 
 pub(super) async fn check_paging(store: &TestedStore) -> Result<()> {
     store.bucket.probe_listing().await?;
-    let keys: Vec<_> = (0..KEY_COUNT).map(|_| store.create_key("listing")).collect();
+    // In byte order, `listing-a/` precedes `listing/`. A store that sorts each directory separately
+    // has them the other way round, so its pages would omit the tenant `acme-eu` beside `acme`.
+    let get_directory = |index| if index < KEY_COUNT / 2 { "listing-a" } else { "listing" };
+    let keys: Vec<_> = (0..KEY_COUNT).map(|index| store.create_key(get_directory(index))).collect();
     try_join_all(keys.iter().map(|key| store.bucket.create_unique(key, "listed", Priority::Log)))
         .await?;
     let prefix = format!("{}list", store.prefix);
@@ -33,6 +36,10 @@ pub(super) async fn check_paging(store: &TestedStore) -> Result<()> {
             break;
         }
     }
-    ensure!(listed_keys == keys[2..], "expected the keys {:?}, got {listed_keys:?}", &keys[2..]);
+    ensure!(
+        listed_keys == keys[2..],
+        "expected the keys {:?}, got {listed_keys:?}; listings must be in byte order, which those of an Azure account with a hierarchical namespace are not",
+        &keys[2..]
+    );
     Ok(())
 }

@@ -16,6 +16,8 @@ enum Defect {
     IgnoredStartAfter,
     RefusedStartAfter,
     UnorderedListing,
+    /// Lists the content of a directory directly after its name, like Azure's hierarchical namespace.
+    HierarchicalOrder,
 }
 
 struct DefectiveBackend(Arc<dyn Backend>, Defect);
@@ -54,6 +56,14 @@ impl Backend for DefectiveBackend {
     async fn list_page(&self, request: &ListRequest) -> Result<ListPage, BackendError> {
         if self.1 == Defect::RefusedStartAfter && request.start_after.is_some() {
             return Err(ErrorKind::Rejected.into());
+        }
+        if self.1 == Defect::HierarchicalOrder {
+            let split_key = |key: &str| Vec::from_iter(key.split('/').map(str::to_owned));
+            let mut page = self.0.list_page(&ListRequest::new(&request.prefix)).await?;
+            let start_after = request.start_after.as_deref().map(split_key);
+            page.objects.retain(|object| Some(split_key(&object.key)) > start_after);
+            page.objects.sort_by_key(|object| split_key(&object.key));
+            return Ok(page);
         }
         let start_after =
             request.start_after.clone().filter(|_| self.1 != Defect::IgnoredStartAfter);
@@ -106,6 +116,7 @@ async fn each_defect_fails_its_check() {
         (Defect::IgnoredStartAfter, [false, false, false, true]),
         (Defect::RefusedStartAfter, [false, false, false, true]),
         (Defect::UnorderedListing, [false, false, false, true]),
+        (Defect::HierarchicalOrder, [false, false, false, true]),
     ] {
         let report = check_simulated_store(FaultProfile::STANDARD, defect, 300).await;
         let failures: Vec<_> = report.checks.iter().map(|check| check.error.is_some()).collect();

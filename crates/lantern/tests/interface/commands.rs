@@ -68,6 +68,12 @@ async fn query_and_status_print_tables_and_json() {
         let table = cluster.run_lantern(&format!("query --tenant t {flags}")).await.unwrap();
         assert!(table.contains(expected) && !table.contains(unexpected), "{table}");
     }
+    let aggregate =
+        json!({"type": "aggregate", "group_by": ["body"], "metrics": {"total": {"sum": "year"}}});
+    let arguments = format!("query --tenant t {}", json!({"queries": [aggregate]}));
+    let table = cluster.run_lantern(&arguments).await.unwrap();
+    assert!(table.contains("total") && !table.contains("null"), "{table}");
+    assert!(table.lines().any(|line| line.contains("owls") && line.contains("2021")), "{table}");
     let error = cluster.run_lantern(r#"query --tenant t {"querys":[]}"#).await.unwrap_err();
     assert!(error.contains("querys"), "{error}");
 

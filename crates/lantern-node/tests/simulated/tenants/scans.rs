@@ -5,7 +5,7 @@ use indicatif::ProgressBar;
 use lantern_api::TenantOperation::{Checkpoint, Commit, Delete, Describe, GetUsage};
 use lantern_backup::{BackupOptions, Database, back_up_database};
 use lantern_bucket::{FaultProfile, MemoryBucket};
-use lantern_verify::{VerifyError, resume_verification, verify_bucket};
+use lantern_verify::{ProgressFile, VerifyError, resume_verification, verify_bucket};
 use serde_json::json;
 
 use super::waking::{format_name, start_with_idle_tenants};
@@ -125,6 +125,7 @@ async fn interrupted_verification_resumes_and_reports_earlier_damage() {
 
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("progress.json");
+    let file = ProgressFile { path: &path, location: "first" };
     let wait_for_file = async {
         while !path.exists() {
             tokio::time::sleep(std::time::Duration::from_millis(10)).await;
@@ -133,13 +134,17 @@ async fn interrupted_verification_resumes_and_reports_earlier_damage() {
     tokio::select! {
         biased;
         () = wait_for_file => {}
-        _ = resume_verification(&bucket, Vec::new(), &progress, Some(&path)) => panic!("no progress was stored"),
+        _ = resume_verification(&bucket, Vec::new(), &progress, Some(file)) => panic!("no progress was stored"),
     }
+    // A copy of the prefix has the same objects, but may have other damage.
+    let other_file = ProgressFile { location: "second", ..file };
+    let refusal = resume_verification(&bucket, Vec::new(), &progress, Some(other_file)).await;
+    assert!(matches!(refusal, Err(VerifyError::ProgressFile { .. })), "{refusal:?}");
     let other_bucket = MemoryBucket::default().open_bucket(&cluster.runtime);
-    let refusal = resume_verification(&other_bucket, Vec::new(), &progress, Some(&path)).await;
+    let refusal = resume_verification(&other_bucket, Vec::new(), &progress, Some(file)).await;
     assert!(matches!(refusal, Err(VerifyError::ProgressFile { .. })), "{refusal:?}");
     let read_count = count_reads(&cluster);
-    let report = resume_verification(&bucket, Vec::new(), &progress, Some(&path)).await.unwrap();
+    let report = resume_verification(&bucket, Vec::new(), &progress, Some(file)).await.unwrap();
     assert!(count_reads(&cluster) - read_count < full_read_count - 2500);
     assert_eq!((report.tenant_count, report.log_record_count), (TENANT_COUNT, 3));
     assert_eq!(report.damaged_objects, expected.damaged_objects);
