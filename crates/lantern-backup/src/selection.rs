@@ -90,7 +90,7 @@ impl Selection {
         for name in &selected_names {
             let manifest = manifests.decode_manifest(name).context(name.clone())?;
             if manifest.state == ManifestState::Deleted {
-                let advice = format_last_copy_advice(backup, &record, name).await;
+                let advice = format_last_copy_advice(backup, &record, generation, &manifest).await;
                 bail!("{name}: the tenant was deleted before the backup{advice}");
             }
         }
@@ -125,17 +125,31 @@ impl Selection {
     }
 }
 
-/// Returns a clause that names the newest readable generation in which `name` is live, or "".
+/// Returns a clause that names the newest readable generation before `selected` in which the name
+/// of `tombstone` is live, or "". A later generation, or another incarnation, may be another tenant.
 async fn format_last_copy_advice(
     backup: &Database,
     record: &BackupRecord,
-    name: &TenantName,
+    selected: Option<&Generation>,
+    tombstone: &Manifest,
 ) -> String {
-    for generation in record.generations.iter().rev() {
-        let manifest =
-            backup.read_generation(generation).await.and_then(|old| old.decode_manifest(name));
-        if manifest.is_ok_and(|manifest| manifest.state != ManifestState::Deleted) {
-            return format!("; its last copy is at --at {}", format_time_ms(generation.time_ms));
+    let selected_id = selected.map(Generation::get_id);
+    let generations = record.generations.iter().take_while(|old| Some(old.get_id()) != selected_id);
+    for generation in Vec::from_iter(generations).into_iter().rev() {
+        let manifest = backup
+            .read_generation(generation)
+            .await
+            .and_then(|old| old.decode_manifest(&tombstone.tenant));
+        if let Ok(manifest) = manifest
+            && manifest.state != ManifestState::Deleted
+        {
+            let time = format_time_ms(generation.time_ms);
+            return match manifest.incarnation == tombstone.incarnation {
+                true => format!("; its last copy is at --at {time}"),
+                false => format!(
+                    "; no generation has its last incarnation, and an earlier one, which may be another tenant, is at --at {time}"
+                ),
+            };
         }
     }
     String::new()

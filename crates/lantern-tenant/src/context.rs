@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU8, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -16,7 +16,7 @@ use lantern_query::{Shard, TenantConnector};
 use lantern_run::RunStore;
 use lantern_runtime::{Pool, Runtime};
 use lantern_scheduler::{CpuScheduler, MemoryLedger, MemoryUse, WorkContext};
-use lantern_snapshot::{Part, ShardCache, Snapshot};
+use lantern_snapshot::{Part, ShardCache, Snapshot, get_state_encoding};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::{
@@ -97,6 +97,8 @@ pub struct TenantContext {
     pub(crate) shard_router: Arc<OnceLock<Arc<dyn ShardRouter>>>,
     flush_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
     write_version_source: Arc<dyn Fn() -> u8 + Send + Sync>,
+    /// The lowest write version that explains the states given to [`Self::observe_state`].
+    observed_write_version: Arc<AtomicU8>,
 }
 
 impl TenantContext {
@@ -138,12 +140,17 @@ impl TenantContext {
             shard_router: Arc::default(),
             flush_requests,
             write_version_source: Arc::new(|| 0),
+            observed_write_version: Arc::default(),
         }
     }
 
     /// Makes `source` supply [`Self::get_write_version`].
     pub fn with_write_version(self, source: impl Fn() -> u8 + Send + Sync + 'static) -> Self {
-        Self { write_version_source: Arc::new(source), ..self }
+        Self {
+            write_version_source: Arc::new(source),
+            observed_write_version: Arc::default(),
+            ..self
+        }
     }
 
     /// Makes queries ask `router` for their shards. Only the first call has an effect.
@@ -158,7 +165,15 @@ impl TenantContext {
 
     /// Returns the protocol version whose formats every node reads, or 0 outside a cluster.
     pub fn get_write_version(&self) -> u8 {
-        (self.write_version_source)()
+        (self.write_version_source)().max(self.observed_write_version.load(Relaxed))
+    }
+
+    /// Call before a state is derived from the encoded `snapshot`. Its writer may have learned of a
+    /// higher write version before this node, and no state may claim a lower one than its runs need.
+    pub(crate) fn observe_state(&self, snapshot: &[u8]) {
+        if let encoding @ Encoding::Tagged = get_state_encoding(snapshot) {
+            self.observed_write_version.fetch_max(encoding.get_write_version(), Relaxed);
+        }
     }
 
     /// Returns the encoding of the states that this node writes.

@@ -209,6 +209,7 @@ impl RestoredState {
         records: &[(Position, Bytes)],
     ) -> Result<Self, ApiError> {
         let mut stored = CheckpointState::decode(&checkpoint_state)?;
+        context.observe_state(&stored.snapshot);
         if incarnation.0 > 1 && stored.last_write_position == Position::default() {
             // This is the initial state of a recreated tenant, whose deletion was a write.
             stored.last_write_position = checkpoint_position;

@@ -126,11 +126,13 @@ impl Router {
             {
                 return Err(create_incarnation_error(&source.manifest.tenant, expected).into());
             }
-            let source_name = source.manifest.tenant.clone();
+            let (name, body) = (source.manifest.tenant.clone(), request.body.clone());
+            let mut marker = NodeRequest::new(name, TenantOperation::RecordCopy, body);
+            // A later tenant of that name does not know whether `resolve` has aborted this copy.
+            marker.conditions.incarnation = Some(source.manifest.incarnation);
             let creation = self.copy_source(source, copy, tombstone).await?;
             if context.get_write_version() >= RELEASE_0_4_WRITE_VERSION {
-                let body = request.body.clone();
-                self.call_source(&source_name, TenantOperation::RecordCopy, body).await?;
+                self.call_source(marker).await?;
             }
             Ok(CreationPlan::Create(creation))
         };
@@ -199,17 +201,14 @@ impl Router {
         operation: TenantOperation,
     ) -> BoxFuture<'_, Result<PositionResponse, ApiError>> {
         let body: Bytes = create_json_reply(&PinRequest { ttl_seconds: PIN_TTL_SECONDS }).body;
-        self.call_source(tenant, operation, body)
+        self.call_source(NodeRequest::new(tenant.clone(), operation, body))
     }
 
     /// The future is boxed because it is a part of the one that it calls.
     fn call_source(
         &self,
-        tenant: &TenantName,
-        operation: TenantOperation,
-        body: Bytes,
+        request: NodeRequest,
     ) -> BoxFuture<'_, Result<PositionResponse, ApiError>> {
-        let request = NodeRequest::new(tenant.clone(), operation, body);
         async move {
             let reply = self.handle_request(request).await;
             match parse_error(&reply) {

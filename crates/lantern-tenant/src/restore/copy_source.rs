@@ -35,6 +35,7 @@ impl TenantContext {
             ManifestState::Deleted => self.decode_unexpired_state(&source.manifest)?,
             _ => CheckpointState::decode(&source.manifest.checkpoint_state)?,
         };
+        self.observe_state(&state.snapshot);
         let position =
             request.time.is_none().then(|| request.position.unwrap_or(source.pinned_position));
         if let Some((position, _, snapshot)) = state.pins.iter().find(|pin| Some(pin.0) == position)

@@ -41,3 +41,4 @@ mod transactions;
 mod values;
 mod vector_cache;
 mod vector_data;
+mod write_versions;

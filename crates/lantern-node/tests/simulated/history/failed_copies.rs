@@ -73,3 +73,31 @@ async fn late_object_of_a_failed_copy_is_erased_under_an_open_tenant() {
     assert!(is_erased(10).await);
     assert!(is_erased(300).await, "a late object of a failed copy stays under an open tenant");
 }
+
+#[lantern_virtual_time::test]
+async fn copy_that_resolve_has_aborted_fails_although_its_source_is_recreated() {
+    let source = TestTenant::start(super::DAY_SECONDS).await;
+    let text =
+        String::from_iter((0..200_000).map(|_| source.cluster.runtime.random_u64().to_string()));
+    for (index, text) in text.as_bytes().chunks(400_000).enumerate() {
+        source.upsert_row(&index.to_string(), str::from_utf8(text).unwrap()).await;
+    }
+    source.call_operation(Checkpoint, json!({})).await;
+    let (target, store) = (source.with_name("target"), &source.cluster.store);
+    // The copy needs seconds for these rows, so the source is recreated before it ends.
+    store.set_profile(FaultProfile { link_bytes_per_second: 300e3, ..FaultProfile::STANDARD });
+    let request = json!({"request_id": "copy", "target": target.name});
+    let copy = target.get_error_code(CopyFrom { source: source.name.parse().unwrap() }, request);
+    let recreate = async {
+        while store.inspect_object("tenants/target/manifest").is_none() {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        let reply = source.call_operation(Resolve, json!({"request_id": "copy"})).await;
+        assert!(reply.to_string().contains("aborted"), "{reply}");
+        source.call_operation(Delete, json!({})).await;
+        source.call_operation(PutSchema, json!({})).await;
+        assert_eq!(target.list_ids(json!({})).await, "tenant_not_found");
+    };
+    assert_eq!(tokio::join!(copy, recreate).0, "tenant_not_found");
+    assert_eq!(target.list_ids(json!({})).await, "tenant_not_found");
+}

@@ -348,3 +348,31 @@ async fn changed_number_in_the_record_is_reported_and_stops_no_restore_of_the_ne
         assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]));
     }
 }
+
+#[lantern_virtual_time::test]
+async fn refusal_calls_no_other_tenant_of_the_name_the_last_copy() {
+    let (tenant, backup) = super::create_backup(0).await;
+    let restore_at = async |time_ms| {
+        tenant.restore_backup_with(&backup, &super::create_options(Some("copy"), time_ms)).await
+    };
+    tenant.call_operation(Delete, json!({})).await;
+    tenant.write_backup(&backup).await.unwrap();
+    let time_ms = tenant.cluster.runtime.get_unix_time().as_millis() as u64;
+    let first_message = restore_at(Some(time_ms)).await.unwrap_err();
+    assert!(first_message.contains("its last copy is at"), "{first_message}");
+
+    tenant.create_with_row("tenant", "second").await;
+    tenant.write_backup(&backup).await.unwrap();
+    assert_eq!(restore_at(Some(time_ms)).await.unwrap_err(), first_message);
+
+    // No run copies the third tenant.
+    tenant.call_operation(Delete, json!({})).await;
+    tenant.create_with_row("tenant", "third").await;
+    tenant.call_operation(Delete, json!({})).await;
+    tenant.write_backup(&backup).await.unwrap();
+    let message = restore_at(None).await.unwrap_err();
+    assert!(
+        message.contains("may be another tenant") && !message.contains("its last copy"),
+        "{message}"
+    );
+}
