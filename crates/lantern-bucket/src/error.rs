@@ -13,7 +13,7 @@ pub enum ErrorKind {
     /// 409. This attempt wrote nothing, and the competing write may have failed too.
     #[error("conflict with a concurrent conditional write")]
     Conflict,
-    /// 503 or 429. A write is treated as ambiguous, since a proxy can also answer so.
+    /// 503, 429, or Azure's 500 at a request limit. A write is treated as ambiguous, since a proxy can also answer so.
     #[error("throttled")]
     Throttled,
     /// No response in time. A write may have taken effect or may do so later.

@@ -61,7 +61,10 @@ async fn responses_are_classified_by_status_and_code() {
         (409, "ContainerBeingDeleted", (Err(Conflict), Conflict, Conflict)),
         (412, "ConditionNotMet", (Err(PreconditionFailed), PreconditionFailed, PreconditionFailed)),
         (403, "AuthenticationFailed", (Err(Rejected), Rejected, Rejected)),
-        (500, "OperationTimedOut", (Err(Unavailable), Unavailable, Unavailable)),
+        (401, "InvalidAuthenticationInfo", (Err(Unavailable), Unavailable, Unavailable)),
+        (401, "NoAuthenticationInformation", (Err(Rejected), Rejected, Rejected)),
+        (500, "InternalError", (Err(Unavailable), Unavailable, Unavailable)),
+        (500, "OperationTimedOut", (Err(Throttled), Throttled, Throttled)),
         (503, "ServerBusy", (Err(Throttled), Throttled, Throttled)),
     ] {
         // Azure's documents start with a byte-order mark.

@@ -20,7 +20,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 /// How long a credential is used after the source last returned it. The source does not expose the
 /// expiry, but a cached credential has at least 300 s left. One that the endpoint issued with less
-/// may expire earlier; S3 then answers `ExpiredToken`, which is retried.
+/// may expire earlier; the store's answer to an expired credential is retried.
 const MAX_CREDENTIAL_AGE: Duration = Duration::from_secs(290);
 
 /// Has no `source`, so that the endpoint's HTTP status is never classified as a response of the store.

@@ -81,6 +81,10 @@ fn classify_status(status: u16, code: &str) -> ErrorKind {
         429 | 503 => ErrorKind::Throttled,
         // The request quota of KMS, on a bucket with SSE-KMS.
         400 if code.ends_with("ThrottlingException") => ErrorKind::Throttled,
+        // Azure's other answer at the request limit of a partition.
+        500 if code == "OperationTimedOut" => ErrorKind::Throttled,
+        // Azure's answer to an expired token, which is about to be refreshed.
+        401 if code == "InvalidAuthenticationInfo" => ErrorKind::Unavailable,
         400 if code.is_empty() || TRANSIENT_CODES.contains(&code) => ErrorKind::Unavailable,
         // The 200 of a bulk delete can carry an error document.
         200 if code == "SlowDown" => ErrorKind::Throttled,
