@@ -256,16 +256,16 @@ async fn retention_with_a_fraction_of_a_second_is_refused() {
     cluster.run_lantern("changes --tenant a").await.unwrap();
 }
 
-/// A database that is restored from a backup with a staging tenant has every name of the original.
+/// No tenant can identify a database, because a restored one has every name of the original.
 #[tokio::test]
 async fn replacement_through_a_node_of_another_database_changes_nothing() {
-    let cluster = TestCluster::start().await;
+    let (cluster, other_cluster) = tokio::join!(TestCluster::start(), TestCluster::start());
     cluster.write_file("rows.jsonl", create_rows(3));
     cluster.run_lantern("import --tenant a rows.jsonl").await.unwrap();
     run_bucket_command(&cluster, "backup --to s3://backups/daily --listing-lag 0").await.unwrap();
-    let restore = "restore --from s3://backups/daily --bucket s3://backups/clone";
-    run_bucket_command(&cluster, restore).await.unwrap();
-    let arguments = format!("{restore} --tenant a --replace --timeout 5s");
+    let url = other_cluster.processes.get_node_url(0);
+    let arguments = format!("restore --from s3://backups/daily --tenant a --replace --url {url}");
     let message = run_bucket_command(&cluster, &arguments).await.unwrap_err();
     assert!(message.contains("the header Lantern-Database"), "{message}");
+    assert_eq!(cluster.run_lantern("tenants").await.unwrap(), "a");
 }

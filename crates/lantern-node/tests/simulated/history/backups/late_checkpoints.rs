@@ -18,6 +18,15 @@ type Objects = Vec<(String, Option<Bytes>)>;
 
 const CHECKPOINT_PREFIXES: [&str; 3] = ["runs/", "tenants/", "versions/"];
 
+/// Returns the manifest in `store` with the runs that it references, and none that it has replaced.
+fn read_checkpoint(store: &MemoryBucket) -> Objects {
+    let manifest = store.inspect_object("tenants/tenant/manifest").unwrap();
+    let manifest = String::from_utf8_lossy(&manifest);
+    let mut objects = CHECKPOINT_PREFIXES.map(|prefix| read_objects(store, prefix)).concat();
+    objects.retain(|(key, _)| !key.starts_with("runs/") || manifest.contains(key));
+    objects
+}
+
 /// Replaces the manifest and the runs in `store` by `checkpoint`.
 fn publish_checkpoint(store: &MemoryBucket, checkpoint: &Objects) {
     for key in CHECKPOINT_PREFIXES.iter().flat_map(|prefix| store.inspect_keys(prefix)) {
@@ -37,8 +46,7 @@ async fn backup_has_the_commits_that_follow_checkpoints_which_are_published_duri
         log_objects.extend(read_objects(&store, "streams/"));
         if index < ids.len() - 1 {
             tenant.call_operation(Compact, json!({})).await;
-            checkpoints
-                .push(CHECKPOINT_PREFIXES.map(|prefix| read_objects(&store, prefix)).concat());
+            checkpoints.push(read_checkpoint(&store));
         }
     }
     tenant.cluster.kill_node(0);
