@@ -1,20 +1,26 @@
-//! Completes an adoption in which some tenants have failed.
+//! Keeps the tenants of two databases apart while one adopts the other's backup.
 //!
-//! Their names may still hold the replaced database's tenants, which a restore must not mix with
+//! A manifest does not name its database. So an adoption begins by rewriting every manifest, after
+//! which no run of another database can write one. From then on, a manifest is the new database's
+//! exactly if it differs from the replaced generation.
+//!
+//! The names that fail in the adoption may still hold the replaced database's tenants, which a restore must not mix with
 //! the new ones. Each gets an empty tombstone at epoch 0, which marks it as unfinished until a run
 //! copies it. The replaced database's generation stays until then, since it may have the only
 //! intact copy.
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_api::{Epoch, Position, TenantName};
-use lantern_bucket::BucketError;
-use lantern_log::{LogError, Manifest, ManifestState, StoredManifest};
+use lantern_bucket::{BucketError, SCAN_CONCURRENCY};
+use lantern_log::{LogError, Manifest, ManifestState};
 
 use crate::{Database, Generation, TENANT_CONCURRENCY, database::list_object_keys};
+
+pub(crate) const LATER_RUN_MESSAGE: &str = "a later run has continued the adoption";
 
 /// Returns a tombstone at position 0, above which the source may have any state of `name`.
 pub(crate) fn create_empty_tombstone(name: &TenantName) -> Manifest {
@@ -78,36 +84,61 @@ impl Database {
                 resets.push((name, current));
             }
         }
-        self.write_empty_tombstones(resets).await
-    }
-
-    /// Resets the tenants that an abandoned adoption has written since `generation`, which the next
-    /// adoption would otherwise take for its own copies.
-    pub(crate) async fn reset_adopted_tenants(&self, generation: &Generation) -> Result<()> {
-        let (replaced, mut resets) = (self.read_generation(generation).await?, Vec::new());
-        let manifests = self.read_manifests(&[]).await?;
-        for manifest in manifests.iterate_manifests() {
-            let name = &manifest.tenant;
-            if !replaced
-                .decode_manifest(name)
-                .is_ok_and(|old| get_content(&old) == get_content(&manifest))
-            {
-                resets.push((name.clone(), self.log.read_manifest(name).await?));
-            }
-        }
-        self.write_empty_tombstones(resets).await
-    }
-
-    async fn write_empty_tombstones(
-        &self,
-        resets: Vec<(TenantName, Option<StoredManifest>)>,
-    ) -> Result<()> {
         self.mark_unfinished(resets.iter().map(|(name, _)| name.clone()).collect()).await?;
         let writes = stream::iter(resets).map(async |(name, old)| {
             self.log.write_backup_manifest(old.as_ref(), create_empty_tombstone(&name)).await?;
             anyhow::Ok(())
         });
         writes.buffer_unordered(TENANT_CONCURRENCY).try_collect().await
+    }
+
+    /// Rewrites every manifest, which fails the pending writes of the runs before the one with
+    /// `nonce`. The tenants that they have written since `generation` become unfinished.
+    pub(crate) async fn fence_earlier_runs(
+        &self,
+        generation: &Generation,
+        nonce: u64,
+    ) -> Result<()> {
+        let replaced = self.read_generation(generation).await?;
+        // A run adds a name to the catalog before it checks the database's id and writes that manifest.
+        let mut names = self.read_manifests(&[]).await?.list_names();
+        while !names.is_empty() {
+            let reads =
+                stream::iter(names).map(async |name| match self.log.read_manifest(&name).await {
+                    // No run can replace a manifest that it cannot read.
+                    Err(LogError::Corruption { .. }) => Ok(None),
+                    result => result.map(|current| Some((name, current))),
+                });
+            let manifests: Vec<_> = reads.buffer_unordered(SCAN_CONCURRENCY).try_collect().await?;
+            // Otherwise these manifests could be the new database's.
+            ensure!(self.read_record().await?.0.nonce == nonce, LATER_RUN_MESSAGE);
+            let (mut writes, mut reset_names) = (Vec::new(), BTreeSet::new());
+            for (name, current) in manifests.into_iter().flatten() {
+                let replaced_content =
+                    replaced.decode_manifest(&name).ok().map(|old| get_content(&old));
+                let next = match current.as_deref() {
+                    Some(current) if Some(get_content(current)) == replaced_content => {
+                        current.clone()
+                    }
+                    _ => {
+                        reset_names.insert(name.clone());
+                        create_empty_tombstone(&name)
+                    }
+                };
+                writes.push((current, next));
+            }
+            self.mark_unfinished(reset_names).await?;
+            let writes = stream::iter(writes).map(async |(current, next)| {
+                match self.log.write_backup_manifest(current.as_ref(), next).await {
+                    Err(LogError::Superseded { tenant }) => Ok(Some(tenant)),
+                    result => result.map(|_| None),
+                }
+            });
+            let superseded_names: Vec<_> =
+                writes.buffer_unordered(SCAN_CONCURRENCY).try_collect().await?;
+            names = superseded_names.into_iter().flatten().collect();
+        }
+        Ok(())
     }
 
     /// Returns those of the `expired` generations that have the last copy of a tenant which is

@@ -14,6 +14,7 @@ use lantern_tenant::format_object_prefix;
 use self::tenants::back_up_tenants;
 use crate::{
     Database, TransferSummary,
+    adoption::LATER_RUN_MESSAGE,
     database::{PRIORITY, list_failed_tenants, list_object_keys},
     generations::GENERATION_PREFIX,
     record::{BackupRecord, EMPTY_SOURCE_MESSAGE},
@@ -165,10 +166,7 @@ impl Backup<'_> {
         failed_names: BTreeSet<TenantName>,
     ) -> Result<String> {
         self.verify_source_id().await?;
-        ensure!(
-            self.target.read_record().await?.0.nonce == self.record.nonce,
-            "a later run has continued the adoption"
-        );
+        ensure!(self.target.read_record().await?.0.nonce == self.record.nonce, LATER_RUN_MESSAGE);
         let generation =
             self.record.generations.last_mut().context("the adoption has no generation")?;
         self.target.reset_tenants(failed_names, generation).await?;

@@ -44,6 +44,9 @@ pub(crate) struct BackupRecord {
     pub database_id: Option<String>,
     /// Whether some manifests may still be those of the database that `database_id` replaces.
     pub is_adopting: bool,
+    /// Whether the adoption has yet to finish [`Database::fence_earlier_runs`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_fence: bool,
     /// Whether every step of [`crate::conversion`] is complete.
     pub is_converted: bool,
     /// A random number that identifies the last run.
@@ -79,6 +82,11 @@ impl BackupRecord {
                 None => is_backup || target.bucket.find_first_object("", PRIORITY).await?.is_none(),
             },
             "the target is neither empty nor a backup, or a node has started on it"
+        );
+        // Its manifests change under rules that this run does not follow, as during an adoption.
+        ensure!(
+            source.read_catalog().await?.is_none(),
+            "the source is a backup; for a second copy, back up the database to another --to"
         );
         let database_id = read_database_id(&source.bucket).await?;
         database_id.as_deref().map(refuse_incomplete_restore).transpose()?;
@@ -147,6 +155,11 @@ impl BackupRecord {
             record.start_adoption(source, target, database_id).await?;
             etag = target.write_record(&record, Some(&etag)).await?;
         }
+        if let Some(generation) = record.generations.last().filter(|_| record.needs_fence) {
+            target.fence_earlier_runs(generation, record.nonce).await?;
+            record.needs_fence = false;
+            etag = target.write_record(&record, Some(&etag)).await?;
+        }
         target.write_legacy_stub(record.database_id.as_deref()).await?;
         Ok((record, etag, catalog))
     }
@@ -195,10 +208,8 @@ impl BackupRecord {
             let time_ms = target.get_unix_time_ms();
             self.generations
                 .push(target.write_generation(source, &objects, time_ms..time_ms).await?);
-        } else if let Some(generation) = self.generations.last() {
-            target.reset_adopted_tenants(generation).await?;
         }
-        (self.database_id, self.is_adopting) = (database_id, true);
+        (self.database_id, self.is_adopting, self.needs_fence) = (database_id, true, true);
         Ok(())
     }
 

@@ -363,3 +363,41 @@ async fn reserved_name_in_a_database_is_not_unfinished() {
     let report = lantern_verify::verify_bucket(&bucket, vec![name], &ProgressBar::hidden()).await;
     assert!(report.unwrap().unfinished_tenants.is_empty());
 }
+
+#[lantern_virtual_time::test]
+async fn run_of_the_replaced_database_leaves_no_tenant_in_the_adopted_backup() {
+    let [first, second] = &create_databases().await;
+    first.cluster.start_nodes([0]).await;
+    // A tenant that fails in the adoption keeps any manifest that seems to be the new database's.
+    second.cluster.store.overwrite_object(COMMON_MANIFEST_KEY, Some("damaged".into()));
+    let (options, progress) = (create_adoption_options(), ProgressBar::hidden());
+    for delay_ms in (0..2000).step_by(50) {
+        let backup = &MemoryBucket::new(FaultProfile::STANDARD, 2);
+        first.write_backup_with(backup, &Default::default()).await.unwrap();
+        first.with_name("common").upsert_row(&format!("first-{delay_ms}"), "x").await;
+        let adopt_backup = async {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            second.write_backup_with(backup, &options).await
+        };
+        let old_options = BackupOptions::default();
+        let _results = tokio::join!(first.write_backup_with(backup, &old_options), adopt_backup);
+        second.write_backup_with(backup, &options).await.unwrap_err();
+
+        let mut restored = second.with_name("common");
+        restored.cluster.store = MemoryBucket::default();
+        let [database, backup] = &restored.open_databases(backup);
+        let result = restore_database(backup, database, &Default::default(), &progress).await;
+        let message = result.expect_err(&format!("delay_ms {delay_ms}")).to_string();
+        assert!(message.contains("common: no backup run has finished"), "{message}");
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn backup_of_a_backup_is_refused() {
+    let (mut tenant, backup) = super::create_backup(0).await;
+    tenant.cluster.store = backup;
+    let second_backup = MemoryBucket::default();
+    let message = tenant.write_backup(&second_backup).await.unwrap_err();
+    assert!(message.contains("the source is a backup"), "{message}");
+    assert_eq!(second_backup.inspect_keys(""), [""; 0]);
+}
