@@ -78,9 +78,11 @@ impl Log {
     }
 
     /// Returns a position and an epoch above those of any lost bucket: the Unix time in
-    /// microseconds, which rises faster than any log, and the epoch of the same era.
+    /// microseconds, which rises faster than any log, and the epoch of the same era. It is the later
+    /// time of this host and the store, so that one slow clock repeats no position.
     pub fn get_recovery_origin(&self) -> (Position, Epoch) {
-        let position = self.0.runtime.get_unix_time().as_micros() as u64;
+        let time = self.0.runtime.get_unix_time().max(self.0.store.bucket.get_store_time());
+        let position = time.as_micros() as u64;
         (Position(position), Epoch(position / Self::POSITIONS_PER_EPOCH))
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use indicatif::ProgressBar;
 use lantern_api::parse_time_ms;
-use lantern_backup::{BackupOptions, Database, back_up_database};
+use lantern_backup::{BackupOptions, Database, back_up_database, restore_database};
 use lantern_bucket::MemoryBucket;
 use lantern_runtime::SimulatedProcess;
 use serde_json::json;
@@ -115,4 +115,27 @@ async fn first_generation_is_not_dated_by_the_slow_clock_of_the_run_before_it() 
     tenant.write_backup_with(&backup, &options).await.unwrap();
     assert!(tenant.restore_generation(&backup, time_ms).await.is_err());
     assert_eq!(tenant.restore_generation(&backup, later_time_ms).await, Ok(json!(["a", "b"])));
+}
+
+#[lantern_virtual_time::test]
+async fn restore_on_a_host_with_a_slow_clock_repeats_no_position() {
+    let (mut tenant, backup) = create_backup(0).await;
+    tenant.lose_bucket(&backup).await;
+    let seen_position = tenant.upsert_row("lost", "x").await;
+    tenant.cluster.kill_node(0);
+    tenant.cluster.store = MemoryBucket::default();
+    sleep_seconds(10).await;
+    let (process, store_runtime) = (SimulatedProcess::new(1), &tenant.cluster.runtime);
+    process.set_unix_time(store_runtime.get_unix_time() - Duration::from_secs(300));
+    let runtime = &process.get_runtime();
+    let [source, target] = &[&backup, &tenant.cluster.store].map(|store| {
+        Database::new(
+            store.clone().with_clock(store_runtime, runtime).open_bucket(runtime),
+            runtime,
+        )
+    });
+    restore_database(source, target, &Default::default(), &ProgressBar::hidden()).await.unwrap();
+    tenant.cluster.start_nodes([0]).await;
+    let position = tenant.upsert_row("new", "x").await;
+    assert!(position > seen_position, "{position} after {seen_position}");
 }
