@@ -117,25 +117,43 @@ async fn first_generation_is_not_dated_by_the_slow_clock_of_the_run_before_it() 
     assert_eq!(tenant.restore_generation(&backup, later_time_ms).await, Ok(json!(["a", "b"])));
 }
 
+/// Restores one backup twice, 10 s apart, on hosts with these clock offsets. Returns the position
+/// of a commit after each restore.
+async fn commit_after_restores(offsets_ms: [i64; 2]) -> Vec<u64> {
+    let ((mut tenant, backup), mut positions) = (create_backup(0).await, Vec::new());
+    for offset_ms in offsets_ms {
+        tenant.cluster.kill_node(0);
+        tenant.cluster.store = MemoryBucket::default();
+        sleep_seconds(10).await;
+        let (process, store_runtime) = (SimulatedProcess::new(1), &tenant.cluster.runtime);
+        let time_ms = store_runtime.get_unix_time().as_millis() as u64;
+        process.set_unix_time(Duration::from_millis(time_ms.saturating_add_signed(offset_ms)));
+        let runtime = &process.get_runtime();
+        let [source, target] = &[&backup, &tenant.cluster.store].map(|store| {
+            let store = store.clone().with_clock(store_runtime, runtime);
+            Database::new(store.open_bucket(runtime), runtime)
+        });
+        restore_database(source, target, &Default::default(), &ProgressBar::hidden())
+            .await
+            .unwrap();
+        tenant.cluster.start_nodes([0]).await;
+        positions.push(tenant.upsert_row("new", "x").await);
+    }
+    positions
+}
+
 #[lantern_virtual_time::test]
 async fn restore_on_a_host_with_a_slow_clock_repeats_no_position() {
-    let (mut tenant, backup) = create_backup(0).await;
-    tenant.lose_bucket(&backup).await;
-    let seen_position = tenant.upsert_row("lost", "x").await;
-    tenant.cluster.kill_node(0);
-    tenant.cluster.store = MemoryBucket::default();
-    sleep_seconds(10).await;
-    let (process, store_runtime) = (SimulatedProcess::new(1), &tenant.cluster.runtime);
-    process.set_unix_time(store_runtime.get_unix_time() - Duration::from_secs(300));
-    let runtime = &process.get_runtime();
-    let [source, target] = &[&backup, &tenant.cluster.store].map(|store| {
-        Database::new(
-            store.clone().with_clock(store_runtime, runtime).open_bucket(runtime),
-            runtime,
-        )
-    });
-    restore_database(source, target, &Default::default(), &ProgressBar::hidden()).await.unwrap();
-    tenant.cluster.start_nodes([0]).await;
-    let position = tenant.upsert_row("new", "x").await;
-    assert!(position > seen_position, "{position} after {seen_position}");
+    let positions = commit_after_restores([0, -300_000]).await;
+    assert!(positions[1] > positions[0], "{positions:?}");
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: a restore starts below one on a fast clock")]
+async fn restore_starts_above_the_positions_of_one_on_a_fast_clock() {
+    let positions = commit_after_restores([300_000, 0]).await;
+    assert!(
+        positions[1] > positions[0],
+        "known issue: a restore starts below one on a fast clock: {positions:?}"
+    );
 }
