@@ -305,3 +305,18 @@ def test_tokens_and_tls(create_client, tmp_path):
         with pytest.raises(RefusedError, match="forbidden"):
             tenant.commit(Transaction().delete("a"))
         client.close()
+
+
+@pytest.mark.parametrize(
+    "add_operation",
+    [
+        lambda transaction: transaction.upsert("a", None),
+        lambda transaction: transaction.delete("a", edges=None),
+        lambda transaction: transaction.delete_where({"n": 1}, edges=None),
+    ],
+)
+def test_none_is_rejected_where_the_default_deletes_data(add_operation):
+    transaction = Transaction()
+    with pytest.raises(TypeError, match="is None"):
+        add_operation(transaction)
+    assert transaction.byte_count == 0

@@ -2,6 +2,7 @@
 
 import { ConnectionPool } from "./connections.js";
 import { encodeJson, encodeQueryVector, rejectMissingRestrictions } from "./encoding.js";
+import { checkOptions, type OptionTypes } from "./options.js";
 import { Router } from "./routing.js";
 import type { TenantSession } from "./sessions.js";
 import { QUERY_TIMEOUT_MARGIN_MS, Tenant } from "./tenant.js";
@@ -24,6 +25,14 @@ export interface ClientOptions {
   followOwner?: boolean;
 }
 
+const CLIENT_OPTIONS: OptionTypes<ClientOptions> = {
+  token: ["string"],
+  caCertificates: ["string", "object"],
+  timeoutMs: ["number"],
+  maintenanceTimeoutMs: ["number"],
+  followOwner: ["boolean"],
+};
+
 export class Client {
   timeoutMs: number;
   maintenanceTimeoutMs: number;
@@ -32,6 +41,7 @@ export class Client {
 
   /** `urls` are base URLs of nodes or load balancers. A failed attempt moves on to the next one. */
   constructor(urls: string | readonly string[], options: ClientOptions = {}) {
+    checkOptions(options, CLIENT_OPTIONS);
     this.timeoutMs = options.timeoutMs ?? 30_000;
     this.maintenanceTimeoutMs = options.maintenanceTimeoutMs ?? 3_600_000;
     const pool = new ConnectionPool(options.caCertificates);

@@ -7,6 +7,7 @@ import { LanternError } from "./errors.js";
 import { LoadCommits } from "./load-commits.js";
 import { runLoad, startSource } from "./loading.js";
 import type { LoadEdgesOptions, LoadOptions, LoadProgress, Records } from "./loading.js";
+import { checkOptions, checkOptionsObject, type OptionTypes } from "./options.js";
 import { type Call, type Router } from "./routing.js";
 import { addCopyTarget, addSnapshotPin, recordPinRenewal, removeSnapshotPin } from "./sessions.js";
 import type { PendingRequests, TenantGeneration, TenantSession } from "./sessions.js";
@@ -19,11 +20,31 @@ export const QUERY_TIMEOUT_MARGIN_MS = 1000;
 /** By tenant name, where the first commit of a transaction is recorded, so that other clients find that too. */
 const transactionRecords = new WeakMap<Transaction, Map<string, PendingRequests>>();
 
+interface PurgeOptions {
+  purge?: boolean;
+}
+
+const PURGE_OPTIONS: OptionTypes<PurgeOptions> = { purge: ["boolean"] };
+const RESTORE_OPTIONS: OptionTypes<api.RestoreOptions> = {
+  position: ["number"],
+  time: ["object", "string"],
+  requestId: ["string"],
+};
+const CHANGE_OPTIONS: OptionTypes<api.ChangeOptions> = {
+  cursor: ["string"],
+  limit: ["number"],
+  waitMs: ["number"],
+  vectorEncoding: ["string"],
+};
+const LOAD_EDGES_OPTIONS: OptionTypes<LoadEdgesOptions> = { concurrency: ["number"], onProgress: ["function"] };
+const LOAD_OPTIONS: OptionTypes<LoadOptions> = { ...LOAD_EDGES_OPTIONS, edges: ["object"], idField: ["string"] };
+
 function formatPinPath(pinId: string): string {
   return `/pins/${encodePathSegment("pinId", pinId)}`;
 }
 
-function encodePathSegment(parameterName: string, value: string): string {
+function encodePathSegment(parameterName: string, value: unknown): string {
+  if (typeof value !== "string") throw new TypeError(`${parameterName} must be a string, but is ${String(value)}`);
   // URL normalization removes these segments, which would address another route.
   if (["", ".", ".."].includes(value)) throw new TypeError(`${parameterName} "${value}" cannot be in a URL`);
   return encodeURIComponent(value);
@@ -72,7 +93,8 @@ export class Tenant {
   }
 
   /** Deletes the tenant. `restore` undoes that within its retention, unless `purge` is set now or later. */
-  async delete({ purge = false } = {}): Promise<api.PositionResponse> {
+  async delete(options: PurgeOptions = {}): Promise<api.PositionResponse> {
+    const { purge = false } = checkOptions(options, PURGE_OPTIONS);
     const call = this.#createCall("DELETE", purge ? "?purge=true" : "", {});
     const key = purge ? "retained_incarnation" : undefined;
     const reply = await this.#changes.sendWithGeneration<api.PositionResponse>(call, key);
@@ -82,19 +104,19 @@ export class Tenant {
 
   /** Makes the state at `position` or `time` the present one. With neither, it undeletes the tenant. */
   async restore(options: api.RestoreOptions = {}): Promise<api.PositionResponse> {
-    return this.#sendRestore(options);
+    return this.#sendRestore(checkOptions(options, RESTORE_OPTIONS));
   }
 
   /** Creates the independent tenant `target` with the present state, or that at `position` or `time`. */
   async copy(target: string, options: api.RestoreOptions = {}): Promise<api.PositionResponse> {
-    const { requestId = generateRequestId() } = options;
+    const { requestId = generateRequestId() } = checkOptions(options, RESTORE_OPTIONS);
     addCopyTarget(this.#session, requestId, target);
     return this.#client.getTenant(target).#sendRestore({ ...options, requestId, target }, this.#path);
   }
 
   /** Returns the changes after the position `after`. It waits up to `waitMs` if there are none. */
   async getChanges(after: number, options: api.ChangeOptions = {}): Promise<api.ChangePage> {
-    const { limit = 1000, waitMs = 0, vectorEncoding, cursor } = options;
+    const { limit = 1000, waitMs = 0, vectorEncoding, cursor } = checkOptions(options, CHANGE_OPTIONS);
     const timeoutMs = this.#client.timeoutMs + waitMs;
     const parameters = new URLSearchParams({ after: `${after}`, limit: `${limit}`, wait_ms: `${waitMs}` });
     if (vectorEncoding) parameters.set("vector_encoding", vectorEncoding);
@@ -145,7 +167,7 @@ export class Tenant {
 
   /** Upserts any number of rows in parallel commits. Throws `LoadError`. */
   async load(rows: Records, options: LoadOptions = {}): Promise<LoadProgress> {
-    const { edges = [] } = options;
+    const { edges = [] } = checkOptions(options, LOAD_OPTIONS);
     if (Symbol.asyncIterator in edges) {
       throw new TypeError("`edges` is an async iterable, which could lose records while it waits; pass it to loadEdges");
     }
@@ -154,6 +176,7 @@ export class Tenant {
 
   /** Upserts any number of edges in parallel commits. It starts an asynchronous source at once. Throws `LoadError`. */
   async loadEdges(edges: Records, options: LoadEdgesOptions = {}): Promise<LoadProgress> {
+    checkOptions(options, LOAD_EDGES_OPTIONS);
     return startSource(edges, (startedEdges) => this.#loadRecords([], startedEdges, options));
   }
 
@@ -177,8 +200,10 @@ export class Tenant {
   /** Runs `queries` at one position: the tracked one or a later one, unless `options` say otherwise. */
   async query<const Queries extends readonly api.Query[]>(
     queries: Queries,
-    { linearizable, ...options }: api.QueryOptions = {},
+    queryOptions: api.QueryOptions = {},
   ): Promise<api.QueryResponse<Queries>> {
+    checkOptionsObject(queryOptions);
+    const { linearizable, ...options } = queryOptions;
     rejectMissingRestrictions({ ...options, queries });
     if ((options.at_position ?? options.at_time) === undefined && !linearizable) {
       options.min_position = Math.max(options.min_position ?? 0, this.position);
@@ -196,12 +221,13 @@ export class Tenant {
   async *queryPages<const Q extends api.ScanQuery | api.EdgesQuery | api.AggregateQuery>(
     query: Q,
     options: api.QueryOptions = {},
-  ): AsyncGenerator<api.QueryResult<Q>, void> {
+  ): AsyncGenerator<api.QueryResult<Q> & { stale?: boolean }, void> {
     let cursor = query.cursor;
     do {
-      const [page] = (await this.query<[Q]>([{ ...query, cursor }], options)).results;
+      const { results, stale } = await this.query<[Q]>([{ ...query, cursor }], options);
+      const [page] = results;
       cursor = page.next_cursor;
-      yield page;
+      yield { ...page, ...(stale && { stale }) };
     } while (cursor);
   }
 
@@ -214,7 +240,8 @@ export class Tenant {
    * Merges all runs, which removes deleted and overwritten data once all of `retained_by` have ended. `purge` also
    * erases the history and the pins.
    */
-  async compact({ purge = false } = {}): Promise<api.CompactResponse> {
+  async compact(options: PurgeOptions = {}): Promise<api.CompactResponse> {
+    const { purge = false } = checkOptions(options, PURGE_OPTIONS);
     const timeoutMs = this.#client.maintenanceTimeoutMs;
     const body = encodeJson({ request_id: generateRequestId(), purge });
     return purge ? this.#sendChange("POST", "/compact", { body, timeoutMs }) : this.#runMaintenance("/compact", body);

@@ -12,6 +12,7 @@ import {
   rejectGetters,
   rejectMissingRestrictions,
 } from "./encoding.js";
+import { checkOptionsObject } from "./options.js";
 import type { TenantGeneration } from "./sessions.js";
 import type { EdgeDeletion, Fields, Filter } from "./types.js";
 
@@ -84,26 +85,32 @@ export class Transaction {
 
   /** Replaces the row `id`. Its edges are kept. */
   upsert(id: string, fields: Fields): this {
+    // The encoding omits `undefined`, and an upsert without `fields` empties the row.
+    if ((fields as Fields | undefined) === undefined) throw new TypeError("fields is undefined; pass {} for an empty row");
     return this.#addOperation({ op: "upsert", id, fields });
   }
 
   /** Changes top-level fields. Without `create`, a missing row aborts the transaction. */
   patch(id: string, set: Fields, options: PatchOptions & { create?: boolean } = {}): this {
+    checkOptionsObject(options);
     return this.#addOperation({ op: "patch", id, set, ...options });
   }
 
   /** Deletes the row `id`, if it exists, and its edges. */
   delete(id: string, options: { edges?: EdgeDeletion } = {}): this {
+    checkOptionsObject(options);
     return this.#addOperation({ op: "delete", id, ...options });
   }
 
   /** Patches each matching row. More than `max_rows` matches abort the transaction. */
   patchWhere(filter: Filter, set: Fields, options: PatchOptions & { max_rows?: number } = {}): this {
+    checkOptionsObject(options);
     return this.#addOperation({ op: "patch_where", filter, set, ...options });
   }
 
   /** Deletes each matching row. More than `max_rows` matches abort the transaction. */
   deleteWhere(filter: Filter, options: { edges?: EdgeDeletion; max_rows?: number } = {}): this {
+    checkOptionsObject(options);
     return this.#addOperation({ op: "delete_where", filter, ...options });
   }
 

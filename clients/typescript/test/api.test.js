@@ -292,3 +292,33 @@ test("an aggregate has pages, and sums of 64 bits", async () => {
     { key: ["x"], count: 2, metrics: { total: 2n ** 63n + 1n } },
   ]);
 });
+
+test("an argument that a call would ignore is an error, and changes nothing", async () => {
+  const tenant = await createTenant();
+  await tenant.commit(new Transaction().upsert("a", { n: 1 }));
+  const calls = [
+    ...[{ ids: ["a"] }, "a", ["a"], true, { purge: "false" }].map((options) => () => tenant.delete(options)),
+    () => tenant.compact(true),
+    () => tenant.restore(1),
+    () => tenant.copy(randomUUID(), 1),
+    () => tenant.copy(randomUUID(), new Date()),
+    () => tenant.load([{ key: "b", id: "a" }], { id_field: "key" }),
+    () => tenant.loadEdges([], { concurency: 1 }),
+    () => tenant.getChanges(0, { wait_ms: 1 }),
+    () => tenant.query([{ type: "count" }], 1),
+    () => tenant.dropField(),
+    () => client.getTenant(),
+    () => new Client(cluster.urls, { timeout: 1 }),
+    () => new Transaction().upsert("a"),
+    () => new Transaction().delete("a", false),
+  ];
+  for (const call of calls) await assert.rejects(async () => call(), TypeError, String(call));
+  assert.deepEqual(await readRows(tenant), { a: { n: 1 } });
+});
+
+test("a page keeps the flag stale of its reply", async () => {
+  const tenant = client.getTenant("unused");
+  tenant.query = async () => ({ position: 1, stale: true, results: [{ rows: [] }] });
+  const { value } = await tenant.queryPages({ type: "scan" }, { allow_stale: true }).next();
+  assert.deepEqual(value, { rows: [], stale: true });
+});

@@ -15,6 +15,7 @@ use lantern_api::{
     MultiTenantRequest, MultiTenantResponse, RequestConditions, TenantList, TenantName,
 };
 use parking_lot::Mutex;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Certificate, Method, Url, header};
 use serde::de::DeserializeOwned;
 use tokio::{sync::Semaphore, time::Instant};
@@ -29,6 +30,10 @@ use crate::{
     session::{ClockSamples, TenantSession},
     tenant::{QUERY_TIMEOUT_MARGIN, encode_body},
 };
+
+/// Everything but the unreserved characters of RFC 3986. `Url` itself would remove a tab or a line break.
+const RESERVED_CHARACTERS: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
 /// The settings of a [`Client`].
 #[derive(Clone)]
@@ -228,7 +233,12 @@ impl Client {
 
 fn join_url(base_url: &Url, path_segments: &[&str]) -> Url {
     let mut url = base_url.clone();
-    url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(path_segments);
+    let mut path = url.path().strip_suffix('/').unwrap_or(url.path()).to_owned();
+    for segment in path_segments {
+        path.push('/');
+        path.extend(utf8_percent_encode(segment, RESERVED_CHARACTERS));
+    }
+    url.set_path(&path);
     url
 }
 

@@ -8,6 +8,7 @@ use crate::{Error, TenantClient};
 pub struct QueryPages {
     tenant: TenantClient,
     next_request: Option<QueryRequest>,
+    is_stale: bool,
 }
 
 impl QueryPages {
@@ -15,14 +16,21 @@ impl QueryPages {
         if !request.has_fixed_position() {
             request.min_position = request.min_position.max(Some(tenant.get_position()));
         }
-        Self { tenant, next_request: Some(request) }
+        Self { tenant, next_request: Some(request), is_stale: false }
+    }
+
+    /// Returns whether the reply of any page so far had `stale`, which needs `allow_stale`.
+    pub fn is_stale(&self) -> bool {
+        self.is_stale
     }
 
     /// Returns the next page, or `None` after the last. After an error it can be called again.
     pub async fn read_next_page(&mut self) -> Result<Option<QueryResult>, Error> {
         let Some(request) = &mut self.next_request else { return Ok(None) };
         get_cursor_slot(request)?;
-        let page = self.tenant.query_unchanged(request).await?.results.pop().unwrap_or_default();
+        let mut response = self.tenant.query_unchanged(request).await?;
+        self.is_stale |= response.stale;
+        let page = response.results.pop().unwrap_or_default();
         match &page.next_cursor {
             Some(cursor) => *get_cursor_slot(request)? = Some(cursor.clone()),
             None => self.next_request = None,

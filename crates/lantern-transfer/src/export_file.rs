@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
 use lantern_api::Position;
 use lantern_client::TenantClient;
@@ -43,7 +43,10 @@ pub async fn export_tenant(tenant: TenantClient, arguments: ExportArguments) -> 
     let format = select_format(&path).with_context(describe_failure)?;
     let Some(absolute_path) = resolve_output_path(&path).with_context(describe_failure)? else {
         let stream = File::options().append(true).open(&path).with_context(describe_failure)?;
-        return write_file(&tenant, position, format, &stream, &std::env::temp_dir()).await;
+        // Only its text is kept, because a `BrokenPipe` counts as a reader of standard output that has
+        // seen enough. No shell reports the failure of this stream's reader.
+        let result = write_file(&tenant, position, format, &stream, &std::env::temp_dir()).await;
+        return result.map_err(|error| anyhow!("{}: {error:#}", describe_failure()));
     };
     let directory = absolute_path.parent().unwrap_or(&path);
     let file = tempfile::NamedTempFile::new_in(directory).with_context(describe_failure)?;

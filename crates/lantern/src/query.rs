@@ -112,7 +112,9 @@ pub async fn run_query(tenant: TenantClient, arguments: QueryArguments) -> Resul
     }
     response.results.into_iter().try_for_each(print_result)?;
     response.explain.iter().try_for_each(print_json)?;
-    Ok(writeln!(io::stdout(), "position {}", response.position)?)
+    let note =
+        if response.stale { ", which is stale and may lack acknowledged commits" } else { "" };
+    Ok(writeln!(io::stdout(), "position {}{note}", response.position)?)
 }
 
 fn read_request(source: String) -> Result<Vec<u8>> {

@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator
 from typing import Self, TypeVar, Unpack
 
 from ._batches import AsyncBatcher
-from ._calls import AsyncInterface, BaseClient, BaseTenant
+from ._calls import AsyncInterface, BaseClient, BaseTenant, get_page
 from ._loading import LoadOptions, LoadProgress, run_async_load
 from ._routing import AttemptError, Call, RetryState, TransportError
 from ._tables import Records
@@ -24,7 +24,7 @@ class AsyncTenant(BaseTenant, AsyncInterface):
         """Yields the pages of `query`, all at the position of the first."""
         query = query.copy()
         while True:
-            page = (await self.query(query, **options))["results"][0]
+            page = get_page(await self.query(query, **options))
             cursor = page.get("next_cursor")
             yield page
             if not cursor:

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from typing import Self, TypeVar, Unpack
 
 from ._batches import BlockingBatcher
-from ._calls import BaseClient, BaseTenant, BlockingInterface
+from ._calls import BaseClient, BaseTenant, BlockingInterface, get_page
 from ._connections import ConnectionPool
 from ._loading import LoadOptions, LoadProgress, run_blocking_load
 from ._routing import AttemptError, Call, RetryState, TransportError
@@ -25,7 +25,7 @@ class Tenant(BaseTenant, BlockingInterface):
         """Yields the pages of `query`, all at the position of the first."""
         query = query.copy()
         while True:
-            page = self.query(query, **options)["results"][0]
+            page = get_page(self.query(query, **options))
             cursor = page.get("next_cursor")
             yield page
             if not cursor:

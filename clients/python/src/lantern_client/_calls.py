@@ -26,6 +26,7 @@ from .types import (
     Query,
     QueryOptions,
     QueryResponse,
+    QueryResult,
     RequestStatus,
     Schema,
     SearchedTenant,
@@ -438,3 +439,11 @@ class BaseTenant:
 
     def _create_maintenance_call(self, path: str, body: bytes = b"", kind: CallKind = "maintenance") -> Call[Any]:
         return Call("POST", self._path + path, self._client.maintenance_timeout, body, self._session, kind=kind)
+
+
+def get_page(reply: QueryResponse) -> QueryResult:
+    """Returns the only result of `reply`, with its flag `stale`."""
+    page = reply["results"][0]
+    if reply.get("stale"):
+        page["stale"] = True
+    return page

@@ -42,6 +42,12 @@ def _encode_operation(operation: Mapping[str, object]) -> bytes:
         raise type(error)(f"{error}{describe_operation(operation)}") from None
 
 
+def _reject_none(parameter_name: str, value: object, advice: str) -> None:
+    """The encoding omits `None`, and the node's default for these parameters deletes data."""
+    if value is None:
+        raise TypeError(f"{parameter_name} is None; pass {advice}")
+
+
 class Transaction:
     """Preconditions and operations that commit at one position, or not at all.
 
@@ -81,6 +87,7 @@ class Transaction:
 
     def upsert(self, id: str, fields: Fields) -> Self:
         """Replaces the row `id`. Its edges are kept."""
+        _reject_none("fields", fields, "{} for an empty row")
         return self._add_operation(op="upsert", id=id, fields=fields)
 
     def patch(
@@ -103,6 +110,7 @@ class Transaction:
 
     def delete(self, id: str, *, edges: EdgeDeletion = "all") -> Self:
         """Deletes the row `id`, if it exists, and its `edges`."""
+        _reject_none("edges", edges, '"none" to keep them')
         return self._add_operation(op="delete", id=id, edges=edges)
 
     def patch_where(
@@ -122,6 +130,7 @@ class Transaction:
 
     def delete_where(self, filter: Filter, *, edges: EdgeDeletion = "all", max_rows: int | None = None) -> Self:
         """Deletes each matching row. More than `max_rows` matches abort the transaction."""
+        _reject_none("edges", edges, '"none" to keep them')
         return self._add_operation(op="delete_where", filter=filter, edges=edges, max_rows=max_rows)
 
     def upsert_edge(self, source: str, label: str, target: str, fields: Fields | None = None) -> Self:

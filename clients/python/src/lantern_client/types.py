@@ -283,6 +283,8 @@ class QueryResult(TypedDict, total=False):
     error_bound: float
     next_cursor: str
     truncated: bool
+    # Only a page of `query_pages` has it, if its reply had it.
+    stale: bool
 
 
 class PositionResponse(TypedDict):

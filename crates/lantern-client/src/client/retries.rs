@@ -32,7 +32,9 @@ impl Client {
         let mut backoff = INITIAL_BACKOFF;
         let mut previous_error = None;
         let mut unreachable_deadline = Instant::now() + self.0.options.timeout;
-        let (mut is_batched, mut has_rejected_batch) = (self.can_batch(call), false);
+        let mut is_batched = self.can_batch(call);
+        // A proxy may have sent a rejected batch to another node first, so later attempts count from then.
+        let mut rejected_batch_time = None;
         loop {
             // The URL is chosen afterwards, because the one in use can fail during this wait.
             let permit = match is_batched {
@@ -64,7 +66,9 @@ impl Client {
                 {
                     BatchResult::Attempted(result) => result,
                     BatchResult::Unbatched { is_rejected } => {
-                        (is_batched, has_rejected_batch) = (false, is_rejected);
+                        (is_batched, rejected_batch_time) =
+                            (false, is_rejected.then_some(send_time));
+                        call.has_unknown_attempt |= events.has_hedge;
                         continue;
                     }
                 },
@@ -81,12 +85,12 @@ impl Client {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,
             };
-            if has_rejected_batch && matches!(failure.error, Error::Transport { .. }) {
+            if rejected_batch_time.is_some() && matches!(failure.error, Error::Transport { .. }) {
                 failure.error.merge_unknown_attempt();
             }
             let is_read = matches!(call.kind, CallKind::Read | CallKind::Query);
             call.has_unknown_attempt |= events.has_hedge && !is_read;
-            call.revise_error(&mut failure.error, send_time);
+            call.revise_error(&mut failure.error, rejected_batch_time.unwrap_or(send_time));
             if is_read {
                 failure.error.mark_as_read();
             }

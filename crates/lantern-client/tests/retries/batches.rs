@@ -117,3 +117,34 @@ async fn refused_token_leaves_every_commit_of_a_batch_unknown() {
         );
     }
 }
+
+/// A proxy may have sent the batch to a node that committed it, before the tenant was deleted.
+#[tokio::test]
+async fn commit_is_unknown_if_its_tenant_was_deleted_after_its_rejected_batch_was_sent() {
+    const BATCH_DELAY: Duration = Duration::from_millis(600);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (headers, is_deleted) = ([("lantern-owner", "http://owner")], Arc::new(Mutex::new(false)));
+    let answer_request = async move |uri: Uri, _body: String| {
+        let (status, body) = match uri.path() {
+            "/v1/tenants/a/incarnation" => create_json_reply(json!({"incarnation": 1})),
+            "/v1/commits" => {
+                tokio::time::sleep(BATCH_DELAY).await;
+                *is_deleted.lock() = true;
+                create_error_reply(ErrorCode::NotFound)
+            }
+            _ if *is_deleted.lock() => {
+                let error = ApiError::new(ErrorCode::TenantNotFound, "scripted");
+                (404, error.with_detail("age_ms", BATCH_DELAY.as_millis() as u64).encode_response())
+            }
+            _ => create_commit_reply(),
+        };
+        (StatusCode::from_u16(status).unwrap(), headers, body)
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer_request)).into_future());
+    let tenant = create_tenant(ClientOptions::new([url]));
+    send_commits(&tenant, 1..2).await.remove(0).unwrap();
+    for result in send_commits(&tenant, 2..5).await {
+        assert_eq!(result.unwrap_err().get_outcome(), Outcome::Unknown);
+    }
+}

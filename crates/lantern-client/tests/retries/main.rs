@@ -455,3 +455,11 @@ async fn change_is_unknown_if_the_token_expires_after_its_lookup() {
         start_recording_server(vec![lookup, create_error_reply(ErrorCode::Unauthenticated)]).await;
     assert_eq!(tenant.delete().await.unwrap_err().get_outcome(), Outcome::Unknown);
 }
+
+#[tokio::test]
+async fn every_character_of_a_path_parameter_reaches_the_node() {
+    let reply = create_json_reply(json!({"outcome": "not_seen"}));
+    let (tenant, requests) = start_recording_server(vec![reply]).await;
+    tenant.get_request_status("a\t\r\n /%2e?#\\é-_.~").await.unwrap();
+    assert_eq!(*requests.lock(), ["a%09%0D%0A%20%2F%252e%3F%23%5C%C3%A9-_.~"]);
+}
