@@ -26,7 +26,8 @@ def run_lantern(*arguments):
 class LocalCluster:
     def __init__(self, directory):
         description = json.loads((directory / "cluster.json").read_text())
-        self.bucket_url = description["bucket"]["url"]
+        self.bucket = description["bucket"]
+        self.bucket_url = self.bucket["url"]
         self.pids = {node["url"]: node["pid"] for node in description["nodes"]}
         self.urls = list(self.pids)
         self.paused_pids = []
@@ -37,6 +38,14 @@ class LocalCluster:
     def pause_node(self, url):
         self.paused_pids.append(self.pids[url])
         os.kill(self.pids[url], signal.SIGSTOP)
+
+    def read_object(self, key):
+        """Returns the text of the database's object `key`."""
+        url = f"{self.bucket_url}/{self.bucket['uri'].removeprefix('s3://').rstrip('/')}/{key}"
+        credentials = f"{self.bucket['access_key_id']}:{self.bucket['secret_access_key']}"
+        command = ["curl", "--fail", "--silent", "--show-error", "--aws-sigv4", "aws:amz:us-east-1:s3"]
+        command += ["--user", credentials, "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", url]
+        return subprocess.check_output(command, text=True)
 
     def set_bucket_profile(self, **settings):
         request = urllib.request.Request(

@@ -22,7 +22,9 @@ use futures::{
 };
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use lantern_api::{ApiError, ErrorCode, RELEASE_0_4_WRITE_VERSION, limits::MAX_REQUEST_BYTES};
+use lantern_api::{
+    ApiError, DATABASE_HEADER, ErrorCode, RELEASE_0_4_WRITE_VERSION, limits::MAX_REQUEST_BYTES,
+};
 use lantern_cluster::{Channel, Envelope};
 use lantern_node::{PeerTransport, TransportError, select_connection};
 use lantern_runtime::Runtime;
@@ -53,7 +55,7 @@ const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + (1 << 20);
 
 pub(crate) async fn handle_peer_request(state: &ServerState, request: Request) -> Response {
     let secret = request.headers().get(SECRET_HEADER).map_or(&[][..], HeaderValue::as_bytes);
-    if !state.peer_secret.verify_secret(secret).await {
+    if !state.peer_secret.verify_secret(secret, request.headers().get(DATABASE_HEADER)).await {
         let message = "only nodes of this cluster may use this route";
         return convert_error(ApiError::new(ErrorCode::Unauthenticated, message));
     }
@@ -159,10 +161,16 @@ impl PeerRequests {
         header: Option<(HeaderName, u64)>,
         mut create_body: impl FnMut() -> Body,
     ) -> Result<Incoming, TransportError> {
+        let get_credentials = async || {
+            let credentials = self.secret.get_credentials().await;
+            credentials.map_err(|error| TransportError::NotSent(error.to_string()))
+        };
         loop {
-            let secret = self.secret.get_value();
-            let mut request =
-                Request::post([address, PEER_PATH].concat()).header(SECRET_HEADER, &secret);
+            let credentials = get_credentials().await?;
+            let [secret, database_id] = &credentials;
+            let mut request = Request::post([address, PEER_PATH].concat())
+                .header(SECRET_HEADER, secret)
+                .header(DATABASE_HEADER, database_id);
             if let Some((name, value)) = &header {
                 request = request.header(name, *value);
             }
@@ -178,7 +186,7 @@ impl PeerRequests {
                 },
                 401 => {
                     self.secret.reload_value().await;
-                    if self.secret.get_value() != secret {
+                    if get_credentials().await? != credentials {
                         continue;
                     }
                     TransportError::NotSent(format!(
