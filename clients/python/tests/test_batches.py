@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import os
 import threading
 import time
@@ -77,12 +78,13 @@ def test_tasks_send_one_request_for_each_owner(private_cluster):
     assert owner_count <= count_batches(url) <= 2 * owner_count
 
 
-def test_threads_share_requests(private_cluster, monkeypatch):
+@pytest.mark.parametrize("timeout", [TIMEOUT_SECONDS, math.inf])
+def test_threads_share_requests(private_cluster, monkeypatch, timeout):
     url, [tenant] = private_cluster.urls[0], create_tenants(private_cluster.urls, 1)
     commits = [(tenant["name"], transaction) for transaction in create_transactions(20)]
     # On a busy machine, the thread of a batch could otherwise resume before any other has run.
     monkeypatch.setattr(_batches, "yield_to_other_threads", lambda: time.sleep(0.5))
-    with Client(url, timeout=TIMEOUT_SECONDS) as client, ThreadPoolExecutor(20) as executor:
+    with Client(url, timeout=timeout) as client, ThreadPoolExecutor(20) as executor:
         replies = list(executor.map(lambda commit: client.get_tenant(commit[0]).commit(commit[1]), commits))
     check_rows(url, commits, replies)
     assert count_batches(url) > 0

@@ -229,7 +229,9 @@ class BlockingBatcher(Batcher[concurrent.futures.Future[AttemptResult]]):
         return unwrap_result(waiter.result())
 
     def _wait_for_result(self, waiter: concurrent.futures.Future[AttemptResult], deadline: float) -> Reply | None:
+        # A longer timeout, such as `math.inf`, would make the wait raise `OverflowError`.
+        timeout = min(max(0.0, deadline - time.monotonic()), threading.TIMEOUT_MAX)
         try:
-            return unwrap_result(waiter.result(max(0.0, deadline - time.monotonic())))
+            return unwrap_result(waiter.result(timeout))
         except TimeoutError as error:
             raise TransportError(error, was_sent=True) from error
