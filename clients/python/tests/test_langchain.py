@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import functools
 import time
 import urllib.request
 
@@ -477,11 +478,12 @@ def test_delete_with_a_filter_removes_documents_without_a_vector(tenant):
 
 
 def test_delete_with_a_filter_keeps_the_documents_of_another_store(tenant):
-    create_store(tenant)
+    first_store = create_store(tenant)
     store = LanternVectorStore(tenant, TableEmbeddings(), vector_field="second_embedding")
     store.add_texts(["log"], ids=["second"])
     store.delete(filter={"text": "log"})
-    assert get_ids(store.get_by_ids(["log", "second"])) == ["log"]
+    assert get_ids(first_store.get_by_ids(["log", "second"])) == ["log"]
+    assert tenant.describe()["row_count"] == len(VECTORS)
 
 
 def test_error_of_the_embedding_names_the_first_unsaved_document(tenant):
@@ -526,4 +528,45 @@ def test_deletion_fails_at_the_refusal_limit(cluster, tenant, monkeypatch):
 
     with open_overtaken_store(cluster, tenant, run_other_load) as store, pytest.raises(RefusedError, match="ticket"):
         store.delete(["a"])
+    assert tenant.describe()["row_count"] == 2
+
+
+@pytest.mark.parametrize(
+    "filter", [{"year": {"$ne": 2020}}, {"$not": {"$or": [{"year": 2020}]}}, {"$and": [{"year": {"$exists": False}}]}]
+)
+def test_filter_on_a_metadata_key_without_its_prefix_is_an_error(tenant, filter):
+    store = create_store(tenant)
+    for call in [
+        store.delete,
+        functools.partial(store.delete, ["log"]),
+        functools.partial(store.similarity_search, ""),
+    ]:
+        with pytest.raises(ValueError, match=r"that metadata key is 'metadata\.year'"):
+            call(filter=filter)
+    assert tenant.describe()["row_count"] == len(VECTORS)
+
+
+def test_filter_can_test_a_top_level_field(tenant):
+    store = create_store(tenant)
+    store.delete(filter={"is_archived": True})
+    tenant.commit(Transaction().patch("log", {"is_archived": True}))
+    store.delete(filter={"is_archived": {"$ne": True}})
+    assert get_ids(store.get_by_ids(list(VECTORS))) == ["log"]
+
+
+def test_metadata_that_would_give_the_row_to_another_store_are_an_error(tenant):
+    store = LanternVectorStore(tenant, TableEmbeddings(), metadata_field=None)
+    for metadata in [{"node": {"_node_type": "TextNode"}}, {"node_type": "chunk", "label": "a", "properties": {}}]:
+        with pytest.raises(ValueError, match="LlamaIndex"):
+            store.add_texts(["log"], [metadata])
+
+
+def test_documents_of_a_store_whose_vector_field_is_pending_are_kept(tenant):
+    store = LanternVectorStore(tenant, TableEmbeddings())
+    tenant.commit(Transaction().upsert("invalid", {"second_embedding": [1]}))
+    LanternVectorStore(tenant, TableEmbeddings(), vector_field="second_embedding").add_texts(["log"], ids=["a"])
+    with pytest.raises(ValueError, match="the id 'a' belongs to a row that is not this store's"):
+        store.add_texts(["lease"], ids=["a"])
+    store.delete(["a"])
+    assert store.get_by_ids(["a"]) == store.similarity_search("log", hybrid=True) == []
     assert tenant.describe()["row_count"] == 2

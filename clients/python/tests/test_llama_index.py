@@ -10,7 +10,15 @@ from llama_index.core.graph_stores import ChunkNode, EntityNode, Relation, Simpl
 from llama_index.core.graph_stores.types import KG_NODES_KEY, KG_RELATIONS_KEY
 from llama_index.core.indices.property_graph import VectorContextRetriever
 from llama_index.core.llms import MockLLM
-from llama_index.core.schema import NodeRelationship, RelatedNodeInfo, TextNode, TransformComponent
+from llama_index.core.retrievers import VectorIndexRetriever
+from llama_index.core.schema import (
+    ImageNode,
+    IndexNode,
+    NodeRelationship,
+    RelatedNodeInfo,
+    TextNode,
+    TransformComponent,
+)
 from llama_index.core.vector_stores import MetadataFilter, MetadataFilters, SimpleVectorStore, VectorStoreQuery
 
 from lantern_client import Transaction
@@ -189,3 +197,103 @@ def test_property_graph_index_retrieves_a_triplet_with_its_text(tenant):
     [result] = index.as_retriever(sub_retrievers=[retriever], use_async=False).retrieve("merge")
     assert "epoch -> precedes -> merge" in result.text
     assert result.node_id == nodes[1].node_id
+
+
+def create_filters(key, operator, value=None):
+    return MetadataFilters(filters=[MetadataFilter(key=key, operator=operator, value=value)])
+
+
+def list_node_ids(store):
+    return [node.node_id for node in store.get_nodes()]
+
+
+@pytest.mark.parametrize("key", ["ref_doc_id", "doc_id", "document_id"])
+def test_deletion_keeps_the_document_that_its_filter_excludes(tenant, key):
+    store = LanternVectorStore(tenant)
+    store.add(create_nodes()[1:5])
+    store.delete_nodes(filters=create_filters(key, "!=", "d1"))
+    assert list_node_ids(store) == ["n01", "n04"]
+
+
+def test_list_with_an_empty_element_is_not_empty(tenant):
+    store, values = LanternVectorStore(tenant), [["a", ""], [None], [[]], [], "", None]
+    store.add([TextNode(id_=str(index), metadata={"tags": value}) for index, value in enumerate(values)])
+    store.delete_nodes(filters=create_filters("tags", "is_empty"))
+    assert list_node_ids(store) == ["0", "1", "2"]
+
+
+def test_document_id_is_not_compared_as_an_instant(tenant):
+    times = ["", "T00", "t00", " 00", "T00:00", "T00:00Z", "T00:00z", "T00:00 UTC", "T00:00UTC", "T00:00-00"]
+    times += ["T00:00+00", "T00:00+0000", "T00:00+00:00", "T00:00:00", "T00:00:00.0", "T00:00:00,0", "T00:00:00.00"]
+    document_ids = [f"2024-03-04{time}" for time in times]
+    store = LanternVectorStore(tenant)
+    sources = {name: {NodeRelationship.SOURCE: RelatedNodeInfo(node_id=name)} for name in document_ids}
+    store.add([TextNode(id_=name, embedding=[1, 0], relationships=source) for name, source in sources.items()])
+    for name in document_ids:
+        assert store.query(VectorStoreQuery([1, 0], 100, doc_ids=[name])).ids == [name]
+    store.delete(document_ids[0])
+    assert list_node_ids(store) == sorted(document_ids[1:])
+
+
+def test_deletion_checks_each_match_for_a_list(tenant):
+    store = LanternVectorStore(tenant)
+    nodes = [TextNode(id_=f"{index:02}", metadata={"tags": "a"}) for index in range(20)]
+    store.add([*nodes, TextNode(id_="list", metadata={"tags": ["a", "b"]})])
+    with pytest.raises(ValueError, match="'tags' is one in the node 'list'"):
+        store.delete_nodes(filters=create_filters("tags", "==", "a"))
+    assert len(store.get_nodes()) == 21
+
+
+def test_ambiguous_selection_is_an_error(tenant):
+    with pytest.raises(ValueError, match="is None"):
+        LanternVectorStore(tenant).delete_nodes(filters=create_filters("year", "!="))
+    graph_store = fill_graph(LanternPropertyGraphStore(tenant))
+    for properties, cause in [({"odd": None}, "is None"), ({"odd": 1, "source": "book"}, "expected one")]:
+        with pytest.raises(ValueError, match=cause):
+            graph_store.delete(properties=properties)
+
+
+@pytest.mark.parametrize("mode", ["default", "hybrid"])
+def test_search_without_the_vector_field_is_an_error(tenant, mode):
+    LanternVectorStore(tenant).add(create_nodes())
+    tenant.drop_field("embedding")
+    with pytest.raises(ValueError, match="no vector field 'embedding'"):
+        LanternVectorStore(tenant).query(VectorStoreQuery([1, 0, 0, 0], query_str="seal", mode=mode))
+
+
+@pytest.mark.parametrize("node", [ImageNode(id_="b", text="lease"), IndexNode(id_="b", text="lease", index_id="c")])
+def test_image_or_index_node_does_not_hide_text_nodes_silently(tenant, node):
+    index = VectorStoreIndex.from_vector_store(LanternVectorStore(tenant), embed_model=EMBEDDING)
+
+    def retrieve_ids(retriever):
+        return [result.node_id for result in retriever.retrieve("seal")]
+
+    index.insert_nodes([node])
+    assert retrieve_ids(index.as_retriever()) == ["b"]
+    index.insert_nodes([TextNode(id_="a", text="seal")])
+    assert retrieve_ids(VectorIndexRetriever(index)) == ["a", "b"]
+    assert retrieve_ids(VectorIndexRetriever(index, node_ids=["a"])) == ["a"]
+    assert retrieve_ids(index.as_retriever(filters=create_filters("_node_type", "==", node.class_name()))) == ["b"]
+    for deleted_ids in ([], ["b"]):
+        index.delete_nodes(deleted_ids)
+        with pytest.raises(ValueError, match="VectorIndexRetriever"):
+            retrieve_ids(index.as_retriever())
+
+
+@pytest.mark.parametrize("relation_count", [40, 400])
+def test_relation_map_prefers_the_first_nodes(tenant, relation_count):
+    store = LanternPropertyGraphStore(tenant)
+    relations = [Relation(source_id="air", label="has", target_id=str(index)) for index in range(relation_count)]
+    relations += [Relation(source_id=source, label="has", target_id=target) for source, target in ["wx", "yw"]]
+    store.upsert_relations(relations)
+    triplets = store.get_rel_map([EntityNode(name="w"), EntityNode(name="air")], depth=1, limit=30)
+    assert [source.id for source, _, _ in triplets] == ["w", "y", *["air"] * 28]
+
+
+@pytest.mark.parametrize("selection", [{"ids": ["a"]}, {"entity_names": ["a"]}, {"properties": {"chunk": "c"}}])
+def test_deletion_removes_a_relation_whose_ends_have_no_rows(tenant, selection):
+    store = LanternPropertyGraphStore(tenant)
+    store.upsert_relations([Relation(source_id="a", label="has", target_id="b", properties={"chunk": "c"})])
+    assert len(store.get_triplets(**selection)) == 1
+    store.delete(**selection)
+    assert store.get_triplets(relation_names=["has"]) == []

@@ -2,7 +2,7 @@
 
 import functools
 import uuid
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Self, TypeVar
 
 import numpy as np
@@ -15,14 +15,24 @@ from langchain_core.vectorstores.utils import maximal_marginal_relevance
 from ._blocking import Tenant
 from ._document_ids import UNCONFIRMED_IDS, UnconfirmedId
 from ._encoding import decode_vector, describe_operation, encode_json, encode_vector, reject_missing_restrictions
-from ._load_commits import FINAL_ERROR_CODES, LoadCommits, commit_batch, is_generation_error, resolve_failed_loads
-from ._transaction import Transaction, generate_request_id
+from ._load_commits import FINAL_ERROR_CODES, is_generation_error
+from ._store_rows import (
+    MAX_UPSERT_COUNT,
+    StoreWriter,
+    collect_ids,
+    count_rows,
+    exclude_other_stores,
+    has_llama_index_fields,
+    read_rows,
+    reject_arguments,
+)
+from ._store_schema import StoreSchema
+from ._transaction import generate_request_id
 from .errors import LanternError
-from .types import Filter, Metric, Row, ScanQuery, Schema, SearchQuery
+from .types import Filter, Metric, Row, Schema, SearchQuery, VectorField
 
 T = TypeVar("T")
 
-MAX_ID_COUNT = 10_000
 DEFAULT_BATCH_SIZE = 500
 RETRY_ADVICE = "add them again from that index; another process must pass their ids, which details['ids'] lists"
 
@@ -55,8 +65,8 @@ class LanternVectorStore(VectorStore):
         """With `metadata_field=None`, the metadata are the row's other top-level fields.
 
         `create_schema` declares the fields, which needs the `admin` scope. The defaults are the dimensions of one
-        embedded text, and the declared metric and language, or else `cosine` and `english`. Without it, the first
-        search checks these arguments against the schema.
+        embedded text, and the declared metric and language, or else `cosine` and `english`. Without it, a search
+        checks these arguments against the schema.
         """
         if len({text_field, vector_field, metadata_field}) < 3:
             raise ValueError(f"{text_field=}, {vector_field=} and {metadata_field=} must differ")
@@ -65,20 +75,15 @@ class LanternVectorStore(VectorStore):
         self._text_field = text_field
         self._vector_field = vector_field
         self._metadata_field = metadata_field
-        self._expected_settings = {"dimensions": dimensions, "metric": metric, "language": language}
-        self._schema: Schema | None = None
+        self._schema = StoreSchema(tenant, text_field, vector_field)
+        self._expected_settings: dict[str, object] = {}
         if create_schema:
-            dimensions = dimensions or len(embedding.embed_query("dimensions"))
-            if metric is None or language is None:
-                declarations = self._read_declarations()
-                metric, language = metric or declarations.get("metric"), language or declarations.get("language")
-            schema: Schema = {
-                "vectors": {vector_field: {"dimensions": dimensions, "metric": metric or "cosine"}},
-                "text": {text_field: {"language": language or "english"}},
-            }
-            schema = tenant.put_schema(schema)["schema"]
-            # The schema lacks a field until its stored values are indexed.
-            self._schema = schema if vector_field in schema["vectors"] else None
+            vector: VectorField = {"dimensions": dimensions or len(embedding.embed_query("dimensions"))}
+            if metric:
+                vector["metric"] = metric
+            self._schema.declare_fields(vector, language=language)
+        else:
+            self._expected_settings = {"dimensions": dimensions, "metric": metric, "language": language}
 
     @property
     def embeddings(self) -> Embeddings:
@@ -131,7 +136,7 @@ class LanternVectorStore(VectorStore):
         **kwargs: Any,
     ) -> list[str]:
         """Adds or replaces documents, in one transaction for each `batch_size` of them."""
-        _reject_arguments(kwargs)
+        reject_arguments(kwargs)
         texts = _collect_list("texts", texts)
         metadatas = None if metadatas is None else _collect_list("metadatas", metadatas)
         ids = None if ids is None else _collect_list("ids", ids)
@@ -140,6 +145,7 @@ class LanternVectorStore(VectorStore):
                 raise ValueError(f"{name} has {len(values)} elements, but texts has {len(texts)}")
         if batch_size < 1:
             raise ValueError(f"batch_size is {batch_size}, expected at least 1")
+        batch_size = min(batch_size, MAX_UPSERT_COUNT)
         ids = ids or [None] * len(texts)
         if invalid_ids := [row_id for row_id in ids if not isinstance(row_id, str | uuid.UUID | None)]:
             raise TypeError(f"ids contains {invalid_ids[0]!r}, expected a string")
@@ -153,8 +159,10 @@ class LanternVectorStore(VectorStore):
             except (TypeError, ValueError) as error:
                 suffix = describe_operation({"id": row_id})
                 raise type(error)(f"the document at index {index} is invalid: {error}{suffix}") from None
-        commits = LoadCommits(self._tenant, self._tenant._look_up_incarnation())
-        resolve_failed_loads(self._tenant, commits)
+        writer = StoreWriter(self._tenant)
+        vector_fields = self._list_vector_fields(row_ids, writer.commits.generation.names)
+        self._check_vector_field(vector_fields)
+        owner_filter = self._create_owner_filter(vector_fields)
         documents = [(self._tenant.name, self._vector_field, fields) for fields in rows]
         # By document index, the generated ids in a commit with an unknown outcome, of this call or an earlier one.
         unconfirmed_ids: dict[int, UnconfirmedId] = {}
@@ -167,15 +175,16 @@ class LanternVectorStore(VectorStore):
             for start in range(0, len(texts), batch_size):
                 indexes = range(start, min(start + batch_size, len(texts)))
                 vectors = self._embedding.embed_documents(texts[start : indexes.stop])
-                transaction = Transaction()
-                for index, vector in zip(indexes, vectors, strict=True):
-                    fields = {**rows[index], self._vector_field: np.asarray(vector, dtype=float)}
-                    transaction.upsert(row_ids[index], fields)
+                batch = [
+                    (row_ids[index], {**rows[index], self._vector_field: np.asarray(vector, dtype=float)})
+                    for index, vector in zip(indexes, vectors, strict=True)
+                ]
+                request_id = generate_request_id()
                 new_indexes = [index for index in indexes if not ids[index] and index not in unconfirmed_ids]
                 for index in new_indexes:
-                    unconfirmed_ids[index] = UnconfirmedId(row_ids[index], transaction.request_id)
+                    unconfirmed_ids[index] = UnconfirmedId(row_ids[index], request_id)
                 try:
-                    commit_batch(self._tenant, commits, commits.bind_transaction(transaction))
+                    writer.upsert_rows(owner_filter, batch, request_id)
                 except LanternError as error:
                     error.details["ids"] = row_ids
                     if error.outcome == "unknown":
@@ -188,56 +197,46 @@ class LanternVectorStore(VectorStore):
                     unconfirmed_ids.pop(index, None)
                 saved_count = indexes.stop
         except Exception as error:
-            subject = "operations[0] is" if isinstance(error, LanternError) else "the failed batch starts with"
+            subject = "operations[1] is" if isinstance(error, LanternError) else "the failed batch starts with"
             status = "may have been removed" if is_generation_error(error) else "are saved"
             error.add_note(f"{subject} the document at index {saved_count}; those before it {status}")
             raise
         finally:
-            commits.record_unknown_outcomes()
             for index in sorted(unconfirmed_ids, reverse=True):
                 UNCONFIRMED_IDS.add_id(documents[index], unconfirmed_ids[index])
         return row_ids
 
     def delete(self, ids: Iterable[str] | None = None, *, delete_all: bool = False, **kwargs: Any) -> bool:
         """Deletes the documents that are among `ids` and match the argument `filter`, or all with `delete_all=True`."""
-        _reject_arguments(kwargs.keys() - {"filter"})
+        reject_arguments(kwargs.keys() - {"filter"})
         reject_missing_restrictions(kwargs)
         filter: Filter | None = kwargs.get("filter")
         if delete_all is not (ids is None and not filter):
             raise ValueError("delete() needs either delete_all=True, or else ids or a filter that is not empty")
-        commits = LoadCommits(self._tenant, self._tenant._look_up_incarnation())
-        resolve_failed_loads(self._tenant, commits)
-
-        def commit_transaction(transaction: Transaction) -> None:
-            try:
-                commit_batch(self._tenant, commits, commits.bind_transaction(transaction))
-            finally:
-                commits.record_unknown_outcomes()
-
+        ids = None if ids is None else collect_ids(ids)
+        writer = StoreWriter(self._tenant)
+        conditions = [self._create_owner_filter(self._list_vector_fields(ids, writer.commits.generation.names))]
+        if delete_all:
+            # A row with only a text field may be unrelated to any store.
+            conditions.append({self._vector_field: {"$exists": True}})
+        elif filter is not None:
+            conditions.append(filter)
+        selection: Filter = {"$and": conditions}
         if ids is None:
-            # After this commit, a late commit of a failed call either precedes the scan or is refused.
-            # It deletes nothing, but an owner that runs release 0.3.0 needs its filter to refuse such commits.
-            barrier_filter = {"$and": [{"$id": {"$in": []}}, self._create_deletion_filter(filter)]}
-            commit_transaction(Transaction().delete_where(barrier_filter))
-        for batch in self._iterate_id_batches(ids, filter):
-            transaction = Transaction()
-            if filter is None:
-                for row_id in batch:
-                    transaction.delete(row_id)
-            else:
-                transaction.delete_where({"$and": [{"$id": {"$in": batch}}, filter]}, max_rows=len(batch))
-            commit_transaction(transaction)
+            writer.commit_barrier(selection)
+            ids = [row["id"] for row in read_rows(self._tenant, selection, None, [])]
+        self._check_filter_paths(filter or {})
+        writer.delete_rows(selection, ids)
         return True
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
-        documents: list[Document] = []
-        remaining_ids = list(dict.fromkeys(_collect_list("ids", ids)))
-        while batch := remaining_ids[:MAX_ID_COUNT]:
-            result = self._tenant.query({"type": "get", "ids": batch})["results"][0]
-            documents += map(self._create_document, result["rows"])
-            read_count = batch.index(result["rows"][-1]["id"]) + 1 if result.get("truncated") else len(batch)
-            del remaining_ids[:read_count]
-        return documents
+        ids = [str(row_id) if isinstance(row_id, uuid.UUID) else row_id for row_id in collect_ids(ids)]
+        # A row with the vector field but without the text field is included, so that a wrong `text_field` is an error.
+        has_field: Filter = {"$or": [{name: {"$exists": True}} for name in (self._text_field, self._vector_field)]}
+        vector_fields = self._list_vector_fields(ids, [self._vector_field])
+        filter = {"$and": [has_field, exclude_other_stores(self._vector_field, vector_fields)]}
+        documents = {row["id"]: self._create_document(row) for row in read_rows(self._tenant, filter, ids, None)}
+        return [documents[row_id] for row_id in ids if row_id in documents]
 
     def similarity_search(self, query: str, k: int = 4, **kwargs: Any) -> list[Document]:
         return [document for document, _ in self.similarity_search_with_score(query, k, **kwargs)]
@@ -289,14 +288,13 @@ class LanternVectorStore(VectorStore):
     def _search_rows(
         self, vector: list[float], query: str | None, limit: int, options: Mapping[str, Any], with_vectors: bool = False
     ) -> list[Row]:
-        _reject_arguments(options.keys() - {"filter", "hybrid", "score_threshold"})
+        reject_arguments(options.keys() - {"filter", "hybrid", "score_threshold"})
         search: SearchQuery = {
             "type": "search",
             "vector": {"field": self._vector_field, "value": encode_vector(vector)},
             "limit": limit,
         }
-        if "filter" in options:
-            search["filter"] = options["filter"]
+        reject_missing_restrictions(options)
         if options.get("hybrid"):
             if query is None:
                 raise ValueError("hybrid=True needs a query text, which a search by vector does not have")
@@ -305,12 +303,23 @@ class LanternVectorStore(VectorStore):
             search["select"] = ["*"]
         if limit == 0:
             return []
-        self._load_schema()
-        result = self._tenant.query(search, vector_encoding="base64")["results"][0]
-        if result.get("truncated"):
-            raise ValueError(f"only {len(result['rows'])} of {limit} documents fit in a reply; lower k or fetch_k")
+        filter: Filter = options.get("filter", {})
+        self._check_filter_paths(filter)
+
+        def run_search(vector_fields: Iterable[str]) -> list[Row]:
+            search["filter"] = {"$and": [exclude_other_stores(self._vector_field, vector_fields), filter]}
+            result = self._tenant.query(search, vector_encoding="base64")["results"][0]
+            if result.get("truncated"):
+                raise ValueError(f"only {len(result['rows'])} of {limit} documents fit in a reply; lower k or fetch_k")
+            return result["rows"]
+
+        vector_fields = set(self._load_schema()["vectors"])
+        rows = run_search(vector_fields)
+        # The text side can find the rows of a store whose vector field is newer than the cached schema.
+        if any("distance" not in row for row in rows) and (names := self._schema.read_vector_fields()) != vector_fields:
+            rows = run_search(names)
         threshold = options.get("score_threshold") or 0
-        return [row for row in result["rows"] if self._compute_relevance(row) >= threshold]
+        return [row for row in rows if self._compute_relevance(row) >= threshold]
 
     def _search_with_mmr(
         self, vector: list[float], query: str | None, k: int, fetch_k: int, lambda_mult: float, options: dict[str, Any]
@@ -331,62 +340,53 @@ class LanternVectorStore(VectorStore):
                 raise
             return True
 
-    def _read_declarations(self) -> dict[str, Any]:
-        """Returns the settings of both fields, also from a declaration that is still being indexed."""
-        try:
-            description = self._tenant.describe()
-        except LanternError as error:
-            if error.code == "tenant_not_found":
-                return {}
-            error.add_note("unless metric and language are passed, the constructor reads them from the schema")
-            raise
-        schema, indexing = description["schema"], description.get("indexing", {})
-        vector, text = schema["vectors"].get(self._vector_field), schema["text"].get(self._text_field)
-        if progress := indexing.get(self._vector_field):
-            vector = progress.get("vector", vector)
-        if progress := indexing.get(self._text_field):
-            text = progress.get("text", text)
-        return {**(vector or {}), **(text or {})}
-
     def _load_schema(self) -> Schema:
-        """Returns the tenant's schema. The first call checks the constructor's arguments against it."""
-        if self._schema is None:
-            description = self._tenant.describe()
-            schema = description["schema"]
-            if self._vector_field in description.get("indexing", {}).keys() - schema["vectors"].keys():
-                raise ValueError(f"the stored values of vector_field {self._vector_field!r} are still being indexed")
-            if self._vector_field not in schema["vectors"]:
-                raise ValueError(f"vector_field is {self._vector_field!r}, expected one of {sorted(schema['vectors'])}")
-            settings = {**schema["vectors"][self._vector_field], **schema["text"].get(self._text_field, {})}
-            for name, expected in self._expected_settings.items():
-                if expected not in (None, settings.get(name)):
-                    raise ValueError(f"{name} is {expected!r}, but the schema declares {settings.get(name)!r}")
-            self._schema = schema
-        return self._schema
+        """Returns the tenant's schema, and checks the constructor's arguments against it."""
+        schema = self._schema.load_active_schema()
+        self._check_vector_field(schema["vectors"].keys())
+        settings = {**schema["vectors"][self._vector_field], **schema["text"].get(self._text_field, {})}
+        for name, expected in self._expected_settings.items():
+            if expected not in (None, settings.get(name)):
+                raise ValueError(f"{name} is {expected!r}, but the schema declares {settings.get(name)!r}")
+        return schema
 
-    def _iterate_id_batches(self, ids: Iterable[str] | None, filter: Filter | None) -> Iterable[list[str]]:
-        """Returns `ids` in batches or, if it is `None`, the ids of the documents that match `filter`."""
-        if ids is not None:
-            row_ids = _collect_list("ids", ids)
-            return (row_ids[start : start + MAX_ID_COUNT] for start in range(0, len(row_ids), MAX_ID_COUNT))
-        exclusions = self._exclude_other_stores() if filter else []
-        filter = self._create_deletion_filter(filter, *exclusions)
-        scan: ScanQuery = {"type": "scan", "filter": filter, "select": [], "limit": MAX_ID_COUNT}
-        # All pages are read first, so that the deletions cannot outlast the cursor.
-        return [[row["id"] for row in page["rows"]] for page in self._tenant.query_pages(scan) if page["rows"]]
+    def _check_vector_field(self, vector_fields: Collection[str]) -> None:
+        if self._vector_field not in vector_fields:
+            raise ValueError(f"vector_field is {self._vector_field!r}, expected one of {sorted(vector_fields)}")
 
-    def _create_deletion_filter(self, filter: Filter | None, *exclusions: Filter) -> Filter:
-        # A hybrid search with `filter` also returns rows without a vector. Without one, they may be another store's.
-        filter = filter or {self._vector_field: {"$exists": True}}
-        return {"$and": [{self._text_field: {"$exists": True}}, filter, *exclusions]}
+    def _list_vector_fields(self, ids: list[str] | None, active_names: Collection[str]) -> Collection[str]:
+        """Returns the vector fields that decide which store owns the rows `ids`, or any row if that is `None`.
 
-    def _exclude_other_stores(self) -> list[Filter]:
-        """Returns the filters that reject each row which has a vector, but none in `vector_field`."""
-        description = self._tenant.describe()
-        pending_names = {name for name, progress in description.get("indexing", {}).items() if "vector" in progress}
-        other_names = sorted((description["schema"]["vectors"].keys() | pending_names) - {self._vector_field})
-        alternatives = [{self._vector_field: {"$exists": True}}, {name: {"$exists": False} for name in other_names}]
-        return [{"$or": alternatives}] if other_names else []
+        The schema also has the pending ones, but to read it takes a bucket round trip. So the known `active_names`
+        serve if all those rows have this store's vector, and for a token without the `read` scope.
+        """
+        try:
+            is_known = ids is not None and self._vector_field in active_names
+            if is_known and not read_rows(self._tenant, {self._vector_field: {"$exists": False}}, ids, []):
+                return active_names
+            return self._schema.read_vector_fields()
+        except LanternError as error:
+            if error.code != "forbidden":
+                raise
+            return active_names
+
+    def _create_owner_filter(self, vector_fields: Iterable[str]) -> Filter:
+        return {
+            "$and": [{self._text_field: {"$exists": True}}, exclude_other_stores(self._vector_field, vector_fields)]
+        }
+
+    def _check_filter_paths(self, filter: Filter) -> None:
+        """Raises an error if `filter` names a metadata key by a wrong path, under which `$ne` matches every row."""
+        prefix = "" if self._metadata_field is None else f"{self._metadata_field}."
+        for path in dict.fromkeys(_iterate_paths(filter)):
+            metadata_path = prefix + path.removeprefix("metadata.")
+            if metadata_path == path or path in (self._text_field, self._vector_field, self._metadata_field):
+                continue
+            if prefix and path.startswith(prefix):
+                continue
+            has_only_metadata = {path: {"$exists": False}, metadata_path: {"$exists": True}}
+            if count_rows(self._tenant, {"$and": [self._create_owner_filter(()), has_only_metadata]}):
+                raise ValueError(f"filter tests the row's field {path!r}, but that metadata key is {metadata_path!r}")
 
     def _encode_metadata(self, metadata: dict[str, Any]) -> dict[str, Any]:
         if not isinstance(metadata, Mapping | None):
@@ -395,6 +395,8 @@ class LanternVectorStore(VectorStore):
             return {self._metadata_field: metadata}
         if names := metadata.keys() & {self._text_field, self._vector_field}:
             raise ValueError(f"the metadata keys {sorted(names)} are also the text_field or the vector_field")
+        if has_llama_index_fields(metadata):
+            raise ValueError("with metadata_field=None, the metadata would make the row a node of a LlamaIndex store")
         return metadata
 
     def _create_document(self, row: Row) -> Document:
@@ -420,6 +422,14 @@ def _omit_missing_ids(arguments: dict[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in arguments.items() if name != "ids" or value is not None}
 
 
-def _reject_arguments(names: Iterable[str]) -> None:
-    if unknown_names := sorted(names):
-        raise TypeError(f"unexpected keyword arguments: {', '.join(unknown_names)}")
+def _iterate_paths(filter: object) -> Iterator[str]:
+    """Yields the field paths that `filter`, or a list of filters, tests on the row itself."""
+    if isinstance(filter, list | tuple):
+        for member in filter:
+            yield from _iterate_paths(member)
+    elif isinstance(filter, Mapping):
+        for key, operand in filter.items():
+            if key in ("$and", "$or", "$not"):
+                yield from _iterate_paths(operand)
+            elif not key.startswith("$"):
+                yield key

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any, Literal
+from typing import Any
 
 from llama_index.core.graph_stores.types import (
     ChunkNode,
@@ -16,20 +16,17 @@ from llama_index.core.graph_stores.types import (
 from llama_index.core.vector_stores.types import VectorStoreQuery
 
 from .._blocking import Tenant
-from .._transaction import Transaction
+from .._store_rows import GRAPH_NODE_ROWS, MAX_ID_COUNT, collect_ids, read_rows, reject_arguments, split_ids
 from ..types import Edge, EdgesQuery, Filter, Row
-from ._filters import convert_filters
-from ._row_store import MAX_ID_COUNT, TEXT_FIELD, VECTOR_FIELD, RowStore, reject_arguments, split_ids
-
-GRAPH_ROWS: Filter = {"node_type": {"$in": ["entity", "chunk"]}}
-ENDS: tuple[Literal["source"], Literal["target"]] = ("source", "target")
+from ._filters import create_property_filter
+from ._row_store import TEXT_FIELD, VECTOR_FIELD, NewRow, RowStore
 
 
 class LanternPropertyGraphStore(PropertyGraphStore):
     """A row has the fields `node_type`, `label`, `text` (the name of an entity), `properties` and `embedding`.
 
-    Every edge of the tenant is a relation. Arguments that select nodes or triplets must all hold, and an empty list
-    selects none.
+    Every edge of the tenant is a relation, and an end that is no node is an entity with that name. Arguments that
+    select nodes or triplets must all hold, and an empty list selects none.
     """
 
     supports_structured_queries = False
@@ -37,7 +34,7 @@ class LanternPropertyGraphStore(PropertyGraphStore):
 
     def __init__(self, tenant: Tenant, *, language: str = "english") -> None:
         """`language` is that of the text field, if the tenant does not declare one yet."""
-        self._rows = RowStore(tenant, language)
+        self._rows = RowStore(tenant, GRAPH_NODE_ROWS, language)
 
     @property
     def client(self) -> Tenant:
@@ -54,7 +51,15 @@ class LanternPropertyGraphStore(PropertyGraphStore):
         self.client.load([], edges=edges)
 
     def get(self, properties: dict[str, Any] | None = None, ids: list[str] | None = None) -> list[LabelledNode]:
-        return [_decode_node(row) for row in self._rows.read_rows(_create_filter(properties), ids)]
+        ids = None if ids is None else collect_ids(ids)
+        nodes = {row["id"]: _decode_node(row) for row in self._rows.read_rows(_create_filter(properties), ids)}
+        if not properties:
+            missing_ids = None if ids is None else {node_id for node_id in ids if node_id not in nodes}
+            for edge in self._iterate_incident_edges(missing_ids):
+                for node_id in _get_ends(edge):
+                    if node_id not in nodes and (missing_ids is None or node_id in missing_ids):
+                        nodes[node_id] = EntityNode(name=node_id)
+        return list(nodes.values())
 
     def get_triplets(
         self,
@@ -63,33 +68,28 @@ class LanternPropertyGraphStore(PropertyGraphStore):
         properties: dict[str, Any] | None = None,
         ids: list[str] | None = None,
     ) -> list[Triplet]:
-        """`entity_names`, `properties` and `ids` select a node at either end. Without any argument there are none."""
-        node_ids = _intersect_ids(entity_names, ids)
-        if properties:
-            node_ids = [row["id"] for row in self._rows.read_rows(_create_filter(properties), node_ids, select=[])]
-        if node_ids is None:
-            edges = self._iterate_labelled_edges(relation_names or [])
-        else:
-            edges = self._iterate_incident_edges(node_ids)
-        return self._create_triplets(
-            edge for edge in edges if relation_names is None or edge["label"] in relation_names
-        )
+        """`entity_names` and `ids` select either end, and `properties` also the relation. No argument selects none."""
+        return self._create_triplets(self._select_edges(entity_names, relation_names, properties, ids))
 
     def get_rel_map(
         self, graph_nodes: list[LabelledNode], depth: int = 2, limit: int = 30, ignore_rels: list[str] | None = None
     ) -> list[Triplet]:
-        """Returns the triplets within `depth` hops in either direction, the nearest first."""
+        """Returns the triplets within `depth` hops in either direction, by hop count and then as in `graph_nodes`."""
         node_ids = [node.id for node in graph_nodes]
         visited_ids = set(node_ids)
         edges: dict[tuple[str, str, str], Edge] = {}
         for _ in range(depth):
+            page_size = min(max(2 * limit, 100), MAX_ID_COUNT)
+            incident_edges = (
+                edge for batch in split_ids(node_ids) for edge in self._iterate_edges_by_node(batch, page_size)
+            )
             new_edges = (
                 edge
-                for edge in self._iterate_incident_edges(node_ids, page_size=min(max(2 * limit, 100), MAX_ID_COUNT))
+                for edge in _skip_repeated_edges(incident_edges)
                 if edge["label"] not in (ignore_rels or ()) and _get_key(edge) not in edges
             )
             edges |= {_get_key(edge): edge for edge in itertools.islice(new_edges, limit - len(edges))}
-            node_ids = [edge[end] for edge in edges.values() for end in ENDS if edge[end] not in visited_ids]
+            node_ids = [end for edge in edges.values() for end in _get_ends(edge) if end not in visited_ids]
             visited_ids.update(node_ids)
         return self._create_triplets(edges.values())
 
@@ -100,27 +100,33 @@ class LanternPropertyGraphStore(PropertyGraphStore):
         properties: dict[str, Any] | None = None,
         ids: list[str] | None = None,
     ) -> None:
-        """Deletes the selected nodes with their relations, or with `relation_names` only the selected triplets."""
-        node_ids = _intersect_ids(entity_names, ids)
-        if relation_names is not None:
-            relations = [triplet[1] for triplet in self.get_triplets(entity_names, relation_names, properties, ids)]
-            for start in range(0, len(relations), MAX_ID_COUNT):
-                transaction = Transaction()
-                for relation in relations[start : start + MAX_ID_COUNT]:
-                    transaction.delete_edges(source=relation.source_id, label=relation.label, target=relation.target_id)
-                self.client.commit(transaction)
-        elif properties or node_ids is not None:
-            self._rows.delete_rows(_create_filter(properties), node_ids)
+        """Deletes the selected triplets and, without `relation_names`, the selected nodes with all their relations."""
+        filter, node_ids = _create_filter(properties), _intersect_ids(_convert_names(entity_names), ids)
+        writer = self._rows.start_deletion(filter)
+        edges = self._select_edges(entity_names, relation_names, properties, ids)
+        if relation_names is None:
+            # An edge that this store has not written stays with a row that is not this store's.
+            end_ids = [node_id for edge in edges if "properties" not in edge["fields"] for node_id in _get_ends(edge)]
+            foreign_ids = {row["id"] for row in read_rows(self.client, {"$not": GRAPH_NODE_ROWS}, end_ids, [])}
+            edges = [
+                edge for edge in edges if "properties" in edge["fields"] or foreign_ids.isdisjoint(_get_ends(edge))
+            ]
+        writer.delete_edges([_get_key(edge) for edge in edges])
+        if relation_names is None and (properties or node_ids is not None):
+            rows = self._rows.read_rows(filter, node_ids, select=[])
+            writer.delete_rows(self._rows.create_filter(filter), [row["id"] for row in rows])
 
     def vector_query(self, query: VectorStoreQuery, **kwargs: Any) -> tuple[list[LabelledNode], list[float]]:
         """Searches the entities. `query.filters` test their properties."""
         reject_arguments(kwargs)
-        filters: list[Filter] = [{"node_type": "entity"}]
-        if query.filters:
-            filters.append(convert_filters(query.filters, "properties"))
-        if query.node_ids:
+        if query.doc_ids is not None:
+            raise ValueError("doc_ids is not supported, because an entity has no document; use filters")
+        conversion = self._rows.convert_filters(query.filters, "properties", {})
+        filters: list[Filter] = [{"node_type": "entity"}, conversion.filter]
+        if query.node_ids is not None:
             filters.append({"$id": {"$in": query.node_ids}})
         rows, similarities = self._rows.search_rows(query, filters)
+        conversion.check_rows(rows)
         return [_decode_node(row) for row in rows], similarities
 
     async def avector_query(self, query: VectorStoreQuery, **kwargs: Any) -> tuple[list[LabelledNode], list[float]]:
@@ -129,29 +135,64 @@ class LanternPropertyGraphStore(PropertyGraphStore):
     def structured_query(self, query: str, param_map: dict[str, Any] | None = None) -> Any:
         raise NotImplementedError("Lantern has no query language; send a traversal with client.query()")
 
+    def _select_edges(
+        self,
+        entity_names: list[str] | None,
+        relation_names: list[str] | None,
+        properties: dict[str, Any] | None,
+        ids: list[str] | None,
+    ) -> list[Edge]:
+        """Returns the edges of the triplets that the arguments of `get_triplets` select."""
+        filter = _create_filter(properties)
+        id_sets = [set(collect_ids(values)) for values in (_convert_names(entity_names), ids) if values is not None]
+        labels = None if relation_names is None else collect_ids(relation_names)
+        if id_sets:
+            queries = _create_incident_queries(min(id_sets, key=len))
+        elif labels is not None:
+            queries = [{"type": "edges", "label": label, "limit": MAX_ID_COUNT} for label in labels]
+        else:
+            queries = _create_incident_queries(None) if filter else []
+        if filter:
+            edges = self._iterate_edges({**query, "edge_filter": filter} for query in queries)
+            node_ids = [row["id"] for row in self._rows.read_rows(filter, None, select=[])]
+            edges = _skip_repeated_edges(itertools.chain(edges, self._iterate_incident_edges(node_ids)))
+        else:
+            edges = self._iterate_edges(queries)
+        return [
+            edge
+            for edge in edges
+            if (labels is None or edge["label"] in labels)
+            and not any(id_set.isdisjoint(_get_ends(edge)) for id_set in id_sets)
+        ]
+
     def _iterate_edges(self, queries: Iterable[EdgesQuery]) -> Iterator[Edge]:
         """Yields each edge of `queries` once."""
-        seen_keys = set()
-        for edge in (edge for query in queries for page in self.client.query_pages(query) for edge in page["edges"]):
-            if _get_key(edge) not in seen_keys:
-                seen_keys.add(_get_key(edge))
-                yield edge
+        pages = (page for query in queries for page in self.client.query_pages(query))
+        return _skip_repeated_edges(edge for page in pages for edge in page["edges"])
 
-    def _iterate_labelled_edges(self, labels: list[str]) -> Iterator[Edge]:
-        return self._iterate_edges({"type": "edges", "label": label, "limit": MAX_ID_COUNT} for label in labels)
+    def _iterate_incident_edges(self, node_ids: Iterable[str] | None) -> Iterator[Edge]:
+        return self._iterate_edges(_create_incident_queries(node_ids))
 
-    def _iterate_incident_edges(self, node_ids: list[str], page_size: int = MAX_ID_COUNT) -> Iterator[Edge]:
-        queries: list[EdgesQuery] = []
-        for batch in split_ids(node_ids):
-            queries.append({"type": "edges", "source": batch, "limit": page_size})
-            queries.append({"type": "edges", "target": batch, "limit": page_size})
-        return self._iterate_edges(queries)
+    def _iterate_edges_by_node(self, node_ids: list[str], page_size: int) -> Iterator[Edge]:
+        """Yields the edges of each of `node_ids` before those of the next. An edge between two of them may repeat."""
+        queries = _create_incident_queries(node_ids, page_size)
+        if len(node_ids) == 1:
+            yield from self._iterate_edges(queries)
+            return
+        results = self.client.query(*queries)["results"]
+        if any(result.get("next_cursor") for result in results):
+            # The pages are in id order, so they may lack edges of the first nodes.
+            for half in (node_ids[: len(node_ids) // 2], node_ids[len(node_ids) // 2 :]):
+                yield from self._iterate_edges_by_node(half, page_size)
+            return
+        indexes = {node_id: index for index, node_id in enumerate(node_ids)}
+        edges = [edge for result in results for edge in result["edges"]]
+        yield from sorted(edges, key=lambda edge: min(indexes[end] for end in _get_ends(edge) if end in indexes))
 
     def _create_triplets(self, edges: Iterable[Edge]) -> list[Triplet]:
-        """An end that is no node becomes an entity with that name."""
         edges = list(edges)
-        node_ids = [edge[end] for edge in edges for end in ENDS]
-        rows = self._rows.read_rows(GRAPH_ROWS, node_ids, select=["node_type", "label", TEXT_FIELD, "properties"])
+        node_ids = [end for edge in edges for end in _get_ends(edge)]
+        rows = self._rows.read_rows({}, node_ids, select=["node_type", "label", TEXT_FIELD, "properties"])
         nodes = {row["id"]: _decode_node(row) for row in rows}
         return [
             (
@@ -172,22 +213,56 @@ def _get_key(edge: Edge) -> tuple[str, str, str]:
     return edge["source"], edge["label"], edge["target"]
 
 
-def _intersect_ids(entity_names: list[str] | None, ids: list[str] | None) -> list[str] | None:
-    if entity_names is None:
-        return ids
-    entity_ids = [EntityNode(name=name).id for batch in split_ids(entity_names) for name in batch]
-    return entity_ids if ids is None else list(set(entity_ids) & set(ids))
+def _get_ends(edge: Edge) -> tuple[str, str]:
+    return edge["source"], edge["target"]
+
+
+def _skip_repeated_edges(edges: Iterable[Edge]) -> Iterator[Edge]:
+    seen_keys = set()
+    for edge in edges:
+        if _get_key(edge) not in seen_keys:
+            seen_keys.add(_get_key(edge))
+            yield edge
+
+
+def _create_incident_queries(node_ids: Iterable[str] | None, page_size: int = MAX_ID_COUNT) -> list[EdgesQuery]:
+    """Returns the queries for the outgoing and the incoming edges of `node_ids`, or for all edges if it is `None`."""
+    if node_ids is None:
+        return [{"type": "edges", "limit": page_size}]
+    queries: list[EdgesQuery] = []
+    for batch in split_ids(node_ids):
+        queries.append({"type": "edges", "source": batch, "limit": page_size})
+        queries.append({"type": "edges", "target": batch, "limit": page_size})
+    return queries
+
+
+def _convert_names(entity_names: list[str] | None) -> list[str] | None:
+    return None if entity_names is None else [EntityNode(name=name).id for name in collect_ids(entity_names)]
+
+
+def _intersect_ids(first_ids: list[str] | None, second_ids: list[str] | None) -> list[str] | None:
+    if first_ids is None or second_ids is None:
+        return second_ids if first_ids is None else first_ids
+    return list(set(first_ids) & set(second_ids))
 
 
 def _create_filter(properties: dict[str, Any] | None) -> Filter:
-    return {**GRAPH_ROWS, **{f"properties.{name}": {"$eq": value} for name, value in (properties or {}).items()}}
+    """Returns the filter of the rows or edges with `properties`."""
+    if not properties:
+        return {}
+    if len(properties) > 1:
+        # `SimplePropertyGraphStore` needs one key to match, whereas a caller may expect that all must.
+        raise ValueError(f"properties has the keys {sorted(properties)}, expected one")
+    [(name, value)] = properties.items()
+    if value is None:
+        raise ValueError(f"the value of {name!r} in properties is None, which would match all that lack the key")
+    return create_property_filter(f"properties.{name}", value)
 
 
-def _encode_node(node: LabelledNode) -> dict[str, Any]:
+def _encode_node(node: LabelledNode) -> NewRow:
     if not isinstance(node, EntityNode | ChunkNode):
         raise TypeError(f"the node {node.id!r} is a {type(node).__name__}, expected an EntityNode or a ChunkNode")
-    return {
-        "id": node.id,
+    return node.id, {
         "node_type": "entity" if isinstance(node, EntityNode) else "chunk",
         "label": node.label,
         TEXT_FIELD: node.name if isinstance(node, EntityNode) else node.text,

@@ -1,89 +1,94 @@
 """The reads and writes that both stores share."""
 
-from collections.abc import Iterable, Iterator, Sequence
-from typing import Any
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Any, TypeAlias
 
 import numpy as np
-from llama_index.core.vector_stores.types import VectorStoreQuery, VectorStoreQueryMode
+from llama_index.core.vector_stores.types import MetadataFilters, VectorStoreQuery, VectorStoreQueryMode
 
 from .._blocking import Tenant
-from .._encoding import encode_vector
-from .._transaction import Transaction
+from .._encoding import describe_operation, encode_json, encode_vector
+from .._load_commits import is_generation_error
+from .._loading import LoadError, LoadProgress
+from .._store_rows import MAX_UPSERT_COUNT, StoreWriter, count_rows, read_rows, sample_rows
+from .._store_schema import StoreSchema
 from ..errors import LanternError
-from ..types import Filter, Metric, Row, Schema, SearchQuery
+from ..types import Filter, Metric, Row, SearchQuery
+from ._filters import FilterConversion
 
-MAX_ID_COUNT = 10_000
 TEXT_FIELD = "text"
 VECTOR_FIELD = "embedding"
 TEXT_MODES = (VectorStoreQueryMode.SPARSE, VectorStoreQueryMode.TEXT_SEARCH)
+# This is about the size of the LangChain store's default batch with 1,536 dimensions.
+BATCH_BYTES = 4 << 20
+# The base64 of an f32 value has 5.3 bytes.
+ENCODED_BYTES_PER_DIMENSION = 6
+# No index tells a list from a scalar, so a filter is checked on this many matches of each key, and on its results.
+SAMPLE_ROW_COUNT = 10
 
-
-def split_ids(ids: Iterable[str]) -> Iterator[list[str]]:
-    """Yields the distinct `ids` in lists that one query can take."""
-    if isinstance(ids, str):
-        raise TypeError(f"the ids are the string {ids!r}, expected a list")
-    distinct_ids = list(dict.fromkeys(ids))
-    return (distinct_ids[start : start + MAX_ID_COUNT] for start in range(0, len(distinct_ids), MAX_ID_COUNT))
-
-
-def reject_arguments(arguments: dict[str, Any]) -> None:
-    if arguments:
-        raise TypeError(f"unexpected keyword arguments: {', '.join(sorted(arguments))}")
+NewRow: TypeAlias = tuple[str, dict[str, Any]]
 
 
 class RowStore:
-    """Creates the tenant and declares its fields only if they are missing, which needs the `admin` scope."""
+    """The rows that match `owner_filter`. It declares missing fields, which needs the `admin` scope."""
 
-    def __init__(self, tenant: Tenant, language: str) -> None:
+    def __init__(self, tenant: Tenant, owner_filter: Filter, language: str) -> None:
         self.tenant = tenant
-        try:
-            self._schema: Schema = tenant.describe()["schema"]
-        except LanternError as error:
-            if error.code != "tenant_not_found":
-                raise
-            self._schema = {}
-        if TEXT_FIELD not in self._schema.get("text", {}):
-            self._schema = tenant.put_schema({"text": {TEXT_FIELD: {"language": language}}})["schema"]
+        self._owner_filter = owner_filter
+        self._language = language
+        self._schema = StoreSchema(tenant, TEXT_FIELD, VECTOR_FIELD)
+        self._schema.declare_fields(None, default_language=language)
 
-    def upsert_rows(self, rows: Sequence[dict[str, Any]]) -> None:
+    def upsert_rows(self, rows: Sequence[NewRow]) -> None:
         """The first row with a vector decides the dimensions of a new vector field."""
-        for row in rows:
-            if (vector := row.pop(VECTOR_FIELD)) is not None:
-                row[VECTOR_FIELD] = np.asarray(vector, dtype=float)
-                if self._find_metric() is None:
-                    schema: Schema = {"vectors": {VECTOR_FIELD: {"dimensions": len(vector), "metric": "cosine"}}}
-                    self._schema = self.tenant.put_schema(schema)["schema"]
-        self.tenant.load(rows)
+        batches = list(_create_batches(rows))
+        writer = StoreWriter(self.tenant)
+        vector = next((fields[VECTOR_FIELD] for _, fields in rows if fields[VECTOR_FIELD] is not None), None)
+        if vector is not None and VECTOR_FIELD not in writer.commits.generation.names:
+            self._schema.declare_fields({"dimensions": len(vector)}, default_language=self._language)
+            writer = StoreWriter(self.tenant)
+        saved_count = 0
+        for batch in batches:
+            try:
+                writer.upsert_rows(self._owner_filter, batch)
+            except LanternError as error:
+                progress = LoadProgress(0 if is_generation_error(error) else saved_count)
+                raise LoadError(str(error), progress, writer.commits.list_unresolved_ids()) from error
+            saved_count += len(batch)
+
+    def create_filter(self, *filters: Filter) -> Filter:
+        """Returns the filter of this store's rows that match all `filters`."""
+        return {"$and": [self._owner_filter, *(filter for filter in filters if filter)]}
+
+    def convert_filters(
+        self, filters: MetadataFilters | None, field: str, implied_paths: Mapping[str, str]
+    ) -> FilterConversion:
+        """Also checks rows that `filters` exclude, which the caller's check of its results cannot see."""
+        conversion = FilterConversion(filters, field, implied_paths)
+        for path, element_filters in conversion.element_filters.items():
+            filter = self.create_filter({"$or": element_filters})
+            conversion.check_rows(sample_rows(self.tenant, filter, SAMPLE_ROW_COUNT, [path]))
+        return conversion
 
     def read_rows(self, filter: Filter, ids: Iterable[str] | None, select: Sequence[str] = ("*",)) -> list[Row]:
-        """Returns the rows that match `filter` and, unless that is `None`, have one of `ids`."""
-        id_filters: Iterable[Filter] = [{}] if ids is None else ({"$id": {"$in": batch}} for batch in split_ids(ids))
-        return [
-            row
-            for id_filter in id_filters
-            for page in self.tenant.query_pages(
-                {"type": "scan", "filter": {"$and": [filter, id_filter]}, "select": select, "limit": MAX_ID_COUNT}
-            )
-            for row in page["rows"]
-        ]
+        """Returns this store's rows that match `filter` and, unless that is `None`, have one of `ids`."""
+        return read_rows(self.tenant, self.create_filter(filter), ids, select)
 
-    def delete_rows(self, filter: Filter, ids: Iterable[str] | None) -> None:
-        """Deletes what `read_rows` returns, with the edges, in one transaction for each 10,000 rows."""
-        for batch in split_ids(row["id"] for row in self.read_rows(filter, ids, select=[])):
-            condition = {"$and": [{"$id": {"$in": batch}}, *([filter] if filter else [])]}
-            self.tenant.commit(Transaction().delete_where(condition, max_rows=len(batch)))
+    def start_deletion(self, filter: Filter) -> StoreWriter:
+        """Returns the writer of a deletion, whose reads must follow this call."""
+        writer = StoreWriter(self.tenant)
+        writer.commit_barrier(self.create_filter(filter))
+        return writer
 
     def search_rows(self, query: VectorStoreQuery, filters: list[Filter]) -> tuple[list[Row], list[float]]:
-        """Returns the best rows that match all `filters`, and their similarities."""
+        """Returns this store's best rows that match all `filters`, and their similarities."""
         if query.mode not in (VectorStoreQueryMode.DEFAULT, VectorStoreQueryMode.HYBRID, *TEXT_MODES):
             raise ValueError(f"mode is {query.mode!r}, expected default, hybrid, sparse or text_search")
         if query.embedding_field not in (None, VECTOR_FIELD):
             raise ValueError(f"embedding_field is {query.embedding_field!r}, expected {VECTOR_FIELD!r}")
         is_hybrid = query.mode == VectorStoreQueryMode.HYBRID
         limit = (query.hybrid_top_k if is_hybrid else None) or query.similarity_top_k
-        search: SearchQuery = {"type": "search", "filter": {"$and": filters}, "limit": limit}
-        # An `alpha` of 1 weighs only the vector side, and 0 only the text side.
-        alpha = query.alpha if is_hybrid and query.alpha is not None else 0.5
+        search: SearchQuery = {"type": "search", "filter": self.create_filter(*filters), "limit": limit}
         if query.mode != VectorStoreQueryMode.DEFAULT:
             if query.query_str is None:
                 raise ValueError(f"mode {query.mode!r} needs a query_str")
@@ -91,12 +96,17 @@ class RowStore:
         if query.mode not in TEXT_MODES:
             if query.query_embedding is None:
                 raise ValueError(f"mode {query.mode!r} needs a query_embedding")
-            if self._find_metric() is not None:
-                search["vector"] = {"field": VECTOR_FIELD, "value": encode_vector(query.query_embedding)}
-        if "text" in search and "vector" in search:
+            if self._find_metric() is None:
+                # Another process may add the first nodes at any time, so the schema is read again after the count.
+                if count_rows(self.tenant, search["filter"]) == 0:
+                    return [], []
+                if self._find_metric() is None:
+                    raise ValueError(f"the store has nodes, but the tenant has no vector field {VECTOR_FIELD!r}")
+            search["vector"] = {"field": VECTOR_FIELD, "value": encode_vector(query.query_embedding)}
+        if is_hybrid:
+            # An `alpha` of 1 weighs only the vector side, and 0 only the text side.
+            alpha = 0.5 if query.alpha is None else query.alpha
             search["vector"]["weight"], search["text"]["weight"] = 2 * alpha, 2 * (1 - alpha)
-        elif "text" not in search and "vector" not in search:
-            return [], []
         result = self.tenant.query(search)["results"][0]
         if result.get("truncated"):
             raise ValueError(f"only {len(result['rows'])} of {limit} nodes fit in a reply; lower similarity_top_k")
@@ -109,10 +119,26 @@ class RowStore:
 
     def _find_metric(self) -> Metric | None:
         """Returns `None` while no process has declared the vector field."""
-        if VECTOR_FIELD not in self._schema.get("vectors", {}):
-            description = self.tenant.describe()
-            self._schema = description["schema"]
-            if VECTOR_FIELD in description.get("indexing", {}):
-                raise ValueError(f"the stored values of the field {VECTOR_FIELD!r} are still being indexed")
-        declaration = self._schema["vectors"].get(VECTOR_FIELD)
+        declaration = self._schema.load_active_schema()["vectors"].get(VECTOR_FIELD)
         return None if declaration is None else declaration["metric"]
+
+
+def _create_batches(rows: Iterable[NewRow]) -> Iterator[list[NewRow]]:
+    """Yields the rows of each commit. A vector becomes an array, and is omitted if it is `None`."""
+    batch: list[NewRow] = []
+    byte_count = 0
+    for row_id, all_fields in rows:
+        fields = {name: value for name, value in all_fields.items() if name != VECTOR_FIELD}
+        try:
+            byte_count += len(encode_json({"id": row_id, **fields}))
+        except (TypeError, ValueError) as error:
+            raise type(error)(f"{error}{describe_operation({'id': row_id})}") from None
+        if (vector := all_fields[VECTOR_FIELD]) is not None:
+            fields[VECTOR_FIELD] = np.asarray(vector, dtype=float)
+            byte_count += ENCODED_BYTES_PER_DIMENSION * len(vector)
+        batch.append((row_id, fields))
+        if byte_count >= BATCH_BYTES or len(batch) == MAX_UPSERT_COUNT:
+            yield batch
+            batch, byte_count = [], 0
+    if batch:
+        yield batch

@@ -15,12 +15,20 @@ from llama_index.core.vector_stores.utils import metadata_dict_to_node, node_to_
 from pydantic import PrivateAttr
 
 from .._blocking import Tenant
+from .._store_rows import VECTOR_NODE_ROWS, collect_ids, count_rows, reject_arguments
 from ..types import Filter, Row
-from ._filters import convert_filters
-from ._row_store import TEXT_FIELD, VECTOR_FIELD, RowStore, reject_arguments
+from ._filters import FilterConversion, create_equality_filter
+from ._row_store import TEXT_FIELD, VECTOR_FIELD, NewRow, RowStore
 
-# Selects the rows of this store, so that it can share a tenant with other data.
-NODE_ROWS: Filter = {"node._node_type": {"$exists": True}}
+# LlamaIndex adds these keys to the metadata that a filter tests. Each maps to the path that has its value.
+IMPLIED_PATHS = {
+    "ref_doc_id": "ref_doc_id",
+    "doc_id": "ref_doc_id",
+    "document_id": "ref_doc_id",
+    "_node_type": "node._node_type",
+}
+# The nodes that a `VectorStoreIndex` does not record if its store keeps the text.
+UNRECORDED_NODE_ROWS: Filter = {"node._node_type": {"$nin": ["ImageNode", "IndexNode"]}}
 
 
 class LanternVectorStore(BasePydanticVectorStore):
@@ -35,7 +43,7 @@ class LanternVectorStore(BasePydanticVectorStore):
     def __init__(self, tenant: Tenant, *, language: str = "english") -> None:
         """`language` is that of the text field, if the tenant does not declare one yet."""
         super().__init__(stores_text=True)
-        self._rows = RowStore(tenant, language)
+        self._rows = RowStore(tenant, VECTOR_NODE_ROWS, language)
 
     @classmethod
     def class_name(cls) -> str:
@@ -52,30 +60,40 @@ class LanternVectorStore(BasePydanticVectorStore):
     def delete(self, ref_doc_id: str, **delete_kwargs: Any) -> None:
         if not isinstance(ref_doc_id, str):
             raise TypeError(f"ref_doc_id is {ref_doc_id!r}, expected a string")
-        self._rows.delete_rows({**NODE_ROWS, "ref_doc_id": ref_doc_id}, None)
+        self._delete_nodes(create_equality_filter("ref_doc_id", [ref_doc_id]), None)
 
     def get_nodes(self, node_ids: list[str] | None = None, filters: MetadataFilters | None = None) -> list[BaseNode]:
-        return [_decode_node(row) for row in self._rows.read_rows(_create_filter(filters), node_ids)]
+        conversion = self._convert_filters(filters)
+        rows = self._rows.read_rows(conversion.filter, node_ids)
+        conversion.check_rows(rows)
+        return [_decode_node(row) for row in rows]
 
     def delete_nodes(
         self, node_ids: list[str] | None = None, filters: MetadataFilters | None = None, **delete_kwargs: Any
     ) -> None:
         if node_ids is None and not (filters and filters.filters):
             raise ValueError("delete_nodes() needs node_ids or filters; clear() deletes all nodes")
-        self._rows.delete_rows(_create_filter(filters), node_ids)
+        conversion = self._convert_filters(filters)
+        self._delete_nodes(conversion.filter, node_ids, conversion)
 
     def clear(self) -> None:
-        self._rows.delete_rows(NODE_ROWS, None)
+        self._delete_nodes({}, None)
 
     def query(self, query: VectorStoreQuery, **kwargs: Any) -> VectorStoreQueryResult:
         reject_arguments(kwargs)
-        filters = [_create_filter(query.filters)]
+        conversion = self._convert_filters(query.filters)
+        filters = [conversion.filter]
+        if query.doc_ids is not None:
+            filters.append(create_equality_filter("ref_doc_id", collect_ids(query.doc_ids)))
         # An index over a store that keeps the text passes an empty list for all nodes.
         if query.node_ids:
-            filters.append({"$id": {"$in": query.node_ids}})
-        if query.doc_ids is not None:
-            filters.append({"ref_doc_id": {"$in": query.doc_ids}})
+            id_filter: Filter = {"$id": {"$in": query.node_ids}}
+            # A query without a text does not come from a retriever.
+            if query.query_str is not None:
+                self._check_retriever_ids(id_filter, filters)
+            filters.append(id_filter)
         rows, similarities = self._rows.search_rows(query, filters)
+        conversion.check_rows(rows)
         return VectorStoreQueryResult([_decode_node(row) for row in rows], similarities, [row["id"] for row in rows])
 
     async def async_add(self, nodes: Sequence[BaseNode], **kwargs: Any) -> list[str]:
@@ -84,15 +102,38 @@ class LanternVectorStore(BasePydanticVectorStore):
     async def aquery(self, query: VectorStoreQuery, **kwargs: Any) -> VectorStoreQueryResult:
         return await asyncio.to_thread(self.query, query, **kwargs)
 
+    def _convert_filters(self, filters: MetadataFilters | None) -> FilterConversion:
+        return self._rows.convert_filters(filters, "metadata", IMPLIED_PATHS)
 
-def _create_filter(filters: MetadataFilters | None) -> Filter:
-    return {"$and": [NODE_ROWS, convert_filters(filters, "metadata")]} if filters and filters.filters else NODE_ROWS
+    def _delete_nodes(
+        self, filter: Filter, node_ids: list[str] | None, conversion: FilterConversion | None = None
+    ) -> None:
+        writer = self._rows.start_deletion(filter)
+        rows = self._rows.read_rows(filter, node_ids, select=list(conversion.element_filters) if conversion else [])
+        if conversion:
+            conversion.check_rows(rows)
+        writer.delete_rows(self._rows.create_filter(filter), [row["id"] for row in rows])
+
+    def _check_retriever_ids(self, id_filter: Filter, filters: list[Filter]) -> None:
+        """Raises an error if the ids may be those that `as_retriever()` passes, and hide other nodes.
+
+        That method passes the ids of the index's image and index nodes, also of deleted ones, although it means all
+        nodes. The store cannot tell them from a caller's restriction, which it must not ignore.
+        """
+        named_count, candidate_count = (
+            count_rows(self.client, self._rows.create_filter(UNRECORDED_NODE_ROWS, *members))
+            for members in ([id_filter], filters)
+        )
+        if named_count == 0 and candidate_count > 0:
+            raise ValueError(
+                "node_ids names no stored text node, as in as_retriever() of an index with an ImageNode or IndexNode; "
+                "use VectorIndexRetriever(index) to search all nodes, or a filter on _node_type to omit the text nodes"
+            )
 
 
-def _encode_node(node: BaseNode) -> dict[str, Any]:
+def _encode_node(node: BaseNode) -> NewRow:
     content = node_to_metadata_dict(node, remove_text=True)
-    return {
-        "id": node.node_id,
+    return node.node_id, {
         TEXT_FIELD: node.get_content(MetadataMode.NONE),
         VECTOR_FIELD: node.embedding,
         "metadata": node.model_dump(mode="json", include={"metadata"})["metadata"],

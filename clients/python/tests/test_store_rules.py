@@ -1,0 +1,167 @@
+"""The rules for ids, schemas and deletions that the LangChain and LlamaIndex stores share."""
+
+import pytest
+from langchain_core.embeddings import DeterministicFakeEmbedding
+from llama_index.core.graph_stores import EntityNode
+from llama_index.core.schema import TextNode
+
+from commit_proxy import start_commit_proxy
+from lantern_client import Client, LoadError, Transaction, UnknownOutcomeError, langchain
+from lantern_client.llama_index import LanternPropertyGraphStore, LanternVectorStore
+from local_cluster import TIMEOUT_SECONDS, create_credentials, run_lantern, start_cluster
+
+EMBEDDINGS = DeterministicFakeEmbedding(size=2)
+
+
+class LangChainStore:
+    def __init__(self, tenant):
+        self.store = langchain.LanternVectorStore(tenant, EMBEDDINGS)
+
+    def add_ids(self, ids):
+        self.store.add_texts(ids, ids=ids)
+
+    def delete_id(self, row_id):
+        self.store.delete(filter={"$id": row_id})
+
+
+class VectorStore:
+    def __init__(self, tenant):
+        self.store = LanternVectorStore(tenant)
+
+    def add_ids(self, ids):
+        self.store.add([TextNode(id_=row_id, text=row_id, embedding=[1, 0]) for row_id in ids])
+
+    def delete_id(self, row_id):
+        self.store.delete_nodes([row_id])
+
+
+class GraphStore:
+    def __init__(self, tenant):
+        self.store = LanternPropertyGraphStore(tenant)
+
+    def add_ids(self, ids):
+        self.store.upsert_nodes([EntityNode(name=row_id, embedding=[1, 0]) for row_id in ids])
+
+    def delete_id(self, row_id):
+        self.store.delete(ids=[row_id])
+
+
+@pytest.fixture(params=[LangChainStore, VectorStore, GraphStore])
+def store_class(request):
+    return request.param
+
+
+@pytest.fixture
+def proxy(cluster):
+    with start_commit_proxy(cluster.urls[0]) as proxy:
+        yield proxy
+
+
+@pytest.fixture
+def proxied_tenant(proxy, tenant):
+    with Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
+        yield client.get_tenant(tenant.name)
+
+
+def read_fields(tenant):
+    return {row["id"]: row["fields"] for row in tenant.query({"type": "scan"}, linearizable=True)["results"][0]["rows"]}
+
+
+def test_row_that_is_written_right_before_the_commit_is_not_replaced(tenant, proxy, proxied_tenant, store_class):
+    store = store_class(proxied_tenant)
+
+    def write_unrelated_row(body):
+        tenant.commit(Transaction().upsert("b", {"title": "A paper"}))
+        return False
+
+    proxy.is_delayed = write_unrelated_row
+    with pytest.raises(ValueError, match="the id 'b' belongs to a row that is not this store's"):
+        store.add_ids(["a", "b"])
+    assert read_fields(tenant) == {"b": {"title": "A paper"}}
+
+
+def test_late_commit_of_another_process_does_not_undo_a_deletion(
+    tenant, proxy, proxied_tenant, store_class, monkeypatch
+):
+    proxy.is_delayed = lambda body: True
+    with monkeypatch.context() as patch:
+        # Another process has its own record of unresolved commits.
+        patch.setattr("lantern_client._load_commits._unresolved_commits", {})
+        with pytest.raises(UnknownOutcomeError if store_class is LangChainStore else LoadError):
+            store_class(proxied_tenant).add_ids(["a"])
+    store_class(tenant).delete_id("a")
+    proxy.deliver_commits()
+    assert read_fields(tenant) == {}
+
+
+def test_late_deletion_does_not_undo_an_addition(tenant, proxy, proxied_tenant, store_class):
+    store = store_class(proxied_tenant)
+    store.add_ids(["a"])
+    proxy.is_delayed = lambda body: b'"$in":["a"]' in body
+    with pytest.raises(UnknownOutcomeError):
+        store.delete_id("a")
+    store_class(tenant).add_ids(["a"])
+    proxy.deliver_commits()
+    assert list(read_fields(tenant)) == ["a"]
+
+
+@pytest.mark.parametrize("is_pending", [False, True])
+def test_store_keeps_the_declarations_of_the_tenant(tenant, store_class, is_pending):
+    tenant.put_schema()
+    if is_pending:
+        tenant.commit(Transaction().upsert("invalid", {"text": 5, "embedding": [1]}))
+    vector = {"dimensions": 2, "metric": "dot", "type": "f16"}
+    tenant.put_schema({"vectors": {"embedding": vector}, "text": {"text": {"language": "german"}}})
+    store_class(tenant).add_ids(["a"])
+    description = tenant.describe()
+    if is_pending:
+        declarations = description["indexing"]["embedding"]["vector"], description["indexing"]["text"]["text"]
+    else:
+        declarations = description["schema"]["vectors"]["embedding"], description["schema"]["text"]["text"]
+    assert declarations == (vector, {"language": "german"})
+
+
+def test_other_dimensions_do_not_replace_a_pending_declaration(tenant, store_class):
+    tenant.put_schema()
+    tenant.commit(Transaction().upsert("invalid", {"embedding": [1]}))
+    tenant.put_schema({"vectors": {"embedding": {"dimensions": 3}}})
+    with pytest.raises(ValueError, match="'embedding' is declared as"):
+        store_class(tenant).add_ids(["a"])
+    assert tenant.describe()["indexing"]["embedding"]["vector"]["dimensions"] == 3
+
+
+def test_vectors_are_not_stored_as_json_after_a_drop_of_their_field(tenant, store_class):
+    store = store_class(tenant)
+    store.add_ids(["a"])
+    tenant.drop_field("embedding")
+    if store_class is LangChainStore:
+        with pytest.raises(ValueError, match="vector_field is 'embedding'"):
+            store.add_ids(["b"])
+        assert list(read_fields(tenant)) == ["a"]
+    else:
+        store.add_ids(["b"])
+        result = tenant.query({"type": "search", "vector": {"field": "embedding", "value": [1, 0]}})["results"][0]
+        assert [row["id"] for row in result["rows"]] == ["b"]
+
+
+def test_addition_has_more_rows_than_one_commit_takes(tenant):
+    LanternPropertyGraphStore(tenant).upsert_nodes([EntityNode(name=str(index)) for index in range(10_000)])
+    assert tenant.describe()["row_count"] == 10_000
+
+
+def test_langchain_store_writes_without_the_read_scope(tmp_path):
+    key_path, admin_token = create_credentials(tmp_path)
+    token = run_lantern("token", "create", "--auth-keys", key_path, "--all-tenants", "--scopes=write,admin")
+    with (
+        start_cluster(tmp_path / "cluster", 1, ["--auth-keys", key_path]) as cluster,
+        Client(cluster.urls, token=token, timeout=TIMEOUT_SECONDS) as client,
+        Client(cluster.urls, token=admin_token, timeout=TIMEOUT_SECONDS) as admin_client,
+    ):
+        tenant = client.get_tenant("notes")
+        store = langchain.LanternVectorStore(tenant, EMBEDDINGS, metric="dot", language="none")
+        tenant.commit(Transaction().upsert("unrelated", {}))
+        store.add_texts(["a", "b"], ids=["a", "b"])
+        with pytest.raises(ValueError, match="an id belongs to a row that is not this store's"):
+            store.add_texts(["c"], ids=["unrelated"])
+        store.delete(["a", "unrelated"])
+        assert list(read_fields(admin_client.get_tenant("notes"))) == ["b", "unrelated"]
