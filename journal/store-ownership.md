@@ -44,7 +44,3 @@ These are medians from one run of each SDK, on one node of 0.4.0 with the simula
 | LangChain `get_by_ids` | 0.4 ms | 1.0 ms |
 
 The first version read the schema in each LangChain call, to learn the other stores' vector fields. That waits for the bucket: `add_texts` took 92 ms, and `get_by_ids` 47 ms. It now does so only if a named row lacks the store's vector.
-
-## Not solved
-
-A store object caches the metric for its searches. If another process drops the field and declares it with another metric, that object converts distances to similarities with the old formula. The order is right.

@@ -4,6 +4,7 @@ import pytest
 from langchain_core.embeddings import DeterministicFakeEmbedding
 from llama_index.core.graph_stores import EntityNode
 from llama_index.core.schema import TextNode
+from llama_index.core.vector_stores import VectorStoreQuery
 
 from commit_proxy import start_commit_proxy
 from lantern_client import Client, LoadError, Transaction, UnknownOutcomeError, langchain
@@ -142,6 +143,20 @@ def test_vectors_are_not_stored_as_json_after_a_drop_of_their_field(tenant, stor
         store.add_ids(["b"])
         result = tenant.query({"type": "search", "vector": {"field": "embedding", "value": [1, 0]}})["results"][0]
         assert [row["id"] for row in result["rows"]] == ["b"]
+
+
+def test_scores_follow_a_field_that_was_declared_again(tenant):
+    document_store, node_store = langchain.LanternVectorStore(tenant, EMBEDDINGS), LanternVectorStore(tenant)
+    vector = EMBEDDINGS.embed_query("a")
+    for metric, factor in [("cosine", 1), ("dot", 0.5)]:
+        tenant.drop_field("embedding")
+        tenant.put_schema({"vectors": {"embedding": {"dimensions": 2, "metric": metric}}})
+        # The similarity of this vector with the query is `factor` under `metric`.
+        embedding = [value * factor / (vector[0] ** 2 + vector[1] ** 2) for value in vector]
+        tenant.load([{"id": "document", "text": "a", "embedding": embedding}])
+        LanternVectorStore(tenant).add([TextNode(id_="node", embedding=embedding)])
+        assert document_store.similarity_search_with_relevance_scores("a")[0][1] == pytest.approx(factor, abs=1e-5)
+        assert node_store.query(VectorStoreQuery(vector)).similarities == pytest.approx([factor], abs=1e-5)
 
 
 def test_addition_has_more_rows_than_one_commit_takes(tenant):

@@ -21,6 +21,8 @@ class StoreSchema:
         self._text_field = text_field
         self._vector_field = vector_field
         self._active_schema: Schema = {"vectors": {}, "text": {}}
+        # The incarnation, the drop generation and the vector fields at a time before `_active_schema` was read.
+        self._cached_generation: tuple[object, ...] = ()
 
     def declare_fields(
         self, vector: VectorField | None, *, language: str | None = None, default_language: str = DEFAULT_LANGUAGE
@@ -56,11 +58,18 @@ class StoreSchema:
         return set(self._record_description(self._tenant.describe())["vectors"])
 
     def load_active_schema(self) -> Schema:
-        """Returns the schema for a vector search, which is cached once it has the store's vector field."""
-        if self._vector_field not in self._active_schema["vectors"]:
+        """Returns the present schema for a vector search. A lookup, which needs no bucket request, checks the cache."""
+        lookup = self._tenant._look_up_incarnation()
+        generation = tuple(lookup.get(key) for key in ("incarnation", "vector_fields_generation", "vector_fields"))
+        if generation != self._cached_generation or self._vector_field not in self._active_schema["vectors"]:
             pending_names = self.read_vector_fields() - self._active_schema["vectors"].keys()
+            self._cached_generation = generation
             if self._vector_field in pending_names:
                 raise ValueError(f"the stored values of the field {self._vector_field!r} are still being indexed")
+        return self._active_schema
+
+    def get_cached_schema(self) -> Schema:
+        """Returns the active schema as it was last read, which serves for the results of a search."""
         return self._active_schema
 
     def _record_description(self, description: TenantDescription) -> Schema:

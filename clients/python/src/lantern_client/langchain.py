@@ -271,7 +271,7 @@ class LanternVectorStore(VectorStore):
         return await run_in_executor(None, self._similarity_search_with_relevance_scores, query, k, **kwargs)
 
     def _select_relevance_score_fn(self) -> Callable[[float], float]:
-        metric = self._load_schema()["vectors"][self._vector_field]["metric"]
+        metric = self._get_schema()["vectors"][self._vector_field]["metric"]
         if metric == "euclidean":
             return self._euclidean_relevance_score_fn
         return self._cosine_relevance_score_fn if metric == "cosine" else lambda distance: -distance
@@ -315,7 +315,7 @@ class LanternVectorStore(VectorStore):
 
         vector_fields = set(self._load_schema()["vectors"])
         rows = run_search(vector_fields)
-        # The text side can find the rows of a store whose vector field is newer than the cached schema.
+        # The text side can find the rows of a store whose vector field is still pending.
         if any("distance" not in row for row in rows) and (names := self._schema.read_vector_fields()) != vector_fields:
             rows = run_search(names)
         threshold = options.get("score_threshold") or 0
@@ -349,6 +349,11 @@ class LanternVectorStore(VectorStore):
             if expected not in (None, settings.get(name)):
                 raise ValueError(f"{name} is {expected!r}, but the schema declares {settings.get(name)!r}")
         return schema
+
+    def _get_schema(self) -> Schema:
+        """Returns the schema that the last search has loaded, or loads it."""
+        schema = self._schema.get_cached_schema()
+        return schema if self._vector_field in schema["vectors"] else self._load_schema()
 
     def _check_vector_field(self, vector_fields: Collection[str]) -> None:
         if self._vector_field not in vector_fields:
@@ -404,7 +409,7 @@ class LanternVectorStore(VectorStore):
         if self._text_field not in fields:
             raise ValueError(f"text_field is {self._text_field!r}, but row {row['id']!r} has only {sorted(fields)}")
         if self._metadata_field is None:
-            excluded_names = {self._text_field, *self._load_schema()["vectors"]}
+            excluded_names = {self._text_field, *self._get_schema()["vectors"]}
             metadata = {name: value for name, value in fields.items() if name not in excluded_names}
         else:
             metadata = fields.get(self._metadata_field) or {}

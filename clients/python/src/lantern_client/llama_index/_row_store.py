@@ -96,11 +96,11 @@ class RowStore:
         if query.mode not in TEXT_MODES:
             if query.query_embedding is None:
                 raise ValueError(f"mode {query.mode!r} needs a query_embedding")
-            if self._find_metric() is None:
+            if (metric := self._find_metric()) is None:
                 # Another process may add the first nodes at any time, so the schema is read again after the count.
                 if count_rows(self.tenant, search["filter"]) == 0:
                     return [], []
-                if self._find_metric() is None:
+                if (metric := self._find_metric()) is None:
                     raise ValueError(f"the store has nodes, but the tenant has no vector field {VECTOR_FIELD!r}")
             search["vector"] = {"field": VECTOR_FIELD, "value": encode_vector(query.query_embedding)}
         if is_hybrid:
@@ -111,16 +111,16 @@ class RowStore:
         if result.get("truncated"):
             raise ValueError(f"only {len(result['rows'])} of {limit} nodes fit in a reply; lower similarity_top_k")
         rows = result["rows"]
-        return rows, [row["score"] if "text" in search else self._convert_distance(row["distance"]) for row in rows]
-
-    def _convert_distance(self, distance: float) -> float:
-        metric = self._find_metric()
-        return 1 - distance if metric == "cosine" else -distance if metric == "dot" else 1 / (1 + distance)
+        return rows, [row["score"] if "text" in search else _convert_distance(row["distance"], metric) for row in rows]
 
     def _find_metric(self) -> Metric | None:
         """Returns `None` while no process has declared the vector field."""
         declaration = self._schema.load_active_schema()["vectors"].get(VECTOR_FIELD)
         return None if declaration is None else declaration["metric"]
+
+
+def _convert_distance(distance: float, metric: Metric | None) -> float:
+    return 1 - distance if metric == "cosine" else -distance if metric == "dot" else 1 / (1 + distance)
 
 
 def _create_batches(rows: Iterable[NewRow]) -> Iterator[list[NewRow]]:
