@@ -34,13 +34,13 @@ These are medians from one run of each SDK, on one node of 0.4.0 with the simula
 
 | Call | 0.4.0 | Now |
 |---|---|---|
-| LlamaIndex `add`, 2,048 nodes of 1,536 dimensions | 632 ms | 1,251 ms |
-| LlamaIndex `add`, one node | 50 ms | 44 ms |
-| LlamaIndex `delete_nodes`, one id | 58 ms | 113 ms |
+| LlamaIndex `add`, 2,048 nodes of 1,536 dimensions | 632 ms | 1,206 ms |
+| LlamaIndex `add`, one node | 50 ms | 48 ms |
+| LlamaIndex `delete_nodes`, one id | 58 ms | 116 ms |
 | LlamaIndex search with `==` | 1.0 ms | 2.3 ms |
-| LangChain `add_texts`, 500 documents | 46 ms | 48 ms |
-| The same from 8 threads, 5 calls of 100 documents each | 393 ms | 460 ms |
-| LangChain search; hybrid search | 3.6 ms; 5.4 ms | 4.4 ms; 5.4 ms |
-| LangChain `get_by_ids` | 0.4 ms | 1.0 ms |
+| LangChain `add_texts`, 500 documents | 46 ms | 64 ms |
+| The same from 8 threads, 5 calls of 100 documents each | 393 ms | 483 ms |
+| LangChain search; hybrid search | 3.6 ms; 5.4 ms | 5.7 ms; 7.4 ms |
+| LangChain `get_by_ids` | 0.4 ms | 0.8 ms |
 
 The first version read the schema in each LangChain call, to learn the other stores' vector fields. That waits for the bucket: `add_texts` took 92 ms, and `get_by_ids` 47 ms. It now does so only if a named row lacks the store's vector.

@@ -8,4 +8,4 @@
 
 **Tests.** `test_late_commit_of_another_process_does_not_undo_a_deletion` and `test_late_deletion_does_not_undo_an_addition` failed before the fix for both LlamaIndex stores.
 
-**Cost.** A deletion takes one more commit: 113 ms instead of 58 on the simulator's standard profile.
+**Cost.** A deletion takes one more commit: 116 ms instead of 58 on the simulator's standard profile.

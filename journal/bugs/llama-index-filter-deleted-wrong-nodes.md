@@ -9,4 +9,4 @@ A scalar operator that matches an element of a list is an error. [The design](..
 
 **Tests.** `test_deletion_keeps_the_document_that_its_filter_excludes`, `test_list_with_an_empty_element_is_not_empty`, `test_document_id_is_not_compared_as_an_instant` and `test_deletion_checks_each_match_for_a_list` failed before the fix.
 
-**Cost.** A filter takes one more query for each key with a scalar operator. A search with 1,000 dates as `doc_ids` took 166 to 247 ms instead of 2.
+**Cost.** A filter takes one more query for each key with a scalar operator. A search with 1,000 dates as `doc_ids` took 147 to 247 ms instead of 2.
