@@ -170,6 +170,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A load generator that shares the machine](load-generator.md)
 - [A release build takes 39 CPU-minutes instead of 64](build-time.md)
 - [The customer's load at full size, with 0.4](customer-on-0.4.md)
+- [Where the time goes at full size](where-the-time-goes.md)
+- [A release build is timed by the clock](build-wall-time.md)
 - [Profile-guided optimization is a separate build](profile-guided-optimization.md)
 - [Measurements of earlier builds](earlier-measurements.md)
 

@@ -40,6 +40,8 @@ The next three ran one after another. E and `experiment` have later source code,
 
 ## Decision
 
+[A later entry](build-wall-time.md) replaces the single code generation unit and the profile `experiment`.
+
 The release profile is E. Its speed in `peak` is within the spread of 0.3.0's runs. B to D save 4 to 5 minutes over A, and each makes the Parquet import slower.
 
 - **The wall time doubles,** because one unit leaves most cores idle: the final crate takes 204 s, `lantern-node` 132 s and `lantern-tenant` 97 s. Use `cargo build --profile experiment` while iterating.

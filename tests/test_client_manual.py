@@ -30,6 +30,17 @@ def extract_samples(language):
     return source, expected_lines
 
 
+def test_permission_sample_finds_more_folders_than_one_page_holds(tenant):
+    sample, guide = {}, (REPOSITORY / "docs/guides.md").read_text()
+    exec(re.search(r"^```python\n(.*?)^```", guide, re.DOTALL | re.MULTILINE)[1], sample)
+    tenant.put_schema()
+    tenant.load({"id": f"folder:{index}", "members": ["ada" if index else "bob"]} for index in range(1501))
+    tenant.load({"id": f"chunk:{index}", "folder": f"folder:{index}"} for index in range(1501))
+    for principal, expected_count in [("ada", 1500), ("bob", 1), ("eve", 0)]:
+        permission_filter = sample["create_permission_filter"](tenant, [principal])
+        assert tenant.query({"type": "count"}, filter=permission_filter)["results"][0]["count"] == expected_count
+
+
 def test_recipe_for_a_bad_deploy_keeps_later_revocations_and_deletions(tenant):
     recipe = {}
     exec(re.search(r"^```python\n(.*?)^```", RECOVERY_GUIDE, re.DOTALL | re.MULTILINE)[1], recipe)

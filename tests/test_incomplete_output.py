@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from lantern_client import Client, Transaction
-from local_cluster import TIMEOUT_SECONDS, run_lantern, start_cluster
+from local_cluster import EXECUTABLE, TIMEOUT_SECONDS, run_lantern, start_cluster
 
 
 @pytest.mark.parametrize("name", ["rows.jsonl", "rows.jsonl.gz"])
@@ -27,6 +27,18 @@ def test_closed_standard_output_is_no_failure_of_an_export(run_command, tenant):
     os.close(reader)
     with open(writer) as output:
         assert run_command("export", stdout=output) is None
+
+
+def test_failed_store_check_fails_although_its_standard_output_is_closed(tmp_path):
+    with start_cluster(tmp_path, 1) as cluster:
+        cluster.set_bucket_profile(ignored_if_match_probability=1)
+        command = [EXECUTABLE, "check-store", "--bucket", cluster.bucket["uri"], "--endpoint", cluster.bucket_url]
+        environment = {f"AWS_{key.upper()}": cluster.bucket[key] for key in ("access_key_id", "secret_access_key")}
+        reader, writer = os.pipe()
+        os.close(reader)
+        with open(writer) as output:
+            result = subprocess.run(command, env=environment, stdout=output, stderr=subprocess.PIPE, text=True)
+        assert (result.returncode, "failed a check" in result.stderr) == (1, True), result
 
 
 def test_pages_and_tables_show_a_stale_reply(tmp_path):

@@ -91,9 +91,9 @@ pub async fn run_command(arguments: CheckStoreArguments) -> Result<()> {
     let location_flags = arguments.location.format_flags();
     let backend = arguments.location.create_backend(&runtime)?;
     let report = check_store(backend, runtime, arguments.samples, location_flags).await?;
-    if arguments.json { print_json(&report) } else { print_report(&report) }?;
+    let output = if arguments.json { print_json(&report) } else { print_report(&report) };
     ensure!(report.measurements.is_some(), "this store failed a check; do not run Lantern on it");
-    Ok(())
+    Ok(output?)
 }
 
 async fn check_store(
