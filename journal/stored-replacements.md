@@ -39,3 +39,6 @@ The id goes to the nodes instead, with [every request](bugs/replacement-purged-a
 
 I had expected the flag to separate an abandoned replacement from an interrupted one entirely. The sweep found the one request at which it cannot: the flag is stored, the purge is not sent, and the operator purges the staging tenant.
 That bucket equals the one after the command's own purge, so for a day the same command counts as the rerun. It exits with 0, and prints the time of the replacement and that later commits are kept.
+
+A model tester's sweep on real processes killed 119 replacements beside a writer. It had allowed a rerun to discard commits once the entry was removed, and had required the exit status 0.
+It now requires every commit, and allows the refusal that names `--supersede` after a kill at a write of the entry. It passes in that form.
