@@ -1,5 +1,7 @@
 # A write has one deadline, on every node
 
+The wait in the kernel has since been [measured at the socket](arrival-times.md), which replaces the rule for pauses below.
+
 ## Problem
 
 An independent check of the promises paused an owner for 30 s with 60 commits in flight, and wrote newer values through its successor.

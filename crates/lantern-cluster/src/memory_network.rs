@@ -73,7 +73,8 @@ impl MemoryNetwork {
         Arc::new(MemoryTransport { network: self.clone(), source: address.to_owned() })
     }
 
-    /// Runs `handler` on `runtime` for each message to `address`, replacing any earlier listener.
+    /// Calls `handler` when a message arrives at `address`, even during a pause, and runs its future on
+    /// `runtime`. It replaces any earlier listener.
     pub fn add_listener<F>(
         &self,
         address: &str,
@@ -156,7 +157,8 @@ impl MemoryNetwork {
             None => Err(TransportError::NotSent(format!("{target} refused the connection"))),
             Some((runtime, handler)) => {
                 let (sender, receiver) = oneshot::channel();
-                runtime.spawn(async move { sender.send(handler(message).await) });
+                let reply = handler(message);
+                runtime.spawn(async move { sender.send(reply.await) });
                 receiver.await.map_err(|_| create_reset_error(&target))
             }
         };

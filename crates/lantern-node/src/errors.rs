@@ -5,7 +5,7 @@ use lantern_log::LogError;
 
 /// The reason for refusing a write whose deadline has passed.
 pub(crate) const EXPIRED_WRITE_REASON: &str =
-    "the request may have waited longer than its timeout, in a paused node or in the network";
+    "the request may have waited longer than its timeout, in a node or in the network";
 
 pub(crate) fn convert_log_error(error: LogError) -> ApiError {
     match error {

@@ -121,6 +121,9 @@ pub(crate) struct RoutingContext {
     /// this value, which in a message is the receiver.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub write_deadline: Option<Duration>,
+    /// In a message, the process whose clock `write_deadline` is on. Release 0.4.0 does not send it.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub deadline_clock: Option<NodeId>,
 }
 
 /// Keeps a copy of a request that arrives late from taking effect. A fence without a value admits
@@ -222,7 +225,7 @@ mod tests {
                 operation: TenantOperation::GetRequest { request_id },
                 conditions: RequestConditions { incarnation: Some(Epoch(3)), ..Default::default() },
                 trace_id,
-                routing: RoutingContext { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None), request_age: Duration::from_millis(3), write_deadline: None },
+                routing: RoutingContext { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None), request_age: Duration::from_millis(3), write_deadline: None, deadline_clock: None },
             });
             let envelope = Envelope { version, channel: Channel::Node };
             let message = header.encode_request(envelope, &body);

@@ -8,7 +8,7 @@ use lantern_bucket::Bucket;
 use lantern_cache::{Cache, CacheOptions};
 use lantern_cluster::{Cluster, ClusterError, Envelope, NodeId, PeerTransport};
 use lantern_log::{Log, NodeIdentity, Slot};
-use lantern_runtime::{Pool, Runtime};
+use lantern_runtime::{Pool, Runtime, Timestamp};
 use lantern_scheduler::{MemoryAccount, MemoryLedger, Reservation};
 use lantern_tenant::TenantContext;
 use serde::Serialize;
@@ -137,12 +137,9 @@ impl Node {
     }
 
     /// Returns whether the node is a healthy member that the others have reached, is not draining, and
-    /// reaches the bucket unless most members do not. It is not ready while it refuses the writes that
-    /// waited through a long pause.
+    /// reaches the bucket unless most members do not.
     pub fn is_ready(&self) -> bool {
-        self.0.context.accepts_clients()
-            && self.0.context.cluster.is_reached_by_members()
-            && !self.0.router.is_discarding_backlog()
+        self.0.context.accepts_clients() && self.0.context.cluster.is_reached_by_members()
     }
 
     pub fn get_ledger(&self) -> &MemoryLedger {
@@ -192,12 +189,12 @@ impl Node {
         self.0.router.handle_request(request)
     }
 
-    /// Like [`Self::handle_request`], for a request that this node read at the earlier `arrival_time`,
-    /// a value of [`Runtime::now`]. The deadline of a write counts from that time.
+    /// Like [`Self::handle_request`], for a request that may have waited on this host since
+    /// `arrival_time`. The deadline of a write counts from that time.
     pub fn handle_request_since(
         &self,
         request: NodeRequest,
-        arrival_time: std::time::Duration,
+        arrival_time: Timestamp,
     ) -> impl Future<Output = NodeReply> + Send {
         self.0.router.handle_request_since(request, arrival_time)
     }
@@ -243,17 +240,30 @@ impl Node {
 
     /// Answers a message that another node has sent through its
     /// [`PeerTransport`](crate::PeerTransport).
-    #[lantern_runtime::boxed_future]
     pub async fn handle_peer_message(&self, message: Bytes) -> Bytes {
+        self.handle_peer_message_since(message, self.0.context.runtime.read_timestamp()).await
+    }
+
+    /// Like [`Self::handle_peer_message`], for a message that may have waited on this host since
+    /// `arrival_time`.
+    #[lantern_runtime::boxed_future]
+    pub async fn handle_peer_message_since(
+        &self,
+        message: Bytes,
+        arrival_time: Timestamp,
+    ) -> Bytes {
         let (envelope, header, body) = match self.0.context.cluster.receive_message(&message).await
         {
             Ok(message) => message,
             Err(reply) => return reply,
         };
         match header {
-            Message::Serve(header) => {
-                self.0.router.serve_forwarded_request(header, body).await.encode(envelope)
-            }
+            Message::Serve(header) => self
+                .0
+                .router
+                .serve_forwarded_request(header, body, arrival_time)
+                .await
+                .encode(envelope),
             Message::PrepareMove { tenant, has_queries, max_wait } => {
                 let preparation =
                     self.0.placement.prepare_move(tenant, body, has_queries, max_wait);

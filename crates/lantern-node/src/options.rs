@@ -56,7 +56,7 @@ pub struct NodeOptions {
     /// A write gets its position within this time of its arrival on the first node, or never. If it
     /// is not confirmed by then, the owner answers `timeout`.
     pub commit_timeout: Duration,
-    /// After a pause of the process of this length, changes that waited through it are refused.
+    /// A change that has waited this long in the kernel, or in a pause of the process, is refused.
     /// No client or proxy is expected to abandon a request sooner.
     pub min_pause: Duration,
     pub forward_tracer: Option<Arc<dyn ForwardTracer>>,

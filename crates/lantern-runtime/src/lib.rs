@@ -13,6 +13,7 @@ mod io_pool;
 mod real;
 mod simulated;
 mod task;
+mod timestamp;
 
 use std::{future::Future, time::Duration};
 
@@ -28,6 +29,7 @@ use futures::future::BoxFuture;
 pub use real::ThreadPools;
 pub use simulated::SimulatedProcess;
 pub use task::{AbortOnDrop, Task, yield_to_woken_task};
+pub use timestamp::Timestamp;
 
 /// The thread pool that runs a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,6 +97,11 @@ impl Runtime {
             Backend::Real(_) => std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
             Backend::Simulated(process) => process.get_unix_time(),
         }
+    }
+
+    /// Reads the monotonic and the wall clock.
+    pub fn read_timestamp(&self) -> Timestamp {
+        Timestamp { monotonic_time: self.now(), unix_time: self.get_unix_time() }
     }
 
     /// Returns 64 random bits, from a cryptographically secure generator in production.

@@ -8,11 +8,7 @@
 
 mod splitting;
 
-use std::{
-    panic::AssertUnwindSafe,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{panic::AssertUnwindSafe, sync::Arc, time::Instant};
 
 use axum::{body::Body, http::request::Parts, response::Response};
 use bytes::Bytes;
@@ -22,12 +18,13 @@ use lantern_api::{
     limits::MAX_REQUEST_BYTES,
 };
 use lantern_node::{NodeReply, NodeRequest, RequestTimer};
-use lantern_runtime::yield_to_woken_task;
+use lantern_runtime::{Timestamp, yield_to_woken_task};
 
 use self::splitting::{SplitCommit, split_batch};
 use crate::{
     ServerState,
     access::{authenticate, open_token_account},
+    arrival::get_arrival_time,
     audit_log::AuditEntry,
     body::{attach_body, read_body},
     reply::{JSON_CONTENT_TYPE, create_response, report_handler_panic},
@@ -56,7 +53,7 @@ pub(crate) async fn execute_batch(
     }
     let account = open_token_account(state, claims, lantern_api::COMMIT_BATCH_PATH);
     let body = read_body(body, MAX_REQUEST_BYTES, &account).await?;
-    let arrival_time = state.runtime.now();
+    let arrival_time = get_arrival_time(request);
     // The commits are copies of parts of the body.
     let mut reservation = account.reserve_bytes(2 * body.len())?;
     let commits = split_batch(&body).await?;
@@ -101,8 +98,8 @@ struct Batch {
     span_id: Option<u64>,
     /// When the headers arrived, from which the metrics measure a duration.
     start_time: Instant,
-    /// When the body was complete, from which the commits' deadlines count. It is a `Runtime::now`.
-    arrival_time: Duration,
+    /// The time from which the commits' deadlines count.
+    arrival_time: Timestamp,
 }
 
 impl Batch {

@@ -5,6 +5,7 @@
 #![recursion_limit = "256"]
 
 mod access;
+mod arrival;
 mod audit_log;
 mod backup_time;
 mod body;
@@ -136,8 +137,9 @@ impl Server {
         let audit_log = options.audit_log_path.as_deref().map(AuditLog::open).transpose()?;
         let scheme = if options.tls_files.is_some() { "https" } else { "http" };
         let credentials = Credentials::load(options.auth_keys_path, options.tls_files)?;
-        let (socket, bound_address) = listener::bind_socket(address)
-            .map_err(|source| ServerError::Listen { address, source })?;
+        let convert_listen_error = |source| ServerError::Listen { address, source };
+        let (socket, bound_address) =
+            listener::bind_socket(address).map_err(convert_listen_error)?;
         let listen_url = format!("{scheme}://{bound_address}");
         let advertise_url = match options.advertise_url {
             Some(url) => url.trim_end_matches('/').to_owned(),
@@ -166,6 +168,10 @@ impl Server {
         let transport = peer::HttpTransport::new(&runtime, &peer_secret, &credentials)?;
         let forward_tracer = tracer.clone().map(|tracer| tracer as _);
         let node_options = NodeOptions { advertise_url, forward_tracer, ..options.node_options };
+        // Until the bucket has answered, clients get a refused connection and try another node. The
+        // peers connect as soon as this node has joined, so it cannot listen any later.
+        let socket =
+            socket.listen(listener::MAX_ACCEPT_QUEUE_LENGTH).map_err(convert_listen_error)?;
         let node =
             Node::start(node_options, runtime.clone(), bucket.clone(), Arc::new(transport)).await?;
         peer_secret.enable_reloads(node.get_database_id());

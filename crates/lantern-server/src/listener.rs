@@ -13,10 +13,7 @@ use std::{
     time::Duration,
 };
 
-use axum::{
-    body::{Body, HttpBody},
-    response::Response,
-};
+use axum::{body::HttpBody, response::Response};
 use futures::{FutureExt, future::BoxFuture};
 use hyper::{Request, Version, body::Incoming, service::Service};
 use hyper_util::{
@@ -30,7 +27,7 @@ use lantern_runtime::{Pool, Runtime, Task};
 use lantern_scheduler::{MemoryUse, TenantKey};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpSocket},
     sync::{Semaphore, oneshot},
     time::{sleep, timeout},
 };
@@ -39,10 +36,16 @@ use tokio_rustls::TlsAcceptor;
 
 use self::head_timeout::{ConnectionPhase, HeadTimeoutStream};
 use crate::{
-    ServerState, body::STALL_TIMEOUT, connection::StreamExecutor, peer::PEER_PATH,
-    routes::dispatch_request, tls,
+    ServerState,
+    arrival::{MonitoredSocket, SocketBacklog, SocketMonitor, track_request},
+    body::STALL_TIMEOUT,
+    connection::StreamExecutor,
+    peer::PEER_PATH,
+    routes::dispatch_request,
+    tls,
 };
 
+pub(crate) const MAX_ACCEPT_QUEUE_LENGTH: u32 = 8192;
 /// One connection can carry 20,000 commits/s that each wait for up to 0.8 s.
 const MAX_CONCURRENT_STREAM_COUNT: u32 = 16_384;
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -64,7 +67,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
 /// A drain takes up to 25 s, and the process exits within 30 s.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(4);
 
-pub(crate) fn bind_socket(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+pub(crate) fn bind_socket(address: SocketAddr) -> io::Result<(TcpSocket, SocketAddr)> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() };
     // `[::]` stands for all addresses, also on a kernel without IPv6.
     if socket.is_err() && address.ip() == std::net::Ipv6Addr::UNSPECIFIED {
@@ -75,7 +78,7 @@ pub(crate) fn bind_socket(address: SocketAddr) -> io::Result<(TcpListener, Socke
     socket.set_nodelay(true)?;
     socket.bind(address)?;
     let bound_address = socket.local_addr()?;
-    Ok((socket.listen(8192)?, bound_address))
+    Ok((socket, bound_address))
 }
 
 pub(crate) struct Listener {
@@ -89,9 +92,13 @@ impl Listener {
         let accept_task = runtime.spawn_critical(Pool::Io, async move {
             let shutdown = GracefulShutdown::new();
             let acceptor = tls::create_acceptor(&state.credentials);
+            let monitor = Arc::new(SocketMonitor::new(&state.runtime));
+            let task_monitor = monitor.clone();
+            let sampling = async move { task_monitor.run_sampling().await };
+            let _sampling = state.runtime.spawn_critical(Pool::Io, sampling).abort_on_drop();
             tokio::select! {
                 _ = stop_receiver => {}
-                () = accept_connections(&socket, &state, acceptor, &shutdown) => {}
+                () = accept_connections(&socket, &state, acceptor, &monitor, &shutdown) => {}
                 () = state.credentials.clone().reload_periodically() => {}
             }
             drop(socket);
@@ -113,12 +120,14 @@ async fn accept_connections(
     socket: &TcpListener,
     state: &Arc<ServerState>,
     acceptor: Option<TlsAcceptor>,
+    monitor: &SocketMonitor,
     shutdown: &GracefulShutdown,
 ) {
     let head_permits = Arc::new(Semaphore::new(MAX_UNRESERVED_HEAD_COUNT));
     loop {
-        match socket.accept().await {
-            Ok((stream, _)) => {
+        let result = socket.accept().await;
+        match result.and_then(|(stream, _)| monitor.add_socket(stream, acceptor.is_some())) {
+            Ok(stream) => {
                 let (state, acceptor, watcher) =
                     (state.clone(), acceptor.clone(), shutdown.watcher());
                 let head_permits = head_permits.clone();
@@ -140,21 +149,23 @@ async fn accept_connections(
 }
 
 async fn serve_socket(
-    stream: TcpStream,
+    socket: MonitoredSocket,
     acceptor: Option<TlsAcceptor>,
     state: Arc<ServerState>,
     watcher: Watcher,
     head_permits: Arc<Semaphore>,
 ) -> Result<(), axum::BoxError> {
-    stream.set_nodelay(true)?;
+    socket.stream.set_nodelay(true)?;
+    let backlog = socket.backlog.clone();
     match acceptor {
         Some(acceptor) => {
-            let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-            Box::pin(serve_connection(stream, state, watcher, head_permits)).await
+            let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
+            backlog.finish_handshake();
+            Box::pin(serve_connection(stream, backlog, state, watcher, head_permits)).await
         }
         None => {
-            timeout(IDLE_TIMEOUT, stream.readable()).await??;
-            Box::pin(serve_connection(stream, state, watcher, head_permits)).await
+            timeout(IDLE_TIMEOUT, socket.stream.readable()).await??;
+            Box::pin(serve_connection(socket, backlog, state, watcher, head_permits)).await
         }
     }
 }
@@ -164,6 +175,7 @@ struct RequestService {
     /// Whether the connection has carried a peer message.
     is_peer: Arc<AtomicBool>,
     phase: ConnectionPhase,
+    backlog: Arc<SocketBacklog>,
 }
 
 impl Service<Request<Incoming>> for RequestService {
@@ -179,7 +191,7 @@ impl Service<Request<Incoming>> for RequestService {
         let phase = (request.version() < Version::HTTP_2).then(|| self.phase.clone());
         phase.iter().for_each(|phase| phase.record_body_length(request.body().size_hint().exact()));
         let database_id = self.state.database_id.clone();
-        dispatch_request(self.state.clone(), request.map(Body::new))
+        dispatch_request(self.state.clone(), track_request(request, &self.backlog))
             .map(move |mut response| {
                 phase.iter().for_each(ConnectionPhase::await_head);
                 response.headers_mut().insert(lantern_api::DATABASE_HEADER, database_id);
@@ -191,6 +203,7 @@ impl Service<Request<Incoming>> for RequestService {
 
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    backlog: Arc<SocketBacklog>,
     state: Arc<ServerState>,
     watcher: Watcher,
     head_permits: Arc<Semaphore>,
@@ -225,7 +238,12 @@ async fn serve_connection(
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(STALL_TIMEOUT));
     let (is_reserved, is_peer) = (reservation.is_ok(), Arc::new(AtomicBool::new(false)));
-    let service = RequestService { state: state.clone(), is_peer: is_peer.clone(), phase };
+    let service = RequestService {
+        state: state.clone(),
+        is_peer: is_peer.clone(),
+        phase,
+        backlog: backlog.clone(),
+    };
     let connection = builder.serve_connection(TokioIo::new(Box::pin(stream)), service);
     let expiry = GracefulShutdown::new();
     let watcher = if is_reserved { watcher } else { expiry.watcher() };
@@ -240,7 +258,7 @@ async fn serve_connection(
     };
     tokio::select! {
         biased;
-        result = executor.run_connection(watcher.watch(connection)) => result,
+        result = executor.run_connection(backlog.run_connection(watcher.watch(connection))) => result,
         result = expire_connection, if !is_reserved => result,
     }
 }

@@ -33,6 +33,7 @@ use parking_lot::Mutex;
 
 use crate::{
     ServerError, ServerState,
+    arrival::{get_arrival_time, track_message_stream},
     body::{attach_body, discard_body, read_body},
     credentials::Credentials,
     message_stream::{MAX_PAYLOAD_BYTES, StreamClient, serve_stream},
@@ -62,9 +63,10 @@ pub(crate) async fn handle_peer_request(state: &ServerState, request: Request) -
     let (request, mut body) = request.into_parts();
     if request.headers.contains_key(STREAM_HEADER) {
         let (node, shutdown) = (state.node.clone(), state.listener_shutdown.clone());
+        let (body, arrival_time) = track_message_stream(&request, body);
         let handle_message = move |message| {
-            let node = node.clone();
-            async move { node.handle_peer_message(message).await }
+            let (node, arrival_time) = (node.clone(), arrival_time.get_value());
+            async move { node.handle_peer_message_since(message, arrival_time).await }
         };
         let (ledger, shutdown) = (state.node.get_ledger(), shutdown.cancelled_owned());
         let replies = serve_stream(&state.runtime, ledger, body, shutdown, handle_message);
@@ -76,7 +78,8 @@ pub(crate) async fn handle_peer_request(state: &ServerState, request: Request) -
         .unwrap_or_default();
     match read_body(&mut body, MAX_MESSAGE_BYTES, &account).await {
         Ok(message) => {
-            let reply = state.node.handle_peer_message(message).await;
+            let reply =
+                state.node.handle_peer_message_since(message, get_arrival_time(&request)).await;
             attach_body(create_response(BINARY_CONTENT_TYPE, Body::empty()), reply, account)
         }
         Err(error) => {

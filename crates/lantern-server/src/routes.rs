@@ -23,6 +23,7 @@ use serde::Deserialize;
 use crate::{
     ServerState,
     access::authenticate,
+    arrival::get_arrival_time,
     audit_log::AuditEntry,
     body::{attach_body, discard_body, read_body},
     commit_batch::execute_batch,
@@ -213,7 +214,8 @@ async fn execute_route(
                 authenticate(state, head)?;
                 reply
             } else {
-                execution_account.attach_to(state.node.handle_request(request)).await
+                let execution = state.node.handle_request_since(request, get_arrival_time(head));
+                execution_account.attach_to(execution).await
             };
             if let Some(query) = restricted_query.filter(|_| reply.status == 200) {
                 reply.body = query.sign_reply(&state.node, &account, reply.body).await?;

@@ -154,7 +154,14 @@ impl SimulatedCluster {
         let (runtime, listener) = (process.get_runtime(), instance.clone());
         self.network.add_listener(&address, runtime.clone(), move |message| {
             let instance = listener.clone();
-            async move { instance.wait_for_node().await.handle_peer_message(message).await }
+            let arrival_time = instance.process.get_runtime().read_timestamp();
+            async move {
+                instance
+                    .wait_for_node()
+                    .await
+                    .handle_peer_message_since(message, arrival_time)
+                    .await
+            }
         });
         let store = self.store.create_client(&address);
         let backend = Interceptor {
@@ -387,10 +394,13 @@ impl SimulatedCluster {
         let instance = self.get_instance(node).ok_or(SendError::ConnectionRefused)?;
         let request = NodeRequest { trace_id, ..request };
         let (sender, receiver) = oneshot::channel();
+        let arrival_time = instance.process.get_runtime().read_timestamp();
         let task = instance.process.get_runtime().spawn(async move {
             let node = instance.wait_for_node().await;
             sender.send(match node.reserve_request(&request.tenant, request.body.len()) {
-                Ok(account) => account.attach_to(node.handle_request(request)).await,
+                Ok(account) => {
+                    account.attach_to(node.handle_request_since(request, arrival_time)).await
+                }
                 Err(error) => error.into(),
             })
         });

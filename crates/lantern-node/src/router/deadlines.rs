@@ -2,11 +2,10 @@
 //!
 //! A client whose write has timed out goes on to write newer values. If the old write could still
 //! get a position, it would overwrite them. So a write gets its position within `commit_timeout` of
-//! its arrival on the first node, or never. Three delays count that no handler can observe:
+//! its arrival on the first node, or never. Two delays count that no handler can observe:
 //!
-//! - A wait in the socket buffers of a paused process, which `pauses` bounds.
-//! - A pause with a stopped monotonic clock, which `pauses` takes from the wall clock. It counts only
-//!   for the requests that were read before it.
+//! - The wait in the kernel, in the accept queue or a socket buffer. The server measures it, and passes
+//!   the earliest possible arrival time with each request.
 //! - The transit between nodes, which a partition or a pause of the sender can prolong. The sender
 //!   therefore converts the deadline to the receiver's monotonic clock, which it knows from probes.
 //!
@@ -16,43 +15,91 @@
 
 use std::time::Duration;
 
-use super::Router;
+use lantern_api::RELEASE_0_4_WRITE_VERSION;
+use lantern_cluster::Peer;
+use lantern_runtime::Timestamp;
+
+use super::{Router, pauses::PauseHistory};
 use crate::{NodeRequest, message::RoutingContext, operation::classify_operation};
 
+/// When a request reached this node.
+#[derive(Clone, Copy)]
+pub(super) struct Arrival {
+    /// The earliest time at which it can have reached the host. A write's deadline counts from it.
+    earliest_time: Timestamp,
+    /// The monotonic time at which the router got it. The waits for a reply count from it.
+    pub read_time: Duration,
+    /// The number of pauses before `read_time`, or `None` if it may have been abandoned by then.
+    pause_count: Option<u64>,
+}
+
 impl Router {
-    /// Returns whether a long pause has just ended, so that even a new commit counts as expired.
-    pub fn is_discarding_backlog(&self) -> bool {
-        let now = self.context.runtime.now();
-        self.pauses.compute_deadline(now, self.context.options.commit_timeout) <= now
+    pub(super) fn record_arrival(&self, earliest_time: Timestamp) -> Arrival {
+        let PauseHistory { sample_time: now, pause_count, last_resume_time } =
+            self.pauses.sample_clocks();
+        let wait = now.measure_time_since(earliest_time);
+        let is_prompt = wait < self.context.options.min_pause
+            && last_resume_time.is_none_or(|time| wait <= now.measure_time_since(time));
+        let pause_count = is_prompt.then_some(pause_count);
+        Arrival { earliest_time, read_time: now.monotonic_time, pause_count }
+    }
+
+    /// Returns whether a request has waited for `min_pause` in the kernel, or during any part of a
+    /// pause of this process, so that its sender may have abandoned it.
+    pub(super) fn may_be_abandoned(&self, arrival: Arrival) -> bool {
+        arrival.pause_count != Some(self.pauses.sample_clocks().pause_count)
     }
 
     /// Returns the deadline of an attempt that starts now, or `None` if `request` changes nothing.
-    /// This node read the request at `read_time`, when it already had the age `request_age`.
+    /// It already had the age `request_age` at its `arrival` on this node.
     pub(super) fn compute_write_deadline(
         &self,
         request: &NodeRequest,
-        read_time: Duration,
+        arrival: Arrival,
         request_age: Duration,
     ) -> Option<Duration> {
         let class = classify_operation(&request.operation);
-        let timeout = self.context.options.commit_timeout;
-        class.has_effect().then(|| match class.has_commit_timeout() {
-            true => self.pauses.compute_deadline(read_time, timeout.saturating_sub(request_age)),
-            // Such a write never times out, so only the start of each attempt has a deadline.
-            false => self.context.runtime.now() + timeout,
+        class.has_effect().then(|| {
+            let now = self.context.runtime.read_timestamp();
+            let age = match class.has_commit_timeout() {
+                true => request_age + now.measure_time_since(arrival.earliest_time),
+                // Such a write never times out, so only the start of each attempt has a deadline.
+                false => Duration::ZERO,
+            };
+            now.monotonic_time + self.context.options.commit_timeout.saturating_sub(age)
         })
     }
 
-    /// Returns the deadline of an attempt that another node has just sent. `routing` has none at
-    /// write version 4, or if the sender has had no probe from this node.
+    /// Converts the deadline in `routing` to the clock of `target`. `None` means that this node does not
+    /// know that clock yet, and must not send the write. Messages of write version 4 have no deadline.
+    pub(super) fn convert_write_deadline(
+        &self,
+        routing: RoutingContext,
+        target: &Peer,
+    ) -> Option<RoutingContext> {
+        let cluster = &self.context.cluster;
+        let write_deadline = match routing.write_deadline {
+            Some(time) if cluster.get_write_version() >= RELEASE_0_4_WRITE_VERSION => {
+                Some(cluster.convert_to_peer_time(target.id, time)?)
+            }
+            _ => None,
+        };
+        let deadline_clock = write_deadline.map(|_| target.id);
+        Some(RoutingContext { write_deadline, deadline_clock, ..routing })
+    }
+
+    /// Returns the deadline of an attempt that another node has sent. If that is on the clock of an
+    /// earlier process at this address, the attempt counts as expired, because its age is unknown.
     pub(super) fn compute_forwarded_deadline(
         &self,
         request: &NodeRequest,
         routing: RoutingContext,
+        arrival: Arrival,
     ) -> Option<Duration> {
-        let now = self.context.runtime.now();
-        routing
-            .write_deadline
-            .or_else(|| self.compute_write_deadline(request, now, routing.request_age))
+        if routing.deadline_clock.is_some_and(|id| id != self.context.get_local().id) {
+            return Some(Duration::ZERO);
+        }
+        (routing.write_deadline)
+            .or_else(|| self.compute_write_deadline(request, arrival, routing.request_age))
     }
 }

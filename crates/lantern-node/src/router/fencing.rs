@@ -11,10 +11,11 @@ use lantern_api::{
     ApiError, DEFAULT_TIMEOUT_MS, ErrorCode, ErrorResponse, Outcome, RequestConditions,
     TenantGeneration, TenantOperation,
 };
+use lantern_runtime::Timestamp;
 use lantern_tenant::STALE_GENERATION_KEY;
 use serde::Deserialize;
 
-use super::Router;
+use super::{Router, deadlines::Arrival};
 use crate::{
     NodeReply, NodeRequest,
     errors::create_unavailable_error,
@@ -28,46 +29,46 @@ const MAX_LOOKUP_COUNT: u32 = 3;
 impl Router {
     /// Executes a request here or on the tenant's owner. It always ends with a reply.
     pub async fn handle_request(&self, request: NodeRequest) -> NodeReply {
-        self.handle_request_since(request, self.context.runtime.now()).await
+        self.handle_request_since(request, self.context.runtime.read_timestamp()).await
     }
 
-    /// Like [`Self::handle_request`], for a request that this node read at `arrival_time`.
+    /// Like [`Self::handle_request`], for a request that reached this host at `earliest_time` or later.
     #[lantern_runtime::boxed_future]
     pub async fn handle_request_since(
         &self,
         request: NodeRequest,
-        arrival_time: Duration,
+        earliest_time: Timestamp,
     ) -> NodeReply {
+        let arrival = self.record_arrival(earliest_time);
         if request.conditions.incarnation.is_none() {
             match classify_operation(&request.operation).effect {
                 Effect::Change { .. } => {
-                    return Box::pin(self.deliver_with_generation(request)).await;
+                    return Box::pin(self.deliver_with_generation(request, arrival)).await;
                 }
                 // The lookup makes a deposed owner drop the tenant. Otherwise the request would
                 // get an unknown outcome in an incarnation that was deleted during the pause.
                 Effect::Request
-                    if self.pauses.may_be_late(arrival_time)
+                    if (self.may_be_abandoned(arrival) || !self.context.cluster.holds_lease())
                         && self.ownership.contains_tenant(&request.tenant) =>
                 {
-                    Box::pin(self.deliver_request(create_lookup(&request), arrival_time)).await;
+                    Box::pin(self.deliver_request(create_lookup(&request), arrival)).await;
                 }
                 _ => {}
             }
         }
         let query_body =
             (request.operation == TenantOperation::Query).then(|| request.body.clone());
-        let reply = self.deliver_request(request, arrival_time).await;
+        let reply = self.deliver_request(request, arrival).await;
         match query_body.filter(|_| reply.status == ErrorCode::Timeout.get_http_status()) {
             Some(body) => NodeReply { owner: reply.owner, ..create_query_timeout(&body).into() },
             None => reply,
         }
     }
 
-    async fn deliver_with_generation(&self, request: NodeRequest) -> NodeReply {
-        let arrival_time = self.context.runtime.now();
+    async fn deliver_with_generation(&self, request: NodeRequest, arrival: Arrival) -> NodeReply {
         let lookup = create_lookup(&request);
         for _ in 0..MAX_LOOKUP_COUNT {
-            let reply = self.deliver_request(lookup.clone(), arrival_time).await;
+            let reply = self.deliver_request(lookup.clone(), arrival).await;
             let generation: Option<TenantGeneration> = match parse_error(&reply) {
                 None => serde_json::from_slice(&reply.body).ok(),
                 Some(error) => match request.operation {
@@ -86,7 +87,7 @@ impl Router {
             // Only a client's own lookup makes a restore conditional on other restores.
             conditions.drop_generation.take_if(|_| request.operation == TenantOperation::Restore);
             let change = NodeRequest { conditions, ..request.clone() };
-            let reply = self.deliver_request(change, arrival_time).await;
+            let reply = self.deliver_request(change, arrival).await;
             // These report a missing source or history in the same way.
             if matches!(
                 request.operation,

@@ -27,8 +27,11 @@ impl Router {
         if let Some(refusal) = self.context.refuse_expired_write(routing.write_deadline) {
             return refusal;
         }
-        let write_deadline = (routing.write_deadline)
-            .and_then(|time| self.context.cluster.convert_to_peer_time(target.id, time));
+        let Some(routing) = self.convert_write_deadline(routing, target) else {
+            self.context.cluster.request_probe(target.id);
+            let reason = format!("{} has not reported its clock yet", target.address);
+            return AttemptResult::Retry { reason };
+        };
         // The message holds a copy of the body.
         let _reservation = match MemoryAccount::get_current().reserve_bytes(request.body.len()) {
             Ok(reservation) => reservation,
@@ -40,7 +43,7 @@ impl Router {
             operation: request.operation.clone(),
             conditions: request.conditions.clone(),
             trace_id: request.trace_id,
-            routing: RoutingContext { write_deadline, ..routing },
+            routing,
         });
         let max_wait = match classify_operation(&request.operation).has_commit_timeout() {
             true => self.context.options.commit_timeout + FORWARD_TIMEOUT_MARGIN,

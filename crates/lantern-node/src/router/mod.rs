@@ -17,15 +17,12 @@ mod released_tenants;
 mod routing;
 mod serving;
 
-use std::{
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::sync::{Arc, Weak};
 
 use lantern_api::{ApiError, Epoch, ErrorCode};
 use lantern_runtime::Pool;
 
-use self::{detached::DetachedAttempts, pauses::PauseDetector};
+use self::{deadlines::Arrival, detached::DetachedAttempts, pauses::PauseCounter};
 use crate::{
     NodeRequest,
     admission::Admission,
@@ -41,10 +38,10 @@ pub(crate) struct Router {
     admission: Arc<Admission>,
     ownership: Arc<Ownership>,
     pub executor: Arc<Executor>,
-    /// The last known incarnations of other nodes' tenants, and when they were learned. A wrong entry
-    /// costs one round trip, or an unknown outcome if the owner fails during it.
-    incarnations: BoundedMap<(Epoch, Duration)>,
-    pauses: Arc<PauseDetector>,
+    /// The last known incarnations of other nodes' tenants, each with the pause count when it was
+    /// learned. A wrong entry costs one round trip, or an unknown outcome if the owner fails during it.
+    incarnations: BoundedMap<(Epoch, u64)>,
+    pauses: Arc<PauseCounter>,
     detached_attempts: DetachedAttempts,
     /// This router, for the tasks that it starts.
     handle: Weak<Self>,
@@ -56,7 +53,7 @@ impl Router {
         admission: Arc<Admission>,
         ownership: Arc<Ownership>,
     ) -> Arc<Self> {
-        let pauses = PauseDetector::new(context.runtime.clone(), context.options.min_pause);
+        let pauses = PauseCounter::new(context.runtime.clone(), context.options.min_pause);
         context.runtime.spawn_critical(Pool::Io, pauses.clone().run_sampling());
         let executor = Executor::new(context.clone(), admission.clone(), ownership.clone());
         Arc::new_cyclic(|handle| Self {
@@ -71,14 +68,14 @@ impl Router {
         })
     }
 
-    /// Fails if `request` may have waited through a pause, and could do harm if it was abandoned.
+    /// Fails if `request` may have been abandoned by its sender, and could then do harm.
     /// `incarnation` is the one that a commit is about to reach. Call this after every lookup: a
     /// pause that follows it leaves the request with the values from before the pause.
     fn refuse_late_copy(
         &self,
         request: &NodeRequest,
         incarnation: Option<Epoch>,
-        arrival_time: Duration,
+        arrival: Arrival,
     ) -> Result<(), ApiError> {
         let is_harmful = match classify_operation(&request.operation).effect {
             Effect::None => false,
@@ -88,8 +85,8 @@ impl Router {
             }
             Effect::Change { .. } | Effect::Pin { .. } => true,
         };
-        if is_harmful && self.pauses.may_be_late(arrival_time) {
-            let message = "the node was paused, and the request may be older than the pause";
+        if is_harmful && self.may_be_abandoned(arrival) {
+            let message = "the request has waited in a paused or overloaded node, and its sender may have abandoned it";
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
         Ok(())

@@ -8,7 +8,7 @@ use lantern_cluster::{ClusterView, Health, MemberView, Peer};
 use lantern_scheduler::TenantKey;
 use tokio::time::timeout;
 
-use super::Router;
+use super::{Router, deadlines::Arrival};
 use crate::{
     NodeReply, NodeRequest,
     errors::{EXPIRED_WRITE_REASON, create_unavailable_error},
@@ -24,22 +24,23 @@ const IMMEDIATE_ATTEMPT_COUNT: u32 = 5;
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Router {
-    /// Executes a request that this node read at `arrival_time`, here or on the tenant's owner.
+    /// Executes a request here or on the tenant's owner.
     pub(super) async fn deliver_request(
         &self,
         request: NodeRequest,
-        arrival_time: Duration,
+        arrival: Arrival,
     ) -> NodeReply {
         let (mut first_attempt, mut incarnation) = (None, None);
         if let Some(open) = self.ownership.find_open(&request.tenant)
             && classify_operation(&request.operation).time_limit != TimeLimit::Detached
         {
             incarnation = Some(open.tenant.get_log().get_incarnation());
-            if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival_time) {
+            if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival) {
                 return error.into();
             }
-            let deadline = self.compute_write_deadline(&request, arrival_time, Duration::ZERO);
-            match self.executor.execute_request(&open, &request, arrival_time, deadline).await {
+            let deadline = self.compute_write_deadline(&request, arrival, Duration::ZERO);
+            match self.executor.execute_request(&open, &request, arrival.read_time, deadline).await
+            {
                 Some(AttemptResult::Reply(reply)) => return reply,
                 attempt => first_attempt = attempt,
             }
@@ -51,7 +52,7 @@ impl Router {
             read_query_timeout(&self.context, tenant, request.body.clone()).boxed()
         });
         // Boxing the rest keeps the future of the owner's path small.
-        let mut routing = self.route_request(request, arrival_time, fence, first_attempt).boxed();
+        let mut routing = self.route_request(request, arrival, fence, first_attempt).boxed();
         let Some(timeout_read) = timeout_read else { return routing.await };
         let query_timeout = tokio::select! {
             biased;
@@ -59,8 +60,8 @@ impl Router {
             reply = &mut routing => return reply,
         };
         let Some(query_timeout) = query_timeout else { return routing.await };
-        let remaining_time =
-            query_timeout.saturating_sub(self.context.runtime.now().saturating_sub(arrival_time));
+        let remaining_time = query_timeout
+            .saturating_sub(self.context.runtime.now().saturating_sub(arrival.read_time));
         let result = Box::pin(timeout(remaining_time, routing)).await;
         result.unwrap_or_else(|_elapsed| ApiError::query_timeout(query_timeout).into())
     }
@@ -68,7 +69,7 @@ impl Router {
     async fn route_request(
         &self,
         request: NodeRequest,
-        arrival_time: Duration,
+        arrival: Arrival,
         mut fence: Fence,
         mut attempt: Option<AttemptResult>,
     ) -> NodeReply {
@@ -119,7 +120,7 @@ impl Router {
                 let now = self.context.runtime.now();
                 // The first attempt counts for at most half, so that a long one leaves time for a takeover.
                 let hold_timeout = self.context.options.hold_timeout;
-                let start_time = arrival_time.max(now.saturating_sub(hold_timeout / 2));
+                let start_time = arrival.read_time.max(now.saturating_sub(hold_timeout / 2));
                 if now - *hold_start.get_or_insert(start_time) >= hold_timeout {
                     let trace_id = format_args!("{:032x}", request.trace_id);
                     tracing::debug!(tenant = %request.tenant, %trace_id, reason, "no owner found");
@@ -141,23 +142,22 @@ impl Router {
                 continue;
             }
             let incarnation = if let Fence::Incarnation(value) = fence { value } else { None };
-            if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival_time) {
+            if let Err(error) = self.refuse_late_copy(&request, incarnation, arrival) {
                 break error.into();
             }
-            let write_deadline =
-                self.compute_write_deadline(&request, arrival_time, Duration::ZERO);
+            let write_deadline = self.compute_write_deadline(&request, arrival, Duration::ZERO);
             if self.context.refuse_expired_write(write_deadline).is_some() {
                 break create_unavailable_error(&request.tenant, EXPIRED_WRITE_REASON).into();
             }
             // Nodes request checkpoints themselves, so one is no sign of a client.
             if let Some(owner) = routing.unusable_owner.filter(|_| routing.is_successor)
                 && request.operation != TenantOperation::Checkpoint
-                && !self.context.cluster.record_blocked_request(owner, arrival_time)
+                && !self.context.cluster.record_blocked_request(owner, arrival.read_time)
             {
                 let reason = "its owner is on the other side of a network partition";
                 break create_unavailable_error(&request.tenant, reason).into();
             }
-            let request_age = self.context.runtime.now().saturating_sub(arrival_time);
+            let request_age = self.context.runtime.now().saturating_sub(arrival.read_time);
             let routing = RoutingContext { fence, request_age, write_deadline, ..routing };
             let result = if target.id == self.context.get_local().id {
                 Box::pin(self.serve_request(&request, routing)).await
@@ -176,13 +176,14 @@ impl Router {
     }
 
     pub fn record_incarnation(&self, tenant: &TenantName, incarnation: Epoch) {
-        self.incarnations.insert_value(tenant, (incarnation, self.context.runtime.now()));
+        self.incarnations
+            .insert_value(tenant, (incarnation, self.pauses.sample_clocks().pause_count));
     }
 
     /// A paused node may have missed the announcement of a recreation.
     fn find_incarnation(&self, tenant: &TenantName) -> Option<Epoch> {
-        let (incarnation, update_time) = self.incarnations.find_value(tenant)?;
-        (!self.pauses.may_be_late(update_time)).then_some(incarnation)
+        let (incarnation, pause_count) = self.incarnations.find_value(tenant)?;
+        (pause_count == self.pauses.sample_clocks().pause_count).then_some(incarnation)
     }
 
     /// Tells every member of a recreated tenant, without waiting for them.

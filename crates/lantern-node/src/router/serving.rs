@@ -7,6 +7,7 @@ use futures::FutureExt;
 use lantern_api::{ErrorCode, PositionResponse, TenantOperation};
 use lantern_cluster::{Health, Peer};
 use lantern_log::StoredManifest;
+use lantern_runtime::Timestamp;
 use lantern_tenant::TenantError;
 use tokio::time::timeout;
 
@@ -34,12 +35,14 @@ const MAX_TRANSITION_COUNT: u32 = 4;
 const OWNER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Router {
-    /// Makes the attempt that another node has sent.
+    /// Makes the attempt that another node has sent, which reached this host at `earliest_time` or later.
     pub async fn serve_forwarded_request(
         &self,
         header: ForwardedRequest,
         body: Bytes,
+        earliest_time: Timestamp,
     ) -> AttemptResult {
+        let arrival = self.record_arrival(earliest_time);
         let ForwardedRequest { tenant, operation, conditions, trace_id, routing } = header;
         let mut request = NodeRequest { tenant, operation, body, conditions, trace_id };
         let span =
@@ -49,12 +52,12 @@ impl Router {
             // This node may relay the request to the owner.
             request.conditions.parent_span_id = Some(span.get_id());
         }
-        let write_deadline = self.compute_forwarded_deadline(&request, routing);
+        let write_deadline = self.compute_forwarded_deadline(&request, routing, arrival);
         let routing = RoutingContext { write_deadline, ..routing };
         let result = match self.admission.reserve_request(&request.tenant, request.body.len()) {
             Ok(account) => {
                 // The sender has fenced a commit already.
-                match self.refuse_late_copy(&request, None, self.context.runtime.now()) {
+                match self.refuse_late_copy(&request, None, arrival) {
                     Ok(()) => {
                         account.attach_to(self.serve_request(&request, routing).boxed()).await
                     }

@@ -86,20 +86,16 @@ async fn commit_that_waited_in_a_paused_node_expires_at_any_step() {
 }
 
 #[lantern_virtual_time::test]
-async fn buffered_commit_is_as_old_as_all_pauses_that_may_have_delayed_it() {
-    // The last node runs long enough between its pauses to read its sockets.
-    for (pause_count, running_seconds, expected_status) in [(1, 1, 200), (3, 1, 503), (3, 4, 200)] {
+async fn buffered_commit_expires_only_after_its_timeout() {
+    for (pause_seconds, expected_status) in [(8, 200), (19, 200), (20, 503)] {
         let (cluster, owner, _) = start_cluster(1).await;
         let process = cluster.get_node(owner).process;
-        for _ in 0..pause_count {
-            sleep_seconds(running_seconds).await;
-            process.pause();
-            sleep_seconds(8).await;
+        process.pause();
+        let (reply, ()) = tokio::join!(write_value(&cluster, owner, "old"), async {
+            sleep_seconds(pause_seconds).await;
             process.resume();
-        }
-        let reply = write_value(&cluster, owner, "old").await;
+        });
         assert_eq!(reply.status, expected_status, "{reply:?}");
-        sleep_seconds(4).await;
         assert_eq!(count_rows(&cluster, owner, "old").await, u64::from(reply.status == 200));
         assert_eq!(write_value(&cluster, owner, "old").await.status, 200, "the retry");
     }
@@ -116,6 +112,28 @@ async fn forwarded_commit_expires_in_the_network() {
         process.pause();
         sleep_seconds(22).await;
         assert_eq!(write_value(&cluster, owner, "new").await.status, 200);
+        cluster.network.heal_partitions();
+        sleep_seconds(2).await;
+        process.resume();
+    });
+    assert_eq!(count_rows(&cluster, owner, "new").await, 1);
+}
+
+#[lantern_virtual_time::test]
+async fn forwarded_commit_expires_although_its_receiver_is_replaced_by_one_with_an_earlier_clock() {
+    let (cluster, owner, other) = start_cluster(3).await;
+    cluster.get_node(owner).process.advance_boot_time(Duration::from_secs(100_000_000));
+    sleep_seconds(10).await;
+    assert_eq!(write_value(&cluster, other, "second").await.owner, Some(owner));
+    cluster.network.block_link(&get_address(other), &get_address(owner));
+    let process = cluster.get_node(other).process;
+    tokio::join!(write_value(&cluster, other, "old"), async {
+        sleep(Duration::from_millis(100)).await;
+        process.pause();
+        cluster.kill_node(owner);
+        cluster.start_nodes([owner]).await;
+        sleep_seconds(21).await;
+        assert_eq!(write_value(&cluster, owner, "new").await.owner, Some(owner));
         cluster.network.heal_partitions();
         sleep_seconds(2).await;
         process.resume();
@@ -157,9 +175,7 @@ async fn throttled_node_refuses_no_commit() {
     assert_eq!(reply.status, 200, "{reply:?}");
 }
 
-/// The node cannot tell a new commit from one that has waited in its sockets since the first pause.
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: ")]
 async fn node_that_keeps_pausing_for_seconds_accepts_a_new_commit() {
     let (cluster, _, other) = start_cluster(1).await;
     assert_eq!(write_value(&cluster, other, "old").await.status, 200);
@@ -171,5 +187,5 @@ async fn node_that_keeps_pausing_for_seconds_accepts_a_new_commit() {
         sleep(Duration::from_millis(150)).await;
     }
     let reply = write_value(&cluster, other, "new").await;
-    assert_eq!(reply.status, 200, "known issue: {reply:?}");
+    assert_eq!(reply.status, 200, "{reply:?}");
 }

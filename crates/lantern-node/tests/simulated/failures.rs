@@ -69,10 +69,7 @@ async fn paused_node_is_replaced_and_takes_nothing_back() {
         traffic.set_ingress_nodes(0..3);
         let summary = finish_traffic(&cluster, traffic).await;
         summary.assert_taken_over(&[0], 5.0);
-        // The resumed node cannot tell a new commit from one that has waited in its sockets for 30 s.
-        for record in summary.0 {
-            assert_eq!(record.error_count, record.backlog_refusal_count, "{record:?}");
-        }
+        summary.assert_no_errors(5.0);
     }
 }
 

@@ -99,11 +99,13 @@ impl TestCluster {
         }
         // As with a bound socket, messages wait until the node has started.
         let (sender, receiver) = tokio::sync::watch::channel(None::<Node>);
+        let listener_runtime = runtime.clone();
         self.network.add_listener(&address, runtime.clone(), move |message| {
-            let mut receiver = receiver.clone();
+            let (mut receiver, arrival_time) =
+                (receiver.clone(), listener_runtime.read_timestamp());
             async move {
                 let node = receiver.wait_for(Option::is_some).await.unwrap().clone().unwrap();
-                node.handle_peer_message(message).await
+                node.handle_peer_message_since(message, arrival_time).await
             }
         });
         let transport = self.network.get_transport(&address);
@@ -179,9 +181,12 @@ impl TestCluster {
         let (tenant, body) = (TenantName::new(tenant).unwrap(), body.to_string().into());
         let request = NodeRequest { tenant, operation, body, conditions, trace_id: 0 };
         let (sender, receiver) = oneshot::channel();
+        let arrival_time = process.get_runtime().read_timestamp();
         let _task = process.get_runtime().spawn(async move {
             sender.send(match node.reserve_request(&request.tenant, request.body.len()) {
-                Ok(account) => account.attach_to(node.handle_request(request)).await,
+                Ok(account) => {
+                    account.attach_to(node.handle_request_since(request, arrival_time)).await
+                }
                 Err(error) => error.into(),
             })
         });

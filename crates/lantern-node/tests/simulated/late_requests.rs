@@ -240,17 +240,30 @@ async fn resumed_owner_refuses_an_unconditional_commit_only_after_a_recreation()
             let owner = cluster.create_tenant(0, TENANT).await;
             let process = cluster.get_node(owner).process;
             process.pause_after_polls(0);
-            sleep_seconds(10).await;
-            if is_recreated {
-                cluster.recreate_tenant((owner + 1) % 3).await;
-            }
-            process.resume();
-            let reply = cluster.commit_row(owner, TENANT, "a").await;
+            let (reply, ()) = tokio::join!(cluster.commit_row(owner, TENANT, "a"), async {
+                sleep_seconds(10).await;
+                if is_recreated {
+                    cluster.recreate_tenant((owner + 1) % 3).await;
+                }
+                process.resume();
+            });
             let error = &reply.body["error"];
             let is_refused = error["outcome"] == "refused" && error["retryable"] == true;
             assert!(if is_recreated { is_refused } else { reply.status == 200 }, "{reply:?}");
         }
     }
+}
+
+#[lantern_virtual_time::test]
+async fn resumed_owner_accepts_a_new_commit_to_a_recreated_tenant() {
+    let (cluster, owner, other) = start_cluster().await;
+    let process = cluster.get_node(owner).process;
+    process.pause();
+    sleep_seconds(10).await;
+    let position = cluster.recreate_tenant(other).await.as_u64().unwrap();
+    process.resume();
+    let reply = cluster.commit_row(owner, TENANT, "a").await;
+    assert_eq!(reply.body["position"], position + 1, "{reply:?}");
 }
 
 #[lantern_virtual_time::test]

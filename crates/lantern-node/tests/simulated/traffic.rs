@@ -23,8 +23,6 @@ pub struct TenantRecord {
     pub commit_count: u64,
     /// Error replies. A connection to a killed node is not counted.
     pub error_count: u64,
-    /// The errors by which a node that was not ready refused a commit as expired.
-    pub backlog_refusal_count: u64,
     /// The longest commit, through all its retries.
     pub max_latency: Duration,
     /// The owner at creation, and each different one after it.
@@ -81,12 +79,6 @@ impl Traffic {
                         Some(reply) => {
                             assert_eq!(reply.body["error"]["retryable"], true, "{reply:?}");
                             record.error_count += 1;
-                            let error = &reply.body["error"];
-                            record.backlog_refusal_count += u64::from(
-                                error["outcome"] == "refused"
-                                    && error["message"].to_string().contains("in a paused node")
-                                    && !cluster.get_node(index).node.is_ready(),
-                            );
                         }
                         None => {}
                     }

@@ -38,8 +38,9 @@ struct ServerState {
 }
 
 /// Answers each message in the `request` body with `handle_message`, in a task of its own, and returns
-/// the body of the response. It accepts no message after `shutdown` has completed.
-pub(crate) fn serve_stream<F: Future<Output = Bytes> + Send>(
+/// the body of the response. It accepts no message after `shutdown` has completed. `handle_message` is
+/// called before the next chunk of `request` is read, and only its future runs in the task.
+pub(crate) fn serve_stream<F: Future<Output = Bytes> + Send + 'static>(
     runtime: &Runtime,
     ledger: &MemoryLedger,
     request: Body,
@@ -72,7 +73,9 @@ pub(crate) fn serve_stream<F: Future<Output = Bytes> + Send>(
     }))
 }
 
-impl<F: Future<Output = Bytes> + Send, H: Fn(Bytes) -> F + Send + Sync + 'static> StreamServer<H> {
+impl<F: Future<Output = Bytes> + Send + 'static, H: Fn(Bytes) -> F + Send + Sync + 'static>
+    StreamServer<H>
+{
     async fn receive_frames(self: &Arc<Self>, request: Body) -> Result<(), BoxError> {
         let (mut chunks, mut decoder) = (request.into_data_stream(), FrameDecoder::default());
         while let Some(mut chunk) = chunks.next().await.transpose()? {
@@ -95,13 +98,16 @@ impl<F: Future<Output = Bytes> + Send, H: Fn(Bytes) -> F + Send + Sync + 'static
         if !state.is_closing {
             let (id, server) = (frame.id, self.clone());
             state.last_accepted_id = id;
-            let task = self.runtime.spawn(async move { server.answer_message(frame).await });
+            let (tenant_key, reply) = (frame.argument, (self.handle_message)(frame.payload));
+            let task = self
+                .runtime
+                .spawn(async move { server.answer_message(id, tenant_key, reply).await });
             state.handlers.insert(id, task.abort_on_drop());
         }
     }
 
-    async fn answer_message(&self, Frame { id, argument: tenant_key, payload, .. }: Frame) {
-        let result = AssertUnwindSafe((self.handle_message)(payload)).catch_unwind().await;
+    async fn answer_message(&self, id: u64, tenant_key: u64, reply: F) {
+        let result = AssertUnwindSafe(reply).catch_unwind().await;
         let frame = result.map_or(Frame::new(FrameKind::Failure, id), |payload| Frame {
             kind: FrameKind::Reply,
             id,

@@ -1,0 +1,138 @@
+//! Bounds the time at which each request reached this host, from which a write's deadline counts.
+//!
+//! A request can wait in the kernel for any time: the process may be paused, starting, out of file
+//! descriptors or short of CPU time. Whatever the cause, **bytes that are read from a socket have
+//! arrived after the socket was last seen empty.** A short read shows that for a busy socket, and
+//! [`SocketMonitor`] polls the others. For a new socket, the kernel reports its age.
+//!
+//! The kernel's receive timestamps cannot replace this. TCP merges the queued segments and keeps the
+//! newest timestamp, so one late byte or a FIN would make every request before it look new.
+
+mod backlog;
+mod socket;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use axum::{
+    body::{Body, HttpBody},
+    http::request::Parts,
+};
+use bytes::Bytes;
+use futures::stream;
+use hyper::{
+    Request,
+    body::{Frame, SizeHint},
+};
+use lantern_runtime::Timestamp;
+use parking_lot::Mutex;
+use tokio::time::MissedTickBehavior;
+
+pub(crate) use self::{
+    backlog::SocketBacklog,
+    socket::{MonitoredSocket, SocketMonitor},
+};
+
+/// An arrival time is too early by up to this interval, while the node keeps up with its sockets.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// An upload that delivers nothing for this long has stalled, which counts against its deadline.
+const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+/// An extension of each request. It advances while the request's body is read.
+#[derive(Clone)]
+pub(crate) struct ArrivalTime(Arc<Mutex<Timestamp>>);
+
+impl ArrivalTime {
+    pub(crate) fn get_value(&self) -> Timestamp {
+        *self.0.lock()
+    }
+}
+
+/// Returns the time from which the deadline of `request` counts. Call it after reading the body.
+pub(crate) fn get_arrival_time(request: &Parts) -> Timestamp {
+    let arrival_time = request.extensions.get::<ArrivalTime>();
+    arrival_time.expect("the listener adds it to every request").get_value()
+}
+
+/// Adds an [`ArrivalTime`] to a `request` whose head has just been read from the socket of `backlog`.
+pub(crate) fn track_request<B>(request: Request<B>, backlog: &Arc<SocketBacklog>) -> Request<Body>
+where
+    B: HttpBody<Data = Bytes, Error: Into<axum::BoxError>> + Send + Unpin + 'static,
+{
+    let arrival_time = ArrivalTime(Arc::new(backlog.get_earliest_arrival().into()));
+    let (mut head, body) = request.into_parts();
+    head.extensions.insert(arrival_time.clone());
+    if head.uri.path() == crate::peer::PEER_PATH {
+        head.extensions.insert(backlog.clone());
+    }
+    let body = TrackedBody { body, arrival_time, backlog: backlog.clone(), wait_start: None };
+    Request::from_parts(head, Body::new(body))
+}
+
+/// Postpones `arrival_time` by the time that the node waits for a client whose upload makes progress.
+/// The time in which the node does not read the socket, and the stalls of the client, still count.
+struct TrackedBody<B> {
+    body: B,
+    arrival_time: ArrivalTime,
+    backlog: Arc<SocketBacklog>,
+    /// [`SocketBacklog::get_idle_duration`] when the wait for the next frame began.
+    wait_start: Option<Duration>,
+}
+
+impl<B: HttpBody + Unpin> HttpBody for TrackedBody<B> {
+    type Data = B::Data;
+    type Error = B::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
+        let frame = Pin::new(&mut self.body).poll_frame(context);
+        if frame.is_pending() {
+            self.wait_start = self.wait_start.or_else(|| Some(self.backlog.get_idle_duration()));
+        } else if let Some(wait_start) = self.wait_start.take() {
+            let wait = self.backlog.get_idle_duration() - wait_start;
+            if wait < MAX_PROGRESS_INTERVAL {
+                let mut arrival_time = self.arrival_time.0.lock();
+                *arrival_time = arrival_time.add_duration(wait);
+            }
+        }
+        frame
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+/// Wraps the `body` of a peer's `request`, which carries many messages. The returned time is the earliest
+/// arrival of the latest chunk: the socket's bound when the body last had nothing to read.
+pub(crate) fn track_message_stream(request: &Parts, body: Body) -> (Body, ArrivalTime) {
+    let backlog = request.extensions.get::<Arc<SocketBacklog>>();
+    let backlog = backlog.expect("the listener adds it to a peer's request").clone();
+    let arrival_time = ArrivalTime(Arc::new(get_arrival_time(request).into()));
+    let (shared_time, mut chunks) = (arrival_time.clone(), body.into_data_stream());
+    let mut interval = tokio::time::interval(SAMPLE_INTERVAL);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let chunks = stream::poll_fn(move |context| {
+        let earliest_arrival = backlog.get_earliest_arrival();
+        let chunk = futures::StreamExt::poll_next_unpin(&mut chunks, context);
+        if chunk.is_pending() {
+            *shared_time.0.lock() = earliest_arrival;
+            while interval.poll_tick(context).is_ready() {}
+        }
+        chunk
+    });
+    (Body::from_stream(chunks), arrival_time)
+}
