@@ -73,6 +73,9 @@ pub(crate) enum ClusterMessage {
     /// Write `change` to the member list. The reply is empty, and follows the write. Only a `writer`
     /// that supports version 5 gets this message, whatever the write version is.
     ChangeList { writer: NodeId, change: ListChange },
+    /// The reply is the receiver's [`Cluster::get_reported_slot`] for this stream. Release 0.4.0 does not
+    /// know this message.
+    GetReportedSlot(String),
 }
 
 impl PeerMessage for ClusterMessage {}
@@ -135,6 +138,9 @@ impl Cluster {
                 let reply = self.send_probe(&peer, u64::MAX).await;
                 let is_reachable = matches!(reply, Some(Ok(reply)) if reply.sender == peer.id);
                 envelope.encode_message(&is_reachable, &[])
+            }
+            ClusterMessage::GetReportedSlot(stream) => {
+                envelope.encode_message(&self.get_reported_slot(&stream), &[])
             }
             ClusterMessage::ChangeList { writer, change } => {
                 self.write_peer_change(writer, change).await;

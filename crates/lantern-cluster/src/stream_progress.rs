@@ -4,10 +4,15 @@
 //! of the stream. Each probe therefore carries its sender's first unconfirmed slot, and a successor
 //! takes that as a lower bound of the end. A report names its stream, and a confirmed slot stays
 //! confirmed, so a delayed or relayed report is only a weaker bound and never a false one.
+//! A process that seals a stream also asks the other members, since it may have missed the reports.
 
 use std::collections::BTreeMap;
 
-use crate::{Cluster, member_list::MemberList};
+use futures::future::join_all;
+use lantern_api::RELEASE_0_4_WRITE_VERSION;
+use tokio::time::timeout;
+
+use crate::{Channel, Cluster, MemberView, member_list::MemberList, probe::ClusterMessage};
 
 /// The first unconfirmed slot of each stream, by the stream's id.
 #[derive(Default)]
@@ -48,5 +53,27 @@ impl Cluster {
     /// Returns a slot of `stream` before which its writer has confirmed every slot.
     pub fn get_reported_slot(&self, stream: &str) -> u64 {
         self.0.state.lock().stream_progress.0.get(stream).copied().unwrap_or(0)
+    }
+
+    /// Returns the highest [`Self::get_reported_slot`] of the other healthy members. It waits for each
+    /// for one probe timeout at most.
+    pub async fn request_reported_slot(&self, stream: String) -> u64 {
+        if self.get_write_version() < RELEASE_0_4_WRITE_VERSION {
+            return 0;
+        }
+        let (view, message) = (self.get_view(), ClusterMessage::GetReportedSlot(stream));
+        let request_slot = async |MemberView { peer, .. }: &MemberView| {
+            let reply = self.send_message::<u64>(&peer.address, Channel::Cluster, &message, &[]);
+            tokio::select! {
+                biased;
+                () = self.wait_unhealthy(peer.id) => None,
+                reply = timeout(self.0.options.probe_timeout, reply) => Some(reply.ok()?.ok()?.0),
+            }
+        };
+        let mut requests = Vec::new();
+        for member in view.members.iter().filter(|member| member.peer != self.0.local) {
+            requests.push(request_slot(member));
+        }
+        join_all(requests).await.into_iter().flatten().max().unwrap_or(0)
     }
 }

@@ -7,6 +7,8 @@
 
 use std::{sync::Arc, time::Duration};
 
+use lantern_runtime::Timestamp;
+
 use crate::{
     LogError, Slot,
     store::Backoff,
@@ -15,6 +17,24 @@ use crate::{
 
 /// With less of the lease left when an upload starts, the record is read beside the PUT.
 pub(crate) const MIN_REMAINING_LEASE: Duration = Duration::from_millis(150);
+
+/// A wall clock that gains more than this on the monotonic clock shows that the latter may have stopped.
+/// It is well within the margin of the sealer's wait.
+const MAX_CLOCK_DIVERGENCE: Duration = Duration::from_millis(10);
+
+fn may_have_clock_stopped(start: Timestamp, end: Timestamp) -> bool {
+    let monotonic_duration = end.monotonic_time.saturating_sub(start.monotonic_time);
+    end.measure_time_since(start) > monotonic_duration + MAX_CLOCK_DIVERGENCE
+}
+
+impl WriterState {
+    /// The leases are on the monotonic clock, which a hypervisor may stop during a pause.
+    pub(crate) fn revoke_leases_after_clock_stop(&mut self, now: Timestamp) {
+        if may_have_clock_stopped(std::mem::replace(&mut self.clock_check_time, now), now) {
+            self.queue.revoke_append_leases();
+        }
+    }
+}
 
 impl StreamWriter {
     /// Starts a task that reads the end record, unless one is running. All slots share its reads,
@@ -30,13 +50,15 @@ impl StreamWriter {
         let (store, runtime) = (&self.log.0.store, &self.log.0.runtime);
         let mut backoff = Backoff::new(runtime);
         loop {
-            let start_time = runtime.now();
+            let start_time = runtime.read_timestamp();
             match store.read_end_record(self.id).await.map(|version| version.record) {
                 Ok(record) if record.is_sealed => return self.stop_at_end(record.min_end).await,
                 Ok(_) => {
                     return self.apply_confirmation(|state| {
                         state.is_renewing_lease = false;
-                        state.queue.renew_append_lease(start_time);
+                        if !may_have_clock_stopped(start_time, state.clock_check_time) {
+                            state.queue.renew_append_lease(start_time.monotonic_time);
+                        }
                     });
                 }
                 Err(LogError::Bucket(error)) => {

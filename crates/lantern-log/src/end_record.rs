@@ -117,8 +117,8 @@ impl Store {
 
 impl SealedStream {
     /// Returns whether the seal at `end` has outlasted the writer's [`APPEND_LEASE`]. If so, the
-    /// writer confirms no slot from there on, even if the seal is lost later. All callers share
-    /// one check, which starts with the first call.
+    /// writer confirms no slot from there on, even if the seal is lost later. It is also false if a
+    /// peer knows of a later slot. All callers share one check, which starts with the first call.
     pub(crate) fn check_seal(self: &Arc<Self>, end: StreamEnd) -> SharedResult<bool> {
         let mut check = self.seal_check.lock();
         if let Some((slot, task)) = &*check
@@ -135,6 +135,9 @@ impl SealedStream {
                 && stream.read_trim().await? <= end.slot;
             if !has_seal {
                 stream.end.lock().take();
+            }
+            if stream.is_end_contradicted(end.slot).await {
+                return Ok(false);
             }
             Ok(has_seal || Mutation::SkipSealCheck.is_active())
         });

@@ -8,8 +8,8 @@ use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 
 use crate::{
-    FlushPolicy, KeyHasher, LogError, NodeIdentity, RequestRates, SharedListing, Slot,
-    StoredManifest, Stream, StreamId, store::Store, tail::TailCache,
+    FlushPolicy, KeyHasher, LogError, NodeIdentity, RequestRates, SharedListing, StoredManifest,
+    Stream, StreamId, store::Store, tail::TailCache,
 };
 
 /// The flush policies and limits of a process.
@@ -151,16 +151,6 @@ impl Log {
     pub fn create_dedicated_stream(&self) -> Stream {
         self.0.counters.lock().dedicated_stream_count += 1;
         Stream::start(self.clone(), StreamId::new(self.0.runtime.random_u128(), true))
-    }
-
-    /// Makes every seal start at `get_reported_slot(stream)` or later, so that the loss of an earlier
-    /// segment is corruption and not the end. The writer of that stream must have confirmed every
-    /// earlier slot. Only the first call has an effect.
-    pub fn use_reported_slots(
-        &self,
-        get_reported_slot: impl Fn(StreamId) -> Slot + Send + Sync + 'static,
-    ) {
-        self.0.tails.reported_slots.get_or_init(|| Box::new(get_reported_slot));
     }
 
     /// Changes the request rates of the streams, with reads counted at their price. Full segments still

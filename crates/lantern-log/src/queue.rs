@@ -334,6 +334,15 @@ impl StreamQueue {
         self.extend_confirmed_prefix();
     }
 
+    /// Ends every append lease, so that no further section is confirmed before a read of the end record.
+    pub(crate) fn revoke_append_leases(&mut self) {
+        (self.segment_lease_end_time, self.record_lease_end_time) = Default::default();
+        let first_index = self.get_index(self.first_unconfirmed_slot);
+        for segment in self.segments.range_mut(first_index..) {
+            segment.lease_end_time = Duration::ZERO;
+        }
+    }
+
     /// Records that the end record has reached `min_end`, and acknowledges what has waited for it.
     pub(crate) fn set_first_unrecorded_slot(&mut self, min_end: Slot) {
         self.first_unrecorded_slot = min_end;

@@ -94,7 +94,10 @@ impl SealedStream {
         self: &Arc<Self>,
         min_end: Slot,
     ) -> Result<StreamEnd, LogError> {
-        let end = self.seal(min_end).await?;
+        let mut end = self.seal(min_end).await?;
+        while self.is_end_contradicted(end.slot).await {
+            end = self.seal(min_end).await?;
+        }
         if !end.has_listing {
             let (mut frontier, listing) =
                 (self.create_frontier(end.slot), self.list_objects(end.slot).await?);
@@ -139,6 +142,7 @@ impl SealedStream {
                 return task.clone();
             }
         }
+        self.start_report_request();
         let stream = self.clone();
         let task = self.runtime.spawn(async move {
             let result = stream.refresh_end(previous_end).await;

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use lantern_runtime::Pool;
+use lantern_runtime::{Pool, Timestamp};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep};
 use tokio_util::sync::CancellationToken;
@@ -50,6 +50,7 @@ impl Stream {
             demand: ProofDemand::default(),
             is_upload_queued: false,
             is_renewing_lease: false,
+            clock_check_time: log.0.runtime.read_timestamp(),
             allows_repeats: false,
             idle_trimmer: Some(Trimmer::default()),
             next_sweep_time: Duration::ZERO,
@@ -106,6 +107,8 @@ pub(crate) struct WriterState {
     pub(crate) is_upload_queued: bool,
     /// A task is reading the end record for the append lease.
     pub(crate) is_renewing_lease: bool,
+    /// When the writer last checked that its monotonic clock has not stopped.
+    pub(crate) clock_check_time: Timestamp,
     /// This writer has stored an end record that allows repeated sections.
     pub(crate) allows_repeats: bool,
     /// `None` while a task is trimming.
@@ -190,6 +193,7 @@ impl StreamWriter {
     /// Runs `confirm`, which may extend the confirmed prefix, and wakes the tasks that wait for that.
     pub(crate) fn apply_confirmation(self: &Arc<Self>, confirm: impl FnOnce(&mut WriterState)) {
         let mut state = self.state.lock();
+        state.revoke_leases_after_clock_stop(self.log.0.runtime.read_timestamp());
         confirm(&mut state);
         if state.queue.is_blocked_by_append_lease() {
             self.start_lease_renewal(&mut state);

@@ -52,7 +52,7 @@ const MAX_IDLE_STREAM_COUNT: usize = 1024;
 pub(crate) type SharedResult<T> = Shared<BoxFuture<'static, Result<T, LogError>>>;
 
 /// The argument of [`crate::Log::use_reported_slots`].
-type ReportedSlots = Arc<OnceLock<Box<dyn Fn(StreamId) -> Slot + Send + Sync>>>;
+type ReportedSlots = Arc<OnceLock<Box<dyn crate::SlotReports>>>;
 
 /// The streams that this process has sealed or read.
 pub(crate) struct TailCache {
@@ -88,6 +88,7 @@ impl TailCache {
             has_repeats: AtomicBool::new(false),
             is_sole_successor: AtomicBool::new(false),
             reported_slots: self.reported_slots.clone(),
+            report_request: Mutex::default(),
             seal_delegate: self.seal_delegate.clone(),
             delegation: CancellationToken::new(),
             estimated_end: Mutex::default(),
@@ -112,7 +113,9 @@ pub(crate) struct SealedStream {
     pub(crate) has_repeats: AtomicBool,
     /// This process has replaced the writer at its address, and so recovers all tenants of the stream.
     pub(crate) is_sole_successor: AtomicBool,
-    reported_slots: ReportedSlots,
+    pub(crate) reported_slots: ReportedSlots,
+    /// The last [`Self::start_report_request`].
+    pub(crate) report_request: Mutex<Option<Shared<BoxFuture<'static, ()>>>>,
     pub(crate) seal_delegate: Arc<OnceLock<SealDelegate>>,
     /// Once this is cancelled, this process searches for the end itself.
     pub(crate) delegation: CancellationToken,
@@ -149,9 +152,8 @@ impl SealedStream {
     }
 
     pub(crate) fn get_known_min_end(&self) -> Slot {
-        let reported_slots =
-            self.reported_slots.get().filter(|_| !Mutation::IgnoreReportedSlot.is_active());
-        let reported_slot = reported_slots.map_or(Slot(0), |get_slot| get_slot(self.id));
+        let reported_slot =
+            self.find_slot_reports().map_or(Slot(0), |reports| reports.get_reported_slot(self.id));
         Slot(self.known_min_end.load(Ordering::Relaxed)).max(reported_slot)
     }
 

@@ -309,7 +309,7 @@ impl Recovered {
 
     /// Waits out the old read lease and binds the new epoch to `stream`. The caller should
     /// checkpoint the recovered records soon, because they pin the old stream. It also fails with
-    /// `Superseded` if the old stream has just lost its seal, so that the takeover starts again.
+    /// `Superseded` if the old stream has just lost its seal or a peer contradicts its end, so that the takeover starts again.
     #[lantern_runtime::boxed_future]
     pub async fn open(self, stream: &Stream) -> Result<TenantLog, LogError> {
         let Claim { log, manifest, epoch, .. } = &self.claim;

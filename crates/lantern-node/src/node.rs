@@ -7,7 +7,7 @@ use lantern_api::{ApiError, TenantList, TenantName, TenantOperation};
 use lantern_bucket::Bucket;
 use lantern_cache::{Cache, CacheOptions};
 use lantern_cluster::{Cluster, ClusterError, Envelope, NodeId, PeerTransport};
-use lantern_log::{Log, NodeIdentity, Slot};
+use lantern_log::{Log, NodeIdentity};
 use lantern_runtime::{Pool, Runtime, Timestamp};
 use lantern_scheduler::{MemoryAccount, MemoryLedger, Reservation};
 use lantern_tenant::TenantContext;
@@ -23,7 +23,7 @@ use crate::{
     homes::{HomeClient, HomeServer},
     memory::MemoryLimit,
     message::Message,
-    ownership::Ownership,
+    ownership::{MemberReports, Ownership},
     placement::Placement,
     replica_server::ReplicaServer,
     router::Router,
@@ -83,8 +83,7 @@ impl Node {
             transport,
         );
         let cluster = cluster.await?;
-        let membership = cluster.clone();
-        log.use_reported_slots(move |id| Slot(membership.get_reported_slot(&id.to_string())));
+        log.use_reported_slots(MemberReports(cluster.clone()));
         cache.set_homes(Arc::new(HomeClient::new(cluster.clone(), runtime.clone())));
         let membership = cluster.clone();
         let tenant_context = TenantContext::new(runtime.clone(), cache.clone(), tenant_options)

@@ -1,5 +1,5 @@
-//! The losses of objects after which the bucket equals an intact one, so that no reader can detect
-//! them. Each test asserts the outcome that `docs/guarantees.md` states.
+//! The losses of objects that Lantern does not detect, because every response that it gets could come from
+//! an intact bucket. Each test asserts the outcome that `docs/guarantees.md` states.
 
 use lantern_api::Position;
 use lantern_bucket::simulated::MemoryBucket;
@@ -33,12 +33,13 @@ async fn loss_of_the_segment_before_a_seal_of_release_0_2_leaves_the_earlier_rec
 /// The writer gets the same responses as one that was never replaced.
 #[lantern_virtual_time::test]
 async fn writer_without_either_fence_acknowledges_records_that_its_successors_never_show() {
-    for stops_clock in [false, true] {
+    for stops_clocks in [false, true] {
         let bucket = MemoryBucket::default();
         let [old, new, third] = start_nodes(&bucket);
         let log = old.create_tenant("t").await;
         commit_text(&log, "a").await.unwrap();
-        if stops_clock {
+        let pause_unix_time = old.process.get_runtime().get_unix_time();
+        if stops_clocks {
             old.process.pause_with_stopped_clock()
         } else {
             old.process.pause()
@@ -46,7 +47,9 @@ async fn writer_without_either_fence_acknowledges_records_that_its_successors_ne
         let (new_log, _) = new.take_over("t").await;
         commit_text(&new_log, "b").await.unwrap();
         bucket.overwrite_object(&old.get_slot_key(1), None);
-        if !stops_clock {
+        if stops_clocks {
+            old.process.set_unix_time(pause_unix_time);
+        } else {
             bucket.overwrite_object(&old.stream.get_id().get_end_record_key(), None);
         }
         old.process.resume();
@@ -54,6 +57,20 @@ async fn writer_without_either_fence_acknowledges_records_that_its_successors_ne
         assert_deposed(log.publish_checkpoint(Position(2), Default::default()).await);
         assert_eq!(third.take_over("t").await.1, ["a", "b"]);
     }
+}
+
+/// Unlike above, the wall clock shows the pause.
+#[lantern_virtual_time::test]
+async fn writer_whose_monotonic_clock_stopped_acknowledges_nothing_after_the_loss_of_its_seal() {
+    let bucket = MemoryBucket::default();
+    let [old, new] = start_nodes(&bucket);
+    let log = old.create_tenant("t").await;
+    commit_text(&log, "a").await.unwrap();
+    old.process.pause_with_stopped_clock();
+    new.take_over("t").await;
+    bucket.overwrite_object(&old.get_slot_key(1), None);
+    old.process.resume();
+    assert_deposed(commit_text(&log, "lost").await);
 }
 
 #[lantern_virtual_time::test]

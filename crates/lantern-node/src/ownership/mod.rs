@@ -40,6 +40,7 @@ use self::{
 };
 use crate::{admission::Admission, bounded_map::BoundedMap, context::NodeContext};
 
+pub(crate) use self::takeover::MemberReports;
 pub(crate) use self::{
     acquisition::{Creation, Intent, NameChange},
     activity::QUERY_RETENTION,

@@ -2,10 +2,10 @@
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use lantern_api::{RELEASE_0_4_WRITE_VERSION, TenantName};
-use lantern_cluster::Peer;
-use lantern_log::{SealRequest, Slot, StreamId, VerifiedEnd};
+use lantern_cluster::{Cluster, Peer};
+use lantern_log::{SealRequest, Slot, SlotReports, StreamId, VerifiedEnd};
 use tokio::time::{sleep, timeout};
 
 use super::{Ownership, acquisition::Intent, table::Acquisition};
@@ -14,6 +14,20 @@ use crate::{context::NodeContext, failure_log::has_stopped, message::Message};
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_CONCURRENCY: usize = 32;
+
+/// Gives the log the slots that the members have received in probes.
+pub(crate) struct MemberReports(pub Cluster);
+
+impl SlotReports for MemberReports {
+    fn get_reported_slot(&self, stream: StreamId) -> Slot {
+        Slot(self.0.get_reported_slot(&stream.to_string()))
+    }
+
+    fn request_reported_slot(&self, stream: StreamId) -> BoxFuture<'static, Slot> {
+        let cluster = self.0.clone();
+        async move { Slot(cluster.request_reported_slot(stream.to_string()).await) }.boxed()
+    }
+}
 
 /// Asks the home of a stream, which will also collect it, to seal it. Returns `None` if this node has to.
 async fn request_seal(context: &NodeContext, request: SealRequest) -> Option<VerifiedEnd> {

@@ -1,7 +1,7 @@
 //! The probes of a stream's writer are evidence of its newest segments.
 
 use lantern_api::TenantOperation::Describe;
-use lantern_bucket::Connectivity;
+use lantern_bucket::{Connectivity, FaultProfile};
 use lantern_log::parse_slot_key;
 use lantern_node::Layout;
 
@@ -42,6 +42,53 @@ async fn loss_of_a_segment_that_was_acknowledged_just_before_a_crash_is_found() 
         sleep_seconds(60).await;
         let reply = cluster.call_operation(other, TENANT, Describe).await;
         assert_eq!(reply.body["position"], 10, "after the repair: {reply:?}");
+    }
+}
+
+/// Kills `owner`, and deletes its three newest segments.
+fn lose_newest_segments(cluster: &TestCluster, owner: usize) {
+    cluster.kill_node(owner);
+    let mut keys = cluster.store.inspect_keys("streams/");
+    keys.sort_by_key(|key| parse_slot_key(key));
+    keys.iter().rev().take(3).for_each(|key| cluster.store.overwrite_object(key, None));
+}
+
+#[lantern_virtual_time::test]
+async fn restarted_owner_learns_of_lost_segments_although_the_bucket_is_faster_than_its_peers() {
+    for delay_ms in [1, 50, 500] {
+        let (cluster, owner) = start_cluster(3).await;
+        lose_newest_segments(&cluster, owner);
+        cluster.store.set_profile(FaultProfile::NONE);
+        let delay = std::time::Duration::from_millis(delay_ms);
+        cluster.network.set_conditions(lantern_cluster::NetworkConditions {
+            min_delay: delay,
+            max_delay: delay,
+            ..Default::default()
+        });
+        cluster.start_nodes([owner]).await;
+        sleep_seconds(10).await;
+        let reply = cluster.call_operation(owner, TENANT, Describe).await;
+        assert_eq!(reply.body["error"]["code"], "corruption", "{delay_ms} ms: {reply:?}");
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn successor_that_has_missed_the_reports_learns_of_lost_segments_from_any_member() {
+    for informed_offset in 1..4 {
+        let cluster = TestCluster::start(4, create_options(Layout::Shared)).await;
+        let owner = cluster.create_tenant(0, TENANT).await;
+        let informed_node = (owner + informed_offset) % 4;
+        for node in (0..4).filter(|node| ![owner, informed_node].contains(node)) {
+            cluster.network.block_link(&get_address(owner), &get_address(node));
+        }
+        for index in 0..4 {
+            assert_eq!(cluster.commit_row(owner, TENANT, &format!("row{index}")).await.status, 200);
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(400)).await;
+        lose_newest_segments(&cluster, owner);
+        sleep_seconds(10).await;
+        let reply = cluster.call_operation(informed_node, TENANT, Describe).await;
+        assert_eq!(reply.body["error"]["code"], "corruption", "{informed_offset}: {reply:?}");
     }
 }
 
