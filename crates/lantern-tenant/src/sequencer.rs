@@ -183,6 +183,12 @@ impl Sequencer {
         verify_corruption(&self.log, result).await
     }
 
+    pub async fn replay_commit(&self, request: &CommitRequest) -> Result<Option<SequencedCommit>> {
+        let decision = self.look_up_id(&request.request_id).await?;
+        let decision = decision.filter(|decision| !self.is_id_reused(request, decision));
+        Ok(decision.map(|decision| self.create_reply(request, decision)))
+    }
+
     pub async fn confirm_commit(&self, commit: SequencedCommit) -> Result<CommitResponse> {
         self.confirm_record(commit.position, commit.is_replay)
             .await
@@ -213,13 +219,18 @@ impl Sequencer {
         Ok(self.create_reply(request, decision))
     }
 
+    /// Returns whether an earlier attempt with other content than `request` has made `decision`.
+    fn is_id_reused(&self, request: &CommitRequest, decision: &Decision) -> bool {
+        decision.first_fingerprint.is_some_and(|first_fingerprint| {
+            let history = self.head.lock_state().get_vector_history().clone();
+            !history.is_retry(request, decision.position, first_fingerprint)
+        })
+    }
+
     fn create_reply(&self, request: &CommitRequest, decision: Decision) -> SequencedCommit {
         let request_id = &request.request_id;
         let (position, status) = (decision.position, decision.get_status());
-        let is_reused = decision.first_fingerprint.is_some_and(|first_fingerprint| {
-            let history = self.head.lock_state().get_vector_history().clone();
-            !history.is_retry(request, position, first_fingerprint)
-        });
+        let is_reused = self.is_id_reused(request, &decision);
         let is_replay = decision.first_fingerprint.is_some();
         let reply = match decision.outcome {
             RequestOutcome::Resolved => {

@@ -8,15 +8,27 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use lantern_api::{CommitRequest, TenantOperation};
+use lantern_api::{ApiError, CommitRequest, TenantOperation, Validate, check_request_id};
 use lantern_scheduler::{Class, MemoryAccount, Reservation};
 use lantern_tenant::{SequencedCommit, Tenant, TenantError};
+use serde::Deserialize;
 
 use super::Executor;
 use crate::{NodeRequest, encoding::encode_response, ownership::OpenTenant};
 
 /// The reservation covers the parsed request or its record until the acknowledgement.
 type SequencingResult = Result<(SequencedCommit, Reservation), TenantError>;
+
+/// A commit of which only the request id has been validated.
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct UnvalidatedCommit(CommitRequest);
+
+impl Validate for UnvalidatedCommit {
+    fn validate(&self) -> Result<(), ApiError> {
+        check_request_id(&self.0.request_id)
+    }
+}
 
 impl Executor {
     /// Sequences `request` if it is a blind write that has nothing to wait for. After `None`, it has had
@@ -79,7 +91,11 @@ impl Executor {
     }
 
     async fn sequence_commit(&self, tenant: &Tenant, request: &NodeRequest) -> SequencingResult {
-        let (commit, reservation) = self.admission.parse_body::<CommitRequest>(request)?;
+        let (UnvalidatedCommit(commit), reservation) = self.admission.parse_body(request)?;
+        // An earlier release may have accepted this commit, and a request id has only one outcome.
+        if let Err(error) = commit.validate() {
+            return Ok((tenant.replay_commit(&commit).await?.ok_or(error)?, reservation));
+        }
         let drop_generation = get_drop_generation(request);
         Ok((tenant.sequence_commit(commit, drop_generation, &request.body).await?, reservation))
     }

@@ -266,6 +266,27 @@ async fn resumed_owner_accepts_a_new_commit_to_a_recreated_tenant() {
     assert_eq!(reply.body["position"], position + 1, "{reply:?}");
 }
 
+/// No release in this process accepts an invalid commit. So the retry adds a `confirmation_token`,
+/// which makes it invalid without changing its content.
+#[lantern_virtual_time::test]
+async fn retry_gets_its_first_outcome_although_it_is_no_longer_valid() {
+    let (cluster, _, other) = start_cluster().await;
+    let position = cluster.commit_row(other, TENANT, "a").await.body["position"].clone();
+    let send_invalid_commit = async |row_id, request_id: &Value| {
+        let mut commit = create_commit(row_id);
+        (commit["request_id"], commit["confirmation_token"]) = (request_id.clone(), json!("x"));
+        cluster.send_request(other, TENANT, Commit, &commit).await.unwrap().body
+    };
+    let used_id = create_commit("a")["request_id"].clone();
+    let reply = send_invalid_commit("a", &used_id).await;
+    assert_eq!((&reply["position"], &reply["replayed"]), (&position, &json!(true)), "{reply}");
+    for (row_id, request_id) in [("b", used_id), ("a", json!("unused"))] {
+        let reply = send_invalid_commit(row_id, &request_id).await;
+        assert_eq!(reply["error"]["code"], "invalid_request", "{reply}");
+    }
+    cluster.assert_unchanged(other, &position).await;
+}
+
 #[lantern_virtual_time::test]
 async fn first_forwarded_commit_after_a_recreation_survives_the_pause_of_the_owner() {
     let (cluster, owner, other) = start_cluster().await;

@@ -38,6 +38,12 @@ impl Tenant {
         self.engine.sequencer.sequence_blind_write(body, drop_generation)
     }
 
+    /// Returns the first outcome of `request` if it is a retry. It need not be valid in this release.
+    #[lantern_runtime::boxed_future]
+    pub async fn replay_commit(&self, request: &CommitRequest) -> Result<Option<SequencedCommit>> {
+        self.engine.sequencer.replay_commit(request).await
+    }
+
     /// The second half of [`Self::commit`], which waits for the bucket.
     pub async fn confirm_commit(&self, commit: SequencedCommit) -> Result<CommitResponse> {
         self.engine.sequencer.confirm_commit(commit).await
