@@ -6,6 +6,7 @@ import http.client
 import socket
 import threading
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta, timezone
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -297,6 +298,21 @@ def test_query_echoes_the_clock_of_the_owner(proxy, tenant):
     first_echo, second_echo = (headers["Lantern-Clock"] for _, headers in proxy.requests)
     assert first_echo == "none"
     assert int(second_echo.split(".")[2]) >= 50
+
+
+def test_search_of_several_tenants_echoes_the_clock_of_each_owner(create_client, proxy, cluster):
+    names, owners = [], set()
+    with Client(cluster.urls, timeout=TIMEOUT_SECONDS) as direct_client:
+        for _ in range(8):
+            names.append(uuid.uuid4().hex)
+            schema = {"text": {"body": {"language": "english"}}}
+            owners.add(direct_client.get_tenant(names[-1]).put_schema(schema)["owner"])
+    client = create_client(proxy.url)
+    for _ in range(2):
+        client.query_tenants(names, {"type": "search", "text": {"field": "body", "query": "log"}})
+    first_echo, second_echo = (headers["Lantern-Clock"] for _, headers in proxy.requests)
+    assert first_echo == "none"
+    assert [echo.count(".") for echo in second_echo.split(",")] == [2] * len(owners)
 
 
 class Timestamp(datetime):

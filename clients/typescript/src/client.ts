@@ -85,6 +85,7 @@ export class Client {
       body: encodeJson({ ...options, tenants: entries, queries: searches.map(encodeQueryVector) }),
       timeoutMs: Math.max(this.timeoutMs, options.timeout_ms ? options.timeout_ms + QUERY_TIMEOUT_MARGIN_MS : 0),
       isQuery: true,
+      getHeaders: () => ({ "lantern-clock": this.#router.clockSamples.formatHeader() }),
     });
     for (const [name, position] of Object.entries(reply.positions)) this.getTenant(name).observePosition(position);
     return reply;

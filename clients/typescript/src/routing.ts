@@ -235,8 +235,11 @@ export class Router {
         return { details: result.error, traceId: reply.headers["lantern-trace-id"]?.toString(), retryAfterMs };
       }
       if (session) session.position = Math.max(session.position, result.position ?? 0);
-      const clockHeader = reply.headers["lantern-clock"]?.toString();
-      if (session && clockHeader) session.ownerId = this.clockSamples.recordHeader(clockHeader, sendTime);
+      // The reply to a search of several tenants has an entry for each owner.
+      for (const entry of reply.headers["lantern-clock"]?.toString().split(",") ?? []) {
+        const nodeId = this.clockSamples.recordHeader(entry, sendTime);
+        if (session) session.ownerId = nodeId;
+      }
       if (session) session.ownerUrl = reply.headers["lantern-owner"]?.toString();
       if (session && this.followsOwner) {
         const ownerUrl = normalizeUrl(session.ownerUrl ?? "");

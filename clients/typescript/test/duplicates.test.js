@@ -260,6 +260,18 @@ test("a query echoes the clock of the owner", async (context) => {
   assert.ok(Number(secondEcho.split(".")[2]) >= 50, secondEcho);
 });
 
+test("a search of several tenants echoes the clocks of their owners", async (context) => {
+  const { proxy, tenant, other } = await createHandles(context);
+  await other.putSchema({ text: { title: { language: "english" } } });
+  const client = new Client(proxy.url);
+  context.after(() => client.close());
+  const search = { type: "search", text: { field: "title", query: "log" } };
+  for (let index = 0; index < 2; index++) await client.queryTenants([tenant.name], [search]);
+  const [firstEcho, secondEcho] = proxy.requests.map(({ headers }) => headers["lantern-clock"]);
+  assert.equal(firstEcho, "none");
+  assert.match(secondEcho, /^[0-9a-f]+\.\d+\.\d+$/);
+});
+
 test("dates are sent as instants", async (context) => {
   const { other } = await createHandles(context);
   const time = new Date("2024-03-04T12:00:00+09:00");

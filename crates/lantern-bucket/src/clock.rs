@@ -170,14 +170,18 @@ impl StoreClock {
     }
 
     /// Records the `wall_time` in a request of the node at `address`, if the store may reject that
-    /// node for its clock. A process that starts after its eviction does not probe it, although its
-    /// clock may be the right one. A smaller offset is ignored, since the request may have been delayed.
+    /// node for its clock. Its clock may be the right one, even if this node cannot reach it.
+    /// A smaller offset is ignored, since the request may have been delayed.
     pub fn record_request_time(&self, address: &str, wall_time: Duration) {
         // After a backward jump, a server's cached `Date` can differ from the clock that checks signatures.
         let known_times = [self.get_store_time(), self.runtime.get_unix_time()];
         if known_times.iter().any(|time| time.abs_diff(wall_time) >= MIN_REJECTED_OFFSET) {
             self.record_reply_time(address, wall_time, Duration::ZERO);
         }
+    }
+
+    pub fn agrees_with_wall_clock(&self, time: Duration) -> bool {
+        self.runtime.get_unix_time().abs_diff(time) <= MAX_CLOCK_SKEW
     }
 
     /// Returns whether the node at `address` has a recent reading that differs from the wall clock.

@@ -159,6 +159,8 @@ pub(crate) struct State {
     is_draining: bool,
     pub first_unconfirmed_slot: u64,
     pub stream_progress: StreamProgress,
+    /// The processes that are no members, and are probed for their clocks.
+    pub probed_evicted_peers: BTreeSet<NodeId>,
     record_rate: u32,
     pub is_stopped: bool,
     tasks: Vec<AbortOnDrop<()>>,

@@ -3,6 +3,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use lantern_runtime::Pool;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::Notify,
@@ -11,7 +12,7 @@ use tokio::{
 
 use crate::{
     Channel, Cluster, Envelope, NodeId, Peer, PeerMessage, TransferTest, TransportError,
-    list_change::ListChange, member_list::MemberList, partition::Outage,
+    cluster::State, list_change::ListChange, member_list::MemberList, partition::Outage,
 };
 
 /// A connection that is reset this many times in a row counts as unreachable.
@@ -115,6 +116,11 @@ impl Cluster {
                     && let Some((wall_time, address)) = decode_wall_time(body)
                 {
                     clock.record_request_time(address, wall_time);
+                    // The request may have been delayed, so only a reply can prove a small offset.
+                    if !clock.agrees_with_wall_clock(wall_time) {
+                        let peer = Peer { id: probe.sender, address: address.into() };
+                        self.ensure_evicted_peer_prober(&mut self.0.state.lock(), peer);
+                    }
                 }
                 self.0.state.lock().stream_progress.add_reports(probe.stream_progress);
                 if let Some(list) = probe.list {
@@ -217,23 +223,41 @@ impl Cluster {
             && self.0.bucket.get_clock().is_some_and(|clock| clock.has_peer_offset(&peer.address))
     }
 
-    /// Probes `peer` while [`Self::is_evicted_with_offset`] holds, because its clock may be the only
+    /// Starts [`Self::run_evicted_peer_prober`], unless `peer` is a member or has one.
+    pub(crate) fn ensure_evicted_peer_prober(&self, state: &mut State, peer: Peer) {
+        let has_address = !peer.address.is_empty();
+        if has_address
+            && state.list.find_member(peer.id).is_none()
+            && state.probed_evicted_peers.insert(peer.id)
+        {
+            let cluster = self.clone();
+            self.0.runtime.spawn_critical(Pool::Io, async move {
+                cluster.run_evicted_peer_prober(&peer).await;
+                cluster.0.state.lock().probed_evicted_peers.remove(&peer.id);
+            });
+        }
+    }
+
+    /// Probes `peer` once, and then while [`Self::is_evicted_with_offset`] holds, because its clock may be the only
     /// right one. It may be unable to read the member list, so the probes carry that, and it then
     /// probes the members that have joined since.
-    pub(crate) async fn run_evicted_peer_prober(self, peer: Peer) {
+    async fn run_evicted_peer_prober(&self, peer: &Peer) {
         let needs_probe = || {
             let state = self.0.state.lock();
-            !state.is_stopped && self.is_evicted_with_offset(&state.list, &peer)
+            !state.is_stopped && self.is_evicted_with_offset(&state.list, peer)
         };
         let mut peer_list_version = u64::MAX;
-        while needs_probe() {
-            peer_list_version = match self.send_probe(&peer, peer_list_version).await {
+        loop {
+            peer_list_version = match self.send_probe(peer, peer_list_version).await {
                 Some(Ok(reply)) if reply.sender == peer.id => reply.list_version,
                 // Another process has the address.
                 Some(Ok(_)) => return,
                 _ => u64::MAX,
             };
             sleep(self.0.options.probe_interval).await;
+            if !needs_probe() {
+                return;
+            }
         }
     }
 

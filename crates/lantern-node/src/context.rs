@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use lantern_api::{ApiError, Gate};
+use lantern_api::{ApiError, Gate, TenantOperation};
 use lantern_cache::Cache;
 use lantern_cluster::{
     ChangeReason, Channel, Cluster, Health, HostId, NodeId, Peer, TransportError,
@@ -26,6 +26,7 @@ use crate::{
     listing::ListingLimiter,
     memory::MemoryLimit,
     message::{AttemptResult, Message},
+    operation::classify_operation,
 };
 
 /// A node that has been unable to use the bucket for this long is not ready.
@@ -103,6 +104,15 @@ impl NodeContext {
     pub fn refuse_expired_write(&self, write_deadline: Option<Duration>) -> Option<AttemptResult> {
         (write_deadline? <= self.runtime.now())
             .then(|| AttemptResult::Retry { reason: EXPIRED_WRITE_REASON.to_owned() })
+    }
+
+    /// Returns the result of an attempt that must not go on, because no clock can date its changes.
+    pub fn refuse_undatable_write(&self, operation: &TenantOperation) -> Option<AttemptResult> {
+        let clock = self.cache.get_bucket().get_clock()?;
+        (classify_operation(operation).has_effect() && !clock.has_upper_bound()).then(|| {
+            let reason = "the clocks of all nodes are over 25 hours from the bucket's".to_owned();
+            AttemptResult::Retry { reason }
+        })
     }
 
     pub fn is_draining(&self) -> bool {

@@ -3,22 +3,27 @@
 //! Each step for a tenant is routed like a client's request, so it follows the tenant's owner and waits
 //! through a takeover. The module `multi_tenant` of `lantern-query` explains the steps.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use lantern_api::{
-    ApiError, ErrorCode, ErrorResponse, Gate, MULTI_TENANT_QUERY_PATH, MultiTenantSearch,
-    RELEASE_0_4_WRITE_VERSION, TenantName, TenantOperation,
+    ApiError, ClockEcho, ClockSample, ErrorCode, ErrorResponse, Gate, MULTI_TENANT_QUERY_PATH,
+    MultiTenantSearch, RELEASE_0_4_WRITE_VERSION, TenantName, TenantOperation,
 };
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
 use lantern_tenant::{TenantConnector, TenantError};
+use parking_lot::Mutex;
 
 use crate::{Node, NodeRequest, encoding::encode_query_response};
 
 struct Connector {
     node: Node,
     trace_id: u128,
+    /// The client's `Lantern-Clock`, against which each owner checks its read lease.
+    clock_echoes: Option<Vec<ClockEcho>>,
+    /// The owners' replies to it, by node id.
+    clock_samples: Arc<Mutex<BTreeMap<u64, ClockSample>>>,
 }
 
 impl Connector {
@@ -28,12 +33,17 @@ impl Connector {
         operation: TenantOperation,
         body: Bytes,
     ) -> impl Future<Output = Result<Bytes, ApiError>> + use<> {
-        let request = NodeRequest::new(tenant.clone(), operation, body);
+        let mut request = NodeRequest::new(tenant.clone(), operation, body);
+        if request.operation == TenantOperation::HoldSnapshot {
+            request.conditions.clock_echoes = self.clock_echoes.clone();
+        }
+        let clock_samples = self.clock_samples.clone();
         let (node, request) =
             (self.node.clone(), NodeRequest { trace_id: self.trace_id, ..request });
         async move {
             let account = node.reserve_request(&request.tenant, request.body.len())?;
             let reply = account.attach_to(node.handle_request(request)).await;
+            clock_samples.lock().extend(reply.clock.map(|sample| (sample.node_id, sample)));
             if reply.status == 200 {
                 return Ok(reply.body);
             }
@@ -66,14 +76,16 @@ impl TenantConnector for Connector {
 }
 
 impl Node {
-    /// Returns the JSON response to `search`. The merging counts toward the CPU share of its
+    /// Returns the JSON response to `search`, and the owners' replies to `clock_echoes`.
+    /// The merging counts toward the CPU share of its
     /// first tenant, and toward the current memory account.
     #[lantern_runtime::boxed_future]
     pub async fn search_tenants(
         &self,
         search: MultiTenantSearch,
+        clock_echoes: Option<Vec<ClockEcho>>,
         trace_id: u128,
-    ) -> Result<Bytes, ApiError> {
+    ) -> Result<(Bytes, Vec<ClockSample>), ApiError> {
         let request = &search.request;
         let (context, timeout) = (self.0.context.tenant_context.clone(), request.get_timeout());
         let write_version = context.get_write_version();
@@ -94,11 +106,16 @@ impl Node {
             self.0.context.counters.record_refusal(&error);
             return Err(error);
         }
-        let connector: Arc<dyn TenantConnector> =
-            Arc::new(Connector { node: self.clone(), trace_id });
+        let clock_samples = Arc::<Mutex<_>>::default();
+        let connector: Arc<dyn TenantConnector> = Arc::new(Connector {
+            node: self.clone(),
+            trace_id,
+            clock_echoes,
+            clock_samples: clock_samples.clone(),
+        });
         let search = async move {
             match encode_query_response(context.search_tenants(&search, &connector).await?) {
-                Ok(body) => Ok(body),
+                Ok(body) => Ok((body, clock_samples.lock().values().copied().collect())),
                 Err(TenantError::Api(error)) => Err(error),
                 Err(TenantError::NotOwner) => unreachable!("encoding does not involve a tenant"),
             }

@@ -4,14 +4,14 @@ use axum::{body::Body, http::request::Parts, response::Response};
 use bytes::Bytes;
 use lantern_api::{
     ApiError, DROP_GENERATION_HEADER, INCARNATION_HEADER, MULTI_TENANT_QUERY_PATH,
-    MultiTenantSearch, estimate_parsed_bytes,
+    MultiTenantSearch, RequestConditions, estimate_parsed_bytes,
 };
 
 use crate::{
     ServerState,
     access::{authenticate, open_token_account},
     body::{attach_body, read_body},
-    reply::{JSON_CONTENT_TYPE, create_response},
+    reply::{JSON_CONTENT_TYPE, create_response, insert_clock_header},
     restricted_query::check_permission_filter,
     token::{Claims, Scope},
 };
@@ -33,6 +33,8 @@ pub(crate) async fn search_tenants(
         let message = format!("header {name} does not apply to {MULTI_TENANT_QUERY_PATH}");
         return Err(ApiError::invalid_request(message));
     }
+    let find_header = |name| Some(head.headers.get(name)?.to_str().unwrap_or_default());
+    let clock_echoes = RequestConditions::parse_headers(find_header)?.clock_echoes;
     let account = open_token_account(state, claims, MULTI_TENANT_QUERY_PATH);
     let body = read_body(body, MAX_BODY_BYTES, &account).await?;
     // The token can expire or be revoked while the body arrives.
@@ -45,8 +47,11 @@ pub(crate) async fn search_tenants(
     };
     let (search, _reservation) = state.node.process_query_text(&account, body, parse).await?;
     let execution_account = state.node.reserve_request(&search.request.tenants[0].name, 0)?;
-    let body = execution_account.attach_to(state.node.search_tenants(search, trace_id)).await?;
-    Ok(attach_body(create_response(JSON_CONTENT_TYPE, Body::empty()), body, account))
+    let search = state.node.search_tenants(search, clock_echoes, trace_id);
+    let (body, clock_samples) = execution_account.attach_to(search).await?;
+    let mut response = create_response(JSON_CONTENT_TYPE, Body::empty());
+    insert_clock_header(response.headers_mut(), &clock_samples);
+    Ok(attach_body(response, body, account))
 }
 
 /// Parses `body`, and confines it to what `claims` allow.

@@ -17,6 +17,9 @@ use crate::{
     metrics, reply::JSON_CONTENT_TYPE, routes::MAX_TENANT_PAGE_SIZE, tenant_routes::TENANT_ROUTES,
 };
 
+const CLOCK_HEADER_DESCRIPTION: (&str, &str, &str) =
+    ("Lantern-Clock", "string", "The client's estimates of the nodes' clocks");
+
 type NamedSchemas = Vec<(String, RefOr<Schema>)>;
 
 /// The schema of an API type, in a form that a static table can hold.
@@ -67,12 +70,14 @@ fn describe_headers(route_name: &str) -> impl Iterator<Item = Value> {
             "integer",
             "Read only this incarnation of the source",
         )),
-        "query" => Some(("Lantern-Clock", "string", "The client's estimates of the nodes' clocks")),
+        "query" => Some(CLOCK_HEADER_DESCRIPTION),
         _ => None,
     };
-    [incarnation].into_iter().chain(other_header).map(|(name, value_type, description)| {
-        json!({"name": name, "in": "header", "description": description, "schema": {"type": value_type}})
-    })
+    [incarnation].into_iter().chain(other_header).map(describe_header)
+}
+
+fn describe_header((name, value_type, description): (&str, &str, &str)) -> Value {
+    json!({"name": name, "in": "header", "description": description, "schema": {"type": value_type}})
 }
 
 fn describe_query_parameters(route_name: &str) -> impl Iterator<Item = Value> {
@@ -156,6 +161,9 @@ pub fn create_openapi_document() -> Value {
         operation["description"] = description.into();
         operation["requestBody"] = describe_body("The request", JSON_CONTENT_TYPE, request);
         operation["requestBody"]["required"] = true.into();
+        if path == MULTI_TENANT_QUERY_PATH {
+            operation["parameters"] = json!([describe_header(CLOCK_HEADER_DESCRIPTION)]);
+        }
         paths[path]["post"] = operation;
     }
 

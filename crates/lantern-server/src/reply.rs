@@ -2,10 +2,10 @@
 
 use axum::{
     body::Body,
-    http::{HeaderName, HeaderValue, StatusCode, header},
+    http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header},
     response::Response,
 };
-use lantern_api::{ApiError, CLOCK_HEADER, ErrorCode};
+use lantern_api::{ApiError, CLOCK_HEADER, ClockSample, ErrorCode};
 use lantern_node::NodeReply;
 use serde::Serialize;
 
@@ -23,6 +23,13 @@ pub(crate) fn create_json_response(value: &impl Serialize) -> Response {
     create_response(JSON_CONTENT_TYPE, body)
 }
 
+pub(crate) fn insert_clock_header(headers: &mut HeaderMap, samples: &[ClockSample]) {
+    if !samples.is_empty() {
+        let text = Vec::from_iter(samples.iter().map(ToString::to_string)).join(",");
+        headers.insert(CLOCK_HEADER, text.try_into().expect("digits are a header value"));
+    }
+}
+
 pub(crate) fn convert_reply(reply: NodeReply) -> Response {
     let mut response = create_response(JSON_CONTENT_TYPE, reply.body);
     *response.status_mut() =
@@ -31,10 +38,7 @@ pub(crate) fn convert_reply(reply: NodeReply) -> Response {
     if let Some(owner) = reply.owner.and_then(|owner| HeaderValue::from_str(&owner).ok()) {
         headers.insert(OWNER_HEADER, owner);
     }
-    if let Some(clock) = reply.clock {
-        let value = HeaderValue::try_from(clock.to_string()).expect("digits are a header value");
-        headers.insert(CLOCK_HEADER, value);
-    }
+    insert_clock_header(headers, reply.clock.as_slice());
     match reply.status {
         401 => headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
         429 | 503 => headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1")),

@@ -131,9 +131,15 @@ impl Retention {
                 }
                 result => result?,
             };
-            let time_ms = timeline.get_earliest_time_ms();
+            let (time_ms, (start, start_time_ms)) =
+                (timeline.get_earliest_time_ms(), timeline.get_start());
+            // Timestamps never descend, so any number of retained records can have the start's time.
+            let earliest_position = match time_ms == start_time_ms {
+                true => start,
+                false => timeline.find_position(time_ms).await?,
+            };
             Ok(HistoryRange {
-                earliest_position: timeline.find_position(time_ms).await?,
+                earliest_position,
                 earliest_time: Some(format_time_ms(time_ms)),
                 position: timeline.get_last_position(),
             })

@@ -270,8 +270,8 @@ class RetryState(Generic[T]):
             headers["Lantern-Source-Incarnation"] = str(self._source_incarnation)
         if self._drop_generation is not None:
             headers["Lantern-Drop-Generation"] = str(self._drop_generation)
-        if self._call.kind == "query" and session:
-            headers["Lantern-Clock"] = self._router.clock_samples.format_header(session.owner_id)
+        if self._call.kind == "query":
+            headers["Lantern-Clock"] = self._router.clock_samples.format_header(session.owner_id if session else None)
         # The call may be cancelled during the attempt.
         self._set_pending(True)
         return self._url, headers
@@ -293,6 +293,7 @@ class RetryState(Generic[T]):
             case dict() if 200 <= reply.status < 300 and is_valid_result(self._call, body):
                 if self._call.session:
                     self._update_session(self._call.session, body, reply.headers)
+                self._record_clocks(reply.headers.get("lantern-clock", ""))
                 self._set_pending(False)
                 if self._call.record_reply:
                     self._call.record_reply(body)
@@ -376,12 +377,17 @@ class RetryState(Generic[T]):
             return {**details, "retryable": True}
         return details
 
+    def _record_clocks(self, header: str) -> None:
+        """The reply to a search of several tenants has an entry for each owner."""
+        for entry in filter(None, header.split(",")):
+            node_id = self._router.clock_samples.record_header(entry, self._send_time)
+            if self._call.session:
+                self._call.session.owner_id = node_id
+
     def _update_session(self, session: TenantSession, body: dict[str, Any], headers: Mapping[str, str]) -> None:
         if self._call.kind == "change":
             session.vector_fields = VectorFields()
         session.observe_position(body.get("position", 0))
-        if clock := headers.get("lantern-clock"):
-            session.owner_id = self._router.clock_samples.record_header(clock, self._send_time)
         owner = FollowedOwner(headers.get("lantern-owner", "").rstrip("/"), headers.get("lantern-database", ""))
         session.owner_url = owner.url
         if self._router.follow_owner and owner != session.followed_owner:

@@ -155,10 +155,11 @@ impl Client {
                 .zip(get_header(DATABASE_HEADER).filter(|id| !id.is_empty()))
                 .map(|(url, id)| FollowedOwner { url, database_id: id.to_owned() });
         }
-        let clock = get_header(CLOCK_HEADER).and_then(|text| text.parse::<ClockSample>().ok());
-        if let (Some(clock), Some(session)) = (clock, call.session) {
+        // The reply to a search of several tenants has an entry for each owner.
+        let entries = get_header(CLOCK_HEADER).into_iter().flat_map(|text| text.split(','));
+        for clock in entries.filter_map(|entry| entry.parse::<ClockSample>().ok()) {
             self.0.clock_samples.lock().record_sample(clock, send_time);
-            session.lock().owner_id = Some(clock.node_id);
+            call.session.inspect(|session| session.lock().owner_id = Some(clock.node_id));
         }
         let retry_after = get_header("retry-after").and_then(|seconds| seconds.parse::<u16>().ok());
         let status = response.status();

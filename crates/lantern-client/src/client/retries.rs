@@ -47,8 +47,8 @@ impl Client {
             let base_url = owner.as_ref().map_or(&self.0.urls[url_index], |owner| &owner.url);
             let database_id = owner.as_ref().map(|owner| owner.database_id.as_str());
             call.record_pending_request();
-            if let (CallKind::Query, Some(session)) = (call.kind, call.session) {
-                let owner_id = session.lock().owner_id;
+            if let CallKind::Query = call.kind {
+                let owner_id = call.session.and_then(|session| session.lock().owner_id);
                 call.conditions.clock_echoes =
                     Some(self.0.clock_samples.lock().create_echoes(owner_id));
             }

@@ -188,6 +188,14 @@ async fn retry_that_the_deadline_interrupts_keeps_the_earlier_cause() {
 
 /// Serves `replies` in order, with a clock sample, and records each request's route and conditions.
 async fn start_recording_server(replies: Vec<Reply>) -> (TenantClient, Arc<Mutex<Vec<String>>>) {
+    let (url, requests) = serve_recorded_replies(replies, "ab.500").await;
+    (create_tenant(ClientOptions::new([url])), requests)
+}
+
+async fn serve_recorded_replies(
+    replies: Vec<Reply>,
+    clock_header: &'static str,
+) -> (String, Arc<Mutex<Vec<String>>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let requests = Arc::new(Mutex::new(Vec::new()));
@@ -199,10 +207,10 @@ async fn start_recording_server(replies: Vec<Reply>) -> (TenantClient, Arc<Mutex
         let values = names.iter().filter_map(|name| request.headers.get(*name)?.to_str().ok());
         let words: Vec<_> = request.uri.path().rsplit('/').take(1).chain(values).collect();
         requests.push(words.join(" "));
-        (StatusCode::from_u16(status).unwrap(), [("lantern-clock", "ab.500")], reply)
+        (StatusCode::from_u16(status).unwrap(), [("lantern-clock", clock_header)], reply)
     });
     tokio::spawn(axum::serve(listener, router).into_future());
-    (create_tenant(ClientOptions::new([url])), received_requests)
+    (url, received_requests)
 }
 
 fn create_json_reply(body: Value) -> Reply {
@@ -252,6 +260,20 @@ async fn every_attempt_of_a_change_names_the_generation_of_its_call() {
     let error = tenant.put_schema(&Default::default()).await.unwrap_err();
     assert_eq!(error.get_outcome(), Outcome::Refused);
     assert_eq!(*requests.lock(), ["generation", "a 1 3", "a 1 3", "generation", "a 6 0"]);
+}
+
+#[tokio::test]
+async fn search_of_several_tenants_echoes_the_clock_of_each_owner() {
+    let replies = vec![create_json_reply(json!({"positions": {}, "results": []})); 2];
+    let (url, requests) = serve_recorded_replies(replies, "ab.500,cd.700").await;
+    let client = Client::new(ClientOptions::new([url])).unwrap();
+    let request = serde_json::from_value(json!({"tenants": [], "queries": []})).unwrap();
+    for _ in 0..2 {
+        client.query_tenants_unchanged(&request).await.unwrap();
+    }
+    let requests = requests.lock();
+    assert_eq!(requests[0], "query none");
+    assert!(["ab.500.", "cd.700."].iter().all(|echo| requests[1].contains(echo)), "{requests:?}");
 }
 
 #[tokio::test]

@@ -99,8 +99,7 @@ impl Cluster {
         state.stream_progress.retain_listed_streams(&list);
         for member in std::mem::replace(&mut state.list, list).members {
             if self.is_evicted_with_offset(&state.list, &member.peer) {
-                let prober = self.clone().run_evicted_peer_prober(member.peer);
-                self.0.runtime.spawn_critical(Pool::Io, prober);
+                self.ensure_evicted_peer_prober(&mut state, member.peer);
             }
         }
         self.publish_view(&state);

@@ -40,7 +40,9 @@ impl Executor {
             let lookup = try_join(self.ownership.verify_manifest(open), execute()).boxed();
             return Ok(lookup.await?.1);
         }
-        let echoes = clock_echoes.as_ref().filter(|_| request.operation == TenantOperation::Query);
+        let is_read =
+            matches!(request.operation, TenantOperation::Query | TenantOperation::HoldSnapshot);
+        let echoes = clock_echoes.as_ref().filter(|_| is_read);
         let barrier = echoes.and_then(|echoes| {
             let check =
                 check_clock(echoes, self.context.get_local().id.0, self.context.runtime.now());

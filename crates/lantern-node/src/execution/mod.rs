@@ -70,7 +70,9 @@ impl Executor {
         arrival_time: Duration,
         write_deadline: Option<Duration>,
     ) -> Option<AttemptResult> {
-        if let Some(refusal) = self.context.refuse_expired_write(write_deadline) {
+        if let Some(refusal) = (self.context.refuse_expired_write(write_deadline))
+            .or_else(|| self.context.refuse_undatable_write(&request.operation))
+        {
             return Some(refusal);
         }
         let _running_request = open.begin_request();

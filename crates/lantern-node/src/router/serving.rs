@@ -78,19 +78,11 @@ impl Router {
         request: &NodeRequest,
         routing: RoutingContext,
     ) -> AttemptResult {
-        let class = classify_operation(&request.operation);
-        if class.has_effect()
-            && self
-                .context
-                .cache
-                .get_bucket()
-                .get_clock()
-                .is_some_and(|clock| !clock.has_upper_bound())
-        {
-            let reason = "the clocks of all nodes are over 25 hours from the bucket's".to_owned();
-            return AttemptResult::Retry { reason };
+        // This also covers a tenant that is not open, such as one that `request` creates.
+        if let Some(refusal) = self.context.refuse_undatable_write(&request.operation) {
+            return refusal;
         }
-        match class.time_limit {
+        match classify_operation(&request.operation).time_limit {
             TimeLimit::Detached => self.serve_detached(request, routing).await,
             _ => self.make_attempt(request, routing).await,
         }

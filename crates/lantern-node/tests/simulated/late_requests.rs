@@ -1,7 +1,7 @@
 //! Requests that arrive twice or late, and reads from an owner whose clock has stopped.
 
 use lantern_api::{
-    ClockEcho, Epoch, Position, RequestConditions, TenantGeneration,
+    ClockEcho, Epoch, MultiTenantSearch, Position, RequestConditions, TenantGeneration,
     TenantOperation::{self, *},
 };
 use lantern_node::Layout;
@@ -210,6 +210,39 @@ async fn owner_with_a_stopped_clock_gives_no_stale_answer_to_a_client_that_echoe
     );
     assert_eq!(without_header.0, Position(0), "the owner's own clock shows a valid lease");
     assert_eq!((with_sample.0, without_sample.0), (Position(1), Position(1)));
+}
+
+#[lantern_virtual_time::test]
+async fn search_of_several_tenants_checks_the_echo_of_an_owner_with_a_stopped_clock() {
+    let (cluster, owner, other) = start_cluster().await;
+    let TestNode { node, process, .. } = cluster.get_node(owner);
+    let read_position = |clock_echoes| {
+        let query = json!({"type": "search", "text": {"field": "body", "query": "log"}});
+        let body = json!({"tenants": [{"name": TENANT, "min_position": 0}], "queries": [query]});
+        let search = MultiTenantSearch::parse(body.to_string().as_bytes(), None).unwrap();
+        let node = node.clone();
+        process.get_runtime().spawn(async move {
+            let (body, samples) = node.search_tenants(search, clock_echoes, 0).await.unwrap();
+            (serde_json::from_slice::<Value>(&body).unwrap()["positions"][TENANT].take(), samples)
+        })
+    };
+    let send_time = Instant::now();
+    let sample = read_position(Some(Vec::new())).await.1[0];
+
+    let pause_unix_time = process.get_runtime().get_unix_time();
+    process.pause_with_stopped_clock();
+    cluster.network.isolate_address(&get_address(owner));
+    sleep_seconds(10).await;
+    assert_eq!(cluster.commit_row(other, TENANT, "a").await.body["position"], 1);
+    let (sample_ms, elapsed_ms) =
+        (sample.sample_ms.unwrap(), send_time.elapsed().as_millis() as u64);
+    let echo = ClockEcho { node_id: sample.node_id, sample_ms, elapsed_ms };
+    let (without_echo, with_echo) = (read_position(None), read_position(Some(vec![echo])));
+    process.resume();
+    process.set_unix_time(pause_unix_time);
+    sleep_seconds(1).await;
+    cluster.network.heal_partitions();
+    assert_eq!((without_echo.await.0, with_echo.await.0), (json!(0), json!(1)));
 }
 
 #[lantern_virtual_time::test]

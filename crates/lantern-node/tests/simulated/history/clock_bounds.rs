@@ -211,6 +211,42 @@ async fn right_clock_of_an_evicted_node_counts_while_the_others_are_minutes_behi
 }
 
 #[lantern_virtual_time::test]
+async fn right_clock_of_an_evicted_node_counts_whenever_the_others_start_or_jump() {
+    for is_restarted in [true, false] {
+        let scenario = Scenario::start(2, 1).await;
+        scenario.tenant.cluster.get_node(1).store.set_connectivity(Connectivity::Unreachable);
+        sleep_seconds(60).await;
+        scenario.set_offset(None, -300);
+        scenario.set_offset(Some(0), -300);
+        if is_restarted {
+            scenario.tenant.crash_node().await;
+        }
+        sleep_seconds(30).await;
+        let status = scenario.tenant.cluster.get_node(0).node.get_cluster_status().await;
+        assert_eq!((status.nodes.len(), status.clock_offsets.len()), (1, 1));
+        let states = [scenario.commit_row("a").await, scenario.commit_row("b").await];
+        scenario.check_states(&states).await;
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn history_that_started_under_a_fast_clock_reports_its_first_position() {
+    let scenario = Scenario::start(2, 1).await;
+    let cluster = &scenario.tenant.cluster;
+    scenario.set_offset(Some(1), 600);
+    sleep_seconds(5).await;
+    cluster.create_tenant(0, "new").await;
+    sleep_seconds(1).await;
+    scenario.set_offset(Some(1), 0);
+    sleep_seconds(5).await;
+    for id in ["a", "b"] {
+        assert_eq!(cluster.commit_row(0, "new", id).await.status, 200);
+    }
+    let range = cluster.call_operation(0, "new", GetHistory).await.body;
+    assert_eq!((&range["earliest_position"], &range["position"]), (&json!(0), &json!(2)));
+}
+
+#[lantern_virtual_time::test]
 async fn clock_that_is_a_year_off_is_reported_and_delays_no_expiry_after_its_correction() {
     for (node_count, clock, offset_seconds, expected) in [
         (2, Some(1), YEAR_SECONDS, "The clock of node node1 is 31536000 s ahead of"),
@@ -246,6 +282,17 @@ async fn node_that_has_never_agreed_with_the_store_refuses_writes() {
     let error = scenario.tenant.send_request(Commit, create_commit("a")).await["error"].take();
     assert!(error["message"].as_str().unwrap().contains("25 hours"), "{error}");
     assert_eq!(scenario.tenant.list_ids(json!({})).await, json!([]));
+    // That query has opened the tenant, so these writes take the owner's direct path.
+    for (operation, body) in [
+        (Commit, create_commit("a")),
+        (Resolve, json!({"request_id": "a"})),
+        (PutSchema, json!({"text": {"title": {"language": "english"}}})),
+        (PinSnapshot, json!({})),
+        (Delete, json!({})),
+    ] {
+        let reply = scenario.tenant.send_request(operation, body).await;
+        assert!(reply["error"]["message"].to_string().contains("25 hours"), "{reply}");
+    }
     scenario.set_offset(None, 0);
     scenario.commit_row("a").await;
 }
