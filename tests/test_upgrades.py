@@ -313,3 +313,14 @@ def test_backup_with_an_f16_field_is_restored_only_at_write_version_5(deployment
     assert node.call_route("GET", "tenants/points")["schema"]["vectors"]["point"]["type"] == "f16"
     reply = node.call_route("POST", "tenants/points/query", {"queries": QUERIES[:1]})
     assert reply["results"][0]["rows"][0]["fields"] == {"point": [0.0999755859375, 2048]}
+
+
+def test_retry_of_a_commit_that_is_no_longer_valid_gets_its_outcome(deployment: Deployment) -> None:
+    node, route = deployment.start_node("2b5c4e4"), f"tenants/{TENANTS[0]}/commit"
+    create_tenants(node)
+    commit = {"request_id": "old", "operations": [{"op": "delete_where", "filter": {"$id": {"$in": ["first", 2]}}}]}
+    first_reply = node.call_route("POST", route, commit)
+    node.stop_process()
+    node = deployment.start_node()
+    assert node.call_route("POST", route, commit) == {**first_reply, "replayed": True}
+    assert node.send_request("POST", f"/v1/{route}", {**commit, "request_id": "new"})[0] == 400
