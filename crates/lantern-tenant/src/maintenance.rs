@@ -53,7 +53,7 @@ pub(crate) struct Maintenance {
     checkpointer: Arc<Checkpointer>,
     checkpoint_job: Job,
     word_section_job: Job,
-    calibration_job: Job,
+    vector_gap_job: Job,
     apply_job: Job,
     compaction_job: Job,
     /// Those of the last checkpoint that [`Self::publish_checkpoint`] has written.
@@ -84,7 +84,7 @@ impl Maintenance {
             compaction_job: Job::new("Compaction", &scope),
             covered_key_lookups: Mutex::default(),
             word_section_job: Job::new("Indexing", &scope),
-            calibration_job: Job::new("Indexing", &scope),
+            vector_gap_job: Job::new("Indexing", &scope),
             scope,
             log,
             head,

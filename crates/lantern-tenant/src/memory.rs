@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use lantern_api::limits::MAX_DECLARED_FIELD_COUNT;
 use lantern_run::{
     FieldId, PartData, Row, RunError, TenantSchema, attribute::get_max_cached_key_bytes,
-    split_fields, text::estimate_analysis_bytes, vector::estimate_code_buffer_bytes,
+    split_fields, text::estimate_analysis_bytes, vector::estimate_vector_buffer_bytes,
     words::estimate_word_buffer_bytes,
 };
 pub(crate) use lantern_scheduler::MEMTABLE_MEMORY_FACTOR;
@@ -247,10 +247,10 @@ pub(crate) async fn estimate_build_memory(
             }
         };
     }
-    working_bytes += estimate_code_buffer_bytes(schema, row_count, row_bytes)
-        .min(max_code_buffer_bytes)
-        + estimate_analysis_bytes(unindexed_bytes)
-        + lantern_run::estimate_extra_batch_bytes(file_count);
+    working_bytes +=
+        estimate_vector_buffer_bytes(schema, row_count, row_bytes, max_code_buffer_bytes)
+            + estimate_analysis_bytes(unindexed_bytes)
+            + lantern_run::estimate_extra_batch_bytes(file_count);
     working_bytes += if indexes_words { estimate_word_buffer_bytes(row_bytes) } else { 0 };
     Ok(working_bytes + output_bytes.min(MAX_OUTPUT_BUFFER_BYTES))
 }

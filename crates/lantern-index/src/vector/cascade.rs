@@ -6,7 +6,7 @@
 //! | Sign code | 112 | 0.03 | The vectors that their heads do not reject |
 //! | Fine code | 388 | 0.004 | The vectors that their sign codes do not reject |
 //!
-//! The first two steps give a lower bound, which is the estimate less a few standard errors. They
+//! The first two steps give a lower bound, which is the estimate less the standard errors of a [`super::Confidence`]. They
 //! reject a vector if that bound exceeds the *threshold* of the [`Shortlist`], a key that enough rows
 //! are known to reach. Only fine codes lower the threshold, and the work of the later steps depends on
 //! how soon it is low. Two things make that early:
@@ -16,18 +16,14 @@
 //! - The matches of the sign codes wait in one queue for all lists and parts, and those with the least
 //!   bounds are refined first.
 //!
-//! A long shortlist, such as the 100 candidates of a hybrid search, has a second, lower threshold that its
-//! *leading rows* reach. Only that one is compared with the full bound. The threshold of all rows is
-//! compared with a bound of fewer standard errors, which on text embeddings passes a fifth of the records and
-//! half of the fine codes. A row that belongs well within the shortlist still has its distance from the threshold as a margin.
-//!
 //! The cascade reads nothing by itself. Its caller adds lists, and fetches the fine codes of the
 //! matches that it gets. The outcome depends only on the order of those calls.
 
 use lantern_threshold::Threshold;
 
+use super::kernels::find_lanes_within;
 use super::list_scan::{FilterBuffer, GroupBounds, PendingRecord, SignMatch};
-use super::query::{BoundFormula, BoundLimits, PREFETCH_DISTANCE};
+use super::query::{BoundFormula, PREFETCH_DISTANCE};
 use super::simd::{InstructionSet, dispatch};
 use super::{Candidate, ListQuery, ListScan, RunQuery, Selection, Shortlist};
 use crate::prefetch::prefetch;
@@ -60,7 +56,6 @@ pub struct FineMatch {
 
 struct ListState<'q> {
     scan: ListScan<'q>,
-    head_formula: BoundFormula,
     sign_formula: BoundFormula,
     /// Prepared for the first fine code of the list.
     fine_query: Option<Box<ListQuery>>,
@@ -108,10 +103,10 @@ impl<'q> Cascade<'q> {
         }
     }
 
-    fn convert_thresholds(&self, shortlist: &Shortlist) -> BoundLimits {
-        let [leading, trailing] = [shortlist.get_leading_threshold(), shortlist.get_threshold()]
-            .map(|key| (((key - self.key_base) / self.key_unit) as f32).next_up());
-        BoundLimits { leading, trailing }
+    /// Returns the threshold of `shortlist` in the unit of the bounds. A NaN must reject nothing.
+    fn convert_threshold(&self, shortlist: &Shortlist) -> f32 {
+        let threshold = (shortlist.get_threshold() - self.key_base) / self.key_unit;
+        (threshold as f32).next_up().min(f32::INFINITY)
     }
 
     /// Scans a list for the vectors that may belong in `shortlist`, and starts loading `next_list`.
@@ -121,7 +116,7 @@ impl<'q> Cascade<'q> {
         next_list: Option<&ListScan<'q>>,
         shortlist: &Shortlist,
     ) {
-        let (limits, scan_index) = (self.convert_thresholds(shortlist), self.lists.len() as u32);
+        let (threshold, scan_index) = (self.convert_threshold(shortlist), self.lists.len() as u32);
         let [head_formula, sign_formula] =
             scan.query.create_list_formulas(&scan.geometry, self.key_base, self.key_unit);
         if !matches!(scan.selection, Selection::Heads) {
@@ -129,7 +124,7 @@ impl<'q> Cascade<'q> {
         } else if self.has_taken_seeds {
             scan.scan_heads(
                 head_formula,
-                limits,
+                threshold,
                 next_list,
                 #[inline(always)]
                 |group_index, _, lanes| {
@@ -145,7 +140,7 @@ impl<'q> Cascade<'q> {
             self.stored_groups.reserve(scan.codes.get_ordinals().len());
             scan.scan_heads(
                 head_formula,
-                limits,
+                threshold,
                 next_list,
                 #[inline(always)]
                 |group_index, &bounds, lanes| {
@@ -159,9 +154,9 @@ impl<'q> Cascade<'q> {
                 },
             );
         }
-        self.lists.push(ListState { scan, head_formula, sign_formula, fine_query: None });
+        self.lists.push(ListState { scan, sign_formula, fine_query: None });
         if self.pending_records.length >= RECORD_BATCH_SIZE {
-            self.scan_pending_records(limits);
+            self.scan_pending_records(threshold);
         }
         self.take_count = self.limit;
     }
@@ -173,7 +168,7 @@ impl<'q> Cascade<'q> {
             || QUEUE_LENGTH_FACTOR.is_reached_by(self.queue.length / self.limit)
     }
 
-    fn scan_pending_records(&mut self, limits: BoundLimits) {
+    fn scan_pending_records(&mut self, threshold: f32) {
         let mut records = &*self.pending_records.get_elements();
         if let Some(list) = self.lists.first() {
             list.scan.prefetch_first_records(records);
@@ -182,7 +177,7 @@ impl<'q> Cascade<'q> {
             let count =
                 records.iter().take_while(|record| record.scan_index == first.scan_index).count();
             let list = &self.lists[first.scan_index as usize];
-            list.scan.scan_records(list.sign_formula, limits, records, count, &mut self.queue);
+            list.scan.scan_records(list.sign_formula, threshold, records, count, &mut self.queue);
             records = &records[count..];
         }
         self.pending_records.length = 0;
@@ -215,24 +210,17 @@ impl<'q> Cascade<'q> {
         *minimums.as_flattened_mut().select_nth_unstable_by(seed_count, f32::total_cmp).1
     }
 
-    /// Moves the stored vectors whose bounds `limits` admit to the pending records.
-    fn release_stored_vectors(&mut self, limits: BoundLimits) {
+    /// Moves the stored vectors with bounds up to `threshold` to the pending records.
+    fn release_stored_vectors(&mut self, threshold: f32) {
         let instruction_set = InstructionSet::select();
         dispatch(
             #[inline(always)]
             || {
                 for group in &mut self.stored_groups {
-                    let ListState { scan, head_formula, .. } =
-                        &self.lists[group.scan_index as usize];
+                    let scan = &self.lists[group.scan_index as usize].scan;
                     let group_index = group.group_index as usize;
-                    let lanes = group.lanes
-                        & scan.find_admitted_lanes(
-                            instruction_set,
-                            *head_formula,
-                            limits,
-                            group_index,
-                            &group.bounds,
-                        );
+                    let lanes =
+                        group.lanes & find_lanes_within(instruction_set, &group.bounds, threshold);
                     if lanes == 0 {
                         continue;
                     }
@@ -258,18 +246,17 @@ impl<'q> Cascade<'q> {
         is_last: bool,
     ) -> Option<Vec<FineMatch>> {
         shortlist.lower_threshold();
-        let limits = self.convert_thresholds(shortlist);
+        let threshold = self.convert_threshold(shortlist);
         let takes_seeds = !std::mem::replace(&mut self.has_taken_seeds, true);
         if takes_seeds {
-            let seed_bound = self.select_seed_bound().min(limits.trailing);
-            self.release_stored_vectors(BoundLimits { leading: seed_bound, trailing: seed_bound });
+            self.release_stored_vectors(self.select_seed_bound().min(threshold));
         } else if !self.stored_groups.is_empty() {
-            self.release_stored_vectors(limits);
+            self.release_stored_vectors(threshold);
             self.stored_groups.clear();
         }
-        self.scan_pending_records(limits);
+        self.scan_pending_records(threshold);
 
-        let start = select_best_matches(&mut self.queue, limits, self.take_count);
+        let start = select_best_matches(&mut self.queue, threshold, self.take_count);
         let deferred_count = if is_last { 0 } else { DEFERRED_MATCH_FACTOR * self.limit };
         if !takes_seeds {
             if self.queue.length <= deferred_count {
@@ -323,7 +310,6 @@ impl<'q> Cascade<'q> {
                     shortlist.offer_candidate(Candidate {
                         part_index: vector.part_index,
                         ordinal: vector.ordinal,
-                        list_rank: scan.list_rank,
                         is_exact: false,
                         key,
                         deviation,
@@ -334,18 +320,14 @@ impl<'q> Cascade<'q> {
     }
 }
 
-/// Drops the matches that `limits` do not admit, moves the best `count` of the others to the end of `queue`, and
+/// Drops the matches above `threshold`, moves the best `count` of the others to the end of `queue`, and
 /// returns the index at which those start. It takes all if there are at most half as many more.
-fn select_best_matches(
-    queue: &mut FilterBuffer<SignMatch>,
-    limits: BoundLimits,
-    count: usize,
-) -> usize {
+fn select_best_matches(queue: &mut FilterBuffer<SignMatch>, threshold: f32, count: usize) -> usize {
     let (matches, mut length) = (queue.get_elements(), 0);
     for index in 0..matches.len() {
         let vector = matches[index];
         matches[length] = vector;
-        length += usize::from(limits.admits_bound(vector.lower_bound, vector.leading_slack));
+        length += usize::from(vector.lower_bound <= threshold);
     }
     queue.length = length;
     if length <= count.saturating_add(count / 2) {

@@ -3,10 +3,9 @@
 //! A centroid *is* its 8-bit form, and residuals are taken from exactly that. So the header that a
 //! cold query reads is a quarter of the size, and assignment uses integer dot products.
 
-use super::probe::SPACING_LIST_COUNT;
+use super::query::ROUNDING_ERROR;
 use super::simd::{BYTE_BIAS, InstructionSet, dispatch, multiply_tile, quantize_to_bytes};
 use crate::codec::{DecodeError, Reader};
-use crate::prefetch::{prefetch, prefetch_line};
 
 /// The number of centroids, and of vectors, in one tile of the multiplication.
 pub(super) const TILE_SIZE: usize = 4;
@@ -35,16 +34,6 @@ impl ByteVectors {
     #[inline(always)]
     pub fn get_vector(&self, index: usize) -> &[u8] {
         &self.values[index * self.length..][..self.length]
-    }
-
-    #[inline(always)]
-    pub fn compute_squared_norm(&self, index: usize) -> f32 {
-        let mut sum = 0i32;
-        for &byte in self.get_vector(index) {
-            let value = i32::from(byte).wrapping_sub(BYTE_BIAS);
-            sum = sum.wrapping_add(value.wrapping_mul(value));
-        }
-        sum as f32 * self.steps[index] * self.steps[index]
     }
 }
 
@@ -86,12 +75,6 @@ impl Centroids {
     #[inline(always)]
     pub fn get_values(&self, index: usize) -> &[i8] {
         &self.values[index * self.length..][..self.length]
-    }
-
-    #[inline(always)]
-    pub fn prefetch_centroid(&self, index: usize) {
-        prefetch(self.get_values(index));
-        prefetch_line(&self.steps[index]);
     }
 
     /// Returns the integer values of the centroid `index` and their step, if there is one.
@@ -180,47 +163,35 @@ impl Centroids {
         }
     }
 
-    /// Returns `|centroid|^2 - 2 <vector, centroid>` for each of `indexes` and one of `vectors`.
+    /// Writes `|centroid|^2 - 2 <vector, centroid>` for all centroids to one of `output` for each of
+    /// `vectors`, of which there must be 1 to [`TILE_SIZE`].
     #[inline(always)]
-    pub fn compute_costs(
-        &self,
-        indexes: [usize; TILE_SIZE],
-        vectors: &ByteVectors,
-        vector_index: usize,
-    ) -> [f32; TILE_SIZE] {
-        let centroids = indexes.map(|index| self.get_values(index));
-        let (vector, bias_terms) =
-            (vectors.get_vector(vector_index), indexes.map(|index| self.bias_terms[index]));
-        let [dots] = multiply_tile(InstructionSet::select(), [vector], centroids, bias_terms);
-        std::array::from_fn(|lane| {
-            let index = indexes[lane];
-            let dot = dots[lane] as f32 * self.steps[index];
-            self.squared_norms[index] - 2.0 * vectors.steps[vector_index] * dot
-        })
+    pub fn compute_costs(&self, vectors: &ByteVectors, output: &mut [Vec<f32>; TILE_SIZE]) {
+        output.iter_mut().for_each(|costs| costs.resize(self.get_count(), 0.0));
+        self.visit_costs::<TILE_SIZE>(
+            vectors,
+            std::array::from_fn(|index| index.min(vectors.steps.len() - 1)),
+            #[inline(always)]
+            |first_index, costs| {
+                for (output, costs) in output.iter_mut().zip(costs) {
+                    output.as_chunks_mut().0[first_index / TILE_SIZE] = costs;
+                }
+            },
+        );
     }
 
-    /// Returns the distance between the centroids `left` and `right`.
+    /// Returns the distance between the centroids `left` and `right`, plus its rounding error.
     #[inline(always)]
-    pub fn compute_distance(&self, left: usize, right: usize) -> f32 {
+    pub fn compute_max_distance(&self, left: usize, right: usize) -> f32 {
         let mut product = 0i32;
         for (&left, &right) in self.get_values(left).iter().zip(self.get_values(right)) {
             product = product.wrapping_add(i32::from(left).wrapping_mul(right.into()));
         }
         let [left_step, right_step] = [left, right].map(|index| f64::from(self.steps[index]));
-        let square = f64::from(self.squared_norms[left]) + f64::from(self.squared_norms[right])
+        let squared_norms = f64::from(self.squared_norms[left] + self.squared_norms[right]);
+        let square = squared_norms * f64::from(1.0 + ROUNDING_ERROR)
             - 2.0 * left_step * right_step * f64::from(product);
-        square.max(0.0).sqrt() as f32
-    }
-
-    /// Returns the mean distance of the first of `lists` from the next [`SPACING_LIST_COUNT`].
-    #[inline(always)]
-    pub fn compute_spacing(&self, lists: &[u32]) -> f32 {
-        let others = &lists[1..lists.len().min(1 + SPACING_LIST_COUNT)];
-        let mut sum = 0.0;
-        for &other in others {
-            sum += self.compute_distance(lists[0] as usize, other as usize);
-        }
-        sum / others.len() as f32
+        square.sqrt() as f32
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {

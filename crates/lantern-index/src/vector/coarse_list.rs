@@ -19,7 +19,6 @@ use lantern_api::Metric;
 use super::Quantizer;
 use super::codes::{CHUNK_VECTOR_COUNT, GROUP_SIZE, Lanes};
 use super::kernels::{REGISTER_BYTES, Register, SignQuery, get_head_byte_index};
-use super::probe::find_median;
 use super::query::{ROUNDING_ERROR, get_dot_weight};
 use super::simd::dispatch;
 use crate::codec::DecodeError;
@@ -65,8 +64,6 @@ pub struct CoarseList {
     groups: Vec<Register>,
     /// Padded with one register, since a kernel reads whole registers.
     records: Vec<u8>,
-    /// Estimates the median squared distance of the vectors from their centroid.
-    squared_residual: f32,
 }
 
 impl CoarseList {
@@ -79,25 +76,16 @@ impl CoarseList {
         get_code_address: impl Fn(usize, usize) -> u32,
     ) -> Result<Self, DecodeError> {
         let length = quantizer.transform.get_padded_length();
-        let mut list = Self::copy_codes(length, blocks, CHUNK_VECTOR_COUNT, get_code_address)?;
+        let mut list = Self::copy_codes(length, blocks, get_code_address)?;
         let (centroid, step) = quantizer.centroids.find_centroid(list_index).unwrap_or_default();
         list.fold_offsets(quantizer.get_metric(), centroid, step);
         Ok(list)
-    }
-
-    /// Decodes `blocks` of vectors that are their own residuals, under the Euclidean metric.
-    pub(super) fn from_centroid_blocks(length: usize, blocks: &[Vec<u8>]) -> Self {
-        let mut list =
-            Self::copy_codes(length, blocks, usize::MAX, |_, _| 0).expect("the blocks are new");
-        list.fold_offsets(Metric::Euclidean, &[], 0.0);
-        list
     }
 
     /// Fills in everything except the folded offsets and the scales of the groups.
     fn copy_codes(
         length: usize,
         blocks: &[impl AsRef<[u8]>],
-        max_block_vector_count: usize,
         get_code_address: impl Fn(usize, usize) -> u32,
     ) -> Result<Self, DecodeError> {
         let (code_bytes, head_bytes) = (length / 8, get_head_length(length) / 8);
@@ -106,7 +94,7 @@ impl CoarseList {
         let mut chunks: Vec<(&[[u8; 4]], &[Lanes])> = Vec::with_capacity(blocks.len());
         for block in blocks.iter().map(AsRef::as_ref) {
             if !block.len().is_multiple_of(stored_group_bytes)
-                || block.len() / stored_group_bytes * GROUP_SIZE > max_block_vector_count
+                || block.len() / stored_group_bytes * GROUP_SIZE > CHUNK_VECTOR_COUNT
             {
                 return Err(DecodeError("vector code block has the wrong size"));
             }
@@ -127,7 +115,6 @@ impl CoarseList {
             ordinals: vec![u32::MAX; group_count * HEAD_GROUP_SIZE],
             groups: vec![[0; REGISTER_BYTES]; group_count * group_length],
             records: vec![0; vector_count * record_bytes + REGISTER_BYTES],
-            squared_residual: 0.0,
         };
         let mut position = 0;
         for (block_index, (ordinals, groups)) in chunks.into_iter().enumerate() {
@@ -154,10 +141,6 @@ impl CoarseList {
                 position += 1;
             }
         }
-        // A scale is `|r|^2 / sum(|r_i|)`, and the values `r_i` of a rotated residual are normal.
-        let scales = (0..vector_count.min(256)).map(|position| list.get_fields(position).scale);
-        let scale = find_median(scales.collect());
-        list.squared_residual = scale * scale * length as f32 * std::f32::consts::FRAC_2_PI;
         Ok(list)
     }
 
@@ -218,12 +201,6 @@ impl CoarseList {
 
     pub fn get_vector_count(&self) -> usize {
         self.vector_count
-    }
-
-    /// Estimates the median squared distance of the vectors, allowed or not, from their centroid. It is
-    /// 0 for an empty list.
-    pub fn get_squared_residual(&self) -> f32 {
-        self.squared_residual
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -10,13 +10,13 @@
 
 use lantern_api::Metric;
 
-use super::centroids::{ByteVectors, Centroids};
+use super::centroids::ByteVectors;
 use super::distance::{compute_squared_norm, decode_values};
 use super::simd::{
     DIMENSION_ALIGNMENT, compute_dot, dispatch, extract_bit_plane, fold_lanes, quantize,
 };
 use super::transform::{RotationBuffer, get_normalization};
-use super::{ListExtent, Quantizer, RunStatistics};
+use super::{GapTable, ListExtent, NormBounds, Quantizer};
 use crate::codec::DecodeError;
 use crate::prefetch::{prefetch, prefetch_prefix};
 
@@ -125,17 +125,6 @@ fn append_fine_code(residual: &[f32], squared_norm: f32, levels: &mut [u8], outp
     output.extend_from_slice(low);
 }
 
-/// Writes the residual that a fine `code` stands for.
-#[inline(always)]
-pub(super) fn decode_fine_code(code: &[u8], residual: &mut [f32]) {
-    let (scale, levels) = code.split_first_chunk().expect("a fine code starts with its scale");
-    let (scale, (low, high)) = (f32::from_le_bytes(*scale), residual.split_at_mut(levels.len()));
-    for ((low, high), &byte) in low.iter_mut().zip(high).zip(levels) {
-        *low = scale * (f32::from(byte & 15) - LEVEL_CENTER);
-        *high = scale * (f32::from(byte >> 4) - LEVEL_CENTER);
-    }
-}
-
 #[derive(Default)]
 struct ListBuffer {
     full_chunks: Vec<EncodedChunk>,
@@ -220,24 +209,6 @@ impl ListBuffer {
     }
 }
 
-/// Returns the sign codes of `centroids`, which have `length` values each, as one coarse block.
-pub(super) fn encode_centroid_blocks(centroids: &Centroids, length: usize) -> Vec<Vec<u8>> {
-    let mut list = ListBuffer::default();
-    let (mut centroid, mut levels) = (vec![0.0; length], vec![0; length]);
-    dispatch(
-        #[inline(always)]
-        || {
-            for index in 0..centroids.get_count() {
-                centroid.fill(0.0);
-                centroids.add_centroid(index, 1.0, &mut centroid);
-                list.push_signs(index as u32, &centroid, None, &mut levels);
-            }
-        },
-    );
-    list.finish_chunk();
-    list.full_chunks.into_iter().map(|chunk| chunk.coarse).collect()
-}
-
 /// Assigns vectors to lists and buffers their codes.
 pub struct ListEncoder<'a> {
     quantizer: &'a Quantizer,
@@ -246,6 +217,7 @@ pub struct ListEncoder<'a> {
     max_squared_norm: f64,
     /// Empty unless [`Quantizer::needs_max_norm`].
     extents: Vec<ListExtent>,
+    gaps: GapTable,
 }
 
 impl<'a> ListEncoder<'a> {
@@ -253,7 +225,8 @@ impl<'a> ListEncoder<'a> {
         let lists = (0..quantizer.get_list_count()).map(|_| ListBuffer::default()).collect();
         let extent_count = if quantizer.needs_max_norm() { quantizer.get_list_count() } else { 0 };
         let extents = vec![ListExtent::default(); extent_count];
-        Self { quantizer, lists, buffered_bytes: 0, max_squared_norm: 0.0, extents }
+        let gaps = GapTable::new(quantizer.centroids.get_count());
+        Self { quantizer, lists, buffered_bytes: 0, max_squared_norm: 0.0, extents, gaps }
     }
 
     /// Encodes stored `vectors` of the quantizer's dimension count, which belong to `ordinals`.
@@ -262,8 +235,8 @@ impl<'a> ListEncoder<'a> {
         let Quantizer { transform, centroids, .. } = self.quantizer;
         let length = transform.get_padded_length();
         let mut buffers: [_; BATCH_SIZE] = std::array::from_fn(|_| RotationBuffer::new(length));
-        let (mut list_indexes, mut levels, mut centroid) =
-            (Vec::new(), vec![0; length], Vec::new());
+        let (mut costs, mut levels, mut centroid) =
+            (<[Vec<f32>; BATCH_SIZE]>::default(), vec![0; length], Vec::new());
         let mut rotated = ByteVectors::new(length);
         let mut next_vectors = vectors.iter().skip(1);
         for (ordinals, vectors) in ordinals.chunks(BATCH_SIZE).zip(vectors.chunks(BATCH_SIZE)) {
@@ -279,16 +252,17 @@ impl<'a> ListEncoder<'a> {
                             rotated.push_vector(&buffer.values);
                         }
                     }
+                    if centroids.get_count() > 0 {
+                        centroids.compute_costs(&rotated, &mut costs);
+                    }
                 },
             );
-            list_indexes.clear();
-            centroids.assign_vectors(&rotated, 0..rotated.steps.len(), &mut list_indexes);
             for (index, &ordinal) in ordinals.iter().enumerate() {
-                let list_index = list_indexes.get(index).map_or(0, |&index| index as usize);
                 let residual = &mut buffers[index].values;
                 dispatch(
                     #[inline(always)]
                     || {
+                        let list_index = self.gaps.assign_vector(&costs[index]);
                         centroids.add_centroid(list_index, -1.0, residual);
                         let mut offset = None;
                         if transform.metric == Metric::Dot {
@@ -363,9 +337,9 @@ impl<'a> ListEncoder<'a> {
 
     /// Widens the largest norm and the extents to those of a run whose chunks are copied. They stay
     /// bounds, although they include its dropped rows.
-    pub fn add_statistics(&mut self, statistics: &RunStatistics) {
-        self.max_squared_norm = self.max_squared_norm.max(statistics.max_norm.powi(2));
-        let extents = statistics.list_extents.as_deref().unwrap_or_default();
+    pub fn add_norm_bounds(&mut self, bounds: &NormBounds) {
+        self.max_squared_norm = self.max_squared_norm.max(bounds.max_norm.powi(2));
+        let extents = bounds.list_extents.as_deref().unwrap_or_default();
         self.extents.iter_mut().zip(extents).for_each(|(extent, other)| extent.add_extent(other));
     }
 
@@ -374,9 +348,14 @@ impl<'a> ListEncoder<'a> {
         self.max_squared_norm.sqrt()
     }
 
-    /// Returns the [`super::RunStatistics::list_extents`] of all vectors that were added.
+    /// Returns the [`super::NormBounds::list_extents`] of all vectors that were added.
     pub fn get_list_extents(&self) -> &[ListExtent] {
         &self.extents
+    }
+
+    /// Returns the gaps of the vectors of [`Self::add_vectors`], without those of copied chunks.
+    pub fn get_gaps(&self) -> &GapTable {
+        &self.gaps
     }
 
     /// Returns the size of the codes that were added since the last [`Self::take_chunks`].

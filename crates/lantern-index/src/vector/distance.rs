@@ -40,22 +40,51 @@ pub(super) fn compute_squared_norm(vector: &[u8]) -> f64 {
     sum_terms(vector, vector, |value, _| value * value)
 }
 
+/// How sure a scan must be that a row is too far, before it rejects the row by a code.
+///
+/// The error of an estimate comes from the random rotation, so it is nearly normal for every distribution
+/// of rows and queries. Rows with similar vectors share their error, and are then rejected together.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Confidence {
+    /// For the candidates of a hybrid search, most of which do not reach its result.
+    Candidates,
+    /// For rows that a search returns.
+    Results,
+    /// For a result that must equal the exact one.
+    Exhaustive,
+}
+
+impl Confidence {
+    /// Returns the standard errors by which the estimate from a sign code or a head must be too far. The
+    /// error exceeds them for one row in 700, in 30,000 and in 10^15.
+    pub(super) fn get_sign_deviation_count(self) -> f32 {
+        match self {
+            Self::Candidates => 3.0,
+            Self::Results => 4.0,
+            Self::Exhaustive => 8.0,
+        }
+    }
+
+    /// Returns the factor of the standard error of a fine code, of which a [`super::Shortlist`] allows 4.
+    pub(super) fn get_deviation_factor(self) -> f32 {
+        if self == Self::Exhaustive { 2.5 } else { 1.0 }
+    }
+}
+
 /// A query vector.
 pub struct QueryVector {
     metric: Metric,
     bytes: Vec<u8>,
     squared_norm: f64,
     rotated_values: OnceLock<Vec<f64>>,
-    /// Multiplies the deviation of every estimate, so that codes reject fewer rows. Above 1, the scan is
-    /// exhaustive, and as careful about the last row of its shortlist as about the first.
-    pub deviation_factor: f32,
+    pub confidence: Confidence,
 }
 
 impl QueryVector {
     /// `bytes` are finite little-endian `f32` values, not all zero under the cosine metric.
     pub fn new(metric: Metric, bytes: Vec<u8>) -> Self {
         let (squared_norm, rotated_values) = (compute_squared_norm(&bytes), OnceLock::new());
-        Self { metric, bytes, squared_norm, rotated_values, deviation_factor: 1.0 }
+        Self { metric, bytes, squared_norm, rotated_values, confidence: Confidence::Results }
     }
 
     /// Returns the norm, or 1 for the zero vector.

@@ -12,6 +12,8 @@
 //! So the vectors of a list lie in a cylinder around its centroid, and three numbers describe it. Large
 //! norms lengthen the cylinder, which matters only to the queries that point along it.
 
+use std::sync::Arc;
+
 use super::query::ROUNDING_ERROR;
 use super::simd::compute_dot;
 use super::{ListGeometry, RunQuery};
@@ -19,6 +21,20 @@ use crate::codec::{DecodeError, Reader};
 
 /// The relative error that the bound allows for the `f32` rotation and sums.
 const EXTENT_ERROR: f32 = 1e-4;
+
+/// What the lists of a run need for their bounds under the dot product.
+#[derive(Clone, Debug)]
+pub struct NormBounds {
+    /// The largest norm of a vector.
+    pub max_norm: f64,
+    /// The extent of each list.
+    pub list_extents: Option<Arc<[ListExtent]>>,
+}
+
+impl NormBounds {
+    /// The values for a run that does not store them. They exclude no list.
+    pub const UNKNOWN: Self = Self { max_norm: f64::INFINITY, list_extents: None };
+}
 
 /// The cylinder that contains the vectors of one list. The default is that of an empty list.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -20,7 +20,7 @@
 use super::Quantizer;
 use super::centroids::ByteVectors;
 use super::simd::{compute_dot, dispatch};
-use super::training::{ORIGIN_SAMPLE_COUNT, select_centroid_count};
+use super::training::{MAX_LIST_COUNT, ORIGIN_SAMPLE_COUNT, select_centroid_count};
 use super::transform::RotationBuffer;
 
 /// The list count may be this multiple of the one that training would select. A run can thus grow
@@ -38,6 +38,12 @@ const MAX_ORIGIN_CORRELATION: f64 = 0.15;
 const MAX_IMBALANCE: f64 = 2.5;
 /// The scale of a new quantizer keeps the mean square of the residuals below about 1.
 const MAX_MEAN_SQUARE: f64 = 16.0;
+
+/// Returns the most centroids that a run of `vector_count` vectors can train or inherit.
+pub(super) fn get_max_centroid_count(vector_count: usize) -> usize {
+    let count = select_centroid_count(vector_count) as f64 * LIST_COUNT_RATIOS.end();
+    MAX_LIST_COUNT.min(count as usize)
+}
 
 impl Quantizer {
     /// Returns whether the list count suits a run of `vector_count` vectors.

@@ -6,7 +6,7 @@ use fixedbitset::FixedBitSet;
 
 use super::coarse_list::{CoarseList, HEAD_GROUP_SIZE};
 use super::kernels::find_lanes_within;
-use super::query::{BoundFormula, BoundLimits};
+use super::query::BoundFormula;
 use super::simd::{InstructionSet, dispatch};
 use super::{ListGeometry, RunQuery};
 use crate::prefetch::{prefetch_address, prefetch_stream};
@@ -35,8 +35,6 @@ pub struct ListScan<'q> {
     pub allowed: &'q FixedBitSet,
     pub selection: Selection,
     pub part_index: u32,
-    /// See [`super::Candidate::list_rank`].
-    pub list_rank: u32,
 }
 
 /// The lower bounds of the vectors of one group.
@@ -57,8 +55,6 @@ pub(super) struct PendingRecord {
 pub(super) struct SignMatch {
     /// It is never NaN.
     pub lower_bound: f32,
-    /// See [`BoundFormula::compute_leading_slack`].
-    pub leading_slack: f32,
     pub scan_index: u32,
     pub position: u32,
 }
@@ -172,37 +168,13 @@ impl ListScan<'_> {
         );
     }
 
-    /// Returns a bit for each of the `bounds` of a group that `limits` admit.
-    #[inline(always)]
-    pub(super) fn find_admitted_lanes(
-        &self,
-        instruction_set: InstructionSet,
-        formula: BoundFormula,
-        limits: BoundLimits,
-        group_index: usize,
-        bounds: &GroupBounds,
-    ) -> u32 {
-        let lanes = find_lanes_within(instruction_set, bounds, limits.trailing);
-        if lanes == 0 || limits.leading == limits.trailing {
-            return lanes;
-        }
-        let (scales, mut trailing_bounds) = (self.codes.get_group(group_index).scales, *bounds);
-        for lane in 0..HEAD_GROUP_SIZE {
-            trailing_bounds[lane] +=
-                formula.compute_leading_slack(f32::from_le_bytes(scales[lane]));
-        }
-        // A sum is NaN only if its bound is negative infinity, which the first term admits.
-        find_lanes_within(instruction_set, bounds, limits.leading)
-            | lanes & find_lanes_within(instruction_set, &trailing_bounds, limits.trailing)
-    }
-
-    /// Calls `visit` with the index of each group that has a bound that `limits` admit, with the bounds
+    /// Calls `visit` with the index of each group that has a bound up to `threshold`, with the bounds
     /// from its heads, and with a bit for each such bound. `visit` must be `#[inline(always)]`.
     #[inline(always)]
     pub(super) fn scan_heads(
         &self,
         formula: BoundFormula,
-        limits: BoundLimits,
+        threshold: f32,
         next_list: Option<&Self>,
         mut visit: impl FnMut(usize, &GroupBounds, u32),
     ) {
@@ -226,13 +198,7 @@ impl ListScan<'_> {
                         let scale = f32::from_le_bytes(group.scales[lane]);
                         bounds[lane] = formula.compute_bound(offset, scale, dots[lane]);
                     }
-                    match self.find_admitted_lanes(
-                        instruction_set,
-                        formula,
-                        limits,
-                        group_index,
-                        &bounds,
-                    ) {
+                    match find_lanes_within(instruction_set, &bounds, threshold) {
                         0 => {}
                         lanes => visit(group_index, &bounds, lanes),
                     }
@@ -242,11 +208,11 @@ impl ListScan<'_> {
     }
 
     /// Appends those of `records[..count]`, which belong to this list, whose sign codes give a bound
-    /// that `limits` admit. It prefetches from the later `records` too.
+    /// up to `threshold`. It prefetches from the later `records` too.
     pub(super) fn scan_records(
         &self,
         formula: BoundFormula,
-        limits: BoundLimits,
+        threshold: f32,
         records: &[PendingRecord],
         count: usize,
         output: &mut FilterBuffer<SignMatch>,
@@ -266,10 +232,8 @@ impl ListScan<'_> {
                     let (dot, fields) = codes.multiply_record(position as usize, signs);
                     let lower_bound =
                         formula.compute_bound(fields.folded_offset, fields.scale, dot);
-                    let leading_slack = formula.compute_leading_slack(fields.scale);
-                    space[match_count] =
-                        SignMatch { lower_bound, leading_slack, scan_index, position };
-                    match_count += usize::from(limits.admits_bound(lower_bound, leading_slack));
+                    space[match_count] = SignMatch { lower_bound, scan_index, position };
+                    match_count += usize::from(lower_bound <= threshold);
                 }
                 match_count
             },

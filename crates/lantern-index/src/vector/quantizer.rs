@@ -3,8 +3,6 @@
 use lantern_api::Metric;
 
 use super::centroids::Centroids;
-use super::coarse_list::CoarseList;
-use super::codes::encode_centroid_blocks;
 use super::transform::{Transform, rotate_precisely};
 use crate::codec::{DecodeError, Reader};
 
@@ -13,8 +11,6 @@ use crate::codec::{DecodeError, Reader};
 pub struct Quantizer {
     pub(super) transform: Transform,
     pub(super) centroids: Centroids,
-    /// The sign codes of the centroids. They are not stored.
-    pub(super) centroid_codes: CoarseList,
     /// The origin, rotated but not scaled.
     pub(super) rotated_origin: Vec<f64>,
     /// The same, scaled. Empty unless the metric is the dot product, which translation changes.
@@ -35,18 +31,11 @@ impl Quantizer {
             scaled_origin
                 .extend(rotated_origin.iter().map(|value| (value * transform.scale) as f32));
         }
-        let centroid_codes = match centroids.get_count() {
-            0 => CoarseList::default(),
-            _ => CoarseList::from_centroid_blocks(
-                length,
-                &encode_centroid_blocks(&centroids, length),
-            ),
-        };
         let mut bytes = Vec::new();
         transform.encode(&mut bytes);
         centroids.encode(&mut bytes);
         let fingerprint = twox_hash::XxHash3_128::oneshot(&bytes);
-        Self { transform, centroids, centroid_codes, rotated_origin, scaled_origin, fingerprint }
+        Self { transform, centroids, rotated_origin, scaled_origin, fingerprint }
     }
 
     /// Returns a number that only equal quantizers share.
@@ -80,7 +69,7 @@ impl Quantizer {
         4 + self.transform.get_padded_length() / 2
     }
 
-    /// Whether a search needs [`super::RunStatistics::max_norm`] to skip lists.
+    /// Whether a search needs [`super::NormBounds`] to skip lists.
     pub fn needs_max_norm(&self) -> bool {
         self.get_metric() == Metric::Dot && self.get_list_count() > 1
     }
@@ -89,7 +78,6 @@ impl Quantizer {
         (self.get_dimension_count() + self.scaled_origin.len()) * 4
             + size_of_val(&*self.rotated_origin)
             + self.centroids.get_memory_bytes()
-            + self.centroid_codes.get_memory_bytes()
     }
 
     /// For the dot product: writes the centroid of a list, rotated and scaled but not centred.

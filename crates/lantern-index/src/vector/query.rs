@@ -11,30 +11,22 @@
 //! of a list, the second comes from the stored *offset* of a vector, and codes estimate the third.
 //! The error of that estimate is proportional to `|w - c|` and to the code's scale.
 
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::sync::OnceLock;
 
 use lantern_api::Metric;
 
 use super::coarse_list::get_head_length;
 use super::codes::{LEVEL_CENTER, RowCode};
 use super::kernels::{MAX_SIGN_LEVEL, SignQuery, multiply_fine_code};
-use super::list_order::ListOrder;
+use super::ranking::rank_lists;
 use super::simd::{InstructionSet, compute_dot, dispatch, fold_lanes, quantize_symmetrically};
-use super::{Candidate, Quantizer, QueryVector, Shortlist};
+use super::{Candidate, Confidence, Quantizer, QueryVector, RankedList, Shortlist};
 use crate::prefetch::prefetch;
 
 /// The standard deviation of an estimated dot product, in units of the code's scale times `|w - c|`.
 /// For signs it is about `sqrt(1 - 2 / pi)`. For fine codes it includes the query's rounding.
 const SIGN_DEVIATION: f32 = 0.61;
 const FINE_DEVIATION: f32 = 0.33;
-/// A vector is refined if the estimate from its sign code is within this many deviations of the threshold.
-const SIGN_CONFIDENCE: f32 = 2.0;
-/// The same for the estimate from its head. Each step can lose a row, and this one is the cheapest to pass.
-const HEAD_CONFIDENCE: f32 = 2.5;
-/// The confidences for the rows of a shortlist that follow its leading rows. A miss among those moves
-/// the later rows up by one rank, and only the last few ranks are near enough to the threshold for one.
-const TRAILING_SIGN_CONFIDENCE: f32 = 0.8;
-const TRAILING_HEAD_CONFIDENCE: f32 = 1.6;
 /// A bound also allows this many deviations of the error from the query's rounding. That error dominates
 /// only near a centroid, where it exceeds the distances of all near rows. Rows with similar sign codes
 /// share it, so one excess would reject all nearest rows at once.
@@ -69,8 +61,8 @@ pub struct RunQuery<'a> {
     /// A sort key is `key_base + key_unit *` the distance in this space.
     pub(super) key_base: f64,
     pub(super) key_unit: f64,
-    deviation_factor: f32,
-    list_order: OnceLock<Mutex<ListOrder>>,
+    confidence: Confidence,
+    ranked_lists: OnceLock<Vec<RankedList>>,
 }
 
 /// Turns the integer product of [`RunQuery::signs`] and a sign code, or a head, into a lower bound on
@@ -81,8 +73,6 @@ pub(super) struct BoundFormula {
     step: f32,
     /// The allowed error, for a scale of 1.
     slack: f32,
-    /// The part of `slack` that only the leading rows of a shortlist get, in the shared unit.
-    leading_slack: f32,
     /// These convert a distance in the space of the run to the unit that all parts share.
     factor: f32,
     shift: f32,
@@ -96,29 +86,6 @@ impl BoundFormula {
         let bound = distance * self.factor + self.shift;
         // A bound that has overflowed to NaN must reject nothing.
         if bound > f32::NEG_INFINITY { bound } else { f32::NEG_INFINITY }
-    }
-
-    /// Returns what the lower confidence of the trailing rows adds to a bound.
-    #[inline(always)]
-    pub fn compute_leading_slack(&self, scale: f32) -> f32 {
-        scale * self.leading_slack
-    }
-}
-
-/// The thresholds of a [`Shortlist`], in the unit of the bounds.
-#[derive(Clone, Copy)]
-pub(super) struct BoundLimits {
-    pub leading: f32,
-    pub trailing: f32,
-}
-
-impl BoundLimits {
-    /// Returns whether a vector with `bound` may be a leading row, or is likely enough to be a later one.
-    #[inline(always)]
-    pub fn admits_bound(self, bound: f32, leading_slack: f32) -> bool {
-        // A NaN, which follows an overflow, rejects nothing.
-        let is_trailing_rejected = bound + leading_slack > self.trailing;
-        (bound <= self.leading) | ((bound <= self.trailing) & !is_trailing_rejected)
     }
 }
 
@@ -164,12 +131,12 @@ impl<'a> RunQuery<'a> {
                     signs: SignQuery::new(&levels, get_head_length(levels.len())),
                     norm: compute_dot(&centred, &centred).sqrt(),
                     centred,
-                    list_order: OnceLock::new(),
+                    ranked_lists: OnceLock::new(),
                     unit_query,
                     sign_step,
                     key_base,
                     key_unit,
-                    deviation_factor: query.deviation_factor,
+                    confidence: query.confidence,
                 }
             },
         )
@@ -179,14 +146,9 @@ impl<'a> RunQuery<'a> {
         self.quantizer
     }
 
-    /// Whether the scan must miss no row: see [`QueryVector::deviation_factor`].
-    fn is_exhaustive(&self) -> bool {
-        self.deviation_factor > 1.0
-    }
-
-    pub(super) fn lock_list_order(&self) -> MutexGuard<'_, ListOrder> {
-        let order = self.list_order.get_or_init(|| ListOrder::new(self).into());
-        order.lock().expect("no holder of the lock panics")
+    /// Returns all lists, by the ascending distance of their centroids from the query.
+    pub fn get_ranked_lists(&self) -> &[RankedList] {
+        self.ranked_lists.get_or_init(|| rank_lists(self))
     }
 
     /// Measures the query against the centroid of the list `list_index`.
@@ -229,52 +191,26 @@ impl<'a> RunQuery<'a> {
         let shift = shift - ROUNDING_ERROR * shift.abs() - f32::MIN_POSITIVE;
         let length = self.centred.len();
         let dot_weight = get_dot_weight(self.quantizer.get_metric());
-        let rounding_error = ROUNDING_ERROR * self.deviation_factor;
-        let constant = geometry.constant - rounding_error * geometry.constant.abs();
-        let sign_confidence = SIGN_CONFIDENCE * self.deviation_factor;
-        let steps = [
-            (
-                get_head_length(length),
-                sign_confidence.max(HEAD_CONFIDENCE),
-                TRAILING_HEAD_CONFIDENCE,
-            ),
-            (length, sign_confidence, TRAILING_SIGN_CONFIDENCE),
-        ];
-        steps.map(|(bit_count, confidence, trailing_confidence)| {
-            let compute_slack = |confidence| {
-                dot_weight
-                    * self.compute_sign_error(geometry.squared_distance, bit_count, confidence)
-            };
-            let slack = compute_slack(confidence);
-            let trailing_slack =
-                if self.is_exhaustive() { slack } else { compute_slack(trailing_confidence) };
-            BoundFormula {
-                constant,
-                factor,
-                shift,
-                step: dot_weight * self.sign_step * length as f32 / bit_count as f32,
-                slack,
-                leading_slack: (slack - trailing_slack) * factor,
-            }
+        let error = ROUNDING_ERROR * geometry.constant.abs() + UNDERFLOW_ERROR;
+        let constant = geometry.constant - 4.0 * error;
+        [get_head_length(length), length].map(|bit_count| BoundFormula {
+            constant,
+            factor,
+            shift,
+            step: dot_weight * self.sign_step * length as f32 / bit_count as f32,
+            slack: dot_weight * self.compute_sign_error(geometry.squared_distance, bit_count),
         })
-    }
-
-    /// Returns the formula that bounds `|w - c|^2` from the sign code of a centroid `c`.
-    pub(super) fn create_centroid_formula(&self) -> BoundFormula {
-        let constant = compute_dot(&self.centred, &self.centred);
-        let slack = 2.0 * self.compute_sign_error(constant, self.centred.len(), SIGN_CONFIDENCE);
-        let step = 2.0 * self.sign_step;
-        BoundFormula { constant, step, slack, leading_slack: 0.0, factor: 1.0, shift: 0.0 }
     }
 
     /// Returns the allowed error, for a scale of 1, of a product that is estimated from the first `bit_count`
     /// signs. Its causes are the code, the sampling of dimensions and the query's rounding.
-    fn compute_sign_error(&self, squared_distance: f32, bit_count: usize, confidence: f32) -> f32 {
+    fn compute_sign_error(&self, squared_distance: f32, bit_count: usize) -> f32 {
         let length = self.centred.len() as f32;
         let factor = length / bit_count as f32;
         let rounding_variance = self.sign_step.powi(2) / 12.0 * length * factor;
         let code_variance = (SIGN_DEVIATION * SIGN_DEVIATION + factor - 1.0) * squared_distance;
-        let error = confidence * (code_variance + rounding_variance).sqrt();
+        let error =
+            self.confidence.get_sign_deviation_count() * (code_variance + rounding_variance).sqrt();
         let rounding_error = ROUNDING_CONFIDENCE * rounding_variance.sqrt();
         // The comparison keeps a NaN in `error`, which rejects nothing.
         if rounding_error > error { rounding_error } else { error }
@@ -305,8 +241,8 @@ impl<'a> RunQuery<'a> {
                     values,
                     norm: compute_dot(&residual, &residual).sqrt()
                         * dot_weight
-                        * self.deviation_factor,
-                    rounding_error: ROUNDING_ERROR * self.deviation_factor,
+                        * self.confidence.get_deviation_factor(),
+                    rounding_error: ROUNDING_ERROR * self.confidence.get_deviation_factor(),
                     constant: geometry.constant,
                     offset_weight,
                     key_base: self.key_base,

@@ -1,131 +1,109 @@
-//! Orders the lists of a run for one query, and tells which of them are too far to matter.
-
-use std::ops::Range;
+//! Orders the lists of a run for one query, and proves which of them have no near row.
+//!
+//! Let `c0` be the centroid that is nearest to the query `q`, and `c` that of another list. All rows of that
+//! list lie beyond a plane that is perpendicular to `c - c0`, at the position that its [gap](super::gaps)
+//! towards `c0` gives. So no row is nearer to the query than
+//!
+//! ```text
+//! (gap + |q - c|^2 - |q - c0|^2) / (2 * |c - c0|)
+//! ```
+//!
+//! A search skips a list only if this bound exceeds the distances of enough rows that it has found. The
+//! bound assumes nothing about the rows or the query. It excludes most lists of clustered rows, and few or
+//! none where the rows have many intrinsic dimensions. `journal/list-bounds.md` has the measurements.
 
 use lantern_api::Metric;
 
-use super::probe::Neighborhood;
 use super::query::ROUNDING_ERROR;
 use super::simd::dispatch;
-use super::{ListGeometry, RunQuery, RunStatistics};
+use super::{GapColumn, ListGeometry, NormBounds, RunQuery};
 
 /// Rows are rounded to 8 bits before they are assigned to lists. That moves a row in any one direction
 /// by much less than this share of its norm.
 const ASSIGNMENT_ERROR: f32 = 1.0 / 127.0;
 
-/// The lists of a run in the [order](super::list_order) of their centroids' distances from the query.
+/// One list of a quantizer, in the order of [`rank_lists`].
+#[derive(Clone, Copy)]
+pub struct RankedList {
+    pub geometry: ListGeometry,
+    /// An upper bound on `|c - c0|`.
+    centroid_distance: f32,
+}
+
+/// Returns the lists by the ascending distance of their centroids from `query`.
+pub(super) fn rank_lists(query: &RunQuery) -> Vec<RankedList> {
+    let list_indexes = 0..query.quantizer.get_list_count() as u32;
+    let mut lists = Vec::from_iter(list_indexes.map(|list_index| RankedList {
+        geometry: query.measure_list(list_index),
+        centroid_distance: 0.0,
+    }));
+    lists.sort_by_key(|list| list.geometry.squared_distance.to_bits());
+    let (centroids, nearest_index) = (&query.quantizer.centroids, lists[0].geometry.list_index);
+    dispatch(
+        #[inline(always)]
+        || {
+            for list in &mut lists[1..] {
+                list.centroid_distance = centroids.compute_max_distance(
+                    list.geometry.list_index as usize,
+                    nearest_index as usize,
+                );
+            }
+        },
+    );
+    lists
+}
+
+/// The bounds of the lists of one run.
 ///
 /// Rows are assigned to lists by distance under every metric. For the dot product, the query is
-/// therefore scaled to the run's typical norm, and [`Self::convert_to_radius`] bounds the distance of
-/// the rows with a given product.
+/// therefore scaled to the run's typical norm, and the largest norm converts a distance to a product.
 pub struct ListRanking<'a> {
     query: &'a RunQuery<'a>,
-    pub(super) statistics: RunStatistics,
-    /// The lists that have been ranked.
-    lists: Vec<ListGeometry>,
+    norm_bounds: NormBounds,
+    /// The gaps towards the list of rank 0. The bounds also hold, but are lower, while it has its default.
+    pub gaps: GapColumn,
 }
 
 impl<'a> ListRanking<'a> {
-    pub fn new(query: &'a RunQuery<'a>, statistics: RunStatistics) -> Self {
-        Self { query, statistics, lists: Vec::new() }
+    pub fn new(query: &'a RunQuery<'a>, norm_bounds: NormBounds) -> Self {
+        Self { query, norm_bounds, gaps: GapColumn::default() }
     }
 
-    /// Returns the lists that have been ranked, the most promising first.
-    pub fn get_lists(&self) -> &[ListGeometry] {
-        &self.lists
-    }
-
-    /// Ranks lists until there are `list_count`, or all.
-    pub fn rank_lists(&mut self, list_count: usize) {
-        if self.lists.len() < list_count.min(self.query.quantizer.get_list_count()) {
-            let mut order = self.query.lock_list_order();
-            self.lists.extend(&order.rank_lists(self.query, list_count)[self.lists.len()..]);
-        }
-    }
-
-    /// Appends all lists that have not been ranked, by index. Their ranks then say nothing about their
-    /// margins, so the caller must scan them all.
-    pub fn append_unranked_lists(&mut self) {
-        let mut is_ranked = vec![false; self.query.quantizer.get_list_count()];
-        self.lists.iter().for_each(|list| is_ranked[list.list_index as usize] = true);
-        let indexes = (0..is_ranked.len()).filter(|&index| !is_ranked[index]);
-        self.lists.extend(indexes.map(|index| self.query.measure_list(index as u32)));
-    }
-
-    /// Returns the first of `ranks` whose margin exceeds `max_margin`, or else their end or the list count.
-    pub fn find_end_rank(&mut self, ranks: Range<usize>, max_margin: f32) -> usize {
-        let end = ranks.end.min(self.query.quantizer.get_list_count());
-        let exceeds_margin = |&rank: &usize| {
-            self.rank_lists(rank + 1);
-            self.get_margin(rank) > max_margin
-        };
-        (ranks.start..end).find(exceeds_margin).unwrap_or(end)
-    }
-
-    /// Returns the margin of the list at `rank`, as [`super::probe`] defines it, less its rounding error.
-    pub(super) fn get_margin(&self, rank: usize) -> f32 {
-        let [cost, first_cost] = [rank, 0].map(|rank| self.lists[rank].squared_distance);
-        cost - first_cost - ROUNDING_ERROR * (cost + first_cost)
-    }
-
-    /// The run must have several lists.
-    pub(super) fn measure_neighborhood(&mut self, row_squared_residual: f32) -> Neighborhood {
-        self.rank_lists(1);
-        Neighborhood {
-            query_squared_residual: self.lists[0].squared_distance,
-            row_squared_residual,
-            spacing: self.query.lock_list_order().measure_spacing(self.query),
-        }
-    }
-
-    /// Returns the squared distance from the query that no row with a sort key of 0 exceeds, and how
-    /// much it grows with the key.
-    fn get_radius_terms(&self) -> (f64, f64) {
-        let quantizer = self.query.quantizer;
-        // |x - q|^2 = |x|^2 + |q|^2 - 2 <x, q>, where |q| is 1.
-        let max_norm = self.statistics.max_norm * quantizer.transform.scale;
-        match quantizer.get_metric() {
-            Metric::Dot => (max_norm * max_norm + 1.0, 2.0 / self.query.key_unit),
-            _ => (0.0, 1.0 / self.query.key_unit),
-        }
-    }
-
-    /// Returns a distance from the query that no row with a sort key up to `key` exceeds, even after
-    /// the typical rounding of its assignment.
-    pub(super) fn convert_to_radius(&self, key: f64) -> f32 {
-        let (base, slope) = self.get_radius_terms();
-        let typical_value = self.query.norm / (self.query.centred.len() as f32).sqrt();
-        (base + slope * key).max(0.0).sqrt() as f32 + 3.0 * ASSIGNMENT_ERROR * typical_value
-    }
-
-    /// Returns a sort key below which the list at `rank` provably has no row. It may be NaN.
+    /// Returns a sort key below which the list at `rank` of [`RunQuery::get_ranked_lists`] provably has no
+    /// row. It may be NaN.
     pub fn compute_min_key(&self, rank: usize) -> f64 {
         if rank == 0 {
             return f64::NEG_INFINITY;
         }
-        let [index, first_index] = [rank, 0].map(|rank| self.lists[rank].list_index as usize);
-        dispatch(
-            #[inline(always)]
-            || {
-                // Every row of the list is beyond the plane between its centroid and the nearest one.
-                let centroid_distance =
-                    self.query.quantizer.centroids.compute_distance(index, first_index);
-                let plane_distance = self.get_margin(rank)
-                    / (2.0 * centroid_distance + ASSIGNMENT_ERROR * self.query.norm);
-                let radius = (plane_distance - ASSIGNMENT_ERROR * self.query.norm)
-                    / (1.0 + ASSIGNMENT_ERROR);
-                let (base, slope) = self.get_radius_terms();
-                let min_key = match radius > 0.0 && radius.is_finite() {
-                    true => (f64::from(radius).powi(2) - base) / slope,
-                    false => f64::NEG_INFINITY,
-                };
-                match self.statistics.list_extents.as_ref().and_then(|extents| extents.get(index)) {
-                    Some(extent) => {
-                        min_key.max(extent.compute_min_key(self.query, &self.lists[rank]))
-                    }
-                    None => min_key,
-                }
-            },
-        )
+        let (query, lists) = (self.query, self.query.get_ranked_lists());
+        let RankedList { geometry, centroid_distance } = lists[rank];
+        let list_index = geometry.list_index as usize;
+        let (cost, first_cost) = (geometry.squared_distance, lists[0].geometry.squared_distance);
+        let margin = cost - first_cost - ROUNDING_ERROR * (cost + first_cost);
+        let plane_distance = (self.gaps.get_gap(list_index) + margin)
+            / (2.0 * centroid_distance + ASSIGNMENT_ERROR * query.norm);
+        let radius = (plane_distance - ASSIGNMENT_ERROR * query.norm) / (1.0 + ASSIGNMENT_ERROR);
+        let min_key = match radius > 0.0 && radius.is_finite() {
+            true => self.convert_to_min_key(f64::from(radius).powi(2)),
+            false => f64::NEG_INFINITY,
+        };
+        match self.norm_bounds.list_extents.as_ref().and_then(|extents| extents.get(list_index)) {
+            Some(extent) => min_key.max(dispatch(
+                #[inline(always)]
+                || extent.compute_min_key(query, &geometry),
+            )),
+            None => min_key,
+        }
+    }
+
+    /// Returns the least sort key of a row at `squared_distance` from the query.
+    fn convert_to_min_key(&self, squared_distance: f64) -> f64 {
+        let RunQuery { quantizer, key_unit, .. } = self.query;
+        // |x - q|^2 = |x|^2 + |q|^2 - 2 <x, q>, where |q| is 1.
+        let max_norm = self.norm_bounds.max_norm * quantizer.transform.scale;
+        match quantizer.get_metric() {
+            Metric::Dot => (squared_distance - max_norm * max_norm - 1.0) * key_unit / 2.0,
+            _ => squared_distance * key_unit,
+        }
     }
 }

@@ -1,21 +1,13 @@
 //! The rows that may be among the nearest, across all parts of a snapshot.
 
-/// Deviations by which a key may exceed its estimate. An error here loses true neighbours of every
-/// rank, and the smallest of thousands of estimates are the most wrong, so it is generous.
-const UPPER_CONFIDENCE: f64 = 4.0;
-/// Deviations by which a key may fall short of its estimate.
-const LOWER_CONFIDENCE: f64 = 2.5;
-/// The leading rows of a shortlist are this share of its capacity, and at least the second number.
-const LEADING_ROW_DIVISOR: usize = 5;
-const MIN_LEADING_ROW_COUNT: usize = 20;
+/// The standard deviations by which a key may differ from its estimate, in either direction.
+const MAX_DEVIATION_COUNT: f64 = 4.0;
 
 /// A row with its exact or estimated sort key.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Candidate {
     pub part_index: u32,
     pub ordinal: u32,
-    /// The rank of the row's list in the probe order of its run.
-    pub list_rank: u32,
     /// Whether `key` comes from the stored vector and not from a code.
     pub is_exact: bool,
     pub key: f64,
@@ -26,7 +18,8 @@ pub struct Candidate {
 impl Candidate {
     /// Whether the exact key is plausibly at most `threshold`.
     pub fn may_reach(&self, threshold: f64) -> bool {
-        self.deviation == f64::INFINITY || self.key - LOWER_CONFIDENCE * self.deviation <= threshold
+        self.deviation == f64::INFINITY
+            || self.key - MAX_DEVIATION_COUNT * self.deviation <= threshold
     }
 }
 
@@ -38,8 +31,6 @@ pub struct Shortlist {
     /// The least upper bounds of keys, unordered. Selecting in batches beats a heap.
     upper_bounds: Vec<f64>,
     threshold: f64,
-    /// The same for the leading rows. It is at most `threshold`.
-    leading_threshold: f64,
 }
 
 impl Shortlist {
@@ -50,7 +41,6 @@ impl Shortlist {
             candidates: Vec::new(),
             upper_bounds: Vec::new(),
             threshold: f64::INFINITY,
-            leading_threshold: f64::INFINITY,
         }
     }
 
@@ -69,16 +59,10 @@ impl Shortlist {
         self.threshold
     }
 
-    /// Returns a key that the *leading rows* are known to reach. Those are the nearest 20, or the nearest
-    /// fifth of a capacity above 100, and a scan is more careful not to miss them.
-    pub(super) fn get_leading_threshold(&self) -> f64 {
-        self.leading_threshold
-    }
-
     /// Adds `candidate` unless it is too far. Returns whether the threshold may have fallen.
     #[inline]
     pub fn offer_candidate(&mut self, mut candidate: Candidate) -> bool {
-        let upper_bound = candidate.key + UPPER_CONFIDENCE * candidate.deviation;
+        let upper_bound = candidate.key + MAX_DEVIATION_COUNT * candidate.deviation;
         if !upper_bound.is_finite() {
             // The estimate overflowed, so only the exact key can tell.
             (candidate.key, candidate.deviation) = (f64::INFINITY, f64::INFINITY);
@@ -96,16 +80,12 @@ impl Shortlist {
     }
 
     /// Brings the threshold up to date with all candidates.
-    pub(super) fn lower_threshold(&mut self) {
+    pub fn lower_threshold(&mut self) {
         if self.upper_bounds.len() >= self.capacity {
             let (_, last, _) =
                 self.upper_bounds.select_nth_unstable_by(self.capacity - 1, f64::total_cmp);
             self.threshold = self.threshold.min(*last);
             self.upper_bounds.truncate(self.capacity);
-            let leading_count =
-                (self.capacity / LEADING_ROW_DIVISOR).max(MIN_LEADING_ROW_COUNT).min(self.capacity);
-            self.leading_threshold =
-                *self.upper_bounds.select_nth_unstable_by(leading_count - 1, f64::total_cmp).1;
         }
     }
 

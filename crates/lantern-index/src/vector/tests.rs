@@ -29,10 +29,22 @@ fn generate_vectors(count: usize, dimension_count: usize, mean: f32, scale: f32)
 struct Index {
     quantizer: Quantizer,
     lists: Vec<Vec<EncodedChunk>>,
-    statistics: RunStatistics,
+    norm_bounds: NormBounds,
+    gap_columns: Vec<Vec<u8>>,
 }
 
 impl Index {
+    /// Without `has_gaps`, the ranking is that of a run of an earlier release.
+    fn create_ranking<'a>(&self, query: &'a RunQuery<'a>, has_gaps: bool) -> ListRanking<'a> {
+        let mut ranking = ListRanking::new(query, self.norm_bounds.clone());
+        if has_gaps {
+            let list_index = query.get_ranked_lists()[0].geometry.list_index as usize;
+            ranking.gaps =
+                GapColumn::decode(&self.gap_columns[list_index], self.lists.len()).unwrap();
+        }
+        ranking
+    }
+
     /// The address of a fine code is its chunk's index times 256, plus its index in the chunk.
     fn decode_list(&self, list_index: u32) -> Result<CoarseList, DecodeError> {
         let blocks =
@@ -64,14 +76,17 @@ fn build_index(metric: Metric, vectors: &[Vec<u8>]) -> Index {
     trainer.fit_origin(&origin_sample);
     trainer.add_sample(&sample);
     while trainer.run_step() {}
-    let (quantizer, alignment) = trainer.finish();
+    let quantizer = trainer.finish();
     let mut encoder = ListEncoder::new(&quantizer);
     let ordinals: Vec<u32> = (0..vectors.len() as u32).collect();
     encoder.add_vectors(&ordinals, &vectors.iter().map(Vec::as_slice).collect::<Vec<_>>());
     let lists = (0..quantizer.get_list_count()).map(|index| encoder.take_chunks(index)).collect();
     let (max_norm, list_extents) =
         (encoder.get_max_norm(), Some(encoder.get_list_extents().into()));
-    Index { quantizer, lists, statistics: RunStatistics { alignment, max_norm, list_extents } }
+    let list_indexes = 0..quantizer.centroids.get_count();
+    let gap_columns =
+        list_indexes.map(|index| encoder.get_gaps().encode_column(index, &[])).collect();
+    Index { quantizer, lists, norm_bounds: NormBounds { max_norm, list_extents }, gap_columns }
 }
 
 fn allow_all_rows() -> FixedBitSet {
@@ -99,21 +114,11 @@ fn scan_lists(
     let (queries, mut shortlist) =
         ([RunQuery::new(&index.quantizer, query)], Shortlist::new(capacity));
     let mut cascade = Cascade::new(&queries, &shortlist);
-    let mut ranking = ListRanking::new(&queries[0], RunStatistics::UNMEASURED);
-    ranking.rank_lists(index.lists.len());
-    for (rank, &geometry) in ranking.get_lists().iter().enumerate() {
+    for (rank, &RankedList { geometry, .. }) in queries[0].get_ranked_lists().iter().enumerate() {
         let (part_index, codes) =
             (geometry.list_index, index.decode_list(geometry.list_index)?.into());
         let selection = if is_sparse { Selection::Ordinals } else { Selection::Heads };
-        let scan = ListScan {
-            query: &queries[0],
-            geometry,
-            codes,
-            allowed,
-            selection,
-            part_index,
-            list_rank: 0,
-        };
+        let scan = ListScan { query: &queries[0], geometry, codes, allowed, selection, part_index };
         cascade.add_list(scan, None, &shortlist);
         let is_last = rank + 1 == index.lists.len();
         if is_last || cascade.is_full() {
@@ -206,8 +211,8 @@ fn generate_sparse_vectors(
     (0..count).map(&mut generate_vector).collect()
 }
 
-/// A bound is 2.5 deviations below the estimate for a head and 2 for a sign code, so it should exceed
-/// the true distance of at most 0.6% and 2.3% of the vectors. Bounds that are never wrong waste time.
+/// A bound is 3 deviations below the estimate, so it should exceed the true distance of at most 0.14% of
+/// the vectors. Bounds that are never wrong waste time.
 #[test]
 fn bounds_of_heads_and_sign_codes_are_wrong_as_rarely_as_their_confidence_implies() {
     let datasets = [
@@ -222,7 +227,8 @@ fn bounds_of_heads_and_sign_codes_are_wrong_as_rarely_as_their_confidence_implie
     {
         let index = build_index(metric, &vectors[10..]);
         let (mut error_counts, mut total_count) = ([0; 2], 0);
-        for query in vectors[..10].iter().map(|bytes| QueryVector::new(metric, bytes.clone())) {
+        for mut query in vectors[..10].iter().map(|bytes| QueryVector::new(metric, bytes.clone())) {
+            query.confidence = Confidence::Candidates;
             let run_query = RunQuery::new(&index.quantizer, &query);
             for list_index in 0..index.lists.len() as u32 {
                 let list = index.decode_list(list_index).unwrap();
@@ -260,7 +266,7 @@ fn bounds_of_heads_and_sign_codes_are_wrong_as_rarely_as_their_confidence_implie
         let case =
             format!("{metric:?}, {} dimensions: {head_share}, {sign_share}", vectors[0].len() / 4);
         assert!(
-            (0.002..0.009).contains(&head_share) && (0.012..0.028).contains(&sign_share),
+            [head_share, sign_share].iter().all(|share| (0.0003..0.0025).contains(share)),
             "{case}"
         );
     }
@@ -355,10 +361,9 @@ fn lists_are_ranked_by_the_distance_of_their_centroids() {
         for bytes in generate_vectors(50, dimension_count, 0.5, 1.0) {
             let query = RunQuery::new(&quantizer, &QueryVector::new(Metric::Euclidean, bytes));
             let mut expected: Vec<u32> = (0..lists.len() as u32).collect();
-            let mut ranking = ListRanking::new(&query, RunStatistics::UNMEASURED);
-            ranking.rank_lists(usize::MAX);
-            let ranked_lists =
-                Vec::from_iter(ranking.get_lists().iter().map(|list| list.list_index));
+            let ranked_lists = Vec::from_iter(
+                query.get_ranked_lists().iter().map(|list| list.geometry.list_index),
+            );
             let mut all_lists = ranked_lists.clone();
             all_lists.sort_unstable();
             assert_eq!(all_lists, expected);
@@ -370,7 +375,7 @@ fn lists_are_ranked_by_the_distance_of_their_centroids() {
             let first_lists = ranked_lists[..8].iter();
             found_count += first_lists.filter(|index| expected[..8].contains(index)).count();
         }
-        assert!(found_count >= 390, "dimension_count {dimension_count}: {found_count} of 400");
+        assert!(found_count == 400, "dimension_count {dimension_count}: {found_count} of 400");
     }
 }
 
@@ -383,8 +388,7 @@ fn only_lists_of_other_clusters_are_too_far() {
     let index = build_index(Metric::Euclidean, &vectors);
     let query = QueryVector::new(Metric::Euclidean, vectors[0].clone());
     let run_query = RunQuery::new(&index.quantizer, &query);
-    let mut ranking = ListRanking::new(&run_query, RunStatistics::UNMEASURED);
-    ranking.rank_lists(usize::MAX);
+    let ranking = index.create_ranking(&run_query, false);
     // A filter allows only the query's own cluster, or only the farthest one.
     for cluster in [0, 4] {
         let mut allowed = FixedBitSet::with_capacity(vectors.len());
@@ -393,7 +397,9 @@ fn only_lists_of_other_clusters_are_too_far() {
         for key in allowed.ones().map(|ordinal| query.compute_key(&vectors[ordinal])) {
             shortlist.offer_candidate(Candidate { key, ..Candidate::default() });
         }
-        for (rank, list) in ranking.get_lists().iter().enumerate() {
+        for (rank, RankedList { geometry: list, .. }) in
+            run_query.get_ranked_lists().iter().enumerate()
+        {
             let has_allowed_rows =
                 index.list_ordinals(list.list_index).iter().any(|&row| allowed.contains(row));
             assert_eq!(
@@ -405,7 +411,7 @@ fn only_lists_of_other_clusters_are_too_far() {
     }
 }
 
-/// An exhaustive search skips a list by this bound, so it must hold for every row.
+/// A search skips a list by this bound, so it must hold for every row.
 #[test]
 fn no_row_of_a_list_is_below_its_min_key() {
     let mut random = StdRng::seed_from_u64(1);
@@ -432,18 +438,21 @@ fn no_row_of_a_list_is_below_its_min_key() {
                 Vec::from_iter((0..index.lists.len() as u32).map(|list| index.list_ordinals(list)));
             for query in queries.iter().map(|bytes| QueryVector::new(metric, bytes.clone())) {
                 let run_query = RunQuery::new(&index.quantizer, &query);
-                let mut ranking = ListRanking::new(&run_query, index.statistics.clone());
-                ranking.rank_lists(usize::MAX);
-                for (rank, list) in ranking.get_lists().iter().enumerate() {
+                let rankings =
+                    [false, true].map(|has_gaps| index.create_ranking(&run_query, has_gaps));
+                for (rank, RankedList { geometry: list, .. }) in
+                    run_query.get_ranked_lists().iter().enumerate()
+                {
                     let keys = ordinals[list.list_index as usize]
                         .iter()
                         .map(|&row| query.compute_key(&vectors[row]));
-                    let (key, min_key) =
-                        (keys.fold(f64::INFINITY, f64::min), ranking.compute_min_key(rank));
-                    assert!(
-                        min_key <= key,
-                        "{metric:?}, {dimension_count} dimensions: {min_key} > {key}"
-                    );
+                    let key = keys.fold(f64::INFINITY, f64::min);
+                    for min_key in rankings.iter().map(|ranking| ranking.compute_min_key(rank)) {
+                        assert!(
+                            min_key <= key,
+                            "{metric:?}, {dimension_count} dimensions: {min_key} > {key}"
+                        );
+                    }
                 }
             }
         }
@@ -476,7 +485,8 @@ fn row_codes_keep_the_nearest_vectors_at_any_magnitude() {
     for metric in METRICS {
         for scale in [1.0, 1e-21, 1e-30, 1e30] {
             let vectors = generate_vectors(301, 100, 0.2, scale);
-            let query = QueryVector::new(metric, vectors[300].clone());
+            let mut query = QueryVector::new(metric, vectors[300].clone());
+            query.confidence = Confidence::Candidates;
             let codes: Vec<_> =
                 vectors[..300].iter().map(|vector| RowCode::new(metric, vector)).collect();
             let mut shortlist = Shortlist::new(5);
@@ -495,7 +505,6 @@ fn row_codes_keep_the_nearest_vectors_at_any_magnitude() {
                     allowed: &allowed,
                     selection: Selection::Heads,
                     part_index: 0,
-                    list_rank: 0,
                 };
                 cascade.add_list(scan, None, &shortlist);
                 while let Some(matches) = cascade.take_best_matches(&mut shortlist, true) {
@@ -540,7 +549,7 @@ proptest! {
         length: prop::sample::Index,
     ) {
         let vectors = generate_vectors(40, 5, 0.0, 1.0);
-        let Index { quantizer, mut lists, statistics } = build_index(Metric::Dot, &vectors);
+        let Index { quantizer, mut lists, norm_bounds, gap_columns } = build_index(Metric::Dot, &vectors);
         let mut header = Vec::new();
         quantizer.encode(&mut header);
         prop_assert_eq!(&Quantizer::decode(&mut Reader::new(&header))?, &quantizer);
@@ -551,7 +560,7 @@ proptest! {
             *index.get_mut(blocks[usize::from(byte % 3)]) = byte;
         }
         let quantizer = Quantizer::decode(&mut Reader::new(&header)).unwrap_or(quantizer);
-        let index = Index { quantizer, lists, statistics };
+        let index = Index { quantizer, lists, norm_bounds, gap_columns };
         let found = find_candidates(&index, &QueryVector::new(Metric::Dot, vectors[0].clone()), 5);
         prop_assert!(found.iter().flatten().all(|candidate| !candidate.key.is_nan()));
     }
@@ -629,20 +638,5 @@ fn copied_codes_equal_those_of_the_remaining_vectors() {
         assert!(copied.copy_chunk(0, &coarse[1..], &[fine], &new_ordinals).is_err());
         assert!(copied.copy_chunk(0, coarse, &[&fine[1..]], &new_ordinals).is_err());
         assert!(copied.copy_chunk(0, coarse, &[fine], &[]).is_err());
-    }
-}
-
-#[test]
-fn calibration_from_codes_agrees_with_that_from_vectors() {
-    for dimension_count in [2, 8, 24, 100] {
-        let index =
-            build_index(Metric::Euclidean, &generate_vectors(20_000, dimension_count, 0.0, 1.0));
-        let mut calibration = CodeCalibration::new(&index.quantizer, 20_000);
-        for (list_index, chunks) in index.lists.iter().enumerate() {
-            chunks.iter().for_each(|chunk| calibration.add_codes(list_index, &chunk.fine));
-        }
-        while calibration.run_step() {}
-        let ratio = calibration.select_alignment() / index.statistics.alignment;
-        assert!((0.75..1.33).contains(&ratio), "{ratio} in {dimension_count} dimensions");
     }
 }

@@ -1,10 +1,9 @@
-//! Fits a [`Quantizer`] to a sample of a run's vectors with k-means, and calibrates it on that sample.
+//! Fits a [`Quantizer`] to a sample of a run's vectors with k-means.
 
 use lantern_api::Metric;
 use lantern_threshold::Threshold;
 
 use super::Quantizer;
-use super::calibration::{Calibration, ClusteredSample};
 use super::centroids::{ByteVectors, Centroids, TILE_SIZE};
 use super::simd::{BYTE_BIAS, dispatch};
 use super::transform::{RotationBuffer, Transform};
@@ -14,8 +13,8 @@ const MIN_CLUSTERED_VECTOR_COUNT: Threshold = Threshold::new(8192, 16..=64);
 /// A run with fewer vectors gets half as many lists, because each list that a query opens has
 /// a fixed cost.
 const MIN_FULLY_CLUSTERED_VECTOR_COUNT: usize = 16_384;
-const MAX_LIST_COUNT: usize = 4096;
-pub(super) const SAMPLE_COUNT_PER_LIST: usize = 48;
+pub(super) const MAX_LIST_COUNT: usize = 4096;
+const SAMPLE_COUNT_PER_LIST: usize = 48;
 const ITERATION_COUNT: usize = 8;
 /// The mean of this many vectors is within 2% of the best origin, by residual norm.
 pub(super) const ORIGIN_SAMPLE_COUNT: usize = 32;
@@ -31,12 +30,10 @@ pub struct Trainer {
     list_count: usize,
     transform: Option<Transform>,
     sample: ByteVectors,
-    sample_squared_norms: Vec<f32>,
     centroids: Centroids,
     /// The nearest centroid of each sample vector that the current iteration has reached.
     assignments: Vec<u32>,
     iteration_count: usize,
-    calibration: Calibration,
 }
 
 /// Maps `index` to a fixed pseudo-random number below `bound`.
@@ -72,11 +69,9 @@ impl Trainer {
             list_count: select_centroid_count(vector_count),
             transform: None,
             sample: ByteVectors::default(),
-            sample_squared_norms: Vec::new(),
             centroids: Centroids::default(),
             assignments: Vec::new(),
             iteration_count: 0,
-            calibration: Calibration::default(),
         }
     }
 
@@ -107,8 +102,6 @@ impl Trainer {
                 for vector in vectors {
                     transform.apply(vector, &mut buffer);
                     self.sample.push_vector(&buffer.values);
-                    let index = self.sample_squared_norms.len();
-                    self.sample_squared_norms.push(self.sample.compute_squared_norm(index));
                 }
             },
         );
@@ -117,22 +110,15 @@ impl Trainer {
     /// Does about a millisecond of training. Returns false if none was left.
     pub fn run_step(&mut self) -> bool {
         let sample_count = self.sample.steps.len();
-        if sample_count == 0 {
+        if sample_count == 0 || self.iteration_count == ITERATION_COUNT {
             return false;
         }
         let start = self.assignments.len();
         if self.iteration_count > 0 && start < sample_count {
             let indexes = start..sample_count.min(start + STEP_VECTOR_COUNT);
             self.centroids.assign_vectors(&self.sample, indexes, &mut self.assignments);
-        } else if self.iteration_count < ITERATION_COUNT {
-            self.update_centroids();
         } else {
-            return self.calibration.run_step(&ClusteredSample {
-                vectors: &self.sample,
-                squared_norms: &self.sample_squared_norms,
-                centroids: &self.centroids,
-                assignments: &self.assignments,
-            });
+            self.update_centroids();
         }
         true
     }
@@ -206,11 +192,10 @@ impl Trainer {
         super::simd::compute_dot(&difference, &difference)
     }
 
-    /// Returns the quantizer and its [`super::RunStatistics::alignment`].
-    pub fn finish(self) -> (Quantizer, f32) {
+    pub fn finish(self) -> Quantizer {
         let transform = self
             .transform
             .unwrap_or_else(|| Transform::fit(self.metric, self.dimension_count, &[]));
-        (Quantizer::new(transform, self.centroids), self.calibration.select_alignment())
+        Quantizer::new(transform, self.centroids)
     }
 }

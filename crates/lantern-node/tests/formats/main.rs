@@ -174,7 +174,7 @@ async fn released_large_layouts_are_readable_before_and_after_compaction() {
 }
 
 #[lantern_virtual_time::test]
-async fn vector_searches_have_an_uncalibrated_run_rewritten_once() {
+async fn vector_searches_have_a_run_without_gaps_rewritten_once() {
     for fixture in ["0.1-archive", "format-2-archive", "format-3-archive", "format-4-archive"] {
         let store = load_fixture(fixture);
         let find_largest_run = || {
@@ -194,9 +194,9 @@ async fn vector_searches_have_an_uncalibrated_run_rewritten_once() {
         assert_eq!(repeat_query(get).await, released_run, "{fixture}");
         let search =
             json!({"type": "search", "vector": {"field": "point", "value": [250, 0]}, "limit": 1});
-        let calibrated_run = repeat_query(search.clone()).await;
-        assert_ne!(calibrated_run, released_run, "{fixture}");
-        assert_eq!(repeat_query(search).await, calibrated_run, "{fixture}");
+        let rewritten_run = repeat_query(search.clone()).await;
+        assert_ne!(rewritten_run, released_run, "{fixture}");
+        assert_eq!(repeat_query(search).await, rewritten_run, "{fixture}");
     }
 }
 

@@ -231,9 +231,10 @@ impl<'a> PartSearcher<'a> {
         cache: &'c SearchCache<'a>,
     ) -> Result<&'c VectorSearch<'a>, ApiError> {
         let (query, mode) = cache.definition.vector.ok_or_else(|| report_missing_side("vector"))?;
+        let is_fused = cache.definition.text.is_some();
         cache
             .vector
-            .get_or_try_init(|| VectorSearch::open_for_mode(self.snapshot, query, mode))
+            .get_or_try_init(|| VectorSearch::open_for_mode(self.snapshot, query, mode, is_fused))
             .await
     }
 

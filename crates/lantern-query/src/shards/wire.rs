@@ -354,15 +354,15 @@ pub(super) struct WirePrepareReply {
     row_count: usize,
     passed_rows: Vec<WireLocation>,
     text_statistics: WireStatistics,
-    /// The fields of each [`Candidate`], in the order of their declaration.
+    /// The fields of each [`Candidate`], in the order of their declaration. The third is unused.
     vector_candidates: Vec<(u32, u32, u32, bool, f64, f64)>,
 }
 
 impl WirePrepareReply {
     pub fn new(reply: PrepareReply) -> Self {
         let encode_candidate = |candidate| {
-            let Candidate { part_index, ordinal, list_rank, is_exact, key, deviation } = candidate;
-            (part_index, ordinal, list_rank, is_exact, key, deviation)
+            let Candidate { part_index, ordinal, is_exact, key, deviation } = candidate;
+            (part_index, ordinal, 0, is_exact, key, deviation)
         };
         let passed_rows = reply.passed_rows.iter().map(|row| (row.part_index, row.ordinal));
         Self {
@@ -378,9 +378,9 @@ impl WirePrepareReply {
             Ok(RowLocation { part_index: shard.decode_part_index(index)?, ordinal })
         });
         let candidates = self.vector_candidates.into_iter().map(|candidate| {
-            let (index, ordinal, list_rank, is_exact, key, deviation) = candidate;
+            let (index, ordinal, _, is_exact, key, deviation) = candidate;
             let part_index = shard.decode_part_index(index as usize)? as u32;
-            Ok(Candidate { part_index, ordinal, list_rank, is_exact, key, deviation })
+            Ok(Candidate { part_index, ordinal, is_exact, key, deviation })
         });
         Ok(PrepareReply {
             row_count: self.row_count,

@@ -1,9 +1,7 @@
-//! Scans the codes of all parts in rounds, through one [`Cascade`].
+//! Scans the codes of all parts in two rounds, through one [`Cascade`].
 //!
-//! The first round scans the nearest few lists of each run, and the parts that have no lists. Each later
-//! round at most doubles the scanned lists of a run, up to the margin that [`compute_max_margin`] derives
-//! from the rows found. An exhaustive scan has no margin, and takes all other lists in its second round.
-//! Every scan skips the lists that provably have no row within the threshold.
+//! The first round scans the nearest few lists of each run, and the parts that have no lists. That gives a
+//! threshold. The second round scans all other lists, except those that provably have no row within it.
 //!
 //! A round is divided into *steps*, which bound the codes that are held at once. A step loads its lists
 //! from all runs at once, so a cold one takes one round trip and a warm one waits for nothing.
@@ -12,7 +10,7 @@
 use std::cmp::Reverse;
 
 use fixedbitset::FixedBitSet;
-use futures::future::{try_join, try_join_all};
+use futures::future::{try_join_all, try_join3};
 use lantern_index::vector::{
     Candidate, Cascade, FineMatch, ListScan, Quantizer, RunQuery, Shortlist,
 };
@@ -20,9 +18,9 @@ use lantern_run::{PartData, QUERY_READ_OPTIONS, RunError};
 use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 
+use super::VectorSearch;
 use super::memory::MemoryScan;
 use super::run_scan::RunScan;
-use super::{ScanMode, VectorSearch};
 
 /// The task may yield after it has scanned this many vectors, in about 50 µs.
 const VECTORS_PER_YIELD: Threshold = Threshold::new(16_384, 1..=16);
@@ -50,6 +48,8 @@ pub(super) struct PendingList<'a> {
     pub scan: ListScan<'a>,
     /// The list has no row with a lower key.
     pub min_key: f64,
+    /// Whether it has the nearest centroid of a run with several lists.
+    pub is_nearest: bool,
 }
 
 struct CodeScan<'a> {
@@ -65,7 +65,6 @@ pub(super) async fn scan_codes(
     search: &VectorSearch<'_>,
     mut parts: Vec<AllowedRows<'_>>,
     limit: usize,
-    mode: ScanMode,
     exact_scan: impl Future<Output = Result<Vec<Candidate>, RunError>>,
 ) -> Result<Vec<Candidate>, RunError> {
     // The nearest lists of the largest run give the tightest threshold for all the rest.
@@ -103,9 +102,8 @@ pub(super) async fn scan_codes(
     for ((&allowed, &(run, index)), &query_index) in
         run_parts.iter().zip(&indexes).zip(&query_indexes)
     {
-        let statistics = index.load_statistics(run, field, QUERY_READ_OPTIONS).await?;
-        let mut run_scan =
-            RunScan::new(run, index, allowed, &queries[query_index], statistics, mode);
+        let norm_bounds = index.load_norm_bounds(run, field, QUERY_READ_OPTIONS).await?;
+        let mut run_scan = RunScan::new(run, index, allowed, &queries[query_index], norm_bounds);
         run_scan.plan_first_round(limit, allowed.count as f64 / run_row_count as f64);
         scan.runs.push(run_scan);
     }
@@ -117,18 +115,16 @@ pub(super) async fn scan_codes(
         }
     }
 
-    let (exact_candidates, ()) = try_join(exact_scan, scan.scan_round(true)).await?;
+    let gap_reads = Vec::from_iter(scan.runs.iter().map(|run| run.read_gaps(field)));
+    let (exact_candidates, (), gaps) =
+        try_join3(exact_scan, scan.scan_round(true), try_join_all(gap_reads)).await?;
     for candidate in exact_candidates {
         scan.shortlist.offer_candidate(candidate);
     }
-    loop {
-        let result = scan.shortlist.sort_candidates().get(..limit);
-        scan.runs.iter_mut().for_each(|run| run.plan_next_round(result));
-        if !scan.runs.iter().any(RunScan::has_pending_lists) {
-            return Ok(std::mem::take(scan.shortlist.sort_candidates()));
-        }
-        scan.scan_round(false).await?;
-    }
+    scan.shortlist.lower_threshold();
+    scan.runs.iter_mut().zip(gaps).for_each(|(run, gaps)| run.plan_second_round(gaps));
+    scan.scan_round(false).await?;
+    Ok(std::mem::take(scan.shortlist.sort_candidates()))
 }
 
 impl<'a> CodeScan<'a> {
@@ -146,9 +142,7 @@ impl<'a> CodeScan<'a> {
             let mut lists = Vec::new();
             self.runs.iter_mut().for_each(|run| run.take_lists(&mut lists));
             // The first lists hold most of the nearest rows, and so lower the threshold for the rest.
-            lists.sort_by_key(|list| {
-                list.scan.list_rank > 0 || list.scan.query.get_quantizer().get_list_count() == 1
-            });
+            lists.sort_by_key(|list| !list.is_nearest);
             if std::mem::take(&mut includes_memory_parts) {
                 let mut small_part_query = None;
                 for part in &self.memory_parts {

@@ -43,9 +43,8 @@ impl<'a> MemoryScan<'a> {
         let selection =
             if self.allowed.is_sparse(row_count) { Selection::Ordinals } else { Selection::Heads };
         let geometry = query.measure_list(0);
-        let scan =
-            ListScan { query, geometry, codes, allowed, selection, part_index, list_rank: 0 };
-        Some(PendingList { scan, min_key: f64::NEG_INFINITY })
+        let scan = ListScan { query, geometry, codes, allowed, selection, part_index };
+        Some(PendingList { scan, min_key: f64::NEG_INFINITY, is_nearest: false })
     }
 
     /// Returns the fine code of each of `matches`.

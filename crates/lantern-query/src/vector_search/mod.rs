@@ -10,7 +10,7 @@ mod run_scan;
 
 use fixedbitset::FixedBitSet;
 use lantern_api::{ApiError, VectorQuery};
-use lantern_index::vector::Candidate;
+use lantern_index::vector::{Candidate, Confidence};
 use lantern_run::RunError;
 use lantern_run::vector::VectorIndex;
 use lantern_snapshot::Snapshot;
@@ -26,14 +26,12 @@ const MAX_EXACT_SEARCH_ROW_COUNT: Threshold = Threshold::new(4096, 1..=8);
 /// Scanning this many lists under a selective filter costs as much as reading one stored vector.
 const LIST_COUNT_PER_EXACT_ROW: usize = 4;
 
-/// In an exhaustive search, a coarse code rejects a row at 8 standard errors, and a fine code at 10.
-const EXHAUSTIVE_DEVIATION_FACTOR: f32 = 4.0;
-
 /// Which rows a search compares with the query.
 #[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(crate) enum ScanMode {
+    /// Reads each vector that neither the bound of its list nor its codes rule out.
     Approximate,
-    /// Scans every list, and reads each vector that its codes cannot rule out. It gives the result of
+    /// The same with [`Confidence::Exhaustive`]. It gives the result of
     /// [`Self::Exact`], which does not depend on how the rows are divided into parts.
     Exhaustive,
     Exact,
@@ -52,16 +50,20 @@ impl ScanMode {
 }
 
 impl<'a> VectorSearch<'a> {
-    /// Opens a search whose calls of [`Self::find_candidates`] pass `mode`.
+    /// Opens a search whose calls of [`Self::find_candidates`] pass `mode`. `is_fused` means that
+    /// it is one side of a hybrid search.
     pub async fn open_for_mode(
         snapshot: &'a Snapshot,
         query: &VectorQuery,
         mode: ScanMode,
+        is_fused: bool,
     ) -> Result<Self, ApiError> {
         let mut search = Self::open(snapshot, query).await?;
-        if mode == ScanMode::Exhaustive {
-            search.query.deviation_factor = EXHAUSTIVE_DEVIATION_FACTOR;
-        }
+        search.query.confidence = match mode {
+            ScanMode::Approximate if is_fused => Confidence::Candidates,
+            ScanMode::Approximate => Confidence::Results,
+            ScanMode::Exhaustive | ScanMode::Exact => Confidence::Exhaustive,
+        };
         Ok(search)
     }
 
@@ -126,6 +128,5 @@ async fn find_candidates(
             });
         }
     }
-    scan_codes(search, coded_parts, limit, mode, search.scan_exactly(&exact_parts, allowed, limit))
-        .await
+    scan_codes(search, coded_parts, limit, search.scan_exactly(&exact_parts, allowed, limit)).await
 }

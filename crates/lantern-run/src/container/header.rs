@@ -23,11 +23,13 @@ pub enum SectionId {
     Sizes,
     Words,
     VectorNorms,
+    /// Only release 0.4.0 writes and reads this section.
     VectorAlignments,
     VectorExtents,
+    VectorGaps,
 }
 
-pub(super) const SECTION_COUNT: usize = SectionId::VectorExtents as usize + 1;
+pub(super) const SECTION_COUNT: usize = SectionId::VectorGaps as usize + 1;
 
 /// The decoded header of a section, which a run keeps until it is closed.
 pub trait Section: Any + Send + Sync {

@@ -228,11 +228,6 @@ impl Run {
         })
     }
 
-    /// See [`Cache::has_download_backlog`].
-    pub fn has_download_backlog(&self) -> bool {
-        matches!(&self.0.objects, Objects::Bucket { cache, .. } if cache.has_download_backlog())
-    }
-
     /// Returns the verified payload of a block.
     pub async fn read_block(
         &self,

@@ -5,41 +5,45 @@
 //! read and written one list at a time, so they take no buffer space.
 
 use lantern_index::codec::DecodeError;
-use lantern_index::vector::{CodeCalibration, ListEncoder};
+use lantern_index::vector::{GapTable, ListEncoder};
 use lantern_scheduler::yield_if_due;
 use lantern_threshold::Threshold;
 
+use super::bounds::{GapDirectory, ListExtents, MaxNorm};
 use super::chunks::{ChunkAddress, ChunkDirectory, select_page_code_count};
 use super::inputs::{borrow_vectors, report_corruption};
 use super::plan::{CopiedInput, FieldPlan};
-use super::statistics::{Alignment, ListExtents, MaxNorm};
 use super::{ValueDirectory, VectorIndex};
 use crate::field_section::append_field_index;
 use crate::rows::StoredRow;
 use crate::{
-    BlockAddress, BlockStream, BuildContext, Run, RunError, RunWriter, SectionId, TenantSchema,
-    VectorField,
+    BlockAddress, BlockList, BlockStream, BuildContext, Run, RunError, RunWriter, SectionId,
+    TenantSchema,
 };
 
 /// The codes that are buffered before they are written: a million vectors of 768 dimensions. Each
 /// flush adds a separate piece to every list, and so a GET for each list of a cold query.
 const MAX_BUFFERED_CODE_BYTES: Threshold = Threshold::new(512 << 20, 64..=1024);
 
-/// Returns an upper bound on the codes that a build buffers for `row_count` rows of `row_bytes`
-/// in total.
-pub fn estimate_code_buffer_bytes(schema: &TenantSchema, row_count: u64, row_bytes: u64) -> u64 {
-    let estimate_field = |(name, field): (&String, &VectorField)| {
+/// Returns an upper bound on the codes and the gaps that a build holds for `row_count` rows of
+/// `row_bytes` in total, if its `max_code_buffer_bytes` has the given value.
+pub fn estimate_vector_buffer_bytes(
+    schema: &TenantSchema,
+    row_count: u64,
+    row_bytes: u64,
+    max_code_buffer_bytes: u64,
+) -> u64 {
+    let (mut code_bytes, mut gap_bytes) = (0, 0);
+    for (name, field) in schema.iterate_vector_fields() {
         // The values of a pending field are JSON.
         let min_element_bytes = if schema.vectors.contains_key(name) { 4 } else { 2 };
         let vector_count = row_count.min(row_bytes / (min_element_bytes * field.dimensions as u64));
         // Five bits for each padded dimension, and an ordinal, an offset and two scales.
-        vector_count * (field.dimensions.next_multiple_of(64) as u64 * 5 / 8 + 16)
-    };
-    schema
-        .iterate_vector_fields()
-        .map(estimate_field)
-        .sum::<u64>()
-        .min(MAX_BUFFERED_CODE_BYTES.get_value() as u64)
+        code_bytes += vector_count * (field.dimensions.next_multiple_of(64) as u64 * 5 / 8 + 16);
+        gap_bytes += GapTable::estimate_memory_bytes(vector_count as usize) as u64;
+    }
+    code_bytes.min(MAX_BUFFERED_CODE_BYTES.get_value() as u64).min(max_code_buffer_bytes)
+        + gap_bytes
 }
 
 /// Encodes the vectors of one field while the row section copies them.
@@ -47,8 +51,6 @@ pub(crate) struct IndexBuilder<'a> {
     context: &'a BuildContext<'a>,
     plan: &'a FieldPlan,
     encoder: ListEncoder<'a>,
-    /// Is set if the quantizer is inherited.
-    calibration: Option<CodeCalibration<'a>>,
     lists: Vec<Vec<ChunkAddress>>,
     page_code_count: usize,
     field_count: usize,
@@ -62,8 +64,6 @@ impl<'a> IndexBuilder<'a> {
             context,
             plan,
             encoder: ListEncoder::new(quantizer),
-            calibration: (plan.is_quantizer_inherited())
-                .then(|| CodeCalibration::new(quantizer, vector_count)),
             lists: vec![Vec::new(); quantizer.get_list_count()],
             page_code_count: select_page_code_count(quantizer, vector_count, context.write_version),
             field_count,
@@ -121,9 +121,6 @@ impl<'a> IndexBuilder<'a> {
     ) -> Result<(), RunError> {
         let page_bytes = self.page_code_count * self.plan.quantizer.get_fine_code_bytes();
         for chunk in self.encoder.take_chunks(list_index) {
-            if let Some(calibration) = &mut self.calibration {
-                calibration.add_codes(list_index, &chunk.fine);
-            }
             let coarse = writer.write_block(&chunk.coarse).await?;
             let mut pages = BlockAddress { offset: coarse.get_end(), length: 0 };
             for page in chunk.fine.chunks(page_bytes) {
@@ -135,12 +132,12 @@ impl<'a> IndexBuilder<'a> {
         Ok(())
     }
 
-    /// Completes each list with the copied codes, and writes it. Returns the alignment.
-    async fn finish_lists(&mut self, writer: &mut RunWriter) -> Result<f32, RunError> {
+    /// Completes each list with the copied codes, and writes it.
+    async fn finish_lists(&mut self, writer: &mut RunWriter) -> Result<(), RunError> {
         let (context, mut sources) = (self.context, Vec::new());
         for (input_index, input) in self.plan.copied_inputs.iter().enumerate() {
             if let (Some(input), Some(run)) = (input, context.inputs[input_index].data.get_run()) {
-                self.encoder.add_statistics(&input.statistics);
+                self.encoder.add_norm_bounds(&input.norm_bounds);
                 let stream =
                     BlockStream::new(run, input.index.chunks.list_blocks(), context.read_options);
                 let new_ordinals = &context.row_maps[input_index];
@@ -160,13 +157,31 @@ impl<'a> IndexBuilder<'a> {
                 .run
                 .report_corruption(DecodeError("vector codes do not match the rows")));
         }
-        let Some(mut calibration) = self.calibration.take() else {
-            return Ok(self.plan.alignment.expect("a trained quantizer has an alignment"));
-        };
-        while calibration.run_step() {
+        Ok(())
+    }
+
+    /// Writes the gap column of each list. The gaps of a copied input stay bounds, although they include
+    /// its dropped rows.
+    async fn write_gaps(&self, writer: &mut RunWriter) -> Result<GapDirectory, RunError> {
+        let (context, mut sources, mut addresses) = (self.context, Vec::new(), Vec::new());
+        for (input, build_input) in self.plan.copied_inputs.iter().zip(context.inputs) {
+            if let (Some(input), Some(run)) = (input, build_input.data.get_run()) {
+                let gaps = input.gaps.as_ref().expect("a copied input with several lists has gaps");
+                let stream = BlockStream::new(run, gaps.0.to_vec(), context.read_options);
+                sources.push((run, &input.index, stream));
+            }
+        }
+        for list_index in 0..self.lists.len() {
+            let mut columns = Vec::with_capacity(sources.len());
+            for (run, index, stream) in &mut sources {
+                let block = stream.read_next().await?.expect("the stream has every column");
+                columns.push(index.decode_gaps(run, &block)?);
+            }
+            let column = self.encoder.get_gaps().encode_column(list_index, &columns);
+            addresses.push(writer.write_block(&column).await?);
             yield_if_due().await;
         }
-        Ok(calibration.select_alignment())
+        Ok(GapDirectory(BlockList(addresses)))
     }
 }
 
@@ -200,23 +215,27 @@ impl CodeSource<'_> {
     }
 }
 
-/// Writes the remaining blocks of the section, and sets its header and those of the statistics.
+/// Writes the remaining blocks of the section, and sets its header and those of the bounds.
 pub(crate) async fn finish_sections(
     builders: Vec<IndexBuilder<'_>>,
     writer: &mut RunWriter,
 ) -> Result<(), RunError> {
-    let [mut header, mut norms, mut alignments, mut extents] = <[Vec<u8>; 4]>::default();
+    let [mut header, mut norms, mut extents, mut gaps] = <[Vec<u8>; 4]>::default();
     for mut builder in builders {
-        let alignment = builder.finish_lists(writer).await?;
+        builder.finish_lists(writer).await?;
+        if builder.lists.len() > 1 {
+            append_field_index(
+                &mut gaps,
+                builder.plan.field.id,
+                &builder.write_gaps(writer).await?,
+            );
+        }
         let (FieldPlan { field, rows, quantizer, .. }, encoder) = (builder.plan, builder.encoder);
         let values = ValueDirectory::new(rows.clone(), field.dimensions);
         let chunks = ChunkDirectory::new(quantizer, builder.page_code_count, builder.lists);
         let index =
             VectorIndex::new(quantizer.clone(), values, chunks.map_err(RunError::TooLarge)?);
         append_field_index(&mut header, field.id, &index);
-        if quantizer.get_list_count() > 1 {
-            append_field_index(&mut alignments, field.id, &Alignment(alignment));
-        }
         if quantizer.needs_max_norm() {
             append_field_index(&mut norms, field.id, &MaxNorm(encoder.get_max_norm()));
             let list_extents = ListExtents(encoder.get_list_extents().into());
@@ -225,6 +244,6 @@ pub(crate) async fn finish_sections(
     }
     writer.set_section_header(SectionId::Vector, header).await?;
     writer.set_section_header(SectionId::VectorNorms, norms).await?;
-    writer.set_section_header(SectionId::VectorAlignments, alignments).await?;
+    writer.set_section_header(SectionId::VectorGaps, gaps).await?;
     writer.set_section_header(SectionId::VectorExtents, extents).await
 }

@@ -7,13 +7,13 @@
 //!
 //! The prefix exists since write version 5. Without it, a page has the fine codes of a whole chunk.
 
+mod bounds;
 mod build;
 mod chunks;
 mod inputs;
 mod plan;
 mod resident;
 mod row_codes;
-mod statistics;
 mod values;
 
 use std::sync::Arc;
@@ -24,14 +24,14 @@ use lantern_cache::ReadOptions;
 use lantern_index::codec::{DecodeError, Reader, write_varint};
 use lantern_index::vector::{CHUNK_VECTOR_COUNT, Quantizer};
 
-pub use build::estimate_code_buffer_bytes;
+pub use bounds::lacks_gaps;
+pub use build::estimate_vector_buffer_bytes;
 pub(crate) use build::{IndexBuilder, finish_sections};
 use chunks::ChunkDirectory;
 pub(crate) use plan::plan_fields;
 pub use resident::LoadedPages;
 use resident::ResidentCodes;
 pub use row_codes::RowCache;
-pub use statistics::needs_calibration;
 use values::ValueDirectory;
 
 use crate::field_section::{FieldIndex, load_field_index};

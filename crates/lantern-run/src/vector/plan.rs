@@ -13,10 +13,11 @@ use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use lantern_api::RELEASE_0_4_WRITE_VERSION;
-use lantern_index::vector::{Quantizer, RunStatistics, Trainer, select_sample_indexes};
+use lantern_index::vector::{NormBounds, Quantizer, Trainer, select_sample_indexes};
 use lantern_scheduler::yield_if_due;
 
 use super::VectorIndex;
+use super::bounds::GapDirectory;
 use super::inputs::{VectorInputs, borrow_vectors};
 use crate::{BuildContext, BuildOptions, Run, RunError, VectorField};
 
@@ -28,22 +29,23 @@ pub(crate) struct FieldPlan {
     pub(super) field: VectorField,
     pub(super) rows: FixedBitSet,
     pub(super) quantizer: Quantizer,
-    /// `None` if the quantizer is inherited, and the alignment has yet to be measured.
-    pub(super) alignment: Option<f32>,
+    is_quantizer_inherited: bool,
     /// By input index, the inputs whose codes are copied.
     pub(super) copied_inputs: Vec<Option<CopiedInput>>,
 }
 
 pub(super) struct CopiedInput {
     pub index: Arc<VectorIndex>,
-    pub statistics: RunStatistics,
+    pub norm_bounds: NormBounds,
+    /// `None` if it has a single list.
+    pub gaps: Option<Arc<GapDirectory>>,
     /// The number of its vectors that the new run has.
     pub vector_count: usize,
 }
 
 impl FieldPlan {
     pub fn is_quantizer_inherited(&self) -> bool {
-        self.alignment.is_none()
+        self.is_quantizer_inherited
     }
 }
 
@@ -63,12 +65,12 @@ pub(crate) async fn plan_fields(
         }
         plans.push(match inherit_quantizer(&inputs, &ordinals, options).await? {
             Some((quantizer, copied_inputs)) => {
-                FieldPlan { field, rows, quantizer, alignment: None, copied_inputs }
+                FieldPlan { field, rows, quantizer, is_quantizer_inherited: true, copied_inputs }
             }
             None => {
-                let (quantizer, alignment) = train_quantizer(&inputs, &ordinals).await?;
-                let (alignment, copied_inputs) = (Some(alignment), Vec::new());
-                FieldPlan { field, rows, quantizer, alignment, copied_inputs }
+                let (quantizer, copied_inputs) =
+                    (train_quantizer(&inputs, &ordinals).await?, Vec::new());
+                FieldPlan { field, rows, quantizer, is_quantizer_inherited: false, copied_inputs }
             }
         });
     }
@@ -153,11 +155,17 @@ async fn list_copyable_inputs(
             && has_current_generation(context, run)
             && vector_count > 0
         {
-            let statistics = index.load_statistics(run, inputs.field, context.read_options).await?;
-            let extent_count = statistics.list_extents.as_ref().map_or(0, |extents| extents.len());
-            if !index.quantizer.needs_max_norm() || extent_count == index.quantizer.get_list_count()
+            let norm_bounds =
+                index.load_norm_bounds(run, inputs.field, context.read_options).await?;
+            let gaps = index.load_gap_directory(run, inputs.field, context.read_options).await?;
+            let list_count = index.quantizer.get_list_count();
+            let extent_count = norm_bounds.list_extents.as_ref().map_or(0, |extents| extents.len());
+            // Only the vectors can give the bounds that a run of an earlier release lacks.
+            if (list_count == 1 || gaps.is_some())
+                && (!index.quantizer.needs_max_norm() || extent_count == list_count)
             {
-                copied_inputs[input_index] = Some(CopiedInput { index, statistics, vector_count });
+                copied_inputs[input_index] =
+                    Some(CopiedInput { index, norm_bounds, gaps, vector_count });
             }
         }
     }
@@ -168,7 +176,7 @@ async fn list_copyable_inputs(
 async fn train_quantizer(
     inputs: &VectorInputs<'_>,
     ordinals: &[u32],
-) -> Result<(Quantizer, f32), RunError> {
+) -> Result<Quantizer, RunError> {
     let mut trainer = Trainer::new(inputs.field.metric, inputs.field.dimensions, ordinals.len());
     let [origin_sample, sample]: [Vec<u32>; 2] =
         trainer.get_sample_indexes().map(|indexes| indexes.iter().map(|&i| ordinals[i]).collect());

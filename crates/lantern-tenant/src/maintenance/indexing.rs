@@ -6,9 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use lantern_api::{Query, QueryRequest};
-use lantern_run::{
-    QUERY_READ_OPTIONS, TenantSchema, vector::needs_calibration, words::has_stored_words,
-};
+use lantern_run::{QUERY_READ_OPTIONS, TenantSchema, vector::lacks_gaps, words::has_stored_words};
 use lantern_snapshot::{Part, PartId};
 use tokio::sync::SemaphorePermit;
 
@@ -59,7 +57,7 @@ impl Maintenance {
     }
 
     /// Starts the rewrites that make requests like `request` faster. They store the words of each field
-    /// that it is the first to search with patterns, and calibrate the vector indexes of earlier releases.
+    /// that it is the first to search with patterns, and the gaps that vector indexes of earlier releases lack.
     pub fn request_indexes(self: &Arc<Self>, request: &QueryRequest) {
         let is_declared = |path: &str| self.head.lock_state().get_schema().text.contains_key(path);
         if self.scope.get_word_paths().record_request(request, is_declared) {
@@ -68,11 +66,11 @@ impl Maintenance {
         let has_vector =
             |query: &Query| matches!(query, Query::Search(search) if search.vector.is_some());
         if request.queries.iter().any(has_vector) {
-            self.calibration_job.start_if_idle(self, Self::calibrate_runs);
+            self.vector_gap_job.start_if_idle(self, Self::write_vector_gaps);
         }
     }
 
-    async fn calibrate_runs(self: Arc<Self>) -> Result<()> {
+    async fn write_vector_gaps(self: Arc<Self>) -> Result<()> {
         // The delay keeps the rewrites out of a takeover, and limits how often searches start this job.
         tokio::time::sleep(self.scope.get_options().settle_delay).await;
         loop {
@@ -82,7 +80,7 @@ impl Maintenance {
                 for field in view.snapshot.get_schema().vectors.values() {
                     if part.get_live_row_count() > 0
                         && let Some(run) = part.get_data().get_run()
-                        && needs_calibration(run, field, QUERY_READ_OPTIONS).await?
+                        && lacks_gaps(run, field, QUERY_READ_OPTIONS).await?
                     {
                         part_ids.push(part.get_id());
                     }

@@ -9,7 +9,7 @@ use crate::support::{Owner, get_api_error, parse, sleep_seconds, upsert};
 
 const DIMENSION_COUNT: usize = 384;
 
-/// Values fall off by dimension, so that the index prunes lists and sometimes misses a row.
+/// Values fall off by dimension, as those of embeddings do.
 fn generate_vector(random: &mut StdRng) -> Vec<f32> {
     let generate_value = |index| random.random_range(-1.0..1.0) / (1.0 + index as f32 / 2.0);
     (0..DIMENSION_COUNT).map(generate_value).collect()
@@ -70,20 +70,18 @@ async fn smaller_limit_returns_a_prefix_of_a_larger_one() {
 }
 
 #[lantern_virtual_time::test]
-async fn limit_above_100_inserts_the_rows_that_an_earlier_batch_missed() {
+async fn vector_search_drops_no_nearer_row_at_any_limit() {
     let random = &mut StdRng::seed_from_u64(1);
     let owner = create_collection(random, 9000).await;
-    let mut insertion_count = 0;
     for _ in 0..200 {
-        let [search, _] = generate_searches(random);
-        let first_rows = find_scores(&owner, &search, 40).await;
-        let rows = find_scores(&owner, &search, 101).await;
-        assert_eq!(rows.len(), 101);
-        assert!(rows.is_sorted_by(|left, right| left.1 > right.1));
-        assert!(first_rows.iter().all(|row| rows.contains(row)));
-        insertion_count += usize::from(rows[..40] != first_rows);
+        let [mut search, _] = generate_searches(random);
+        let expected = find_scores(&owner, &search, 101).await;
+        for limit in [10, 40, 100] {
+            assert_eq!(find_scores(&owner, &search, limit).await, expected[..limit]);
+        }
+        search["offset"] = 0.into();
+        assert_eq!(find_scores(&owner, &search, 101).await, expected);
     }
-    assert!(insertion_count > 0, "no search with a limit of 101 has inserted a missed row");
 }
 
 #[lantern_virtual_time::test]
@@ -254,10 +252,10 @@ async fn pages_of_an_approximate_search_return_each_row_once() {
     let boost = json!({"field": "paper", "origin": 0, "half_life": 400});
     let mut searches = generate_searches(random);
     for attempt_count in 0.. {
-        assert!(attempt_count < 200, "no vector search has missed one of the nearest 40 rows");
-        let mut exact_search = searches[0].clone();
+        assert!(attempt_count < 200, "no hybrid search has differed from the exact one");
+        let mut exact_search = searches[1].clone();
         exact_search["vector"]["exact"] = true.into();
-        if find_scores(&owner, &searches[0], 40).await
+        if find_scores(&owner, &searches[1], 40).await
             != find_scores(&owner, &exact_search, 40).await
         {
             break;

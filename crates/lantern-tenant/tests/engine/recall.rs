@@ -344,7 +344,7 @@ async fn recall_holds_for_outliers_if_the_cluster_of_the_query_is_excluded() {
     }
 }
 
-/// A row shares one topic with the query and is in the list of another. Only the calibration shows that.
+/// A row shares one topic with the query and is in the list of another.
 #[lantern_virtual_time::test]
 async fn recall_holds_for_rows_that_mix_several_topics() {
     let random = &mut StdRng::seed_from_u64(1);
@@ -398,8 +398,8 @@ async fn search_within_a_cluster_reads_few_lists() {
     for metric in ["cosine", "dot", "euclidean"] {
         let count =
             count_warm_blocks(&create_compacted_owner(metric, &rows).await, &queries, None).await;
-        // About 70 of these blocks hold the fine codes and the rows of the query's own cluster.
-        assert!(2 * count < LIST_COUNT, "{metric} read {count} blocks");
+        // About 80 of these blocks hold the fine codes and the rows of the query's own cluster.
+        assert!(count < 100, "{metric} read {count} blocks");
     }
 }
 
