@@ -71,7 +71,9 @@ impl<'a> DeferredFilter<'a> {
         let max_hit_count = (candidate_count / 2).min(2 * MAX_RESULT_COUNT);
         let mut hit_count = 4 * limit;
         while hit_count <= max_hit_count {
-            let mut hits = query.find_hits(coordinator, candidates, hit_count, hit_use).await?;
+            // The ranks are not known before the test, which reads all these rows anyway.
+            let mut hits =
+                query.find_hits(coordinator, candidates, hit_count, HitUse::Results).await?;
             // Some rows that tie with the last hit are missing.
             let last_score = keep_best_hits(&mut hits, hit_count);
             hits.retain(|hit| Some(hit.score) > last_score);

@@ -9,20 +9,20 @@
 
 use std::ops::Range;
 
-use lantern_api::ApiError;
+use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT};
 use lantern_run::VectorField;
 use lantern_snapshot::RowLocation;
 
 use crate::execution::Execution;
-use crate::hit::{RankedRows, compare_scores};
+use crate::hit::{Hit, RankedRows, compare_scores, convert_hits, keep_best_hits};
 use crate::prefetch::overlap_prefetch;
 use crate::ranking::{order_ties_by_id, spans_parts};
 
 const RANK_OFFSET: f64 = 60.0;
 /// Replaces a weight of zero, so that the rows that only its side finds keep their order.
 const MIN_WEIGHT: f64 = 1e-200;
-/// The rows of a default search, and two that exact distances may move into it.
-pub(crate) const RERANKED_ROW_COUNT: usize = 12;
+/// This many fused rows get the ranks that exact distances give them.
+pub(crate) const EXACT_FUSED_ROW_COUNT: usize = DEFAULT_SEARCH_LIMIT;
 
 /// What one or both sides give to a row.
 #[derive(Clone, Copy)]
@@ -66,6 +66,15 @@ impl Side {
         }
     }
 
+    /// Returns the least and the greatest share of a row with one of `indexes`.
+    fn get_share_bounds(&self, indexes: Range<usize>) -> [Share; 2] {
+        [indexes.end - 1, indexes.start].map(|index| self.get_share(index))
+    }
+
+    fn iterate_share_bounds(&self) -> impl Iterator<Item = ([Share; 2], RowLocation)> {
+        self.iterate_index_ranges().map(|(row, indexes)| (self.get_share_bounds(indexes), row))
+    }
+
     /// Yields each row with the indexes that it may have once ties are ordered.
     fn iterate_index_ranges(&self) -> impl Iterator<Item = (RowLocation, Range<usize>)> {
         let mut end = 0;
@@ -79,35 +88,39 @@ impl Side {
     }
 }
 
-/// Predicts the best fused rows from estimated distances. The prediction decides which distances
-/// become exact, so it must not depend on the search's `limit`.
+/// Tells which rows may be among the best fused ones, while distances are still estimates. That decides
+/// which distances become exact, so it must not depend on the search's `limit`.
 pub(crate) struct RerankSelector {
     vector_side: Side,
     text_side: Side,
 }
 
 impl RerankSelector {
-    /// `text_side` must be ranked to at least [`RERANKED_ROW_COUNT`]. `vector_side` has no rows yet.
-    pub fn new([vector_side, mut text_side]: [Side; 2]) -> Self {
-        text_side.rows.truncate(text_side.candidate_count.max(RERANKED_ROW_COUNT));
-        Self { vector_side, text_side }
+    /// `text_side` must be ranked to at least [`EXACT_FUSED_ROW_COUNT`]. `vector_side` has no rows yet.
+    pub fn new([vector_side, text_side]: [Side; 2]) -> Self {
+        let Side { rows, weight, candidate_count } = text_side;
+        let create_hit =
+            |&(score, row): &(f64, RowLocation)| Hit::new(row.part_index, row.ordinal, score);
+        let mut hits = Vec::from_iter(rows.iter().map(create_hit));
+        keep_best_hits(&mut hits, candidate_count.max(EXACT_FUSED_ROW_COUNT));
+        Self {
+            vector_side,
+            text_side: Side::new(convert_hits(&hits), Some(weight), candidate_count),
+        }
     }
 
-    /// `vector_rows` are in the order of their estimates.
-    pub fn select_rows(&self, vector_rows: impl Iterator<Item = RowLocation>) -> Vec<RowLocation> {
-        let Self { vector_side, text_side } = self;
-        let vector_shares =
-            vector_rows.enumerate().map(|(i, row)| ([vector_side.get_share(i)], row));
-        let text_rows = text_side.rows.iter().enumerate();
-        let text_shares = text_rows.map(|(i, row)| ([text_side.get_share(i)], row.1));
-        let mut shares = sum_shares(vector_shares.chain(text_shares).collect());
-        let get_key = |&([share], row): &([Share; 1], _)| compute_rank_key(share.get_score(), row);
-        if shares.len() > RERANKED_ROW_COUNT {
-            shares.select_nth_unstable_by_key(RERANKED_ROW_COUNT, get_key);
-            shares.truncate(RERANKED_ROW_COUNT);
-        }
-        shares.sort_unstable_by_key(get_key);
-        shares.iter().map(|(_, row)| *row).collect()
+    /// Returns, in order of location, the rows that can be among the best [`EXACT_FUSED_ROW_COUNT`].
+    /// `vector_rows` has the indexes that each row may have in the vector side.
+    pub fn find_contenders(
+        &self,
+        vector_rows: impl Iterator<Item = (RowLocation, Range<usize>)>,
+    ) -> Vec<RowLocation> {
+        let bounds =
+            vector_rows.map(|(row, indexes)| (self.vector_side.get_share_bounds(indexes), row));
+        select_contenders(
+            bounds.chain(self.text_side.iterate_share_bounds()).collect(),
+            EXACT_FUSED_ROW_COUNT,
+        )
     }
 }
 
@@ -139,12 +152,11 @@ fn sum_shares<const N: usize>(
 
 /// Returns, in order of location, the rows that some order of ties puts among the best `limit`.
 pub(crate) fn find_contenders(sides: &[Side; 2], limit: usize) -> Vec<RowLocation> {
-    let mut bounds = Vec::new();
-    for side in sides {
-        let get_bounds =
-            |indexes: Range<usize>| [indexes.end - 1, indexes.start].map(|i| side.get_share(i));
-        bounds.extend(side.iterate_index_ranges().map(|(row, indexes)| (get_bounds(indexes), row)));
-    }
+    select_contenders(sides.iter().flat_map(Side::iterate_share_bounds).collect(), limit)
+}
+
+/// Returns, in order of location, the rows that some shares within `bounds` put among the best `limit`.
+fn select_contenders(bounds: Vec<([Share; 2], RowLocation)>, limit: usize) -> Vec<RowLocation> {
     let bounds = sum_shares(bounds);
     let mut least_scores: Vec<f64> =
         bounds.iter().map(|([least, _], _)| least.get_score()).collect();

@@ -67,7 +67,7 @@ async fn find_page_rows(
             (rows, !query.boost.is_empty() || ranking.has_ordered_side())
         }
     };
-    // Ordered rows are not sorted by score first, which would move a late find into an earlier page.
+    // Ordering the rows again would read the ids of their ties again.
     if (offset > 0 || query.diversify.is_some()) && !is_ordered {
         keep_first_by_id(execution, &mut ranked, depth, compare_scores).await?;
     }

@@ -1,14 +1,14 @@
 //! The ranking of a whole search: that of its only side, or the fusion of both.
 
 use futures::future::try_join;
-use lantern_api::{ApiError, DEFAULT_CANDIDATE_COUNT, DEFAULT_SEARCH_LIMIT, SearchQuery};
+use lantern_api::{ApiError, DEFAULT_CANDIDATE_COUNT, SearchQuery};
 use tokio::sync::SetOnce;
 
 use crate::boost::rank_with_boost;
 use crate::coordinator::Coordinator;
 use crate::deferred_filter::DeferredFilter;
 use crate::execution::Execution;
-use crate::fusion::{RERANKED_ROW_COUNT, RerankSelector, Side, fuse_sides};
+use crate::fusion::{EXACT_FUSED_ROW_COUNT, RerankSelector, Side, fuse_sides};
 use crate::hit::RankedRows;
 use crate::part_searcher::{RowSelection, SearchDefinition};
 use crate::side_ranking::{SideQuery, SideRanking};
@@ -45,12 +45,7 @@ impl<'a> SearchRanking<'a> {
         let text = query.text.iter().map(|side| (SideQuery::Text(side), side.candidates));
         let create_side = |(side, candidates): (_, Option<usize>)| {
             let candidate_count = candidates.unwrap_or(DEFAULT_CANDIDATE_COUNT);
-            SideRanking::new(
-                side,
-                if is_fused { candidate_count } else { 0 },
-                query.limit.unwrap_or(DEFAULT_SEARCH_LIMIT),
-                deferred_filter,
-            )
+            SideRanking::new(side, if is_fused { candidate_count } else { 0 }, deferred_filter)
         };
         let sides = vector.chain(text).map(create_side).collect();
         Self { query, deferred_filter, sides, rerank_selector: SetOnce::new() }
@@ -115,10 +110,15 @@ impl<'a> SearchRanking<'a> {
                 Side::new(text_side.get_rows_to_fuse(), text.weight, text_side.candidate_count),
             ]
         };
-        let hit_use = HitUse::Ranks(&self.rerank_selector);
+        // Each of these options can move a row of any fused rank into the result.
+        let SearchQuery { boost, limit_per, diversify, .. } = self.query;
+        let hit_use = match boost.is_empty() && limit_per.is_none() && diversify.is_none() {
+            true => HitUse::Ranks(&self.rerank_selector),
+            false => HitUse::Results,
+        };
         let rank_vectors = vector_side.extend_to_depth(coordinator, allowed, depth, hit_use);
         let rank_text = async {
-            let depth = depth.max(RERANKED_ROW_COUNT);
+            let depth = depth.max(EXACT_FUSED_ROW_COUNT);
             text_side.extend_to_depth(coordinator, allowed, depth, hit_use).await?;
             let _ =
                 self.rerank_selector.set(RerankSelector::new(create_sides(Vec::new(), text_side)));

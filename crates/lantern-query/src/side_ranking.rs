@@ -1,8 +1,8 @@
 //! Ranks the rows of one side of a search, to any depth, in an order that the depth does not change.
 //!
-//! An approximate vector search finds other rows when it is asked for more. So it is always asked for
-//! the same sequence of batch sizes, each time among the rows that are not ranked yet. A later batch
-//! can find a row that an earlier one missed, and [`MAX_STABLE_LIMIT`] decides what happens to it.
+//! The vector side of a hybrid search orders its lower candidates by estimates, and may miss a few. So it is
+//! always asked for the same sequence of batch sizes, each time among the rows that are not ranked yet, and
+//! a row that it finds late gets a later rank. A side that is not fused asks for just the rows that it needs.
 
 use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, MatchMode, TextQuery, VectorQuery};
 
@@ -14,10 +14,6 @@ use crate::part_searcher::RowSelection;
 use crate::ranking::{get_next_depth, keep_first_by_id};
 use crate::vector_ranking::{HitUse, search_vector};
 use crate::vector_search::ScanMode;
-
-/// Up to this `limit`, a result starts with the result of every smaller `limit`, so it omits the rows
-/// that an earlier batch missed. A search with a larger `limit` inserts them by their distance.
-const MAX_STABLE_LIMIT: usize = 100;
 
 #[derive(Clone, Copy)]
 pub(crate) enum SideQuery<'a> {
@@ -63,11 +59,6 @@ pub(crate) struct SideRanking<'a> {
     /// Whether `rows` is in rank order. A single batch stays unordered and keeps the ties of its last
     /// row, because ordering ties may have to read ids.
     pub is_ordered: bool,
-    /// The `limit` of the search.
-    limit: usize,
-    /// Rows that rank within an earlier batch, which missed them. Up to [`MAX_STABLE_LIMIT`], a vector
-    /// search returns them only if it would otherwise not be full.
-    missed_rows: RankedRows,
     /// The sum of the batch sizes.
     requested_count: usize,
     is_exhausted: bool,
@@ -77,7 +68,6 @@ impl<'a> SideRanking<'a> {
     pub fn new(
         query: SideQuery<'a>,
         candidate_count: usize,
-        limit: usize,
         deferred_filter: Option<&'a DeferredFilter<'a>>,
     ) -> Self {
         Self {
@@ -86,8 +76,6 @@ impl<'a> SideRanking<'a> {
             candidate_count,
             rows: Vec::new(),
             is_ordered: false,
-            limit,
-            missed_rows: Vec::new(),
             requested_count: 0,
             is_exhausted: false,
         }
@@ -96,7 +84,7 @@ impl<'a> SideRanking<'a> {
     /// Returns the size of the next batch on the way to `depth` rows.
     pub fn get_batch_size(&self, depth: usize) -> usize {
         let is_approximate = matches!(self.query, SideQuery::Vector(_, ScanMode::Approximate));
-        match (is_approximate, self.requested_count) {
+        match (is_approximate && self.candidate_count > 0, self.requested_count) {
             (false, count) => depth.max(self.candidate_count) - count,
             (true, 0) => self.candidate_count.max(DEFAULT_SEARCH_LIMIT),
             (true, count) => get_next_depth(count) - count,
@@ -118,16 +106,16 @@ impl<'a> SideRanking<'a> {
                 Box::pin(self.order_rows(coordinator.execution)).await?;
             }
         }
-        while !self.is_exhausted && self.requested_count - self.missed_rows.len() < depth {
-            Box::pin(self.append_batch(coordinator, allowed, depth, hit_use)).await?;
+        while !self.is_exhausted && self.requested_count < depth {
+            Box::pin(self.append_batch(coordinator, allowed, depth)).await?;
         }
         Ok(())
     }
 
-    /// Returns the rows with their scores: if they are ordered the first `depth`, with the missed rows last.
+    /// Returns the rows with their scores: if they are ordered the first `depth`.
     pub fn get_scored_rows(&self, depth: usize) -> RankedRows {
         let row_count = if self.is_ordered { depth } else { usize::MAX };
-        self.rows.iter().chain(&self.missed_rows).take(row_count).copied().collect()
+        self.rows.iter().take(row_count).copied().collect()
     }
 
     /// Returns the ranked rows with scores that descend with their rank.
@@ -152,27 +140,19 @@ impl<'a> SideRanking<'a> {
         coordinator: &Coordinator<'_>,
         allowed: &RowSelection<'_>,
         depth: usize,
-        hit_use: HitUse<'_>,
     ) -> Result<(), ApiError> {
         let execution = coordinator.execution;
         self.order_rows(execution).await?;
         let mut unranked = allowed.clone();
-        unranked.excluded_rows.extend(self.rows.iter().chain(&self.missed_rows).map(|row| row.1));
+        unranked.excluded_rows.extend(self.rows.iter().map(|row| row.1));
         let batch_size = self.get_batch_size(depth);
-        let mut batch = self.search_batch(coordinator, &unranked, depth, hit_use).await?;
+        let mut batch = self.search_batch(coordinator, &unranked, depth, HitUse::Results).await?;
         keep_first_by_id(execution, &mut batch, batch_size, compare_scores).await?;
         execution.budget.consume(size_of_val(batch.as_slice()))?;
-        if let (HitUse::Results, Some(&last_row)) = (hit_use, self.rows.last()) {
-            let mut tie = vec![last_row];
-            tie.extend(batch.iter().filter(|row| row.0 == last_row.0));
-            keep_first_by_id(execution, &mut tie, usize::MAX, compare_scores).await?;
-            let missed_count = batch.partition_point(|row| row.0 > last_row.0)
-                + tie.iter().take_while(|row| row.1 != last_row.1).count();
-            self.missed_rows.extend(batch.drain(..missed_count));
-        }
+        let has_late_row = self.candidate_count == 0
+            && self.rows.last().zip(batch.first()).is_some_and(|(last, next)| next.0 > last.0);
         self.rows.append(&mut batch);
-        if self.limit > MAX_STABLE_LIMIT && !self.missed_rows.is_empty() {
-            self.rows.append(&mut self.missed_rows);
+        if has_late_row {
             keep_first_by_id(execution, &mut self.rows, usize::MAX, compare_scores).await?;
         }
         Ok(())

@@ -3,7 +3,9 @@
 //! The searchers estimate distances from codes. This module decides which estimates may change the
 //! result, and has the searchers replace those with exact distances.
 
-use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, Metric, VectorQuery};
+use std::ops::Range;
+
+use lantern_api::{ApiError, Metric, VectorQuery};
 use lantern_index::vector::{Candidate, sort_candidates};
 use lantern_run::VectorField;
 use lantern_snapshot::RowLocation;
@@ -16,18 +18,16 @@ use crate::part_searcher::RowSelection;
 use crate::prefetch::{MAX_PREFETCHED_ROW_COUNT, join_prefetch};
 use crate::vector_search::{ScanMode, parse_query_vector};
 
-/// A fused search cares about the order of this many rows. An estimate moves a lower row by a few
-/// ranks, which hardly changes its share of a fused score.
-const FUSED_RERANK_COUNT: usize = 20;
-/// If more rows than this may be among those, the codes are too coarse to choose which to rerank.
-const MAX_SELECTIVE_RERANK_COUNT: usize = 48;
+/// The ranks of a fused search assume that each key is within this many standard deviations of its
+/// estimate. Two estimates are then in the wrong order only if their difference errs by more than four.
+const FUSED_DEVIATION_COUNT: f64 = 3.0;
 
 /// What the caller does with the hits.
 #[derive(Clone, Copy)]
 pub(crate) enum HitUse<'a> {
-    /// It returns them, so every distance must be exact.
+    /// It returns them, or may select any of them, so every distance must be exact.
     Results,
-    /// It fuses their ranks, so distances may be estimates.
+    /// It fuses their ranks, so only the distances that decide the best fused rows must be exact.
     Ranks(&'a SetOnce<RerankSelector>),
 }
 
@@ -59,7 +59,7 @@ pub(crate) async fn search_vector(
         HitUse::Ranks(selector)
             if mode == ScanMode::Approximate && query.max_distance.is_none() =>
         {
-            rerank_for_fusion(&search, &mut candidates, limit, selector).await?
+            while rerank_for_fusion(&search, &mut candidates, selector).await? {}
         }
         _ => while rerank_candidates(&search, &mut candidates, limit).await? {},
     }
@@ -100,27 +100,54 @@ async fn rerank_candidates(
     Ok(!indexes.is_empty())
 }
 
-/// Reranks only the likely results if the codes are precise, since those rows are read anyway.
+/// Reranks the estimates that can change the best fused rows or their scores, and returns whether there
+/// were any. A second call finds one only if an exact key was outside the range of its estimate.
+///
+/// The range of a candidate's key bounds its rank, and so its fused score. Those bounds select the
+/// *contenders*. A contender's rank is exact once all candidates whose ranges overlap its own are.
 async fn rerank_for_fusion(
     search: &Rerank<'_, '_>,
     candidates: &mut [Candidate],
-    limit: usize,
     selector: &SetOnce<RerankSelector>,
-) -> Result<(), ApiError> {
-    let mut indexes = find_uncertain_candidates(candidates, limit.min(FUSED_RERANK_COUNT));
-    if indexes.is_empty() {
-        return Ok(());
+) -> Result<bool, ApiError> {
+    if candidates.iter().all(|candidate| candidate.is_exact) {
+        return Ok(false);
     }
-    let mut likely_rows =
-        selector.wait().await.select_rows(candidates.iter().take(limit).map(get_location));
-    if indexes.len() <= MAX_SELECTIVE_RERANK_COUNT {
-        let is_selected = |candidate: &Candidate| {
-            !candidate.is_exact && likely_rows.contains(&get_location(candidate))
-        };
-        indexes = (0..candidates.len()).filter(|&index| is_selected(&candidates[index])).collect();
+    let get_range = |candidate: &Candidate| candidate.get_key_range(FUSED_DEVIATION_COUNT);
+    let all_ranges = KeyRanges::new(candidates.iter().map(get_range));
+    let vector_rows = candidates
+        .iter()
+        .map(|candidate| (get_location(candidate), all_ranges.find_overlaps(get_range(candidate))));
+    let contenders = selector.wait().await.find_contenders(vector_rows);
+    let is_contender =
+        |candidate: &&Candidate| contenders.binary_search(&get_location(candidate)).is_ok();
+    let contender_ranges = KeyRanges::new(candidates.iter().filter(is_contender).map(get_range));
+    let is_decisive = |candidate: &Candidate| {
+        !candidate.is_exact && !contender_ranges.find_overlaps(get_range(candidate)).is_empty()
+    };
+    let indexes = Vec::from_iter((0..candidates.len()).filter(|&i| is_decisive(&candidates[i])));
+    replace_estimates(search, candidates, &indexes, &contenders).await?;
+    Ok(!indexes.is_empty())
+}
+
+/// The least and the greatest keys of some candidates, each in ascending order.
+struct KeyRanges([Vec<f64>; 2]);
+
+impl KeyRanges {
+    fn new(ranges: impl Iterator<Item = [f64; 2]>) -> Self {
+        let (min_keys, max_keys) = ranges.map(|[min_key, max_key]| (min_key, max_key)).unzip();
+        let mut keys: [Vec<f64>; 2] = [min_keys, max_keys];
+        keys.iter_mut().for_each(|keys| keys.sort_unstable_by(f64::total_cmp));
+        Self(keys)
     }
-    likely_rows.truncate(DEFAULT_SEARCH_LIMIT);
-    replace_estimates(search, candidates, &indexes, &likely_rows).await
+
+    /// Returns the range from the number of candidates that are surely nearer than `min_key`, to the
+    /// number that are not surely farther than `max_key`. Its length is the number of all others.
+    fn find_overlaps(&self, [min_key, max_key]: [f64; 2]) -> Range<usize> {
+        let [min_keys, max_keys] = &self.0;
+        max_keys.partition_point(|&key| key < min_key)
+            ..min_keys.partition_point(|&key| key <= max_key)
+    }
 }
 
 /// Gives the candidates at `indexes` their exact keys, and sorts all. Unless they are many, the same

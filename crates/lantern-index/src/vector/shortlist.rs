@@ -16,6 +16,14 @@ pub struct Candidate {
 }
 
 impl Candidate {
+    /// Returns the least and the greatest key within `deviation_count` standard deviations.
+    pub fn get_key_range(&self, deviation_count: f64) -> [f64; 2] {
+        match deviation_count * self.deviation {
+            f64::INFINITY => [f64::NEG_INFINITY, f64::INFINITY],
+            error => [self.key - error, self.key + error],
+        }
+    }
+
     /// Whether the exact key is plausibly at most `threshold`.
     pub fn may_reach(&self, threshold: f64) -> bool {
         self.deviation == f64::INFINITY

@@ -33,7 +33,7 @@ pub(crate) async fn rank_with_boost(
     let mut seen_rows = BTreeSet::new();
     // The id and the filter of the condition for the rows whose factors are large enough.
     let mut range_filter: Option<(u32, Filter)> = None;
-    let (mut best_rows, mut missed_rows) = (RankedRows::new(), RankedRows::new());
+    let mut best_rows = RankedRows::new();
     let mut depth = limit;
     loop {
         // The rows that have been neither read nor excluded.
@@ -59,22 +59,16 @@ pub(crate) async fn rank_with_boost(
         eligible_rows.retain(|&location| seen_rows.insert(location));
         execution.budget.consume(3 * size_of_val(&*eligible_rows))?;
         let eligible_rows = coordinator.test_rows(&eligible, &eligible_rows, &[]).await?;
-        let (mut min_score, mut unread) = (f64::INFINITY, Vec::new());
-        for &(score, location) in &candidates {
-            min_score = min_score.min(score);
-            if eligible_rows.binary_search(&location).is_ok() {
-                unread.push((score, location, score > min_score));
-            }
-        }
+        let min_score = candidates.iter().map(|row| row.0).fold(f64::INFINITY, f64::min);
+        let is_eligible = |row: &&(f64, _)| eligible_rows.binary_search(&row.1).is_ok();
+        let unread = Vec::from_iter(candidates.iter().filter(is_eligible).copied());
         for batch in unread.chunks(execution.get_row_batch_size()) {
             let locations: Vec<_> = batch.iter().map(|candidate| candidate.1).collect();
-            for (&(score, location, is_missed), row) in
+            for (&(score, location), row) in
                 batch.iter().zip(execution.read_rows(&locations, &[]).await?)
             {
                 yield_if_due().await;
-                // A smaller `limit` does not reach a row that an approximate search found late.
-                let rows = if is_missed { &mut missed_rows } else { &mut best_rows };
-                rows.push((factors.compute_score(score, &row)?, location));
+                best_rows.push((factors.compute_score(score, &row)?, location));
             }
         }
         keep_first_by_id(execution, &mut best_rows, limit, compare_scores).await?;
@@ -88,5 +82,5 @@ pub(crate) async fn rank_with_boost(
             range_filter = Some((coordinator.create_condition_id(), filter));
         }
     }
-    Ok(best_rows.into_iter().chain(missed_rows).take(limit).collect())
+    Ok(best_rows)
 }
