@@ -28,6 +28,7 @@ mod ranking;
 mod readers;
 mod reads;
 mod recall;
+mod recall_sweep;
 mod relevance;
 mod request_ids;
 mod resources;

@@ -11,7 +11,7 @@ mod indexing;
 mod multi_tenant;
 mod papers;
 mod ranking_controls;
-mod shards;
+pub mod shards;
 mod thresholds;
 
 use std::{collections::BTreeSet, sync::Arc};
