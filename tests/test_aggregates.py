@@ -2,6 +2,7 @@
 
 import math
 import random
+import sys
 from datetime import UTC, datetime, timedelta, timezone
 
 import pandas as pd
@@ -52,6 +53,19 @@ def test_pages_of_groups_equal_those_of_pandas(tenant, interval, period):
         for (team, key), group in frame.groupby(["team", frame["at"].dt.to_period(period)])
     ]
     assert groups == expected
+
+
+def test_finite_sum_and_average_do_not_depend_on_the_runs(tenant):
+    tenant.put_schema({})
+    largest = sys.float_info.max
+    for sensor in ("indoor", "outdoor"):
+        transaction = Transaction().upsert(f"{sensor}-low", {"reading": -largest, "limit": largest})
+        tenant.commit(transaction.upsert(f"{sensor}-other", {"reading": [largest, 10.25]}))
+        tenant.checkpoint()
+    for _ in range(2):
+        assert compute_metric(tenant, {"sum": "reading"}) == 20.5
+        assert compute_metric(tenant, {"avg": "limit"}) == largest
+        tenant.compact()
 
 
 def test_sum_counts_repeated_elements_and_keeps_64_bits(tenant):

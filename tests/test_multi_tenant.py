@@ -63,6 +63,37 @@ def test_cranfield_in_three_uneven_tenants_ranks_as_in_one(client):
             ]
 
 
+def test_limit_per_id_caps_the_rows_of_several_tenants(client):
+    tenants = create_tenants(client, *[{"vectors": {"point": {"dimensions": 1, "metric": "euclidean"}}}] * 3)
+    for offset, tenant in enumerate(tenants):
+        tenant.load({"id": f"row:{index:03}", "point": [3 * index + offset]} for index in range(100))
+    search = {"type": "search", "vector": {"field": "point", "value": [0]}, "limit": 60}
+    for cap in (1, 2):
+        limit_per = {"limit_per": {"field": "$id", "limit": cap}}
+        reply = client.query_tenants([tenant.name for tenant in tenants], search | limit_per)
+        assert [(row["id"], row["tenant"]) for row in reply["results"][0]["rows"]] == [
+            (f"row:{index // cap:03}", tenants[index % cap].name) for index in range(60)
+        ]
+
+
+def test_hybrid_search_orders_near_duplicates_of_several_tenants_exactly(client):
+    generator = np.random.default_rng(1)
+    centers = generator.normal(size=(200, DIMENSION_COUNT))
+    tenants = create_tenants(client, SCHEMA, SCHEMA)
+    for tenant in tenants:
+        vectors = np.repeat(centers, 15, axis=0) + generator.normal(scale=0.02, size=(3000, DIMENSION_COUNT))
+        texts = (f"group{index // 15}" + " filler" * generator.integers(20) for index in range(len(vectors)))
+        rows = enumerate(zip(vectors, texts, strict=True))
+        tenant.load({"id": str(index), "embedding": vector, "body": text} for index, (vector, text) in rows)
+    tenants[0].compact()
+    for group, center in enumerate(centers[:20]):
+        vector = {"field": "embedding", "value": generator.normal(center, 0.5)}
+        search = {"type": "search", "text": {"field": "body", "query": f"group{group}"}, "select": []}
+        searches = [search | {"vector": vector | {"exact": is_exact}} for is_exact in (False, True)]
+        result, expected = client.query_tenants([tenant.name for tenant in tenants], *searches)["results"]
+        assert result["rows"] == expected["rows"]
+
+
 def test_each_tenant_has_its_own_filter_fields_and_position(client, cluster):
     vectors = {"other": {"dimensions": 1}, "embedding": {"dimensions": 2, "type": "f16"}}
     tenants = create_tenants(

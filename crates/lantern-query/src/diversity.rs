@@ -7,11 +7,36 @@
 
 use lantern_api::{ApiError, DEFAULT_DIVERSIFY_LAMBDA, Diversify, Metric, SearchQuery};
 use lantern_index::vector::QueryVector;
+use lantern_run::TenantSchema;
 use lantern_scheduler::yield_if_due;
 
 use crate::execution::Execution;
 use crate::hit::RankedRows;
 use crate::vector_search::get_vector_field;
+
+/// Returns the relevance of each of `rows`, which are in rank order.
+///
+/// A cosine distance gives a similarity on the scale of those between rows. Other scores have no fixed
+/// scale, so the candidates' range is mapped to the one from 0 to 1. A decay multiplies a distance by up to
+/// 2^960, and one such row would leave all others the relevance 1, so their ranks replace those scores.
+fn compute_relevances(schema: &TenantSchema, query: &SearchQuery, rows: &RankedRows) -> Vec<f64> {
+    let vector = query.vector.as_ref().filter(|_| query.text.is_none());
+    let metric =
+        vector.and_then(|vector| schema.vectors.get(&vector.field)).map(|field| field.metric);
+    let mut scores = Vec::from_iter(rows.iter().map(|row| row.0));
+    if metric == Some(Metric::Cosine) {
+        return scores.iter().map(|score| 1.0 + score).collect();
+    }
+    if metric.is_some() && query.boost.iter().any(|boost| boost.half_life.is_some()) {
+        let count_worse_rows =
+            |&score: &f64| rows.len() - rows.partition_point(|row| row.0 >= score);
+        scores = scores.iter().map(|score| count_worse_rows(score) as f64).collect();
+    }
+    let min_score = scores.iter().copied().fold(f64::MAX, f64::min);
+    let max_score = scores.iter().copied().fold(f64::MIN, f64::max);
+    let score_range = (max_score - min_score).max(f64::MIN_POSITIVE);
+    scores.iter().map(|score| (score - min_score) / score_range).collect()
+}
 
 /// Reorders the candidates at the start of `ranked`, which is in rank order, until its first `depth`
 /// rows are final. Rows beyond the candidates keep their ranks.
@@ -41,17 +66,7 @@ pub(crate) async fn diversify_rows(
         }
     }
 
-    // A cosine distance gives a similarity on the scale of those between rows. Other scores have no
-    // fixed scale, so the candidates' range is mapped to the one from 0 to 1.
-    let ranks_by_cosine = query.text.is_none()
-        && (query.vector.iter().filter_map(|vector| schema.vectors.get(&vector.field)))
-            .any(|field| field.metric == Metric::Cosine);
-    let scores = || rows.iter().map(|row| row.0);
-    let (min_score, max_score) = match ranks_by_cosine {
-        true => (-1.0, 0.0),
-        false => (scores().fold(f64::MAX, f64::min), scores().fold(f64::MIN, f64::max)),
-    };
-    let score_range = (max_score - min_score).max(f64::MIN_POSITIVE);
+    let relevances = compute_relevances(schema, query, &rows);
     let lambda = diversify.lambda.unwrap_or(DEFAULT_DIVERSIFY_LAMBDA);
 
     // The index of each unselected candidate, in rank order, with its largest similarity.
@@ -67,8 +82,7 @@ pub(crate) async fn diversify_rows(
             let pair = selected_vector.as_ref().zip(vectors[*index].as_ref());
             let similarity = pair.map_or(0.0, |(left, right)| 1.0 - left.compute_key(right));
             *max_similarity = similarity.max(*max_similarity);
-            let relevance = (rows[*index].0 - min_score) / score_range;
-            let value = lambda * relevance - (1.0 - lambda) * *max_similarity;
+            let value = lambda * relevances[*index] - (1.0 - lambda) * *max_similarity;
             if value > best_value {
                 (best_position, best_value) = (position, value);
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lantern_api::limits::MAX_RESULT_COUNT;
-use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, LimitPer};
+use lantern_api::{ApiError, DEFAULT_SEARCH_LIMIT, ID_FIELD, LimitPer};
 use lantern_index::attribute::{collect_path_values, encode_indexed_value};
 use lantern_run::Row;
 use lantern_scheduler::yield_if_due;
@@ -22,12 +22,21 @@ const WALKED_ROWS_PER_READ: Threshold = Threshold::new(256, 32..=256);
 /// One scalar of a capped group, and its transition in a searcher's trie.
 const CAPPED_VALUE_BYTES: usize = 256;
 
+/// The accepted rows with one set of scalars.
+#[derive(Default)]
+struct Group {
+    row_count: usize,
+    /// The number of groups that have reached the cap before this one did.
+    capped_index: Option<usize>,
+}
+
 /// Returns the best `limit` rows within the cap of `limit_per`.
 ///
 /// The ranking is extended until it has enough rows, by steps that do not depend on `limit`. Each
 /// step excludes, through the index, all rows of the values that have reached the cap, so a value
-/// with a million good rows does not have to be ranked whole. Excluding rows with arrays takes a
-/// walk over all values of the field, so it starts once the skipped ones have cost as much.
+/// with a million good rows does not have to be ranked whole. A lookup of those values misses some rows,
+/// such as arrays and patched rows. Excluding all takes a walk over all values of the field, so that starts
+/// once the missed rows have cost as much, or once the exclusion changes the ranks of other rows.
 pub(crate) async fn rank_with_limit_per(
     coordinator: &Coordinator<'_>,
     mut ranking: SearchRanking<'_>,
@@ -36,21 +45,31 @@ pub(crate) async fn rank_with_limit_per(
     limit: usize,
 ) -> Result<RankedRows, ApiError> {
     let execution = coordinator.execution;
-    let mut row_counts: BTreeMap<Vec<Vec<u8>>, usize> = BTreeMap::new();
+    let mut value_groups: BTreeMap<Vec<Vec<u8>>, Group> = BTreeMap::new();
     let mut reservation = execution.budget.reserve(0)?;
     let mut accepted_rows = RankedRows::new();
     let (mut read_rows, mut capped_values) = (Vec::new(), Vec::new());
     let mut capped_sets: Vec<Vec<Vec<u8>>> = Vec::new();
-    let (mut skipped_array_count, mut walks_index) = (0, false);
+    // The skipped rows that a lookup of their values has missed, or would miss.
+    let mut missed_row_count = 0;
     let mut depth = DEFAULT_SEARCH_LIMIT;
     loop {
+        // Fused scores come from ranks, so excluded rows keep theirs as far as any `limit` reaches.
+        let keeps_ranks = ranking.depends_on_ranks() && depth < MAX_RESULT_COUNT;
+        let row_count = execution.count_searched_rows() as usize;
+        let rows_per_read = row_count.checked_div(missed_row_count).unwrap_or(usize::MAX);
+        let walks_index = (ranking.depends_on_ranks() && !keeps_ranks)
+            || !WALKED_ROWS_PER_READ.is_exceeded_by(rows_per_read);
         // The rows that have been neither read nor excluded.
         let mut eligible = allowed.clone();
         eligible.excluded_rows.extend(&read_rows);
         let groups = match walks_index {
+            // The attribute index has no ids, and an id has at most one row in each tenant.
+            _ if capped_sets.is_empty() || limit_per.field == ID_FIELD => None,
             true => Some(CappedGroups::ScalarSets(&capped_sets)),
             false => (!capped_values.is_empty()).then_some(CappedGroups::Scalars(&capped_values)),
         };
+        let excluded_set_count = capped_sets.len();
         eligible.conditions.extend(groups.map(|groups| {
             coordinator
                 .identify_condition(RowCondition::OutsideGroups { path: &limit_per.field, groups })
@@ -58,8 +77,6 @@ pub(crate) async fn rank_with_limit_per(
         if depth > DEFAULT_SEARCH_LIMIT && coordinator.count_rows(&eligible).await? == 0 {
             return Ok(accepted_rows);
         }
-        // Fused scores come from ranks, so excluded rows keep theirs as far as any `limit` reaches.
-        let keeps_ranks = ranking.depends_on_ranks() && depth < MAX_RESULT_COUNT;
         let searched_rows = if keeps_ranks { allowed } else { &eligible };
         depth = get_next_depth(depth);
         let mut candidates = ranking.find_best_rows(coordinator, searched_rows, depth).await?;
@@ -80,13 +97,15 @@ pub(crate) async fn rank_with_limit_per(
                 if !scalars.is_empty() {
                     let key_bytes: usize =
                         scalars.keys().map(|key| key.len() + size_of_val(key)).sum();
-                    let row_count =
-                        row_counts.entry(scalars.keys().cloned().collect()).or_default();
-                    *row_count += 1;
-                    if *row_count > limit_per.limit {
-                        skipped_array_count += usize::from(is_repeated);
+                    let group = value_groups.entry(scalars.keys().cloned().collect()).or_default();
+                    if let Some(capped_index) = group.capped_index {
+                        missed_row_count +=
+                            usize::from(is_repeated || capped_index < excluded_set_count);
                         continue;
-                    } else if *row_count == limit_per.limit {
+                    }
+                    group.row_count += 1;
+                    if group.row_count == limit_per.limit {
+                        group.capped_index = Some(capped_sets.len());
                         reservation.grow(CAPPED_VALUE_BYTES * scalars.len())?;
                         capped_sets.push(scalars.keys().cloned().collect());
                         if scalars.len() == 1 {
@@ -105,9 +124,6 @@ pub(crate) async fn rank_with_limit_per(
                 }
             }
         }
-        let row_count = execution.count_searched_rows() as usize;
-        let rows_per_read = row_count.checked_div(skipped_array_count).unwrap_or(usize::MAX);
-        walks_index = !WALKED_ROWS_PER_READ.is_exceeded_by(rows_per_read);
         if is_exhausted {
             return Ok(accepted_rows);
         }
@@ -117,8 +133,8 @@ pub(crate) async fn rank_with_limit_per(
 /// Returns the distinct scalars at `path` by their indexed encoding, and whether the row has several
 /// values or an array there.
 fn collect_scalars(row: &Row, path: &str) -> Result<(BTreeMap<Vec<u8>, Value>, bool), ApiError> {
-    let fields = parse_attributes(row)?;
-    let values = collect_path_values(&fields, path);
+    let (fields, id) = (parse_attributes(row)?, Value::from(row.id.as_str()));
+    let values = if path == ID_FIELD { vec![&id] } else { collect_path_values(&fields, path) };
     let encode = |&value: &&Value| Some((encode_indexed_value(value)?, value.clone()));
     Ok((values.iter().filter_map(encode).collect(), values.len() > 1))
 }

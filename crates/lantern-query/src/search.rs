@@ -58,7 +58,8 @@ async fn find_page_rows(
     allowed.excluded_rows.extend(excluded_row);
     let mut ranking = SearchRanking::new(query, execution, deferred_filter.as_ref());
     let (mut ranked, is_ordered) = match &query.limit_per {
-        Some(limit_per) if limit_per.field != ID_FIELD => {
+        // Ids are unique only within one tenant.
+        Some(limit_per) if limit_per.field != ID_FIELD || execution.tenants.is_some() => {
             let rows = rank_with_limit_per(coordinator, ranking, limit_per, &allowed, depth);
             (Box::pin(rows).await?, true)
         }

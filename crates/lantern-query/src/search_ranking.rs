@@ -51,6 +51,11 @@ impl<'a> SearchRanking<'a> {
         Self { query, deferred_filter, sides, rerank_selector: SetOnce::new() }
     }
 
+    /// Returns whether the unboosted scores are negated distances.
+    pub fn ranks_by_distance(&self) -> bool {
+        self.query.text.is_none()
+    }
+
     /// Returns whether excluding some rows can change the scores or the presence of the others.
     pub fn depends_on_ranks(&self) -> bool {
         self.query.vector.is_some() && (self.query.text.is_some() || !self.query.boost.is_empty())

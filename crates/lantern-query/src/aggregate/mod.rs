@@ -8,6 +8,7 @@
 //! No result depends on the order in which values are added, and so none depends on how the rows are
 //! divided among parts. Each page computes all groups again, on the snapshot of its cursor.
 
+mod exact_sum;
 mod groups;
 mod statistics;
 mod values;

@@ -1,20 +1,20 @@
 //! Accumulates the values of one field for each group, and computes its metrics.
 //!
-//! Sums are exact: integers add up in 128 bits, and other numbers in non-overlapping partial sums
-//! (Shewchuk's algorithm), which are rounded once at the end.
+//! Sums are exact: integers add up in 128 bits, and other numbers in an [`ExactSum`], which is rounded
+//! once at the end.
 
 use foldhash::HashSet;
-use fsum::FSum;
 use lantern_api::{AggregateMetric, ApiError};
 use lantern_index::attribute::decode_encoded_number;
 use serde_json::{Number, Value};
 
+use super::exact_sum::ExactSum;
 use super::groups::{RowLists, ValueIds};
 use super::values::{PartRows, ValueOptions, decode_result_value};
 use crate::budget::{MemoryBudget, Reservation};
 
 /// An accumulator, with the spare capacity of its vector and its small allocations.
-const ACCUMULATOR_BYTES: usize = 2 * size_of::<Accumulator>() + 96;
+const ACCUMULATOR_BYTES: usize = 2 * size_of::<Accumulator>() + size_of::<ExactSum>() + 96;
 /// An entry of `seen_values`, with the spare capacity of the table.
 const PAIR_BYTES: usize = 20;
 
@@ -23,7 +23,7 @@ struct Accumulator {
     number_count: u64,
     integer_sum: i128,
     /// Of the numbers that have a fraction or exceed 64 bits. `None` if there are none.
-    float_sum: Option<FSum>,
+    float_sum: Option<Box<ExactSum>>,
     /// The least and the greatest encoded value. Both are empty before the first.
     extremes: [Vec<u8>; 2],
     distinct_count: u64,
@@ -99,7 +99,7 @@ impl<'a> FieldStatistics<'a> {
                 accumulator.number_count += 1;
                 match integer {
                     Some(integer) => accumulator.integer_sum += integer,
-                    None => *accumulator.float_sum.get_or_insert_default() += float,
+                    None => accumulator.float_sum.get_or_insert_default().add_value(float),
                 }
             });
         }
@@ -145,12 +145,10 @@ impl<'a> FieldStatistics<'a> {
         match metric {
             AggregateMetric::Sum(_) => match Number::from_i128(accumulator.integer_sum) {
                 Some(integer) if accumulator.float_sum.is_none() => Ok(integer.into()),
-                _ => Ok(accumulator.round_sum()?.into()),
+                _ => Ok(accumulator.divide_sum(1)?.into()),
             },
             AggregateMetric::Avg(_) if accumulator.number_count == 0 => Ok(Value::Null),
-            AggregateMetric::Avg(_) => {
-                Ok((accumulator.round_sum()? / accumulator.number_count as f64).into())
-            }
+            AggregateMetric::Avg(_) => Ok(accumulator.divide_sum(accumulator.number_count)?.into()),
             AggregateMetric::Min(_) => decode_extreme(&accumulator.extremes[0]),
             AggregateMetric::Max(_) => decode_extreme(&accumulator.extremes[1]),
             AggregateMetric::Distinct(_) => Ok(accumulator.distinct_count.into()),
@@ -159,15 +157,15 @@ impl<'a> FieldStatistics<'a> {
 }
 
 impl Accumulator {
-    /// Returns the f64 that is nearest to the exact sum.
-    fn round_sum(&self) -> Result<f64, ApiError> {
+    /// Returns the f64 that is nearest to the exact sum, divided by `divisor`.
+    fn divide_sum(&self, divisor: u64) -> Result<f64, ApiError> {
         let (mut sum, mut remainder) =
             (self.float_sum.clone().unwrap_or_default(), self.integer_sum);
         while remainder != 0 {
-            sum += remainder as f64;
+            sum.add_value(remainder as f64);
             remainder -= remainder as f64 as i128;
         }
-        Some(sum.value()).filter(|sum| sum.is_finite()).ok_or_else(|| {
+        Some(sum.compute_quotient(divisor as f64)).filter(|sum| sum.is_finite()).ok_or_else(|| {
             ApiError::limit_exceeded("a sum of these values exceeds the range of a 64-bit float")
         })
     }

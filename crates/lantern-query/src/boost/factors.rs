@@ -1,7 +1,8 @@
 //! The factors of `boost`, and the ranges of values in which they are large enough.
 //!
 //! A decay is at most 1, and a logarithm is at least 1. A negative score is divided by the factors,
-//! so that a larger factor always gives a better score.
+//! so that a larger factor always gives a better score. Factors change neither a sign nor 0, so a score of 0
+//! counts as [`ZERO_SCORE`], and the rows at [`MAX_HALF_LIFE_COUNT`] get a range of scores of their own.
 
 use lantern_api::{ApiError, Boost, Comparison, Condition, Filter, abbreviate_text};
 use lantern_index::attribute::{
@@ -14,9 +15,14 @@ use crate::coordinator::Coordinator;
 use crate::part_searcher::{ResolvedFilter, RowCondition, RowSelection};
 use crate::projection::parse_path_fields;
 
-/// The half-lives of a row that is further from the origins or has no value. The product of the
-/// decays stays above zero, so such rows keep their order.
+/// A row that is this far from the origins, or has no value, follows all other rows.
 const MAX_HALF_LIFE_COUNT: f64 = 960.0;
+/// It is nearer to 0 than any other distance of `f32` vectors, and no product of logarithms makes it underflow.
+const ZERO_SCORE: f64 = -1e-200;
+/// The least boosted score of a row within [`MAX_HALF_LIFE_COUNT`].
+const MIN_SCORE: f64 = -1e304;
+/// Every result of [`compress_score`] is between 1 and this.
+const MAX_COMPRESSED_SCORE: f64 = 4400.0;
 /// Boosted scores below 2 to this power are scaled by their logarithm, so that none underflows.
 const MIN_SCORE_EXPONENT: f64 = -1000.0;
 /// Upper bounds of ln(1 + value) that the index is asked about. The first holds for every `f64`.
@@ -42,6 +48,8 @@ struct Logarithm<'a> {
 pub(super) struct Factors<'a> {
     decays: Vec<Decay<'a>>,
     logarithms: Vec<Logarithm<'a>>,
+    /// Whether the scores are negated distances, which can have any sign. All other scores are positive.
+    ranks_by_distance: bool,
 }
 
 /// Returns a number, or the Unix time in seconds of a timestamp.
@@ -57,8 +65,14 @@ fn apply_factor(score: f64, factor: f64) -> f64 {
     if score < 0.0 { score / factor } else { score * factor }
 }
 
+/// Maps all finite scores to a short range of positive numbers, in the same order.
+fn compress_score(score: f64) -> f64 {
+    let magnitude = score.abs().log2().max(-1075.0) + 1075.0;
+    MAX_COMPRESSED_SCORE / 2.0 + magnitude.copysign(score)
+}
+
 impl<'a> Factors<'a> {
-    pub fn new(boosts: &'a [Boost]) -> Result<Self, ApiError> {
+    pub fn new(boosts: &'a [Boost], ranks_by_distance: bool) -> Result<Self, ApiError> {
         let (mut decays, mut logarithms) = (Vec::new(), Vec::new());
         for Boost { field: path, origin, half_life, weight, .. } in boosts {
             if let Some(half_life) = *half_life {
@@ -75,7 +89,7 @@ impl<'a> Factors<'a> {
                 logarithms.push(Logarithm { path, weight, max_factor });
             }
         }
-        Ok(Self { decays, logarithms })
+        Ok(Self { decays, logarithms, ranks_by_distance })
     }
 
     /// Lowers the upper bound of each logarithm to one that holds for the rows in `allowed`. Only
@@ -106,7 +120,8 @@ impl<'a> Factors<'a> {
     }
 
     /// Returns the boosted `score` of `row`. Of an array, the value with the largest factor counts.
-    pub fn compute_score(&self, mut score: f64, row: &Row) -> Result<f64, ApiError> {
+    pub fn compute_score(&self, score: f64, row: &Row) -> Result<f64, ApiError> {
+        let mut score = if score == 0.0 && self.ranks_by_distance { ZERO_SCORE } else { score };
         for Logarithm { path, weight, .. } in &self.logarithms {
             let fields = parse_path_fields(row, path)?;
             let values = collect_path_values(&fields, path).into_iter().filter_map(Value::as_f64);
@@ -119,12 +134,19 @@ impl<'a> Factors<'a> {
                 .filter_map(|value| Some((convert_to_number(value)? - origin).abs() / half_life))
                 .fold(MAX_HALF_LIFE_COUNT, f64::min);
         }
-        let half_life_count = half_life_count.min(MAX_HALF_LIFE_COUNT);
+        if half_life_count >= MAX_HALF_LIFE_COUNT {
+            let fraction = compress_score(score) / MAX_COMPRESSED_SCORE;
+            return Ok(match self.ranks_by_distance {
+                true => MIN_SCORE * (2.0 - fraction),
+                // The positive scores of other rows are above a quarter of 2^`MIN_SCORE_EXPONENT`.
+                false => (MIN_SCORE_EXPONENT.exp2() / 4.0 * fraction).min(score),
+            });
+        }
         let exponent = score.log2() - half_life_count;
         if score > 0.0 && exponent < MIN_SCORE_EXPONENT {
             return Ok((MIN_SCORE_EXPONENT.exp2() * MIN_SCORE_EXPONENT / exponent).min(score));
         }
-        Ok((score * (-half_life_count * score.signum()).exp2()).max(f64::MIN))
+        Ok((score * (-half_life_count * score.signum()).exp2()).max(MIN_SCORE))
     }
 
     /// Returns an upper bound of [`Self::compute_score`] for `score`.
@@ -143,7 +165,7 @@ impl<'a> Factors<'a> {
         };
         let is_bounded = (1.0..f64::INFINITY).contains(&slack)
             && !(0.0..=MIN_SCORE_EXPONENT.exp2()).contains(&min_boosted_score)
-            && min_boosted_score > f64::MIN;
+            && min_boosted_score > MIN_SCORE;
         let decay_ranges = self.decays.iter().filter_map(|decay| decay.create_filter(slack.log2()));
         let logarithm_ranges = self.logarithms.iter().filter_map(|logarithm| {
             let Logarithm { path, weight, max_factor } = logarithm;

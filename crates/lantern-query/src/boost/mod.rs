@@ -28,7 +28,8 @@ pub(crate) async fn rank_with_boost(
     allowed: &RowSelection<'_>,
     limit: usize,
 ) -> Result<RankedRows, ApiError> {
-    let (execution, mut factors) = (coordinator.execution, Factors::new(boosts)?);
+    let (execution, mut factors) =
+        (coordinator.execution, Factors::new(boosts, ranking.ranks_by_distance())?);
     factors.find_upper_bounds(coordinator, allowed).await?;
     let mut seen_rows = BTreeSet::new();
     // The id and the filter of the condition for the rows whose factors are large enough.

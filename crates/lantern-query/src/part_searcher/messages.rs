@@ -39,7 +39,7 @@ pub(crate) struct ResolvedFilter<'a> {
 #[derive(Clone, Copy)]
 pub(crate) enum RowCondition<'a> {
     Filter(ResolvedFilter<'a>),
-    /// Excludes rows of the groups that have reached the cap of `limit_per`, but perhaps not all.
+    /// Excludes rows of the groups that have reached the cap of `limit_per`.
     OutsideGroups {
         path: &'a str,
         groups: CappedGroups<'a>,
@@ -49,9 +49,9 @@ pub(crate) enum RowCondition<'a> {
 #[derive(Clone, Copy)]
 pub(crate) enum CappedGroups<'a> {
     /// The values of the groups with one scalar. Finding their rows takes a lookup for each, and
-    /// omits the rows with several values.
+    /// omits the rows with several values and those that a patch has changed.
     Scalars(&'a [Value]),
-    /// The ascending, indexed scalars of each group. Finding their rows takes a walk over all values.
+    /// The ascending, indexed scalars of each group. Finding all their rows takes a walk over all values.
     ScalarSets(&'a [Vec<Vec<u8>>]),
 }
 

@@ -82,7 +82,7 @@ impl<'a> PathIndex<'a> {
     /// Opens an index of all rows of `part` with the values of its overlay, or returns `None` if its
     /// keys cannot answer for `path`.
     #[lantern_runtime::boxed_future]
-    pub(super) async fn open_complete(
+    async fn open_complete(
         part: &'a PartData,
         schema: &TenantSchema,
         path: &str,

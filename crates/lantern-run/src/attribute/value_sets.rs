@@ -41,8 +41,8 @@ impl<'a> ValueSets<'a> {
         trie
     }
 
-    /// Returns the rows of `part`, dead ones included, that have one of the sets at `path`. The
-    /// result is empty if the keys of `part` cannot answer for `path`.
+    /// Returns the rows of `part`, dead ones included, that have one of the sets at `path`. If the
+    /// keys of `part` cannot answer for `path`, it reads all rows.
     pub async fn find_rows(
         &self,
         part: &PartData,
@@ -51,9 +51,9 @@ impl<'a> ValueSets<'a> {
         options: ReadOptions,
     ) -> Result<FixedBitSet, RunError> {
         let mut rows = FixedBitSet::with_capacity(part.get_summary().row_count as usize);
-        let Some(index) = PathIndex::open_complete(part, schema, path, options).await? else {
-            return Ok(rows);
-        };
+        rows.insert_range(..);
+        let index = PathIndex::open(part, schema, path, &rows, options).await?;
+        rows.clear();
         let _reservation = reserve_memory(rows.len() * size_of::<u32>())?;
         let mut nodes = vec![ROOT_NODE; rows.len()];
         let mut walk = index.walk_whole_range(&KeyRange::cover_scalars());

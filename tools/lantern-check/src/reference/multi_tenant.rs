@@ -8,6 +8,9 @@ use super::ReferenceTenant;
 use super::query::View;
 use super::state::State;
 
+/// The field in which a combined row has its own id, for `limit_per`.
+const OWN_ID_FIELD: &str = "$own_id";
+
 /// Returns an id that sorts by `id`, and then by the tenant's index in the request.
 fn combine_id(id: &str, tenant_index: usize) -> String {
     let digits = String::from_iter(id.bytes().map(|byte| format!("{byte:02x}")));
@@ -33,7 +36,9 @@ pub fn search_tenants(
         let mut view = View::new(state);
         view.hidden_ids = &view.select_ids(None) - &view.select_ids(entry.filter.as_ref());
         for id in view.select_ids(None) {
-            combined.rows.insert(combine_id(id, tenant_index), state.rows[id].clone());
+            let mut row = state.rows[id].clone();
+            row.fields.insert(OWN_ID_FIELD.into(), id.into());
+            combined.rows.insert(combine_id(id, tenant_index), row);
             origins.insert(combine_id(id, tenant_index), (id, &entry.name));
         }
         for (query, ids) in request.queries.iter().zip(&mut allowed_ids) {
@@ -46,12 +51,16 @@ pub fn search_tenants(
     }
     for (query, ids) in combined_request.queries.iter_mut().zip(allowed_ids) {
         if let Query::Search(search) = query {
+            if let Some(rule) = search.limit_per.as_mut().filter(|rule| rule.field == ID_FIELD) {
+                rule.field = OWN_ID_FIELD.into();
+            }
             search.filter =
                 Some(Filter::Field { path: ID_FIELD.into(), condition: Condition::In(ids) });
         }
     }
     response.results = View::execute_request(&combined, &combined_request, Position(0))?;
     for row in response.results.iter_mut().flat_map(|result| result.rows.iter_mut().flatten()) {
+        row.fields.remove(OWN_ID_FIELD);
         let (id, tenant) = origins[&row.id];
         (row.id, row.tenant) = (id.to_owned(), Some(tenant.clone()));
     }

@@ -207,7 +207,8 @@ impl<'a> View<'a> {
             let ids = rank_ids(&scores).into_iter().take(max_count);
             scores = ids
                 .map(|id| {
-                    (id, boost_score(&query.boost, scores[id], |path| self.get_scalars(id, path)))
+                    let get_values = |path: &str| self.get_scalars(id, path);
+                    (id, boost_score(&query.boost, scores[id], query.text.is_none(), get_values))
                 })
                 .collect();
         }
@@ -256,6 +257,13 @@ impl<'a> View<'a> {
         self.get_vector_declaration(field)?;
         let metric =
             query.vector.as_ref().map(|side| self.state.schema.vectors[&side.field].metric);
+        let mut scores = scores.clone();
+        let has_decay = query.boost.iter().any(|boost| boost.half_life.is_some());
+        if has_decay && query.text.is_none() && metric != Some(Metric::Cosine) {
+            let count_worse_rows =
+                |id: &str| ids.iter().filter(|other| scores[**other] < scores[id]).count();
+            scores = scores.keys().map(|&id| (id, count_worse_rows(id) as f64)).collect();
+        }
         let [best, worst] = match (&*ids, metric, &query.text) {
             ([], ..) | (_, Some(Metric::Cosine), None) => [0.0, -1.0],
             _ => [ids[0], ids[ids.len() - 1]].map(|id| scores[id]),

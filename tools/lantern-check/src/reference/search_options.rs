@@ -26,10 +26,14 @@ pub(super) fn check_boost(boost: &Boost) -> Result<(), ApiError> {
 pub(super) fn boost_score(
     boosts: &[Boost],
     mut score: f64,
+    is_distance: bool,
     get_values: impl Fn(&str) -> Vec<Value>,
 ) -> f64 {
     let apply_factor =
         |score: f64, factor| if score < 0.0 { score / factor } else { score * factor };
+    if is_distance && score == 0.0 {
+        score = -1e-200;
+    }
     let mut half_life_count = 0.0;
     for boost in boosts {
         let values = get_values(&boost.field);
@@ -42,12 +46,19 @@ pub(super) fn boost_score(
             score = apply_factor(score, 1.0 + boost.weight.unwrap_or(1.0) * value.ln_1p());
         }
     }
-    let factor = 0.5f64.powf(half_life_count.min(MAX_HALF_LIFE_COUNT));
+    if half_life_count >= MAX_HALF_LIFE_COUNT {
+        let fraction = 0.5 + score.signum() * (score.abs().log2() + 1075.0).max(0.0) / 4400.0;
+        return match is_distance {
+            true => -1e304 * (2.0 - fraction),
+            false => score.min(0.5f64.powi(1002) * fraction),
+        };
+    }
+    let factor = 0.5f64.powf(half_life_count);
     let exponent = score.log2() + factor.log2();
     if score > 0.0 && exponent < -1000.0 {
         return score.min(0.5f64.powi(1000) * 1000.0 / -exponent);
     }
-    apply_factor(score, factor)
+    apply_factor(score, factor).max(-1e304)
 }
 
 /// Orders `ids`, which start in rank order, by maximal marginal relevance.
