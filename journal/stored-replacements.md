@@ -23,7 +23,7 @@ A command that is killed just before its exit leaves the same bucket as one that
 |---|---|
 | Before the staging tenant | The entry, with the incarnation to purge |
 | Before the manifest write of the swap | The position and the incarnation that this write creates |
-| After that write | An applied replacement, which is never removed |
+| After that write | Nothing more. `cluster/applied-replacements` gets the entry, and keeps it for good |
 | Before the purge of the staging tenant | A flag in the entry |
 
 The manifest and the entry are two objects, so a kill can fall between the swap and its record. The rerun then compares the manifest with the stored incarnation and position.
@@ -42,3 +42,11 @@ That bucket equals the one after the command's own purge, so for a day the same 
 
 A model tester's sweep on real processes killed 119 replacements beside a writer. It had allowed a rerun to discard commits once the entry was removed, and had required the exit status 0.
 It now requires every commit, and allows the refusal that names `--supersede` after a kill at a write of the entry. It passes in that form.
+
+## What a model tester then found
+
+- The applied replacements were at first a new field of `cluster/pending-restores`. Any `restore --tenant` of 0.4.0 rewrote that object without it, and a rerun then purged later commits. They now have an object of their own.
+  The test is `replacement_is_remembered_after_the_pending_restores_are_rewritten`.
+- A rerun recognized the backup's copy by its position, which a rebuilt database can reuse. It then exited with 0 and left the old rows. It now compares a hash of the copy's state.
+  The test is `repeated_replacement_refuses_another_copy_at_the_same_position`.
+- The command fails while `cluster/id` differs from the id with which the node started. That stays, since the id is the only proof that the node serves the bucket. The error now says to restart the node.

@@ -3,7 +3,10 @@
 
 use anyhow::{Context, Result, ensure};
 use lantern_api::{NewerFormat, check_format_version};
+use lantern_bucket::{CasOutcome, Etag};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{Database, database::PRIORITY};
 
 const FORMAT_VERSION: u32 = 1;
 const CHECKSUM_FIELD: &str = ",\"checksum\":";
@@ -13,6 +16,14 @@ struct VersionedObject<'a, T> {
     version: u32,
     #[serde(flatten)]
     fields: &'a T,
+}
+
+#[derive(Serialize)]
+struct UniqueObject<T> {
+    /// Random, so that no two versions have the same ETag.
+    nonce: u64,
+    #[serde(flatten)]
+    fields: T,
 }
 
 #[derive(Deserialize)]
@@ -50,4 +61,43 @@ pub(crate) fn decode_named_object<T: DeserializeOwned>(
         true => error.context(format!("object {key} needs a newer Lantern")),
         false => error.context(format!("object {key} is damaged; {repair_advice}")),
     })
+}
+
+impl Database {
+    /// Returns the object `key` with its ETag, or the default if it does not exist.
+    pub(crate) async fn read_json_object<T: DeserializeOwned + Default>(
+        &self,
+        key: &str,
+        repair_advice: &str,
+    ) -> Result<(T, Option<Etag>)> {
+        let Some(object) = self.bucket.get(key, PRIORITY).await? else {
+            return Ok(Default::default());
+        };
+        Ok((decode_named_object(key, &object.bytes, repair_advice)?, Some(object.etag)))
+    }
+
+    /// Applies `update` to the object `key` by compare-and-swap, unless it fails.
+    pub(crate) async fn update_json_object<T>(
+        &self,
+        key: &str,
+        repair_advice: &str,
+        update: impl Fn(&mut T) -> Result<()>,
+    ) -> Result<()>
+    where
+        T: Serialize + DeserializeOwned + Default + Clone + PartialEq,
+    {
+        loop {
+            let (old, etag): (T, _) = self.read_json_object(key, repair_advice).await?;
+            let mut fields = old.clone();
+            update(&mut fields)?;
+            if fields == old {
+                return Ok(());
+            }
+            let bytes = encode_object(&UniqueObject { nonce: self.runtime.random_u64(), fields })?;
+            let write = self.bucket.compare_and_swap(key, etag.as_ref(), bytes.into(), PRIORITY);
+            if let CasOutcome::Won(_) = write.await? {
+                return Ok(());
+            }
+        }
+    }
 }

@@ -42,7 +42,10 @@ pub use lantern_cluster::BACKUP_CATALOG_KEY as CATALOG_KEY;
 pub use legacy_record::{LEGACY_RECORD_KEY, decode_legacy_generations};
 pub use pending_restores::{PENDING_RESTORES_KEY, check_pending_restores};
 pub use record::{RECORD_KEY, decode_generations, find_lost_record};
-pub use replacement::{ClusterConnection, ReplacementOutcome, replace_tenant};
+pub use replacement::{
+    APPLIED_REPLACEMENTS_KEY, ClusterConnection, ReplacementOutcome, check_applied_replacements,
+    replace_tenant,
+};
 pub use restore::restore_database;
 pub use selection::RestoreOptions;
 pub use versions::{ManifestVersions, VERSIONS_KEY};

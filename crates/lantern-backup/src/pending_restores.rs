@@ -8,20 +8,16 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use lantern_api::{Position, TenantName};
-use lantern_bucket::{CasOutcome, Etag};
 use lantern_history::backup::is_recovered_after;
 use lantern_log::{Manifest, ManifestState};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Database,
-    checked_json::{decode_named_object, decode_object, encode_object},
-    database::PRIORITY,
-    replacement::{AppliedReplacement, PendingReplacement},
-};
+use crate::{Database, checked_json::decode_object, replacement::PendingReplacement};
 
 /// The key of a database's object with the unfinished restores and replacements.
 pub const PENDING_RESTORES_KEY: &str = "cluster/pending-restores";
+
+const REPAIR_ADVICE: &str = "put it back, or delete it to abandon the unfinished restores";
 
 /// One tenant of a restore command that has not succeeded.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -47,14 +43,9 @@ impl PendingRestore {
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PendingRestores {
-    /// Random, so that no two versions have the same ETag.
-    nonce: u64,
     pub restores: Vec<PendingRestore>,
     /// By the name of the tenant to replace.
     pub replacements: BTreeMap<TenantName, PendingReplacement>,
-    /// The last replacement that each command has applied to each name. They are never removed.
-    #[serde(default)]
-    pub applied_replacements: Vec<AppliedReplacement>,
 }
 
 impl PendingRestores {
@@ -78,16 +69,8 @@ pub fn check_pending_restores(bytes: &[u8]) -> Result<()> {
 }
 
 impl Database {
-    async fn read_restores_object(&self) -> Result<(PendingRestores, Option<Etag>)> {
-        let Some(object) = self.bucket.get(PENDING_RESTORES_KEY, PRIORITY).await? else {
-            return Ok(Default::default());
-        };
-        let advice = "put it back, or delete it to abandon the unfinished restores";
-        Ok((decode_named_object(PENDING_RESTORES_KEY, &object.bytes, advice)?, Some(object.etag)))
-    }
-
     pub(crate) async fn read_pending_restores(&self) -> Result<PendingRestores> {
-        Ok(self.read_restores_object().await?.0)
+        Ok(self.read_json_object(PENDING_RESTORES_KEY, REPAIR_ADVICE).await?.0)
     }
 
     /// Applies `update` by compare-and-swap, unless it fails.
@@ -95,21 +78,7 @@ impl Database {
         &self,
         update: impl Fn(&mut PendingRestores) -> Result<()>,
     ) -> Result<()> {
-        loop {
-            let (old, etag) = self.read_restores_object().await?;
-            let mut new = old.clone();
-            update(&mut new)?;
-            if new == old {
-                return Ok(());
-            }
-            new.nonce = self.runtime.random_u64();
-            let bytes = encode_object(&new)?.into();
-            let write =
-                self.bucket.compare_and_swap(PENDING_RESTORES_KEY, etag.as_ref(), bytes, PRIORITY);
-            if let CasOutcome::Won(_) = write.await? {
-                return Ok(());
-            }
-        }
+        self.update_json_object(PENDING_RESTORES_KEY, REPAIR_ADVICE, update).await
     }
 
     /// Fails if a restore needs the backup's `copy`, which `manifest` of this database would replace.

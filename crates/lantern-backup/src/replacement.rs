@@ -32,7 +32,8 @@ use lantern_history::backup::encode_backup_state;
 use lantern_log::{Manifest, ManifestState};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::applied::AppliedReplacement;
+pub use self::applied::{APPLIED_REPLACEMENTS_KEY, check_applied_replacements};
+use self::applied::{AppliedReplacement, hash_copy};
 use crate::{
     Database, RestoreOptions,
     claim::format_hash,
@@ -82,6 +83,9 @@ pub(crate) struct PendingReplacement {
     command_hash: String,
     start_time_ms: u64,
     source_position: Position,
+    /// The [`hash_copy`] of the selected copy. Release 0.4.0 does not store it.
+    #[serde(default)]
+    source_hash: Option<u64>,
     /// The incarnation to purge, or `None` if the name was not in use.
     incarnation: Option<Epoch>,
     staging_name: TenantName,
@@ -168,7 +172,7 @@ pub async fn replace_tenant(
             }
         }
     }
-    let applied_replacements = target.read_pending_restores().await?.applied_replacements;
+    let applied_replacements = target.read_applied_replacements().await?;
     if let Some(applied) =
         applied_replacements.iter().find(|old| old.name == *name && is_same_request(&old.entry))
     {
@@ -195,6 +199,7 @@ pub async fn replace_tenant(
         command_hash,
         start_time_ms: target.get_unix_time_ms(),
         source_position: source.checkpoint_position,
+        source_hash: Some(hash_copy(&source)),
         incarnation,
         staging_name: create_staging_name(target, name)?,
         old_staging_names: interrupted.iter().flat_map(Replacement::list_staging_names).collect(),
@@ -232,7 +237,7 @@ impl<'a, C: ClusterConnection> Replacement<'a, C> {
         name: &'a TenantName,
         entry: PendingReplacement,
     ) -> Result<Self> {
-        let applied_replacements = target.read_pending_restores().await?.applied_replacements;
+        let applied_replacements = target.read_applied_replacements().await?;
         let is_applied =
             applied_replacements.iter().any(|old| old.entry.staging_name == entry.staging_name);
         let mut replacement = Self { target, cluster, name, entry, is_applied };
@@ -400,18 +405,15 @@ impl<'a, C: ClusterConnection> Replacement<'a, C> {
 
     /// Stores that step 3 is complete.
     async fn mark_applied(&mut self) -> Result<()> {
-        let applied = AppliedReplacement { name: self.name.clone(), entry: self.entry.clone() };
         let update = self.target.update_pending_restores(|pending| {
             self.check_entry(pending.replacements.get(self.name) == Some(&self.entry))?;
-            pending.applied_replacements.retain(|old| {
-                (&old.name, &old.entry.command_hash) != (self.name, &self.entry.command_hash)
-            });
-            pending.applied_replacements.push(applied.clone());
             // The replacement has superseded the unfinished restores into its name.
             pending.restores.retain(|old| old.name != *self.name);
             Ok(())
         });
         update.await?;
+        let applied = AppliedReplacement { name: self.name.clone(), entry: self.entry.clone() };
+        self.target.insert_applied_replacement(applied).await?;
         self.is_applied = true;
         Ok(())
     }

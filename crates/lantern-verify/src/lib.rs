@@ -29,7 +29,8 @@ use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use lantern_api::TenantName;
 use lantern_backup::{
-    ManifestVersions, PENDING_RESTORES_KEY, VERSIONS_KEY, check_pending_restores,
+    APPLIED_REPLACEMENTS_KEY, ManifestVersions, PENDING_RESTORES_KEY, VERSIONS_KEY,
+    check_applied_replacements, check_pending_restores,
 };
 use lantern_bucket::{Bucket, BucketError, Priority, SCAN_CONCURRENCY};
 use lantern_cluster::{
@@ -227,11 +228,15 @@ impl Verifier<'_> {
     }
 
     async fn check_cluster_objects(&mut self, has_names: bool) -> Result<(), VerifyError> {
-        if let Some(object) = self.bucket.get(PENDING_RESTORES_KEY, PRIORITY).await?
-            && let Err(error) = check_pending_restores(&object.bytes)
-        {
-            self.report
-                .add_finding(Finding::from_json_error(PENDING_RESTORES_KEY, error.as_ref()), None);
+        for (key, check_object) in [
+            (PENDING_RESTORES_KEY, check_pending_restores as fn(&[u8]) -> _),
+            (APPLIED_REPLACEMENTS_KEY, check_applied_replacements),
+        ] {
+            if let Some(object) = self.bucket.get(key, PRIORITY).await?
+                && let Err(error) = check_object(&object.bytes)
+            {
+                self.report.add_finding(Finding::from_json_error(key, error.as_ref()), None);
+            }
         }
         if Cluster::is_database_id_damaged(self.bucket).await? {
             let problem = "the id is missing or has a wrong checksum";

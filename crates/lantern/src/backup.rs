@@ -125,10 +125,10 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         progress.set_length(1);
         let cluster = ClientConnection(connection.create_client()?);
         let database_id = (target.read_id().await?)
-            .context("--replace needs a running cluster, but --bucket has no object cluster/id")?;
+            .context("--replace needs a running cluster, but --bucket has no object cluster/id; if it was lost, restart the node at --url")?;
         cluster.0.require_database(encode_database_id(&database_id));
         cluster.0.get_cluster_status::<IgnoredAny>().await.context(
-            "the node at --url is unavailable or does not serve --bucket, or --token lacks admin on all tenants",
+            "the node at --url is unavailable or does not serve --bucket, or --token lacks admin on all tenants; if cluster/id was lost or damaged after that node started, restart it",
         )?;
         replace_tenant(source, &location, target, &cluster, &options).await.map(format_replacement)
     })

@@ -570,3 +570,27 @@ async fn repeated_command_succeeds_only_while_the_tenant_equals_the_selected_cop
     tenant.replace_with(&backup, &create_superseding_options(&message)).await.unwrap();
     tenant.assert_replaced(&settings).await;
 }
+
+#[lantern_virtual_time::test]
+async fn replacement_is_remembered_after_the_pending_restores_are_rewritten() {
+    let (tenant, backup, _) = create_changed_tenant().await;
+    tenant.replace_from(&backup).await.unwrap();
+    tenant.upsert_row("c", "x").await;
+    // Release 0.4.0 keeps only the unfinished commands, and none is left.
+    tenant.cluster.store.overwrite_object(lantern_backup::PENDING_RESTORES_KEY, None);
+    assert!(tenant.replace_from(&backup).await.unwrap_err().contains("--supersede"));
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "c"]));
+}
+
+#[lantern_virtual_time::test]
+async fn repeated_replacement_refuses_another_copy_at_the_same_position() {
+    let (tenant, backup, _) = create_changed_tenant().await;
+    let position = tenant.replace_from(&backup).await.unwrap().source_position;
+    let (other, other_backup) = (TestTenant::start(DAY_SECONDS).await, MemoryBucket::default());
+    other.upsert_row("y", "x").await;
+    assert_eq!(other.upsert_row("z", "x").await, position.0);
+    other.write_backup(&other_backup).await.unwrap();
+    let message = tenant.replace_from(&other_backup).await.unwrap_err();
+    tenant.replace_with(&other_backup, &create_superseding_options(&message)).await.unwrap();
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["y", "z"]));
+}
