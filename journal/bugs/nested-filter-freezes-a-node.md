@@ -22,3 +22,6 @@ every level, so it cost size × depth. Its second spelling, for deep filters, ha
 
 **Tests.** `filter_cost.rs` in `lantern-api` counts allocated bytes for each kind of nesting. `test_filter_at_a_limit_has_the_same_result_on_every_route` and
 `test_request_is_charged_for_its_memory_before_it_is_parsed` use real nodes. `cursors_of_the_previous_release_are_valid` shows that the new encoder gives the same text.
+
+**Afterwards.** A model tester sent 14,000 requests with unusual JSON to owners of both releases, and saw no hidden row. The edit had moved `type` to the front of each query, which made the owner
+reject a duplicate key that it otherwise accepts, so members now keep their order. One difference from 0.4.0 stays: if both the token's filter and the request's have over 61 levels, their conjunction exceeds the depth limit.

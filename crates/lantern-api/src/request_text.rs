@@ -3,35 +3,38 @@
 //! The parts that stay are copied as the client wrote them. So an edit takes a pass over the text, and
 //! the owner applies the limits to the same spelling as on every other route.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::borrow::Cow;
 
 use compact_str::CompactString;
 
 use crate::{
     ApiError, find_excessive_nesting, limits::MAX_JSON_DEPTH, parse::strip_byte_order_mark,
-    split_json_array, split_json_object, write_json_object,
+    split_json_array, visit_members, write_json_object,
 };
 
 /// The depth of a request's `filter` that leaves room for an enclosing `$and` and its list.
 const MAX_WRAPPED_FILTER_DEPTH: usize = MAX_JSON_DEPTH - 3;
 
-/// A JSON object whose values are unparsed text.
+/// A JSON object whose values are unparsed text. Its members keep their order.
 #[derive(Default)]
-pub struct ObjectText<'a>(BTreeMap<CompactString, Cow<'a, str>>);
+pub struct ObjectText<'a>(Vec<(CompactString, Cow<'a, str>)>);
 
 impl<'a> ObjectText<'a> {
     pub fn parse(json: &'a [u8]) -> Result<Self, ApiError> {
-        let members = split_json_object(strip_byte_order_mark(json))
+        let mut members = Vec::new();
+        visit_members(strip_byte_order_mark(json), |key, value| members.push((key, value.into())))
             .ok_or_else(|| ApiError::invalid_request("expected a JSON object"))?;
-        Ok(Self(members.into_iter().map(|(key, value)| (key, value.into())).collect()))
+        Ok(Self(members))
     }
 
     pub fn insert_value(&mut self, key: &str, json: impl Into<Cow<'a, str>>) {
-        self.0.insert(key.into(), json.into());
+        self.remove_value(key);
+        self.0.push((key.into(), json.into()));
     }
 
+    /// Removes every member with `key`, and returns the last value, which is the one that a parser keeps.
     pub fn remove_value(&mut self, key: &str) -> Option<Cow<'a, str>> {
-        self.0.remove(key)
+        self.0.extract_if(.., |(name, _)| name == key).last().map(|(_, value)| value)
     }
 
     /// Calls `edit` with the index and the members of each object in the list at `key`.
@@ -61,12 +64,9 @@ impl<'a> ObjectText<'a> {
         Ok(())
     }
 
-    /// The key `type` comes first, which lets the parser of a query stream the others.
     pub fn encode(&self) -> String {
-        let mut members = Vec::from_iter(self.0.iter().map(|(key, value)| (key, value.as_ref())));
-        members.sort_by_key(|(key, _)| *key != "type");
         let mut output = Vec::new();
-        write_json_object(&mut output, members);
+        write_json_object(&mut output, self.0.iter().map(|(key, value)| (key, value.as_ref())));
         String::from_utf8(output).expect("all keys and values are strings")
     }
 }

@@ -56,3 +56,14 @@ proptest! {
         );
     }
 }
+
+#[test]
+fn edited_object_keeps_its_order_and_no_duplicate_of_a_changed_key() {
+    let deep_filter = format!("{}{{}}{}", r#"{"$not":"#.repeat(61), "}".repeat(61));
+    let filter = format!(r#"{{"$and":[{{"a":1}}],"$not":{deep_filter},"\u0024and":[{{"b":2}}]}}"#);
+    let body = format!(r#"{{"z":1,"filter":{filter},"type":2}}"#);
+    let mut text = lantern_api::ObjectText::parse(body.as_bytes()).unwrap();
+    text.add_filter(r#"{"c":3}"#).unwrap();
+    let expected_filter = format!(r#"{{"$not":{deep_filter},"$and":[{{"c":3}},{{"b":2}}]}}"#);
+    assert_eq!(text.encode(), format!(r#"{{"z":1,"type":2,"filter":{expected_filter}}}"#));
+}

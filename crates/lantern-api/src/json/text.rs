@@ -38,13 +38,21 @@ fn visit_items<'a>(
 /// Returns the names and unparsed values of the object `json`, or `None` if it is not one.
 pub fn split_json_object(json: &[u8]) -> Option<BTreeMap<CompactString, &str>> {
     let mut members = BTreeMap::new();
+    visit_members(json, |name, value| _ = members.insert(name, value))?;
+    Some(members)
+}
+
+/// Calls `visit_member` with each name and unparsed value of the object `json`, in their order.
+pub(crate) fn visit_members<'a>(
+    json: &'a [u8],
+    mut visit_member: impl FnMut(CompactString, &'a str),
+) -> Option<()> {
     visit_items(simdutf8::basic::from_utf8(json).ok()?, ['{', '}'], |text| {
         let (name, _, rest) = split_first_value(text)?;
         let (IgnoredAny, value, rest) = split_first_value(rest.strip_prefix(':')?)?;
-        members.insert(name, value);
+        visit_member(name, value);
         Some(rest)
-    })?;
-    Some(members)
+    })
 }
 
 /// Returns the unparsed elements of the array `json`, or `None` if it is not one.
