@@ -70,3 +70,23 @@ The unit tests of `StoreClock` were rewritten, because most asserted the result 
 | `outvoted_peer_does_not_widen_the_range_while_another_peer_is_down`, `peer_that_restarts_on_another_address_does_not_outvote_the_store`, `peer_that_restarts_on_another_address_does_not_confirm_the_store` | The number of peers no longer matters. `one_right_clock_bounds_the_time_whatever_the_others_do` has peers that join and leave |
 | `peers_that_a_fast_store_rejects_count_after_their_eviction`, `peer_that_a_drifting_store_rejects_counts_after_its_eviction` | `peer_that_the_store_rejects_counts_while_it_sends_probes`, `jump_that_all_clocks_share_reaches_the_cutoff_after_a_day`, and with real nodes `right_clock_of_an_evicted_node_counts_while_the_store_is_hours_off` |
 | `evicted_peer_whose_clock_jumped_back_delays_no_expiry`, and the expected failure `slow_peer_that_the_store_accepts_loses_its_vote_when_it_leaves` | `clock_of_a_stopped_peer_ceases_to_count` |
+
+## The two costs of one wrong clock cannot be removed
+
+A model reviewer counted two effects of this design as regressions: one slow clock delays all erasure without a bound, and one that is 3 s off makes `at_time` refuse the times near commits. Release 0.3.0 outvoted that clock.
+Both follow from the promise that one right clock suffices. Compare two runs with the same requests, in which node B's clock reads D less than those of the store and of all other nodes:
+
+- In the first run, B is D behind and the others are right.
+- In the second, B is right and the others are D ahead. It takes place D earlier.
+
+Every clock shows the same value at the same step of both runs, so every node acts alike in both.
+
+**Times.** Let the majority's clocks show T at a commit, and let a client read at T − D/2. The right answer lacks the commit in the first run, and has it in the second. So any answer is wrong in one of them, and only a refusal is right in both.
+
+**Erasure.** Suppose that the clocks agreed when a state was replaced, and began to differ afterwards: B's jumped back in the first run, and the others' jumped ahead in the second, while all nodes were stopped, so that no monotonic clock measured that time.
+If the state is erased at most L late in the first run, it is erased at least D − L early in the second. A bound L on the delay is therefore a loss of retained data for every D above L.
+
+**What is not impossible.** A process that has run without interruption since the state was replaced could measure its age on the monotonic clock, and erase it on time. That was not built. It helps only if a node's uptime exceeds the retention, so the delay would still have no bound,
+and it would let one jump of one monotonic clock erase data early, where that clock now can only delay an expiry.
+
+The alternative is the vote of 0.3.0, which erased history early and selected wrong states when most clocks shared an error. A late erasure and a refusal end when the operator corrects or stops the node that `lantern status` names. An early erasure cannot be undone.

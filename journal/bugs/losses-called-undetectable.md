@@ -20,6 +20,6 @@ It also shifts the random latencies of every simulated test, and four unrelated 
 | `concurrent_commits_stay_within_the_memtable_limit_and_a_quiet_tenant_is_admitted` | 3 of 20 | 2 of 20 |
 | `tenants_are_listed_while_the_store_never_returns_a_manifest` | 1 of 100 | 2 of 100 |
 | `index_of_three_caches_is_searched_without_the_bucket` | 3 of 12 | 2 of 12 |
-| `drain_under_steady_writes_on_a_slow_link_moves_the_tenant` | 2 of 13 | 0 of 13 |
+| `drain_under_steady_writes_on_a_slow_link_moves_the_tenant` | 2 of 13 | 1 of 51 |
 
-At least the first three show faults that 0.4.0 has too. The wait can land once those are fixed; changing their seeds would hide them.
+All four also fail on 0.4.0 with other seeds. The wait can land once their causes are fixed; changing their seeds would hide those.
