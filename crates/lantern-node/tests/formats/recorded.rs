@@ -31,6 +31,23 @@ fn remove_new_keys(actual: &mut Value, expected: &Value) {
     }
 }
 
+/// Releases up to 0.4.0 skipped the positions that have the same timestamp as the history's start. So
+/// `reply` must name the first readable position, and that must not be later than the `recorded` one.
+async fn check_earliest_position(node: &Node, tenant: &str, reply: &Value, recorded: &Value) {
+    let [position, recorded] =
+        [reply, recorded].map(|range| range["earliest_position"].as_u64().unwrap());
+    assert!(position <= recorded, "{reply}");
+    for past_position in position.saturating_sub(1)..=recorded {
+        let read = json!({"at_position": past_position, "queries": [{"type": "scan"}]});
+        let error = send_request(node, tenant, Query, read).await["error"].take();
+        assert_eq!(
+            error["code"].as_str(),
+            (past_position < position).then_some("snapshot_expired"),
+            "{past_position}"
+        );
+    }
+}
+
 /// Expects the replies in `file_name`, before and after a compaction of their tenants.
 async fn check_replies(node: &Node, file_name: &str) {
     let text = fs::read_to_string(get_fixture_path(file_name)).unwrap();
@@ -43,6 +60,10 @@ async fn check_replies(node: &Node, file_name: &str) {
             let mut reply = send_request(node, tenant, operation.clone(), request.clone()).await;
             assert!(reply["error"].is_null(), "{tenant} {request}: {reply}");
             remove_new_keys(&mut reply, expected);
+            if *operation == GetHistory {
+                check_earliest_position(node, tenant, &reply, expected).await;
+                reply["earliest_position"] = expected["earliest_position"].clone();
+            }
             assert_eq!(&reply, expected, "{tenant} {operation:?} {request} after {preparation:?}");
         }
     }
