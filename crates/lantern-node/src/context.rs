@@ -15,7 +15,7 @@ use lantern_cluster::{
     ChangeReason, Channel, Cluster, Health, HostId, NodeId, Peer, TransportError,
 };
 use lantern_log::{Log, NodeIdentity};
-use lantern_runtime::Runtime;
+use lantern_runtime::{Runtime, Timestamp};
 use lantern_tenant::TenantContext;
 use serde::de::DeserializeOwned;
 
@@ -101,8 +101,9 @@ impl NodeContext {
     }
 
     /// Returns the result of an attempt that must not go on, because `write_deadline` has passed.
-    pub fn refuse_expired_write(&self, write_deadline: Option<Duration>) -> Option<AttemptResult> {
-        (write_deadline? <= self.runtime.now())
+    pub fn refuse_expired_write(&self, write_deadline: Option<Timestamp>) -> Option<AttemptResult> {
+        let deadline = write_deadline?;
+        (self.runtime.read_timestamp().measure_time_until(deadline).is_zero())
             .then(|| AttemptResult::Retry { reason: EXPIRED_WRITE_REASON.to_owned() })
     }
 

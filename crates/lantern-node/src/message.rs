@@ -9,6 +9,7 @@ use lantern_api::{ClockSample, Epoch, RequestConditions, TenantName, TenantOpera
 use lantern_cluster::{Envelope, NodeId, NodeLoad, Peer, PeerMessage};
 use lantern_encoding::{Encoding, MalformedValue};
 use lantern_log::SealRequest;
+use lantern_runtime::Timestamp;
 use lantern_tenant::{FeedUpdate, ReadPosition};
 use serde::{Deserialize, Serialize};
 
@@ -124,6 +125,22 @@ pub(crate) struct RoutingContext {
     /// In a message, the process whose clock `write_deadline` is on. Release 0.4.0 does not send it.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub deadline_clock: Option<NodeId>,
+    /// `write_deadline` on this node's wall clock. It is never sent, since that clock may be wrong.
+    #[serde(skip)]
+    pub unix_deadline: Option<Duration>,
+}
+
+impl RoutingContext {
+    /// Returns the deadline on both clocks of this node. The write expires when either reaches it.
+    pub fn get_write_deadline(self) -> Option<Timestamp> {
+        Some(Timestamp { monotonic_time: self.write_deadline?, unix_time: self.unix_deadline? })
+    }
+
+    pub fn with_write_deadline(self, deadline: Option<Timestamp>) -> Self {
+        let (write_deadline, unix_deadline) =
+            deadline.map(|time| (time.monotonic_time, time.unix_time)).unzip();
+        Self { write_deadline, unix_deadline, ..self }
+    }
 }
 
 /// Keeps a copy of a request that arrives late from taking effect. A fence without a value admits
@@ -225,7 +242,7 @@ mod tests {
                 operation: TenantOperation::GetRequest { request_id },
                 conditions: RequestConditions { incarnation: Some(Epoch(3)), ..Default::default() },
                 trace_id,
-                routing: RoutingContext { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None), request_age: Duration::from_millis(3), write_deadline: None, deadline_clock: None },
+                routing: RoutingContext { unusable_owner: Some(NodeId(7)), is_successor: true, fence: Fence::Epoch(None), request_age: Duration::from_millis(3), ..Default::default() },
             });
             let envelope = Envelope { version, channel: Channel::Node };
             let message = header.encode_request(envelope, &body);

@@ -19,6 +19,12 @@ impl Timestamp {
             .max(self.unix_time.saturating_sub(earlier.unix_time))
     }
 
+    /// Returns the time until the first clock reaches `deadline`, which is zero if one has.
+    pub fn measure_time_until(self, deadline: Self) -> Duration {
+        (deadline.monotonic_time.saturating_sub(self.monotonic_time))
+            .min(deadline.unix_time.saturating_sub(self.unix_time))
+    }
+
     pub fn add_duration(self, duration: Duration) -> Self {
         Self {
             monotonic_time: self.monotonic_time + duration,

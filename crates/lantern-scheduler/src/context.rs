@@ -60,6 +60,8 @@ pub struct WorkContext {
     pub tenant: TenantKey,
     /// A value of `Runtime::now`. That of a merge only orders its bucket requests.
     pub deadline: Option<Duration>,
+    /// A write's `deadline` on the wall clock, which also counts a pause that stops the monotonic clock.
+    pub unix_deadline: Option<Duration>,
 }
 
 tokio::task_local! {
@@ -72,7 +74,7 @@ impl WorkContext {
 
     /// Creates a context without a deadline.
     pub const fn new(class: Class, tenant: TenantKey) -> Self {
-        Self { class, tenant, deadline: None }
+        Self { class, tenant, deadline: None, unix_deadline: None }
     }
 
     /// Returns the innermost attached context, or [`Self::NODE`].

@@ -159,7 +159,8 @@ async fn serve_socket(
     let backlog = socket.backlog.clone();
     match acceptor {
         Some(acceptor) => {
-            let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
+            let handshake = backlog.run_connection(acceptor.accept(socket));
+            let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
             backlog.finish_handshake();
             Box::pin(serve_connection(stream, backlog, state, watcher, head_permits)).await
         }

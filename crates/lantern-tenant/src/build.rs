@@ -59,7 +59,7 @@ pub(crate) async fn merge_parts(
         }
         Ok(merge)
     };
-    let context = WorkContext { class, tenant: scope.get_tenant_key(), deadline };
+    let context = WorkContext { deadline, ..WorkContext::new(class, scope.get_tenant_key()) };
     scope.spawn_with_context(context, size, build).abort_on_drop().await
 }
 

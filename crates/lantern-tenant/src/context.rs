@@ -212,7 +212,9 @@ impl TenantContext {
     /// Refuses the current request if the deadline of its [`WorkContext`] has passed. Its sender may
     /// have written newer values since, which it must not overwrite.
     pub fn check_write_deadline(&self) -> Result<(), ApiError> {
-        if WorkContext::get_current().deadline.is_some_and(|time| time <= self.store.runtime.now())
+        let WorkContext { deadline, unix_deadline, .. } = WorkContext::get_current();
+        if deadline.is_some_and(|time| time <= self.store.runtime.now())
+            || unix_deadline.is_some_and(|time| time <= self.store.runtime.get_unix_time())
         {
             let message = "the request was not sequenced within its timeout";
             return Err(ApiError::new(ErrorCode::Unavailable, message));

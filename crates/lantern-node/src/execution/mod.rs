@@ -15,7 +15,7 @@ use lantern_api::{
     ApiError, ClockSample, DEFAULT_TIMEOUT_MS, ErrorCode, Outcome, PinRequest, Position,
     PositionResponse, QueryRequest, ResolveRequest, Schema, TenantOperation, check_request_id,
 };
-use lantern_runtime::AbortOnDrop;
+use lantern_runtime::{AbortOnDrop, Timestamp};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
 use lantern_tenant::TenantError;
 use serde::Deserialize;
@@ -68,7 +68,7 @@ impl Executor {
         open: &Arc<OpenTenant>,
         request: &NodeRequest,
         arrival_time: Duration,
-        write_deadline: Option<Duration>,
+        write_deadline: Option<Timestamp>,
     ) -> Option<AttemptResult> {
         if let Some(refusal) = (self.context.refuse_expired_write(write_deadline))
             .or_else(|| self.context.refuse_undatable_write(&request.operation))
@@ -82,7 +82,9 @@ impl Executor {
         let context = WorkContext {
             class: if request.operation.is_query_work() { Class::Query } else { Class::Commit },
             tenant: TenantKey::from_name(open.name.as_str()),
-            deadline: reply_deadline.map(|time| time.min(write_deadline.unwrap_or(time))),
+            deadline: reply_deadline
+                .map(|time| write_deadline.map_or(time, |limit| time.min(limit.monotonic_time))),
+            unix_deadline: reply_deadline.and(write_deadline).map(|limit| limit.unix_time),
         };
         let mut clock = None;
         let result = match context.enter(|| self.sequence_directly(open, request)) {

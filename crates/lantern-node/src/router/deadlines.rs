@@ -9,6 +9,8 @@
 //! - The transit between nodes, which a partition or a pause of the sender can prolong. The sender
 //!   therefore converts the deadline to the receiver's monotonic clock, which it knows from probes.
 //!
+//! A deadline is on both clocks of its node, since a hypervisor may stop the monotonic one in a pause.
+//!
 //! Each of these bounds can make a deadline too early, but not too late. So a serving node answers an
 //! expired attempt with `Retry`, and only the first node refuses the request. The last check is in
 //! the sequencer, under the lock that assigns positions.
@@ -57,7 +59,7 @@ impl Router {
         request: &NodeRequest,
         arrival: Arrival,
         request_age: Duration,
-    ) -> Option<Duration> {
+    ) -> Option<Timestamp> {
         let class = classify_operation(&request.operation);
         class.has_effect().then(|| {
             let now = self.context.runtime.read_timestamp();
@@ -66,7 +68,7 @@ impl Router {
                 // Such a write never times out, so only the start of each attempt has a deadline.
                 false => Duration::ZERO,
             };
-            now.monotonic_time + self.context.options.commit_timeout.saturating_sub(age)
+            now.add_duration(self.context.options.commit_timeout.saturating_sub(age))
         })
     }
 
@@ -78,8 +80,10 @@ impl Router {
         target: &Peer,
     ) -> Option<RoutingContext> {
         let cluster = &self.context.cluster;
-        let write_deadline = match routing.write_deadline {
-            Some(time) if cluster.get_write_version() >= RELEASE_0_4_WRITE_VERSION => {
+        let write_deadline = match routing.get_write_deadline() {
+            Some(deadline) if cluster.get_write_version() >= RELEASE_0_4_WRITE_VERSION => {
+                let now = self.context.runtime.read_timestamp();
+                let time = now.monotonic_time + now.measure_time_until(deadline);
                 Some(cluster.convert_to_peer_time(target.id, time)?)
             }
             _ => None,
@@ -95,11 +99,14 @@ impl Router {
         request: &NodeRequest,
         routing: RoutingContext,
         arrival: Arrival,
-    ) -> Option<Duration> {
+    ) -> Option<Timestamp> {
         if routing.deadline_clock.is_some_and(|id| id != self.context.get_local().id) {
-            return Some(Duration::ZERO);
+            return Some(arrival.earliest_time);
         }
-        (routing.write_deadline)
-            .or_else(|| self.compute_write_deadline(request, arrival, routing.request_age))
+        let Some(deadline) = routing.write_deadline else {
+            return self.compute_write_deadline(request, arrival, routing.request_age);
+        };
+        let start = arrival.earliest_time;
+        Some(start.add_duration(deadline.saturating_sub(start.monotonic_time)))
     }
 }

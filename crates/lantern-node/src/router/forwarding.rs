@@ -24,7 +24,7 @@ impl Router {
         request: &NodeRequest,
         routing: RoutingContext,
     ) -> AttemptResult {
-        if let Some(refusal) = self.context.refuse_expired_write(routing.write_deadline) {
+        if let Some(refusal) = self.context.refuse_expired_write(routing.get_write_deadline()) {
             return refusal;
         }
         let Some(routing) = self.convert_write_deadline(routing, target) else {

@@ -158,7 +158,11 @@ impl Router {
                 break create_unavailable_error(&request.tenant, reason).into();
             }
             let request_age = self.context.runtime.now().saturating_sub(arrival.read_time);
-            let routing = RoutingContext { fence, request_age, write_deadline, ..routing };
+            let routing = RoutingContext {
+                fence,
+                request_age,
+                ..routing.with_write_deadline(write_deadline)
+            };
             let result = if target.id == self.context.get_local().id {
                 Box::pin(self.serve_request(&request, routing)).await
             } else {

@@ -53,7 +53,7 @@ impl Router {
             request.conditions.parent_span_id = Some(span.get_id());
         }
         let write_deadline = self.compute_forwarded_deadline(&request, routing, arrival);
-        let routing = RoutingContext { write_deadline, ..routing };
+        let routing = routing.with_write_deadline(write_deadline);
         let result = match self.admission.reserve_request(&request.tenant, request.body.len()) {
             Ok(account) => {
                 // The sender has fenced a commit already.
@@ -115,8 +115,12 @@ impl Router {
                 self.ownership.remove_deposed_tenant(&open);
                 return AttemptResult::Fenced(value);
             }
-            let execution =
-                self.executor.execute_request(&open, request, arrival_time, routing.write_deadline);
+            let execution = self.executor.execute_request(
+                &open,
+                request,
+                arrival_time,
+                routing.get_write_deadline(),
+            );
             if let Some(attempt) = execution.await {
                 return attempt;
             }
@@ -163,7 +167,7 @@ impl Router {
                 format!("{} is still opening or moving it", self.context.get_local().address);
             return Some(AttemptResult::Retry { reason });
         };
-        if let Some(refusal) = self.context.refuse_expired_write(routing.write_deadline) {
+        if let Some(refusal) = self.context.refuse_expired_write(routing.get_write_deadline()) {
             return Some(refusal);
         }
         match result {

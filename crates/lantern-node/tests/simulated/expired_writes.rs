@@ -85,6 +85,31 @@ async fn commit_that_waited_in_a_paused_node_expires_at_any_step() {
     }
 }
 
+/// No successor fences the only owner, and the commits wait for rows that are not cached.
+#[lantern_virtual_time::test]
+async fn running_commit_expires_in_a_pause_that_stops_the_monotonic_clock() {
+    let set = json!({"value": "old"});
+    for operation in [
+        json!({"op": "patch", "id": "row", "set": set}),
+        json!({"op": "patch_where", "filter": {"$id": "row"}, "set": set}),
+    ] {
+        let (cluster, owner, _) = start_cluster(1).await;
+        cluster.drain_and_stop_node(owner).await;
+        cluster.start_nodes([owner]).await;
+        cluster.call_operation(owner, TENANT, GetIncarnation).await;
+        let process = cluster.get_node(owner).process;
+        let commit = json!({"request_id": "old", "operations": [operation]});
+        let (reply, ()) =
+            tokio::join!(cluster.send_request(owner, TENANT, Commit, &commit), async {
+                sleep(Duration::from_millis(1)).await;
+                process.pause_with_stopped_clock();
+                sleep_seconds(30).await;
+                process.resume();
+            });
+        assert_eq!(count_rows(&cluster, owner, "old").await, 0, "{commit}: {reply:?}");
+    }
+}
+
 #[lantern_virtual_time::test]
 async fn buffered_commit_expires_only_after_its_timeout() {
     for (pause_seconds, expected_status) in [(8, 200), (19, 200), (20, 503)] {

@@ -103,7 +103,8 @@ impl SocketBacklog {
         self.0.lock().is_in_handshake = false;
     }
 
-    /// Runs the HTTP `connection` of this socket. HTTP/2 reads all that it can before it starts the first
+    /// Runs the TLS handshake or the HTTP `connection` of this socket.
+    /// HTTP/2 reads all that it can before it starts the first
     /// request, so the bound of the bytes that it has read ends only with its poll.
     pub(crate) async fn run_connection<F: Future>(&self, connection: F) -> F::Output {
         let mut connection = pin!(connection);

@@ -53,8 +53,14 @@ enum Phase {
 #[derive(Clone, Default)]
 pub(super) struct EvaluationState {
     phase: watch::Sender<Phase>,
-    /// The deadline of the latest attempt, after which the commit must not be appended.
-    deadline: Arc<Mutex<Option<Duration>>>,
+    /// The deadlines of the latest attempt, after which the commit must not be appended.
+    deadlines: Arc<Mutex<[Option<Duration>; 2]>>,
+}
+
+/// Returns the deadline of the current context on the monotonic and on the wall clock.
+fn get_current_deadlines() -> [Option<Duration>; 2] {
+    let context = WorkContext::get_current();
+    [context.deadline, context.unix_deadline]
 }
 
 impl EvaluationState {
@@ -70,7 +76,7 @@ impl EvaluationState {
                 self.replace_phase_if(Phase::Cancellable, |phase| phase != Phase::Detached)
             {
                 // The next poll has the deadline of the attempt instead of the postponed one.
-                if WorkContext::get_current().deadline != *self.deadline.lock() {
+                if get_current_deadlines() != *self.deadlines.lock() {
                     yield_now().await;
                 }
                 return phase == Phase::Resumed;
@@ -79,7 +85,7 @@ impl EvaluationState {
     }
 
     fn adopt_current_deadline(&self) {
-        *self.deadline.lock() = WorkContext::get_current().deadline;
+        *self.deadlines.lock() = get_current_deadlines();
     }
 
     async fn run_with_postponed_deadline<T>(
@@ -95,7 +101,7 @@ impl EvaluationState {
                 context.deadline =
                     context.deadline.map(|time| time + excess * DEADLINE_DELAY_FACTOR);
             } else {
-                context.deadline = *self.deadline.lock();
+                [context.deadline, context.unix_deadline] = *self.deadlines.lock();
             }
             pin!(context.attach_to(&mut future)).poll(task_context)
         })
