@@ -28,17 +28,17 @@ pub struct TenantPage {
 }
 
 impl TenantPage {
-    /// Lists the keys under `root`, such as `runs/`, of each name in this page's range.
-    pub async fn list_object_keys(
+    /// Lists the sizes of the objects under `root`, such as `runs/`, of each name in this page's range.
+    pub async fn list_object_sizes(
         &self,
         bucket: &Bucket,
         root: &str,
-    ) -> Result<BTreeMap<TenantName, Vec<String>>, BucketError> {
+    ) -> Result<BTreeMap<TenantName, BTreeMap<String, u64>>, BucketError> {
         let last_sort_key = self.next_cursor.as_ref().map(format_sort_key);
         // `0` follows `/`, so this skips exactly the cursor's directory.
         let start_after = self.cursor.as_ref().map(|cursor| format!("{root}{cursor}0"));
         let mut request = ListRequest { start_after, ..ListRequest::new(root) };
-        let mut keys = BTreeMap::<TenantName, Vec<String>>::new();
+        let mut sizes = BTreeMap::<TenantName, BTreeMap<String, u64>>::new();
         loop {
             let page = bucket.list_page(&request, Priority::Scan).await?;
             for object in page.objects {
@@ -46,13 +46,13 @@ impl TenantPage {
                     continue;
                 };
                 if last_sort_key.as_ref().is_some_and(|last| format_sort_key(&tenant) > *last) {
-                    return Ok(keys);
+                    return Ok(sizes);
                 }
-                keys.entry(tenant).or_default().push(object.key);
+                sizes.entry(tenant).or_default().insert(object.key, object.size);
             }
             request.page_token = page.next_page_token;
             if request.page_token.is_none() {
-                return Ok(keys);
+                return Ok(sizes);
             }
         }
     }

@@ -162,7 +162,8 @@ pub async fn build_run(
     };
     // Request ids outlive the rows that they wrote. Left together, each rewrite that reclaims dead
     // rows would copy a day's ids again; journal/merge-traffic.md has the figures.
-    let destination = Destination::Bucket { key: format!("{key}.requests"), priority: *priority };
+    let key = format!("{key}{REQUEST_RUN_SUFFIX}");
+    let destination = Destination::Bucket { key, priority: *priority };
     let request_options = BuildOptions { destination, word_paths: Vec::new(), ..*options };
     let (data, requests) = futures::try_join!(
         Box::pin(build_sections(store, schema, inputs, &[], other_runs, options)),
@@ -175,6 +176,9 @@ pub async fn build_run(
         ..data
     })
 }
+
+/// What follows the key of a build in the key of its second run, which has the request ids.
+pub const REQUEST_RUN_SUFFIX: &str = ".requests";
 
 /// Returns whether a build writes `request_bytes` of request ids beside `data_bytes` to a second run.
 pub fn needs_request_run(request_bytes: u64, data_bytes: u64) -> bool {

@@ -34,8 +34,8 @@ pub mod vector;
 pub mod words;
 
 pub use build::{
-    BuildContext, BuildInput, BuildOptions, BuildOutput, DEAD_ORDINAL, OrdinalMaps, RowSource,
-    build_run, needs_request_run,
+    BuildContext, BuildInput, BuildOptions, BuildOutput, DEAD_ORDINAL, OrdinalMaps,
+    REQUEST_RUN_SUFFIX, RowSource, build_run, needs_request_run,
 };
 pub use compact_str::CompactString;
 pub use container::{

@@ -16,6 +16,7 @@ use crate::{
     TenantContext,
     checkpoint_state::{CLEANING_PIN_ID, PinHolders},
     error::Result,
+    history::History,
     merge_schedule::MergeSchedule,
     object_keys::{create_object_key, strip_key_suffix},
     objects::{ObjectRegistry, ObjectSet},
@@ -94,6 +95,8 @@ pub(crate) struct Checkpoint {
     /// Those of `linked_objects` that the history may name. Only the orphan collection, which reads
     /// the history, deletes them.
     retained_keys: BTreeSet<String>,
+    /// The keys of the history's last root, if this epoch knows them. The end of a root starts a collection.
+    root_keys: BTreeSet<String>,
     /// Is set while the manifest state is built that finishes the purge at this position.
     pub purge_position: Option<Position>,
     /// Whether the next manifest must add a root that no replay of a later position skips.
@@ -120,6 +123,7 @@ impl Checkpoint {
             is_published: true,
             new_objects: Vec::new(),
             retained_keys: BTreeSet::new(),
+            root_keys: BTreeSet::new(),
             purge_position: None,
             needs_permanent_root: false,
             indexed_generation: 0,
@@ -196,9 +200,33 @@ impl Checkpoint {
         Ok(objects.iter().map(|object| object.handle.get_size()).sum())
     }
 
-    /// Call when this checkpoint has become a root of the history.
-    pub fn retain_snapshot_objects(&mut self) {
-        self.retained_keys.extend(self.get_encoding().1.iterate_keys().map(str::to_owned));
+    /// Call when the manifest has this checkpoint and `history`.
+    pub fn record_last_root(&mut self, history: Option<&History>) {
+        match history {
+            Some(history) if history.ends_with_root() => {
+                self.root_keys = self.get_encoding().1.iterate_keys().map(str::to_owned).collect();
+                self.retained_keys.extend(self.root_keys.iter().cloned());
+            }
+            Some(_) => {}
+            None => self.root_keys.clear(),
+        }
+    }
+
+    /// Returns whether the manifest with this checkpoint, which must be encoded, needs an orphan
+    /// collection if it replaces `old_pins` by `new_pins`. It does if it stops naming an object that
+    /// the last root lacks, and that is either left to the collection or was pinned. The erasure of a
+    /// pinned object may be due already, so it must not depend on the deletion queue, which a crash loses.
+    pub fn needs_collection(
+        &self,
+        old_pins: &BTreeMap<Position, Pin>,
+        new_pins: &BTreeMap<Position, Pin>,
+    ) -> bool {
+        let (_, objects) = self.get_encoding();
+        let linked_keys =
+            BTreeSet::from_iter(objects.iterate_keys().chain(iterate_pinned_keys(new_pins)));
+        let mut keys =
+            self.retained_keys.iter().map(String::as_str).chain(iterate_pinned_keys(old_pins));
+        keys.any(|key| !linked_keys.contains(key) && !self.root_keys.contains(key))
     }
 
     /// Call only after a manifest write with this checkpoint and `pins` is known to have won.
@@ -227,9 +255,11 @@ impl Checkpoint {
         let held_keys = BTreeSet::from_iter(registry.list_keys());
         let linked_keys = BTreeSet::from_iter(self.linked_objects.iterate_keys());
         listed_keys.retain(|key| !linked_keys.contains(key.as_str()));
+        // A build whose first object is in the manifest has ended, and its other outputs have their own holders.
+        let is_running_build = |key: &str| held_keys.contains(key) && !linked_keys.contains(key);
         listed_keys
             .into_iter()
-            .partition(|key| held_keys.contains(key) || held_keys.contains(strip_key_suffix(key)))
+            .partition(|key| held_keys.contains(key) || is_running_build(strip_key_suffix(key)))
     }
 }
 
@@ -238,6 +268,9 @@ fn hold_manifest_objects(
     snapshot_objects: &ObjectSet,
     pins: &BTreeMap<Position, Pin>,
 ) -> ObjectSet {
-    let pinned_keys = pins.values().flat_map(|pin| pin.view.objects.iterate_keys());
-    registry.hold_objects(snapshot_objects.iterate_keys().chain(pinned_keys))
+    registry.hold_objects(snapshot_objects.iterate_keys().chain(iterate_pinned_keys(pins)))
+}
+
+fn iterate_pinned_keys(pins: &BTreeMap<Position, Pin>) -> impl Iterator<Item = &str> {
+    pins.values().flat_map(|pin| pin.view.objects.iterate_keys())
 }

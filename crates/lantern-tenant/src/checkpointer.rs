@@ -94,6 +94,7 @@ impl Checkpointer {
     ) -> Arc<Self> {
         if let Some(history) = &history {
             checkpoint.retain_linked_objects();
+            checkpoint.record_last_root(Some(history));
             let min_time_ms = trailer.sealed_time_ms.map_or(0, |time_ms| time_ms + 1);
             let min_time_ms = min_time_ms.max(history.get_last_time_ms());
             head.lock_state().get_unarchived_records().advance_time(min_time_ms);
@@ -371,6 +372,9 @@ impl Checkpointer {
             progress.ended_pin_hashes =
                 PinRecords::new(trailer.ended_pin_hashes.clone(), trailer.ended_pin_times.clone());
             progress.finished_purge_position = trailer.finished_purge_position.unwrap_or_default();
+        }
+        if checkpoint.needs_collection(&self.get_published_pins(), &pins) {
+            self.start_orphan_collection();
         }
         self.record_history(checkpoint, state);
         checkpoint.mark_published(self.scope.get_objects(), &pins);

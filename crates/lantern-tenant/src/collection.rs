@@ -3,26 +3,21 @@
 //! A crash or a failed build leaves such orphans. Listings only propose candidates: whether one
 //! is deleted depends on its epoch and on a manifest that this process has read or written.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
 use lantern_api::{Epoch, TenantName};
 use lantern_bucket::{BucketError, Priority};
 use lantern_log::{Manifest, TenantLog};
 use lantern_run::RunError;
-use lantern_snapshot::list_state_objects;
 
 use crate::{
     TenantContext,
     checkpoint_state::CheckpointState,
-    history::{History, Predecessor, ValueReader, format_reminder_key},
-    object_keys::{format_object_prefix, get_object_name, parse_object_epoch},
+    history::{ValueReader, format_reminder_key},
+    object_keys::{format_object_prefix, parse_object_epoch},
     objects::DeletionRequest,
+    reachability::select_unreachable_keys,
     scope::TenantScope,
 };
 
@@ -31,75 +26,12 @@ use crate::{
 const FINAL_LISTING_DELAYS: [Duration; 3] =
     [Duration::from_secs(480), Duration::from_secs(240), Duration::from_secs(240)];
 const LISTING_RETRY_DELAY: Duration = Duration::from_secs(30);
-const PREDECESSOR_READ_CONCURRENCY: usize = 16;
 
-/// The objects that a collection must keep.
-#[derive(Default)]
-pub(crate) struct RetainedNames {
-    names: BTreeSet<String>,
-}
-
-impl RetainedNames {
-    pub fn contains_key(&self, key: &str) -> bool {
-        self.names.contains(get_object_name(key))
-    }
-
-    /// Adds the objects of the present snapshot of `state`, and those of its pins.
-    fn insert_snapshots(&mut self, state: &CheckpointState) -> Result<(), RunError> {
-        for snapshot in state.pins.iter().map(|pin| &pin.2).chain([&state.snapshot]) {
-            for object in list_state_objects(snapshot)? {
-                self.names.insert(get_object_name(object.handle.get_key()).to_owned());
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Returns whether the released `manifest` certainly does not need one of its tenant's `listed_keys`.
-/// It reads nothing, so it is `false` for a tenant with a history, whose every expiry has a collection.
-pub fn has_orphans(manifest: &Manifest, listed_keys: &[String]) -> bool {
-    let Ok(state) = CheckpointState::decode(&manifest.checkpoint_state) else { return false };
-    let mut retained = RetainedNames::default();
-    let is_orphan = |retained: &RetainedNames, key: &str| {
-        parse_object_epoch(get_object_name(key)).is_some_and(|epoch| epoch <= manifest.epoch)
-            && !retained.contains_key(key)
-    };
-    state.history.is_none()
-        && state.get_predecessors().is_empty()
-        && retained.insert_snapshots(&state).is_ok()
-        && listed_keys.iter().any(|key| is_orphan(&retained, key))
-}
-
-/// Returns the objects that `history` or one of `predecessors` may need. For an unreadable
-/// predecessor, it considers only the keys of `sizes`; see [`Predecessor::may_need_object`].
-pub(crate) async fn list_retained_names(
-    reader: &ValueReader,
-    history: Option<&History>,
-    predecessors: &[Predecessor],
-    incarnation: Epoch,
-    sizes: &BTreeMap<String, u64>,
-) -> Result<RetainedNames, RunError> {
-    let reads = Vec::from_iter(predecessors.iter().map(|other| other.list_object_names(reader)));
-    let results: Vec<_> =
-        stream::iter(reads).buffered(PREDECESSOR_READ_CONCURRENCY).collect().await;
-    let mut retained = RetainedNames::default();
-    for (predecessor, result) in predecessors.iter().zip(results) {
-        match (result, predecessor.find_epoch_bound()) {
-            (Err(RunError::NotFound { .. } | RunError::Corrupt { .. }), Some(_)) => {
-                for (key, &size) in sizes {
-                    if Box::pin(predecessor.may_need_object(reader, incarnation, key, size)).await?
-                    {
-                        retained.names.insert(get_object_name(key).to_owned());
-                    }
-                }
-            }
-            (result, _) => retained.names.extend(result?),
-        }
-    }
-    if let Some(history) = history {
-        retained.names.extend(history.list_object_names(reader).await?);
-    }
-    Ok(retained)
+/// Keeps the keys of `sizes` that an epoch of `tenant` up to `max_epoch` has written.
+fn retain_epochs(sizes: &mut BTreeMap<String, u64>, tenant: &TenantName, max_epoch: Epoch) {
+    let prefix = format_object_prefix(tenant);
+    let parse_epoch = |key: &str| parse_object_epoch(key.strip_prefix(&prefix)?);
+    sizes.retain(|key, _| parse_epoch(key).is_some_and(|epoch| epoch <= max_epoch));
 }
 
 impl TenantContext {
@@ -112,8 +44,7 @@ impl TenantContext {
     ) -> Result<BTreeMap<String, u64>, BucketError> {
         let prefix = format_object_prefix(tenant);
         let mut sizes = self.object_listing.list_sizes(&prefix, max_delay).await?;
-        let parse_epoch = |key: &str| parse_object_epoch(key.strip_prefix(&prefix)?);
-        sizes.retain(|key, _| parse_epoch(key).is_some_and(|epoch| epoch <= max_epoch));
+        retain_epochs(&mut sizes, tenant, max_epoch);
         Ok(sizes)
     }
 
@@ -128,11 +59,20 @@ impl TenantContext {
     ) -> Result<Vec<String>, RunError> {
         let state = CheckpointState::decode(state)?;
         let reader = ValueReader::new(self.store.cache.get_bucket(), tenant, Priority::Background);
-        let (history, predecessors) = (state.history.as_ref(), state.get_predecessors());
-        let mut retained =
-            list_retained_names(&reader, history, predecessors, incarnation, &sizes).await?;
-        retained.insert_snapshots(&state)?;
-        Ok(sizes.into_keys().filter(|key| !retained.contains_key(key)).collect())
+        Ok(Vec::from_iter(select_unreachable_keys(&reader, &state, incarnation, &sizes).await?))
+    }
+
+    /// Returns whether `manifest` does not need one of its tenant's listed objects, which have `sizes`.
+    /// An owner may still use that object, so only its own collection may delete it.
+    #[lantern_runtime::boxed_future]
+    pub async fn has_orphans(
+        &self,
+        manifest: &Manifest,
+        mut sizes: BTreeMap<String, u64>,
+    ) -> Result<bool, RunError> {
+        let (tenant, state) = (&manifest.tenant, &manifest.checkpoint_state);
+        retain_epochs(&mut sizes, tenant, manifest.epoch);
+        Ok(!self.select_unneeded_keys(tenant, manifest.incarnation, state, sizes).await?.is_empty())
     }
 
     /// Lists the objects of `tenant` up to `epoch` that the tombstone with `state` does not need.

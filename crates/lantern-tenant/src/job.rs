@@ -29,6 +29,10 @@ impl Job {
         *self.state.lock() != JobState::Idle
     }
 
+    pub fn is_repetition_requested(&self) -> bool {
+        *self.state.lock() == JobState::RepetitionRequested
+    }
+
     /// Runs `run(target)`, unless the job is running.
     pub fn start_if_idle<T, F>(&self, target: &Arc<T>, run: impl Fn(Arc<T>) -> F + Send + 'static)
     where

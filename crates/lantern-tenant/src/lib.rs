@@ -57,6 +57,7 @@ mod pin_records;
 mod pins;
 mod policy;
 mod query_profiler;
+mod reachability;
 mod read;
 mod reader;
 mod recent;
@@ -83,7 +84,6 @@ mod word_paths;
 pub use checkpoint_state::{
     CheckpointState, encode_initial_state, has_pins, may_have_inherited_history, verify_checkpoint,
 };
-pub use collection::has_orphans;
 pub use context::{ShardRouter, TenantContext, TenantMetrics};
 pub use copy_cleaning::list_runs_with_dead_data;
 pub use engine::OPEN_TENANT_BYTES;

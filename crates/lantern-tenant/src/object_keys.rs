@@ -1,7 +1,9 @@
 //! Names the objects of a tenant: `runs/<tenant>/<epoch>-<random>`, with suffixes for the parts of a run.
 
+use std::collections::BTreeSet;
+
 use lantern_api::{Epoch, TenantName};
-use lantern_run::ROW_FILE_SUFFIX;
+use lantern_run::{REQUEST_RUN_SUFFIX, ROW_FILE_SUFFIX};
 
 use crate::scope::TenantScope;
 
@@ -33,8 +35,22 @@ pub(crate) fn get_file_key(key: &str) -> &str {
 
 /// Returns the name that all objects of the run or the row file of `key` share, without the tenant's
 /// prefix. A row file outlives the run that wrote it, so their names differ.
+///
+/// The two runs of one build have the same name, although either may outlive the other. The history
+/// stores these names, and every release keeps what they match, so this function must not change.
 pub(crate) fn get_object_name(key: &str) -> &str {
     get_file_key(key).rsplit('/').next().unwrap_or(key)
+}
+
+/// Returns the results of [`get_object_name`] that stand for two runs among `keys`.
+pub(crate) fn list_ambiguous_names<'a>(
+    keys: impl Iterator<Item = &'a String>,
+) -> BTreeSet<&'a str> {
+    let (request_keys, data_keys): (Vec<_>, Vec<_>) =
+        keys.partition(|key| key[strip_key_suffix(key).len()..].starts_with(REQUEST_RUN_SUFFIX));
+    let [request_names, data_names] = [request_keys, data_keys]
+        .map(|keys| BTreeSet::from_iter(keys.into_iter().map(|key| get_object_name(key))));
+    &request_names & &data_names
 }
 
 /// Returns the epoch that wrote the object `name`.

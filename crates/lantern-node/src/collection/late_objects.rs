@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use lantern_api::ApiError;
+use lantern_bucket::Priority;
 
 use super::{
     Collector, SWEEP_DELAY,
@@ -11,6 +12,10 @@ use super::{
 use crate::errors::create_retryable_error;
 
 const SWEEP_PERIOD: Duration = Duration::from_secs(24 * 3600);
+
+/// Holds the UTC day, counted from 1970, on which the last finished daily sweep started. If it is
+/// missing, as after an upgrade, or damaged, a sweep is due at once.
+const SWEPT_DAY_KEY: &str = "cluster/swept-day";
 
 /// Shorter than [`SWEEP_DELAY`], for which the member list names a former member or its stream.
 const DEPARTURE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
@@ -41,45 +46,64 @@ impl Collector {
         }
     }
 
-    /// One node sweeps at the start of each UTC day, so restarts do not postpone it. After an error it
-    /// resumes the sweep, and so does the node that takes its role.
+    /// One node sweeps whenever [`SWEPT_DAY_KEY`] has another day than the present one. Only the end
+    /// of a sweep changes that object, so no restart, crash or change of the role skips a sweep.
     pub(super) async fn run_daily_sweeps(self: Arc<Self>) {
-        let get_period = || self.context.runtime.get_unix_time().as_secs() / SWEEP_PERIOD.as_secs();
-        let (mut swept_period, mut was_sweeper, mut progress) = (get_period(), false, None);
+        // Both only save requests, and are valid while this node keeps the role.
+        let (mut swept_day, mut progress) = (None, None);
         loop {
             tokio::time::sleep(SWEEP_DELAY).await;
-            let period = get_period();
+            let day = self.context.runtime.get_unix_time().as_secs() / SWEEP_PERIOD.as_secs();
             if !self.is_sweeper() {
-                (swept_period, was_sweeper, progress) = (period, false, None);
-                continue;
-            }
-            let sweep = async {
-                if !was_sweeper {
-                    progress = self.read_sweep_progress().await.map_err(create_retryable_error)?;
-                    was_sweeper = true;
+                (swept_day, progress) = (None, None);
+            } else if swept_day != Some(day) {
+                match Box::pin(self.run_due_sweep(day, &mut progress)).await {
+                    Ok(new_day) => (swept_day, progress) = (new_day, None),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot sweep the objects that landed late")
+                    }
                 }
-                if progress.is_none() && period != swept_period {
-                    (progress, swept_period) = (Some(self.start_daily_sweep().await?), period);
-                }
-                if let Some(progress) = &mut progress {
-                    self.sweep_all_tenants(SweepKind::Daily, progress).await?;
-                }
-                Ok::<_, ApiError>(())
-            };
-            match Box::pin(sweep).await {
-                Ok(()) => progress = None,
-                Err(error) => tracing::warn!(%error, "cannot sweep the objects that landed late"),
             }
         }
     }
 
-    async fn start_daily_sweep(&self) -> Result<SweepProgress, ApiError> {
+    /// Finishes the sweep at `progress` or at the stored progress, or else that of `day` if it is due.
+    /// Returns the day on which the last finished sweep started, if that is known.
+    async fn run_due_sweep(
+        &self,
+        day: u64,
+        progress: &mut Option<SweepProgress>,
+    ) -> Result<Option<u64>, ApiError> {
+        if progress.is_none() {
+            *progress = self.read_sweep_progress().await.map_err(create_retryable_error)?;
+        }
+        let progress = match progress {
+            Some(progress) => progress,
+            None if self.read_swept_day().await? == Some(day) => return Ok(Some(day)),
+            None => progress.insert(self.start_daily_sweep(day).await?),
+        };
+        self.sweep_all_tenants(SweepKind::Daily, progress).await?;
+        if let Some(day) = progress.day {
+            self.store_json(SWEPT_DAY_KEY, &day).await.map_err(create_retryable_error)?;
+        }
+        Ok(progress.day)
+    }
+
+    async fn read_swept_day(&self) -> Result<Option<u64>, ApiError> {
+        let read = self.context.cache.get_bucket().get(SWEPT_DAY_KEY, Priority::Background);
+        let object = read.await.map_err(create_retryable_error)?;
+        Ok(object.and_then(|object| serde_json::from_slice(&object.bytes).ok()))
+    }
+
+    async fn start_daily_sweep(&self, day: u64) -> Result<SweepProgress, ApiError> {
         let mut streams = self.context.log.list_streams().await.map_err(create_retryable_error)?;
         // Unlike a collection, a stream's sweep seals nothing, so it includes those of members.
         streams.iter().for_each(|id| self.context.log.schedule_stream_sweep(*id));
         self.adopt_lost_streams().await?;
         self.delete_unused_rosters().await.map_err(create_retryable_error)?;
         streams.retain(|id| id.is_dedicated());
-        Ok(streams.into())
+        let mut progress = SweepProgress::from(streams);
+        progress.day = Some(day);
+        Ok(progress)
     }
 }

@@ -10,7 +10,7 @@ use lantern_log::{
     LogError, ManifestState, StoredManifest, StreamId, TenantPage, is_unlisted_directory,
     scan_tenant_pages, visit_tenants,
 };
-use lantern_tenant::{has_history, has_orphans, has_pins};
+use lantern_tenant::{has_history, has_pins};
 use serde::{Deserialize, Serialize};
 
 use super::{Collector, REMINDER_BODY};
@@ -39,6 +39,9 @@ pub(super) struct SweepProgress {
     #[serde(skip)]
     unreferenced_streams: BTreeSet<StreamId>,
     has_failed: bool,
+    /// The UTC day, counted from 1970, on which a daily sweep started. Release 0.4.0 does not store it.
+    #[serde(default)]
+    pub day: Option<u64>,
 }
 
 impl From<BTreeSet<StreamId>> for SweepProgress {
@@ -47,10 +50,10 @@ impl From<BTreeSet<StreamId>> for SweepProgress {
     }
 }
 
-/// The listed keys of the tenants of one page.
+/// The sizes of the listed objects of the tenants of one page.
 pub(super) struct PageObjects {
-    runs: BTreeMap<TenantName, Vec<String>>,
-    blobs: BTreeMap<TenantName, Vec<String>>,
+    runs: BTreeMap<TenantName, BTreeMap<String, u64>>,
+    blobs: BTreeMap<TenantName, BTreeMap<String, u64>>,
 }
 
 #[derive(Default)]
@@ -88,7 +91,9 @@ impl Collector {
             {
                 tracing::info!(is_daily, progress.tenant_count, %last_name, "sweeping the tenants");
                 if is_daily {
-                    self.store_sweep_progress(progress).await.map_err(create_retryable_error)?;
+                    self.store_json(PROGRESS_KEY, progress)
+                        .await
+                        .map_err(create_retryable_error)?;
                 }
             }
         }
@@ -116,11 +121,16 @@ impl Collector {
         Ok(object.map(|object| serde_json::from_slice(&object.bytes).unwrap_or_default()))
     }
 
-    async fn store_sweep_progress(&self, progress: &SweepProgress) -> Result<(), BucketError> {
+    /// Replaces the object `key` by `value` as JSON, unless another node does so at the same time.
+    pub(super) async fn store_json(
+        &self,
+        key: &str,
+        value: &impl Serialize,
+    ) -> Result<(), BucketError> {
         let (bucket, priority) = (self.context.cache.get_bucket(), Priority::Checkpoint);
-        let etag = bucket.get(PROGRESS_KEY, priority).await?.map(|object| object.etag);
-        let json = serde_json::to_vec(progress).expect("a Vec accepts every write");
-        bucket.compare_and_swap(PROGRESS_KEY, etag.as_ref(), json.into(), priority).await.map(drop)
+        let etag = bucket.get(key, priority).await?.map(|object| object.etag);
+        let json = serde_json::to_vec(value).expect("a Vec accepts every write");
+        bucket.compare_and_swap(key, etag.as_ref(), json.into(), priority).await.map(drop)
     }
 
     async fn sweep_page(
@@ -131,8 +141,8 @@ impl Collector {
         let (bucket, mut objects) = (self.context.cache.get_bucket(), None);
         if let SweepKind::Daily = kind {
             let (runs, blobs) = futures::try_join!(
-                page.list_object_keys(bucket, "runs/"),
-                page.list_object_keys(bucket, "blobs/")
+                page.list_object_sizes(bucket, "runs/"),
+                page.list_object_sizes(bucket, "blobs/")
             )?;
             objects = Some(PageObjects { runs, blobs });
         }
@@ -151,8 +161,20 @@ impl Collector {
             ..Default::default()
         };
         let (mut unowned_tenants, mut tenants_with_orphans) = (Vec::new(), Vec::new());
-        let read_manifest = |name| async move { self.context.log.scan_manifest(&name).await };
-        for read in visit_tenants(names, read_manifest).boxed().await {
+        let find_sizes = |name: &TenantName| objects.as_ref()?.runs.get(name);
+        let read_manifest = |name| async move {
+            let read = self.context.log.scan_manifest(&name).await;
+            let has_orphans = match (&read, find_sizes(&name)) {
+                (Ok(Some(manifest)), Some(sizes)) if manifest.state != ManifestState::Deleted => {
+                    // Nothing is deleted while a damaged history cannot tell what it needs.
+                    let check = self.context.tenant_context.has_orphans(manifest, sizes.clone());
+                    check.await.unwrap_or(false)
+                }
+                _ => false,
+            };
+            (read, has_orphans)
+        };
+        for (read, has_orphans) in visit_tenants(names, read_manifest).boxed().await {
             let manifest = match read {
                 Ok(Some(manifest)) => manifest,
                 Ok(None) | Err(LogError::Corruption { .. }) => continue,
@@ -163,11 +185,10 @@ impl Collector {
                 }
             };
             let name = &manifest.tenant;
-            let run_keys = objects.as_ref().and_then(|objects| objects.runs.get(name));
             let has_blobs =
                 objects.as_ref().is_some_and(|objects| objects.blobs.contains_key(name));
             if manifest.state == ManifestState::Deleted {
-                if run_keys.is_some() || has_blobs {
+                if find_sizes(name).is_some() || has_blobs {
                     self.ownership.start_tombstone_collection(&manifest);
                 } else if objects.is_none()
                     || has_history(&manifest)
@@ -183,11 +204,11 @@ impl Collector {
             result
                 .referenced_streams
                 .extend(manifest.list_streams().filter(|id| id.is_dedicated()));
-            if manifest.binding.is_none()
-                && run_keys.is_some_and(|keys| has_orphans(&manifest, keys))
-            {
+            // An owner is asked too, because its epoch may end without a collection.
+            if has_orphans {
                 tenants_with_orphans.push(name.clone());
-            } else if self.needs_owner(&manifest, kind) {
+            }
+            if self.needs_owner(&manifest, kind) {
                 unowned_tenants.push(name.clone());
             }
         }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    iter,
     sync::Arc,
     time::Duration,
 };
@@ -15,6 +16,10 @@ use super::{Placement, checkpoints::Checkpoint};
 use crate::homes::parse_run_tenant;
 
 const PURGE_INTERVAL: Duration = Duration::from_secs(120);
+
+/// The first pass follows the takeovers of a restart, and ends within 15 minutes of a deletion even if
+/// the earlier process stopped just before its last pass.
+const FIRST_PASS_DELAY: Duration = Duration::from_secs(30);
 
 /// An object leaves the cache when no open tenant has held it at this many passes in a row, which
 /// takes 10 to 12 minutes. A restart, a move or a release finds it still there before that.
@@ -33,10 +38,14 @@ impl Placement {
     /// Another node may delete or compact a tenant that is not open here. So the cache keeps only
     /// what open tenants, the owners of the tenants for which this node has a role, or the manifests
     /// of large idle tenants have recently named.
+    ///
+    /// The passes that an earlier process had counted are lost. So each object that this process found
+    /// on its disk leaves at the first pass that reads a manifest without it.
     pub(super) async fn run_cache_purges(self: Arc<Self>) {
         let mut pass_counts = BTreeMap::<Arc<str>, u32>::new();
-        loop {
-            sleep(PURGE_INTERVAL).await;
+        let mut inherited_keys = self.context.cache.list_keys();
+        for delay in iter::once(FIRST_PASS_DELAY).chain(iter::repeat(PURGE_INTERVAL)) {
+            sleep(delay).await;
             let mut keys = self.context.cache.list_keys();
             for open in self.ownership.list_open() {
                 for key in open.tenant.list_object_keys() {
@@ -48,33 +57,48 @@ impl Placement {
                     keys.remove(object.handle.get_key());
                 }
             }
+            inherited_keys.retain(|key| keys.contains(key));
             let count_pass =
                 |key: Arc<str>| (key.clone(), pass_counts.get(&key).map_or(1, |count| count + 1));
             pass_counts = keys.into_iter().map(count_pass).collect();
             let expired = pass_counts.extract_if(.., |_, count| *count >= PURGE_PASS_COUNT);
             let mut expired_keys: BTreeSet<_> = expired.map(|(key, _)| key).collect();
-            for checkpoint in self.read_idle_checkpoints(&expired_keys).await {
+            let checkpoints = self.read_checkpoints(expired_keys.union(&inherited_keys)).await;
+            for checkpoint in checkpoints.values() {
+                let is_large =
+                    checkpoint.count_bytes().iter().sum::<u64>() >= MIN_IDLE_TENANT_BYTES;
                 for object in checkpoint.objects.iter() {
-                    expired_keys.remove(object.handle.get_key());
+                    inherited_keys.remove(object.handle.get_key());
+                    if is_large {
+                        expired_keys.remove(object.handle.get_key());
+                    }
                 }
             }
+            expired_keys.extend(inherited_keys.extract_if(.., |key| {
+                parse_run_tenant(key).is_some_and(|tenant| checkpoints.contains_key(&tenant))
+            }));
             if !expired_keys.is_empty() {
                 self.context.cache.remove_objects(expired_keys).await;
             }
         }
     }
 
-    /// Returns the stored checkpoints of the large tenants of `keys` that this node does not follow.
-    async fn read_idle_checkpoints(&self, keys: &BTreeSet<Arc<str>>) -> Vec<Checkpoint> {
-        let mut tenants: BTreeSet<_> =
-            keys.iter().filter_map(|key| parse_run_tenant(key)).collect();
-        tenants.retain(|tenant| self.checkpoints.find_checkpoint(tenant).is_none());
+    /// Returns the checkpoints of the tenants of `keys`, except those whose manifests cannot be read
+    /// in time. That of a deleted tenant has no objects.
+    async fn read_checkpoints(
+        &self,
+        keys: impl Iterator<Item = &Arc<str>>,
+    ) -> BTreeMap<TenantName, Checkpoint> {
+        let tenants: BTreeSet<_> = keys.filter_map(|key| parse_run_tenant(key)).collect();
         let read_checkpoint = |tenant: TenantName| async move {
-            let manifest = self.context.log.read_manifest(&tenant).await.ok()??;
-            let checkpoint =
-                Checkpoint::new(&manifest.checkpoint_state, self.context.runtime.now());
-            let is_large = checkpoint.count_bytes().iter().sum::<u64>() >= MIN_IDLE_TENANT_BYTES;
-            (is_large && manifest.state != ManifestState::Deleted).then_some(checkpoint)
+            if let Some(checkpoint) = self.checkpoints.find_checkpoint(&tenant) {
+                return Some((tenant, checkpoint));
+            }
+            let manifest = self.context.log.read_manifest(&tenant).await.ok()?;
+            let manifest = manifest.filter(|manifest| manifest.state != ManifestState::Deleted);
+            let state =
+                manifest.map(|manifest| manifest.checkpoint_state.clone()).unwrap_or_default();
+            Some((tenant, Checkpoint::new(&state, self.context.runtime.now())))
         };
         (stream::iter(tenants).map(read_checkpoint).buffer_unordered(MANIFEST_CONCURRENCY))
             .take_until(sleep(MANIFEST_TIMEOUT))

@@ -79,6 +79,9 @@ impl TestCluster {
             nodes: Arc::default(),
         };
         cluster.start_nodes(0..node_count).await;
+        // Otherwise the first daily sweep would hide the leaks of every other collection.
+        let day = cluster.runtime.get_unix_time().as_secs() / 86_400;
+        cluster.store.overwrite_object("cluster/swept-day", Some(day.to_string().into()));
         cluster
     }
 

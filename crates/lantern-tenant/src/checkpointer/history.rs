@@ -13,13 +13,14 @@ use super::Checkpointer;
 use crate::{
     checkpoint::Checkpoint,
     checkpoint_state::{CLEANING_PIN_ID, CheckpointState},
-    collection::{collect_orphaned_blobs, list_orphan_candidates, list_retained_names},
+    collection::{collect_orphaned_blobs, list_orphan_candidates},
     error::Result,
     history::{
         History, Predecessor, RootCandidate, ValueReader, store_reminder, update_predecessors,
     },
     object_keys::format_object_prefix,
     objects::ObjectSet,
+    reachability::{select_history_keys, select_predecessor_keys},
     record::MAX_TIMESTAMP_SKEW_MS,
     tombstone::ErasureScope,
 };
@@ -219,9 +220,7 @@ impl Checkpointer {
         checkpoint: &mut Checkpoint,
         state: CheckpointState,
     ) {
-        if state.history.as_ref().is_some_and(History::ends_with_root) {
-            checkpoint.retain_snapshot_objects();
-        }
+        checkpoint.record_last_root(state.history.as_ref());
         if self.is_history_shortened(&state) {
             self.start_orphan_collection();
         }
@@ -291,19 +290,18 @@ impl Checkpointer {
             drop(checkpoint);
             let reader = ValueReader::from_scope(&self.scope, Priority::Background);
             let result = futures::try_join!(
-                list_retained_names(&reader, history.as_deref(), &[], incarnation, &sizes),
-                list_retained_names(&reader, None, &predecessors, incarnation, &sizes)
+                select_history_keys(&reader, history.as_deref(), &sizes),
+                select_predecessor_keys(&reader, &predecessors, incarnation, &sizes)
             );
             if !matches!(result, Err(RunError::Bucket(_))) {
-                let (history_names, predecessor_names) = result?;
+                let (history_keys, predecessor_keys) = result?;
                 if let Some(history) = history.filter(|_| std::mem::take(&mut needs_correction)) {
                     let keys = held_keys.iter().chain(&keys);
-                    let keys = keys.filter(|key| history_names.contains_key(key));
+                    let keys = keys.filter(|key| history_keys.contains(*key));
                     self.correct_history_bytes(&history, keys.map(|key| sizes[key]).sum()).await;
                 }
-                let is_orphan = |key: &String| {
-                    !history_names.contains_key(key) && !predecessor_names.contains_key(key)
-                };
+                let is_orphan =
+                    |key: &String| !history_keys.contains(key) && !predecessor_keys.contains(key);
                 keys.retain(is_orphan);
                 if !keys.is_empty() {
                     let objects = self.scope.get_objects();
@@ -316,6 +314,10 @@ impl Checkpointer {
                 if candidates.is_empty() || !self.progress.lock().has_had_history {
                     return Ok(());
                 }
+            }
+            // The next collection lists these candidates too, and a reader must not postpone it.
+            if self.orphan_job.is_repetition_requested() {
+                return Ok(());
             }
             tokio::time::sleep(self.scope.get_options().orphan_collection_delay).await;
         }

@@ -31,7 +31,13 @@ impl Checkpointer {
         let (mut checkpoint, mut state) = self.close_log().await?;
         // The release cancels the running merges, whose uploads become orphans.
         let parts = checkpoint.get_view().snapshot.get_part_statistics();
-        let has_orphans = self.is_collecting_orphans() || parts.iter().any(|part| part.is_reserved);
+        let (old_pins, mut pins) = (self.get_published_pins(), self.get_published_pins());
+        pins.retain(|position, _| state.pins.iter().any(|pin| pin.0 == *position));
+        let has_orphans = self.is_collecting_orphans()
+            || parts.iter().any(|part| part.is_reserved)
+            || checkpoint.needs_collection(&old_pins, &pins)
+            // A cursor may have kept these for longer than the collection after a `compact` ran.
+            || !self.scope.get_objects().list_unlinked_keys().is_empty();
         self.schedule_reminder(&mut state, has_orphans && kind == ReleaseKind::Handover).await?;
         let mut collection_reminder = None;
         if kind == ReleaseKind::Idle {
@@ -63,8 +69,6 @@ impl Checkpointer {
             let collection = collect_released_tenant(scope, log, encoded_state, time_ms);
             self.scope.get_runtime().spawn(collection);
         }
-        let mut pins = self.get_published_pins();
-        pins.retain(|position, _| state.pins.iter().any(|pin| pin.0 == *position));
         self.record_publication(&mut checkpoint, pins, state);
         Ok(())
     }

@@ -37,7 +37,10 @@ use self::{
     index::{Entry, PagedIndex},
     store::write_value,
 };
-use crate::{object_keys::get_object_name, record::MAX_TIMESTAMP_SKEW_MS, scope::TenantScope};
+use crate::{
+    object_keys::get_object_name, reachability::HistoryObjects, record::MAX_TIMESTAMP_SKEW_MS,
+    scope::TenantScope,
+};
 
 pub(crate) use self::{
     archive::{Archive, UnarchivedRecords, decode_reserved_record, get_record_time_ms},
@@ -57,6 +60,7 @@ const MAX_INLINE_RECORD_BYTES: Threshold = Threshold::new(64 << 10, 128..=2048);
 /// An archive ends with the record that reaches this size. It is always read whole.
 const MAX_ARCHIVE_BYTES: Threshold = Threshold::new(8 << 20, 256..=4096);
 const UPLOAD_CONCURRENCY: usize = 8;
+const ROOT_READ_CONCURRENCY: usize = 16;
 /// A checkpoint becomes a root once the replay since the last one has reached either bound.
 /// The unit of a cost is the time to replay one byte of large rows.
 const ROOT_REPLAY_COST: Threshold = Threshold::new(32 << 20, 128..=2048);
@@ -373,17 +377,49 @@ impl History {
         &self,
         reader: &ValueReader,
     ) -> Result<BTreeSet<String>, RunError> {
-        let mut names = BTreeSet::new();
+        Ok(self.list_objects(reader, &BTreeSet::new()).await?.names)
+    }
+
+    /// Like [`Self::list_object_names`], but it reads each root that has one of `ambiguous_names`, and
+    /// returns the keys of its objects instead of their names.
+    #[lantern_runtime::boxed_future]
+    pub async fn list_objects(
+        &self,
+        reader: &ValueReader,
+        ambiguous_names: &BTreeSet<&str>,
+    ) -> Result<HistoryObjects, RunError> {
+        let (mut objects, mut ambiguous_roots) = (HistoryObjects::default(), Vec::new());
         for index in [&self.roots, &self.archives] {
             let (leaves, pages) = index.list_range(reader, None, Position(u64::MAX)).await?;
             for entry in leaves.into_iter().chain(pages) {
-                names.extend(entry.object_names);
-                if let ValueLocation::Object { name, .. } = entry.value {
-                    names.insert(name);
+                if let ValueLocation::Object { name, .. } = &entry.value {
+                    objects.names.insert(name.clone());
+                }
+                match entry.object_names.iter().any(|name| ambiguous_names.contains(&**name)) {
+                    true => ambiguous_roots.push(entry),
+                    false => objects.names.extend(entry.object_names),
                 }
             }
         }
-        Ok(names)
+        let read_root = |root: Entry| async move {
+            let state = reader.read_value::<Bytes>(&root.value).await;
+            (state.and_then(|state| list_state_objects(&state)), root.object_names)
+        };
+        let mut reads =
+            stream::iter(ambiguous_roots).map(read_root).buffered(ROOT_READ_CONCURRENCY);
+        while let Some((result, names)) = reads.next().await {
+            match result {
+                Ok(stored_objects) => objects
+                    .keys
+                    .extend(stored_objects.iter().map(|object| object.handle.get_key().to_owned())),
+                // Once it is repaired, a damaged root may need any object with one of its names.
+                Err(RunError::NotFound { .. } | RunError::Corrupt { .. }) => {
+                    objects.names.extend(names)
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(objects)
     }
 
     /// Reads every object of this history except the runs in `verified_keys`, and adds an error

@@ -77,7 +77,7 @@ impl TenantContext {
         let reader = ValueReader::new(self.store.cache.get_bucket(), tenant, Priority::Checkpoint);
         let mut predecessors = Vec::new();
         for entry in self.read_predecessor_copy(tenant).await?.0 {
-            match entry.list_object_names(&reader).await {
+            match entry.list_objects(&reader, &Default::default()).await {
                 Ok(_) => predecessors.push(entry),
                 Err(RunError::NotFound { .. } | RunError::Corrupt { .. }) => {}
                 Err(error) => return Err(error),

@@ -4,7 +4,7 @@
 //! else. So the manifest keeps the old history until its own deadline, apart from the new one, and
 //! only an operator's copy reads it.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -23,6 +23,7 @@ use super::{
 };
 use crate::{
     object_keys::{create_object_key, get_object_name, parse_object_epoch},
+    reachability::HistoryObjects,
     scope::TenantScope,
 };
 
@@ -196,12 +197,17 @@ impl Predecessor {
         Ok(verdicts.contains(&Some(false)) || !verdicts.contains(&Some(true)))
     }
 
-    /// Returns the name of every object that this predecessor needs.
-    pub async fn list_object_names(&self, reader: &ValueReader) -> Result<Vec<String>, RunError> {
-        let mut names = self.read_history(reader).await?.list_object_names(reader).await?;
+    /// Returns the objects that this predecessor needs; see [`History::list_objects`].
+    pub async fn list_objects(
+        &self,
+        reader: &ValueReader,
+        ambiguous_names: &BTreeSet<&str>,
+    ) -> Result<HistoryObjects, RunError> {
+        let history = self.read_history(reader).await?;
+        let mut objects = history.list_objects(reader, ambiguous_names).await?;
         if let ValueLocation::Object { name, .. } = &self.history {
-            names.insert(name.clone());
+            objects.names.insert(name.clone());
         }
-        Ok(Vec::from_iter(names))
+        Ok(objects)
     }
 }

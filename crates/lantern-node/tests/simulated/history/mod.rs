@@ -4,6 +4,7 @@ mod atomicity;
 mod backups;
 mod clock_bounds;
 mod clock_jumps;
+mod collection;
 mod copies;
 mod copy_cleaning;
 mod damaged_predecessors;
