@@ -422,16 +422,21 @@ def test_copy_fails_after_its_source_has_aborted_the_request_id(other):
 
 
 @pytest.mark.parametrize("ttls", [(3600, 600), (600, 3600)])
-def test_unpin_keeps_the_pin_that_expires_last(other, ttls):
+def test_unpin_refuses_a_position_whose_pins_expire_at_different_times(other, ttls):
     pins = {ttl_seconds: other.pin_snapshot(ttl_seconds) for ttl_seconds in ttls}
-    other.unpin_snapshot(pins[600]["position"])
+    with pytest.raises(ValueError, match="expire at different times"):
+        other.unpin_snapshot(pins[600]["position"])
+    assert len(other.list_snapshots()["snapshots"]) == 2
+    other.unpin_snapshot(pins[600]["id"])
     assert other.list_snapshots()["snapshots"] == [pins[3600]]
 
 
 @pytest.mark.parametrize("method_name", ["renew_pin", "create_pin"])
 def test_unpin_keeps_the_renewed_pin_of_another_caller(other, method_name):
-    first_pin, second_pin = other.pin_snapshot(3600), other.pin_snapshot(600)
+    first_pin, second_pin = other.pin_snapshot(600), other.pin_snapshot(600)
     assert first_pin["position"] == second_pin["position"]
     renewed_pin = getattr(other, method_name)(pin_id=second_pin["id"], ttl_seconds=7200)
-    other.unpin_snapshot(first_pin["position"])
+    with pytest.raises(ValueError, match="expire at different times"):
+        other.unpin_snapshot(first_pin["position"])
+    other.unpin_snapshot(first_pin["id"])
     assert other.list_snapshots()["snapshots"] == [renewed_pin]

@@ -5,6 +5,8 @@ import type { Pin } from "./types.js";
 export const MAX_PENDING_REQUEST_COUNT = 100_000;
 const MAX_CLOCK_SAMPLE_COUNT = 32;
 const MAX_PINNED_POSITION_COUNT = 1024;
+/** Pins of one position that expire within this time of each other are interchangeable. */
+export const MAX_PIN_EXPIRY_DIFFERENCE_SECONDS = 60;
 
 /** The request ids that are in flight or have an unknown outcome, each with the incarnation that it was sent to. */
 export type PendingRequests = Map<string, number>;

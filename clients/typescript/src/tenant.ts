@@ -9,7 +9,13 @@ import { runLoad, startSource } from "./loading.js";
 import type { LoadEdgesOptions, LoadOptions, LoadProgress, Records } from "./loading.js";
 import { checkOptions, checkOptionsObject, type OptionTypes } from "./options.js";
 import { type Call, type Router } from "./routing.js";
-import { addCopyTarget, addSnapshotPin, recordPinRenewal, removeSnapshotPin } from "./sessions.js";
+import {
+  addCopyTarget,
+  addSnapshotPin,
+  MAX_PIN_EXPIRY_DIFFERENCE_SECONDS,
+  recordPinRenewal,
+  removeSnapshotPin,
+} from "./sessions.js";
 import type { PendingRequests, TenantGeneration, TenantSession } from "./sessions.js";
 import { generateRequestId, type Transaction } from "./transaction.js";
 import type * as api from "./types.js";
@@ -290,14 +296,18 @@ export class Tenant {
 
   /** Removes the pin `pinId`. Only an id tells apart two pins at one position. */
   unpinSnapshot(pinId: string): Promise<{ id: string }>;
-  /** Undoes this client's earliest-expiring `pinSnapshot` at `position`, which it must have pinned. */
+  /** Undoes this client's earliest-expiring `pinSnapshot` at `position`, and fails if another there lasts over a minute longer. */
   unpinSnapshot(position: number): Promise<api.PositionResponse>;
   async unpinSnapshot(position: string | number): Promise<{ id: string } | api.PositionResponse> {
     if (typeof position === "string") return this.deletePin(position);
     const pinIds = this.#session.snapshotPinIds?.get(position);
     if (!pinIds) throw new RangeError(`this client has not pinned position ${position}; pass the pin's id to deletePin`);
-    const pin = pinIds.sort((left, right) => left.expiresAt - right.expiresAt).shift();
+    const [pin] = pinIds.sort((left, right) => left.expiresAt - right.expiresAt);
     if (pin === undefined) return { position };
+    if (pinIds.some(({ expiresAt }) => expiresAt - pin.expiresAt > MAX_PIN_EXPIRY_DIFFERENCE_SECONDS)) {
+      throw new RangeError(`this client's pins at position ${position} expire at different times; pass a pin's id`);
+    }
+    pinIds.shift();
     await this.deletePin(pin.id).catch((error: unknown) => {
       pinIds.unshift(pin);
       throw error;

@@ -342,10 +342,13 @@ test("a commit during another change does not use the vector fields of an earlie
   assert.deepEqual((await readRows(other)).a, { point: [1, 2] });
 });
 
-test("an unpin keeps the pin that expires last", async (context) => {
+test("an unpin refuses a position whose pins expire at different times", async (context) => {
   const { other } = await createHandles(context);
   const longPin = await other.pinSnapshot(3600);
-  await other.unpinSnapshot((await other.pinSnapshot(600)).position);
+  const shortPin = await other.pinSnapshot(600);
+  await assert.rejects(other.unpinSnapshot(shortPin.position), /expire at different times/);
+  assert.equal((await other.listSnapshots()).snapshots.length, 2);
+  await other.unpinSnapshot(shortPin.id);
   assert.deepEqual((await other.listSnapshots()).snapshots, [longPin]);
 });
 
@@ -372,10 +375,11 @@ test("a new pin id has the node's time", async (context) => {
 for (const methodName of ["renewPin", "createPin"]) {
   test(`an unpin keeps the pin that another caller has renewed with ${methodName}`, async (context) => {
     const { other } = await createHandles(context);
-    const { position } = await other.pinSnapshot(3600);
+    const firstPin = await other.pinSnapshot(600);
     const { id } = await other.pinSnapshot(600);
     const renewedPin = await (methodName === "renewPin" ? other.renewPin(id, 7200) : other.createPin(7200, id));
-    await other.unpinSnapshot(position);
+    await assert.rejects(other.unpinSnapshot(firstPin.position), /expire at different times/);
+    await other.unpinSnapshot(firstPin.id);
     assert.deepEqual((await other.listSnapshots()).snapshots, [renewedPin]);
   });
 }

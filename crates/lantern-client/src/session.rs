@@ -11,6 +11,8 @@ use crate::Error;
 
 const MAX_PENDING_REQUEST_COUNT: usize = 100_000;
 const MAX_PINNED_POSITION_COUNT: usize = 1024;
+/// Pins of one position that expire within this time of each other are interchangeable.
+const MAX_PIN_EXPIRY_DIFFERENCE_SECONDS: u64 = 60;
 const MAX_CLOCK_SAMPLE_COUNT: usize = 32;
 
 /// The `Lantern-Owner` and the `Lantern-Database` of a reply.
@@ -83,6 +85,7 @@ impl TenantSession {
 pub enum PinSelector<'a> {
     Id(&'a str),
     /// The earliest-expiring pin that this client's `pin_snapshot` has created at this position.
+    /// It is an error if another one there lasts over a minute longer.
     Position(Position),
 }
 
@@ -122,6 +125,13 @@ impl<'a> PinRemoval<'a> {
                 "this client has not pinned position {position}; pass the pin's id to delete_pin"
             ))
         })?;
+        if let Some((first, last)) = ids.first().zip(ids.last())
+            && last.0 - first.0 > MAX_PIN_EXPIRY_DIFFERENCE_SECONDS
+        {
+            return Err(Error::Configuration(format!(
+                "this client's pins at position {position} expire at different times; pass a pin's id"
+            )));
+        }
         Ok(Self { session, position, pin: ids.pop_first() })
     }
 }

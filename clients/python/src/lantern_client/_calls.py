@@ -378,7 +378,8 @@ class BaseTenant:
     def unpin_snapshot(self, position: str | int) -> Call[dict[str, Any]]:
         """Removes a pin by its id, or else this client's earliest-expiring `pin_snapshot` at a position.
 
-        Only an id tells apart two pins at one position. The result has the `id` or the `position`.
+        Only an id tells apart two pins at one position, so the position raises `ValueError` if they expire
+        over a minute apart. The result has the `id` or the `position`.
         """
         if isinstance(position, str):
             return self._create_pin_deletion(position)

@@ -11,6 +11,8 @@ from typing import Any, NamedTuple
 MAX_PENDING_REQUEST_COUNT = 100_000
 MAX_CLOCK_SAMPLE_COUNT = 32
 MAX_PINNED_POSITION_COUNT = 1024
+# Pins of one position that expire within this time of each other are interchangeable.
+MAX_PIN_EXPIRY_DIFFERENCE_SECONDS = 60
 
 
 class PendingRequests(OrderedDict[str, int]):
@@ -90,10 +92,17 @@ class TenantSession:
             )
 
     def take_snapshot_pin(self, position: int) -> tuple[int, str] | None:
-        """Returns the pin at `position` that expires first, or `None` if all have been taken."""
+        """Returns the pin at `position` that expires first, or `None` if all have been taken.
+
+        It fails if the choice matters, because the pin that remains could outlast its caller's TTL.
+        """
         with self._lock:
             if (pin_ids := self.snapshot_pin_ids.get(position)) is None:
                 raise ValueError(f"this client has not pinned position {position}; pass the pin's id to delete_pin")
+            if pin_ids and pin_ids[-1][0] - pin_ids[0][0] > MAX_PIN_EXPIRY_DIFFERENCE_SECONDS:
+                raise ValueError(
+                    f"this client's pins at position {position} expire at different times; pass a pin's id"
+                )
             return pin_ids.pop(0) if pin_ids else None
 
     def restore_snapshot_pin(self, position: int, pin: tuple[int, str]) -> None:

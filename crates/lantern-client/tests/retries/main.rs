@@ -417,19 +417,21 @@ async fn each_unpin_at_one_position_names_its_own_pin() {
 }
 
 #[tokio::test]
-async fn unpin_keeps_the_pin_that_expires_last() {
+async fn unpin_keeps_the_pin_that_expires_last_and_refuses_a_difference_of_over_a_minute() {
     let lookup = create_json_reply(json!({"incarnation": 1, "drop_generation": 0}));
-    let replies = [3600, 60, 60].map(|expires_at| {
+    let replies = [120, 60, 60, 59].map(|expires_at| {
         [
             lookup.clone(),
             create_json_reply(json!({"id": "", "position": 7, "expires_at": expires_at})),
         ]
     });
     let (tenant, requests) = start_recording_server(replies.concat()).await;
-    tenant.pin_snapshot(3600).await.unwrap();
+    tenant.pin_snapshot(120).await.unwrap();
     tenant.unpin_snapshot(tenant.pin_snapshot(60).await.unwrap().position).await.unwrap();
+    let result = tenant.unpin_snapshot(tenant.pin_snapshot(59).await.unwrap().position).await;
+    assert!(result.unwrap_err().to_string().contains("expire at different times"));
     let requests = requests.lock();
-    assert_eq!(requests[5], requests[3]);
+    assert_eq!((&requests[5], requests.len()), (&requests[3], 8));
 }
 
 #[tokio::test]
@@ -455,16 +457,16 @@ async fn pin_id_has_the_time_of_the_lookup_and_selects_its_own_pin() {
 #[tokio::test]
 async fn unpin_keeps_the_renewed_pin_of_another_caller() {
     let lookup = create_json_reply(json!({"incarnation": 1, "drop_generation": 0}));
-    let replies = [3600, 60, 7200, 0].map(|expires_at| {
+    let replies = [90, 60, 120, 0].map(|expires_at| {
         let pin = json!({"id": "", "position": 7, "expires_at": expires_at});
         [lookup.clone(), create_json_reply(pin)]
     });
     let (tenant, requests) = start_recording_server(replies.concat()).await;
-    let position = tenant.pin_snapshot(3600).await.unwrap().position;
+    let position = tenant.pin_snapshot(90).await.unwrap().position;
     tenant.pin_snapshot(60).await.unwrap();
     let second_request = requests.lock()[3].clone();
     let second_id = second_request.split(['/', ' ']).find(|part| part.starts_with("_snapshot_"));
-    tenant.renew_pin(second_id.unwrap(), 7200).await.unwrap();
+    tenant.renew_pin(second_id.unwrap(), 120).await.unwrap();
     tenant.unpin_snapshot(position).await.unwrap();
     let requests = requests.lock();
     assert_eq!(requests[7], requests[1]);
