@@ -73,6 +73,7 @@ impl Snapshot {
             if part.get_shared_state().is_reserved.swap(true, Ordering::Relaxed) {
                 return None;
             }
+            part.get_shared_state().was_reserved.store(true, Ordering::Relaxed);
             reservation.0.push(part.get_shared_state().clone());
         }
         Some(reservation)
@@ -91,9 +92,11 @@ impl Snapshot {
             resolutions.push(part.create_build_input(options.destination.get_read_options()));
         }
         let inputs = try_join_all(resolutions).await?;
-        // A reserved run may be part of an erasure, which its quantizer must not outlast.
-        let other_parts =
-            parts.iter().filter(|part| !part.is_reserved() && !part_ids.contains(&part.id));
+        // A reserved run may be part of an erasure, which its quantizer must not outlast. That erasure
+        // may have ended since this snapshot was taken.
+        let other_parts = parts.iter().filter(|part| {
+            !part.shared.was_reserved.load(Ordering::Relaxed) && !part_ids.contains(&part.id)
+        });
         let other_runs =
             Vec::from_iter(other_parts.filter_map(|part| part.data.get_run()).cloned());
         let output =
@@ -151,6 +154,8 @@ impl Snapshot {
             // later merge could take it for the one that has all pending deletions.
             if part.data.get_summary().edge_count > 0 {
                 part.edge_marks = transfer_edge_marks(merge, &inputs);
+                let dead_edge_count = part.edge_marks.get_chain().resolved.outgoing.len();
+                part.shared.dead_edge_count.fetch_max(dead_edge_count, Ordering::Relaxed);
             }
             state.parts.push(part);
         }

@@ -47,10 +47,25 @@ pub struct PartStatistics {
     pub is_reserved: bool,
 }
 
+impl PartStatistics {
+    /// Returns whether the part holds removed rows, edges or values, or centroids that may derive from
+    /// such rows. Every erasure asks this, after the part's edge deletions have been resolved.
+    pub fn has_removed_data(&self) -> bool {
+        self.dead_row_count > 0
+            || self.dead_edge_count > 0
+            || self.overlay_size.row_count > 0
+            || self.has_masked_fields
+            || self.summary.unused_row_bytes > 0
+            || self.summary.has_inherited_quantizer
+    }
+}
+
 /// The state of a part that is the same in every snapshot.
 #[derive(Default)]
 pub(crate) struct SharedPartState {
     pub is_reserved: AtomicBool,
+    /// Unlike `is_reserved`, this stays set after a merge has replaced the part in later snapshots.
+    pub was_reserved: AtomicBool,
     pub dead_edge_count: AtomicU64,
     pub field_sizes: FieldSizeCache,
     /// Where the cache keeps the neighbor hints of each direction.

@@ -1,10 +1,12 @@
 //! The size of the live data of a snapshot.
 
+use std::collections::BTreeMap;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use lantern_run::{QUERY_READ_OPTIONS, Row, RunError, SizePrecision};
 
 use crate::part_list::PartMetadata;
-use crate::{MergeOutput, Part, PartKind, Snapshot};
+use crate::{MergeOutput, Part, PartId, PartKind, Snapshot};
 
 /// Each measurement of a part's rows may hold one batch of them.
 const MAX_CONCURRENT_PART_COUNT: usize = 4;
@@ -63,6 +65,32 @@ impl Snapshot {
             logical_bytes: edges.iter().map(|usage| usage.logical_bytes).chain(row_sizes).sum(),
             edge_count: edges.iter().map(|usage| usage.edge_count).sum(),
         })
+    }
+
+    /// Returns, for each stored run with removed data, the fraction of its logical size that deletions and
+    /// patches have removed. Unlike the counts of dead rows and edges, it allows for their sizes.
+    #[lantern_runtime::boxed_future]
+    pub async fn measure_dead_fractions(&self) -> Result<BTreeMap<PartId, f64>, RunError> {
+        let vector_fields = &Vec::from_iter(self.0.schema.vectors.values().copied());
+        let mut fractions = BTreeMap::new();
+        for part in self.load_parts().await? {
+            let size = part.data.get_summary().logical_size;
+            let total_bytes = size.row_bytes + size.edge_bytes;
+            if part.get_kind() != PartKind::Stored || total_bytes == 0 {
+                continue;
+            }
+            let (sizes, precision) = (&part.shared.field_sizes, SizePrecision::Estimate);
+            let dead_edges = part.resolve_dead_edges(QUERY_READ_OPTIONS).await?;
+            let live_bytes = part
+                .data
+                .measure_live_rows(&part.dead_rows, sizes, vector_fields, precision)
+                .await?
+                + part.data.measure_live_edges(&dead_edges.outgoing).await?;
+            if live_bytes < total_bytes {
+                fractions.insert(part.id, 1.0 - live_bytes as f64 / total_bytes as f64);
+            }
+        }
+        Ok(fractions)
     }
 
     pub fn has_patched_rows(&self) -> bool {

@@ -382,9 +382,10 @@ impl Maintenance {
         let policy = checkpoint.get_schedule().get_policy(self.get_record_count());
         let mut groups = policy.group_for_compaction(&sizes);
         let is_clean = |index: usize| {
-            sizes[index].dead_bytes == 0
+            // The estimate adds only the expired request ids, which hold no data.
+            !parts[index].has_removed_data()
                 && !parts[index].has_old_format
-                && !parts[index].summary.has_inherited_quantizer
+                && sizes[index].dead_bytes == 0
         };
         groups.retain(|indexes| match indexes[..] {
             [index] => !is_clean(index),
@@ -456,8 +457,12 @@ impl Maintenance {
     /// Starts the merges that are due for a tenant that is idle at `record_count`, and writes
     /// nothing if there are none.
     async fn clean_idle_tenant(self: &Arc<Self>, record_count: u64) -> Result<()> {
+        let view = self.replica.apply_confirmed().await?;
+        let measure = async move { Ok(view.snapshot.measure_dead_fractions().await?) };
+        let result = self.scope.spawn_task(Class::Merge, measure).abort_on_drop().await;
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-        checkpoint.get_schedule().mark_idle(record_count);
+        // After a failure, the estimates select the merges, which report a damaged run.
+        checkpoint.get_schedule().mark_idle(record_count, result.unwrap_or_default());
         let parts = self.replica.apply_confirmed().await?.snapshot.get_part_statistics();
         if !checkpoint.get_schedule().select_inline_runs(&parts, record_count, u64::MAX).is_empty()
         {

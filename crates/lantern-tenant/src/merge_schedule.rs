@@ -1,7 +1,7 @@
 //! When a tenant merges: sparingly while it is being written, and down to the settled dead fraction
 //! once it is idle.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_api::{ApiError, ErrorCode};
 use lantern_snapshot::{PartId, PartKind, PartStatistics};
@@ -19,6 +19,8 @@ pub(crate) struct MergeSchedule {
     is_release_prepared: bool,
     /// The record count with which the tenant was last found idle.
     idle_record_count: Option<u64>,
+    /// The dead fractions that were measured then. Rows only die, so they stay lower bounds.
+    dead_fractions: BTreeMap<PartId, f64>,
     /// Without `is_idle`, which is computed on use.
     conditions: TenantConditions,
     /// Runs that a merge could not read because one of them is corrupt.
@@ -34,6 +36,7 @@ impl MergeSchedule {
             is_closing: false,
             is_release_prepared: false,
             idle_record_count: None,
+            dead_fractions: BTreeMap::new(),
             conditions: TenantConditions { jitter, ..Default::default() },
             unmergeable_parts: BTreeSet::new(),
         };
@@ -69,8 +72,8 @@ impl MergeSchedule {
     }
 
     /// The tenant counts as idle for as long as it has `record_count` records.
-    pub fn mark_idle(&mut self, record_count: u64) {
-        self.idle_record_count = Some(record_count);
+    pub fn mark_idle(&mut self, record_count: u64, dead_fractions: BTreeMap<PartId, f64>) {
+        (self.idle_record_count, self.dead_fractions) = (Some(record_count), dead_fractions);
     }
 
     pub fn exclude_parts(&mut self, part_ids: Vec<PartId>) {
@@ -117,7 +120,8 @@ impl MergeSchedule {
         let cutoff_ms = self.context.get_request_cutoff_ms();
         let (mut part_ids, mut sizes, mut other_live_bytes) = (Vec::new(), Vec::new(), 0);
         for part in parts.iter().filter(|part| part.kind == PartKind::Stored) {
-            let size = RunSize::estimate(part, cutoff_ms);
+            let dead_fraction = self.dead_fractions.get(&part.id).copied().unwrap_or(0.0);
+            let size = RunSize::estimate_with_measurement(part, cutoff_ms, dead_fraction);
             if part.is_reserved || self.unmergeable_parts.contains(&part.id) {
                 other_live_bytes += size.get_live_data_bytes();
             } else {

@@ -50,6 +50,15 @@ impl RunSize {
     /// Assumes that dead rows, dead edges and expired request ids are of average size. A request id
     /// has expired if its timestamp is below `request_cutoff_ms`.
     pub fn estimate(part: &PartStatistics, request_cutoff_ms: u64) -> Self {
+        Self::estimate_with_measurement(part, request_cutoff_ms, 0.0)
+    }
+
+    /// Like [`Self::estimate`], but at least `min_dead_fraction` of the rows' and edges' bytes are dead.
+    pub fn estimate_with_measurement(
+        part: &PartStatistics,
+        request_cutoff_ms: u64,
+        min_dead_fraction: f64,
+    ) -> Self {
         let scale = |bytes: u64, numerator: u64, denominator: u64| {
             (bytes as f64 * (numerator as f64 / denominator.max(1) as f64).min(1.0)).ceil() as u64
         };
@@ -79,6 +88,7 @@ impl RunSize {
             part.overlay_size.row_count,
             16 * u64::from(summary.row_count),
         );
+        dead_bytes = dead_bytes.max((data_bytes as f64 * min_dead_fraction) as u64);
         dead_bytes += summary.unused_row_bytes.min(summary.byte_count);
         let mut live_request_bytes = summary.request_bytes;
         if let Some((oldest_ms, newest_ms)) = summary.request_time_range_ms {

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use lantern_api::Position;
 use lantern_bucket::Priority;
-use lantern_run::{BuildOptions, BulkPatch, CompactString, Direction, RowPatch};
+use lantern_run::{BuildOptions, BulkPatch, CompactString, Direction, Row, RowPatch, TenantSchema};
 use lantern_scheduler::{MemoryLedger, MemoryUse, TenantKey};
 use lantern_snapshot::{Effect, Encoding, Snapshot, get_state_encoding};
 use serde_json::json;
@@ -87,4 +88,55 @@ async fn row_files_need_write_version_5_and_survive_a_request_for_the_positional
         let row = reopened.get_rows(&["b"], &[]).await.unwrap().remove(0).unwrap();
         assert_eq!(row.fields, fields);
     }
+}
+
+#[lantern_virtual_time::test]
+async fn output_of_a_merge_counts_the_edges_that_were_deleted_and_resolved_meanwhile() {
+    let fixture = Fixture::new();
+    let edges = vec![put_edge("a", "x", "b"), put_edge("c", "x", "d")];
+    let snapshot = fixture.compact(&commit(&fixture.create_snapshot(), edges).await, 0).await;
+    let part_ids = list_part_ids(&snapshot);
+    let merge = snapshot.merge_parts(&part_ids, &fixture.create_build_options(0)).await.unwrap();
+    let snapshot = commit(&snapshot, vec![delete_edges(Some("a"), None)]).await;
+    snapshot.resolve_edge_deletions(part_ids[0], Priority::Checkpoint).await.unwrap();
+    let parts = snapshot.replace_parts(&merge).unwrap().get_part_statistics();
+    assert_eq!(parts.iter().map(|part| part.dead_edge_count).sum::<u32>(), 1);
+}
+
+/// A merge that has waited for memory has a snapshot from before the end of a compaction.
+#[lantern_virtual_time::test]
+async fn merge_inherits_no_quantizer_of_a_run_that_a_later_snapshot_has_replaced() {
+    let fixture = Fixture::new();
+    let additions = json!({"vectors": {"vector": {"dimensions": 8, "metric": "euclidean"}}});
+    let schema = TenantSchema::default()
+        .add_fields(&serde_json::from_value(additions).unwrap(), &[])
+        .unwrap();
+    let field_id = schema.vectors["vector"].id;
+    let create_rows = |prefix: &str| {
+        Vec::from_iter((0..500).map(|index| {
+            let values = (1..=8).map(|factor| ((index * factor) as f32).sin());
+            let vector = Vec::from_iter(values.flat_map(f32::to_le_bytes)).into();
+            let (id, vectors) = (format!("{prefix}{index}"), [(field_id, vector)].into());
+            Effect::PutRow(Arc::new(Row::new(id.as_str(), Position(1), "{}".into(), vectors)))
+        }))
+    };
+    let snapshot = commit(&fixture.create_snapshot(), vec![Effect::SetSchema(schema.into())]).await;
+    let snapshot = fixture.compact(&commit(&snapshot, create_rows("old")).await, 0).await;
+    let old_ids = list_part_ids(&snapshot);
+    let snapshot = commit(&snapshot, create_rows("new")).await;
+    snapshot.prefetch_headers().await.unwrap();
+    let mut new_ids = list_part_ids(&snapshot);
+    new_ids.retain(|id| !old_ids.contains(id));
+    let inherits_quantizer = async || {
+        let options =
+            BuildOptions { max_dead_file_fraction: Some(0.3), ..fixture.create_build_options(0) };
+        let merge = snapshot.merge_parts(&new_ids, &options).await.unwrap();
+        merge.list_runs().any(|run| run.get_reference().summary.has_inherited_quantizer)
+    };
+    assert!(inherits_quantizer().await);
+    let reservation = snapshot.reserve_parts(&old_ids).unwrap();
+    let merge = snapshot.merge_parts(&old_ids, &fixture.create_build_options(0)).await.unwrap();
+    snapshot.replace_parts(&merge).unwrap();
+    drop(reservation);
+    assert!(!inherits_quantizer().await);
 }

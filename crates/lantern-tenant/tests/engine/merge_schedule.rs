@@ -123,3 +123,38 @@ async fn run_count_is_bounded_if_only_prepared_releases_write_checkpoints() {
         assert!(owner.tenant.get_statistics().run_count <= 17);
     }
 }
+
+#[lantern_virtual_time::test]
+async fn idle_tenant_reclaims_few_large_rows_or_edges_and_an_unset_field() {
+    for removal in [
+        json!({"op": "delete_where", "filter": {"is_large": true}}),
+        json!({"op": "patch_where", "filter": {"is_large": true}, "unset": ["padding"]}),
+        json!({"op": "delete_edges", "source": "large"}),
+    ] {
+        let options = TenantOptions { min_bulk_patch_row_count: 1, ..Default::default() };
+        let owner = Owner::create_with(options).await;
+        let create_large_entry = |index| {
+            let words = (0..2000).map(|_| format!("{:016x}", owner.get_runtime().random_u64()));
+            let id = format!("large-{index}");
+            let fields = json!({"is_large": true, "padding": String::from_iter(words)});
+            match removal["op"] == "delete_edges" {
+                true => {
+                    json!({"op": "upsert_edge", "source": "large", "label": "", "target": id, "fields": fields})
+                }
+                false => upsert(&id, fields),
+            }
+        };
+        let small_rows = (0..200).map(|index| upsert(&format!("small-{index}"), json!({})));
+        owner.commit(small_rows.chain((0..5).map(create_large_entry)).collect()).await;
+        owner.tenant.checkpoint().await.unwrap();
+        owner.commit(json!([removal])).await;
+        sleep_seconds(100).await;
+        let idle_bytes = owner.tenant.get_statistics().run_bytes;
+        owner.tenant.compact().await.unwrap();
+        let live_bytes = owner.tenant.get_statistics().run_bytes;
+        assert!(
+            idle_bytes * 10 <= live_bytes * 13,
+            "{idle_bytes} and {live_bytes} after {removal}"
+        );
+    }
+}
