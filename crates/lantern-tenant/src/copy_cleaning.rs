@@ -38,13 +38,7 @@ pub async fn list_runs_with_dead_data(snapshot: &Snapshot) -> Result<Vec<PartSta
     }
     let parts = try_join_all(reads).await?.into_iter().zip(snapshot.get_part_statistics());
     let dead_parts = parts.filter(|(has_request_table, part)| {
-        (*has_request_table && part.summary.request_count == 0)
-            || part.dead_row_count > 0
-            || part.summary.unused_row_bytes > 0
-            || part.summary.has_inherited_quantizer
-            || part.dead_edge_count > 0
-            || part.overlay_size.row_count > 0
-            || part.has_masked_fields
+        (*has_request_table && part.summary.request_count == 0) || part.has_removed_data()
     });
     Ok(dead_parts.map(|(_, part)| part).filter(|part| part.kind == PartKind::Stored).collect())
 }
@@ -109,11 +103,9 @@ impl Engine {
                 .await?
         };
         self.checkpointer.replace_run(&merge).await?;
-        for (view, _) in self.cursors.list_views() {
-            if let Some(merge) = view.snapshot.adopt_merge(&merge).await? {
-                self.cursors.replace_view(view.replace_parts(objects, &[merge])?);
-            }
-        }
-        Ok(())
+        // The lock orders the rewrites of several runs.
+        let _checkpoint = self.checkpointer.lock_checkpoint().await;
+        self.cursors.install_merge(&merge).await?;
+        self.reads.search_pages.views.install_merge(&merge).await
     }
 }

@@ -1,11 +1,14 @@
 //! Keeps the snapshots that cursors continue on, and those of past positions that have been read.
+//!
+//! A cursor and a page of a search give the same result on any runs of their position. So a position
+//! keeps only its newest view, and no new query extends the life of runs that a `compact` has replaced.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_api::Position;
 use lantern_runtime::Runtime;
 use lantern_scheduler::{MemoryLedger, MemoryUse, Reservation};
-use lantern_snapshot::MemoryUsage;
+use lantern_snapshot::{MemoryUsage, MergeOutput};
 use parking_lot::Mutex;
 
 use crate::{
@@ -21,6 +24,7 @@ use crate::{
 /// How often cursors are checked for expiry while there are any.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(15);
 
+#[derive(Clone)]
 struct CursorSnapshot {
     view: View,
     last_use_time: Duration,
@@ -131,7 +135,7 @@ impl Cursors {
         self.retain_variant(view, 0, checkpoint_position);
     }
 
-    /// Keeps `view` unless its position already has one for `variant`, and returns the one that is kept.
+    /// Keeps `view` unless its position already has a newer one for `variant`, and returns the one that is kept.
     pub fn retain_variant(
         self: &Arc<Self>,
         view: View,
@@ -141,11 +145,18 @@ impl Cursors {
         let now = self.scope.get_runtime().now();
         let mut usage = view.snapshot.get_memory_usage();
         usage.memtable_bytes += estimate_row_overhead(&view.snapshot);
-        let view = (self.state.lock().snapshots.entry((view.get_position(), variant)))
-            .and_modify(|snapshot| snapshot.last_use_time = now)
-            .or_insert(CursorSnapshot { view, last_use_time: now, usage, checkpoint_position })
-            .view
-            .clone();
+        let key = (view.get_position(), variant);
+        let mut snapshot = CursorSnapshot { view, last_use_time: now, usage, checkpoint_position };
+        let view = {
+            let mut state = self.state.lock();
+            let kept = state.snapshots.entry(key).or_insert_with(|| snapshot.clone());
+            if snapshot.view.revision > kept.view.revision {
+                // The replaced view is freed outside the lock.
+                std::mem::swap(kept, &mut snapshot);
+            }
+            kept.last_use_time = now;
+            kept.view.clone()
+        };
         self.remove_expired_views();
         self.expiry_job.start_or_repeat(self, Self::run_expiry);
         view
@@ -159,11 +170,20 @@ impl Cursors {
         self.state.lock().snapshots.get(&key).map(|snapshot| snapshot.view.clone())
     }
 
-    /// Replaces the view at the position of `view`, if there is one. Both must have the same contents.
-    pub fn replace_view(&self, view: View) {
-        if let Some(snapshot) = self.state.lock().snapshots.get_mut(&(view.get_position(), 0)) {
-            snapshot.view = view;
+    /// Installs `merge` in each view that has its inputs. Calls must not overlap.
+    pub async fn install_merge(&self, merge: &MergeOutput) -> Result<()> {
+        let keys = Vec::from_iter(self.state.lock().snapshots.keys().copied());
+        for key in keys {
+            let Some(view) = self.find_view(key) else { continue };
+            let Some(merge) = view.snapshot.adopt_merge(merge).await? else { continue };
+            let view = view.replace_parts(self.scope.get_objects(), &[merge])?;
+            if let Some(kept) = self.state.lock().snapshots.get_mut(&key)
+                && view.revision > kept.view.revision
+            {
+                kept.view = view;
+            }
         }
+        Ok(())
     }
 
     /// Returns the view at `position`, and restarts its retention period.

@@ -187,12 +187,17 @@ impl Engine {
         let mut request_keys = BTreeSet::from_iter(self.scope.get_objects().list_unlinked_keys());
         let (current_view, pins) =
             (self.replica.get_view(), self.checkpointer.get_published_pins());
-        let current_keys = BTreeSet::from_iter(current_view.objects.iterate_keys());
+        // Only the published checkpoint has the objects of the dead marks.
+        let (_, published_objects) = self.checkpointer.get_published_checkpoint();
+        let current_keys =
+            current_view.objects.iterate_keys().chain(published_objects.iterate_keys());
+        let current_keys = BTreeSet::from_iter(current_keys);
         let holds_replaced_data = |view: &View| {
             let parts = view.snapshot.get_part_statistics();
-            view.get_position() <= position
-                && (parts.iter().any(|part| part.kind != PartKind::Stored)
-                    || view.objects.iterate_keys().any(|key| !current_keys.contains(key)))
+            let has_memtable = parts.iter().any(|part| part.kind != PartKind::Stored);
+            // A view from during the compaction has a later position, and still has its inputs.
+            (has_memtable && view.get_position() <= position)
+                || view.objects.iterate_keys().any(|key| !current_keys.contains(key))
         };
         let pins = pins.values().filter(|pin| holds_replaced_data(&pin.view));
         let mut holders: Vec<_> = pins.flat_map(Pin::list_holders).map(DataHolder::Pin).collect();

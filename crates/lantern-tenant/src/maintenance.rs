@@ -416,7 +416,8 @@ impl Maintenance {
             }
             let mut checkpoint = self.checkpointer.lock_checkpoint().await;
             self.checkpointer.record_compaction(checkpoint.get_position(), true);
-            if !checkpoint.is_published() {
+            // A successor must know that the checkpoints from during the compaction have its inputs.
+            if !checkpoint.is_published() || checkpoint.get_position() != position {
                 self.publish_checkpoint(&mut checkpoint).await?;
             }
         } else {

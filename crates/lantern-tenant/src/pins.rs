@@ -1,7 +1,14 @@
 //! Pinned snapshots. The manifest holds each one's encoded state, so it survives a takeover and
 //! its objects stay referenced. A snapshot has one pin for each holder, and ends with the last.
+//!
+//! The manifest has one snapshot for each position, and a running copy or restore relies on its runs.
+//! So a new pin neither shares nor replaces a snapshot from before a `compact`. It takes a new position.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::try_join_all;
 use lantern_api::{
@@ -107,15 +114,33 @@ impl Pins {
     ) -> Result<PinnedSnapshot> {
         let _gate_guard = self.creation_gate.read().await;
         self.store_excess_records().await?;
+        loop {
+            if let Some(pin) = Box::pin(self.try_create_pin(id.clone(), ttl_seconds, call)).await? {
+                return Ok(pin);
+            }
+            // This record has no effect besides its position.
+            let request_id = format_request_id(self.scope.get_runtime().random_u64());
+            self.sequencer.reserve_id(&request_id).await?;
+        }
+    }
+
+    /// Returns `None` if the present position has a snapshot from before a compaction.
+    async fn try_create_pin(
+        self: &Arc<Self>,
+        id: Option<String>,
+        ttl_seconds: u64,
+        call: Option<PinCall>,
+    ) -> Result<Option<PinnedSnapshot>> {
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
         if let Some(position) = self.find_call_position(call).await? {
-            return self.replay_call(position, id).await;
+            return self.replay_call(position, id).await.map(Some);
         }
         let mut pins = self.checkpointer.get_unexpired_pins();
         if let Some(position) = id.as_ref().and_then(|id| find_position(&pins, id)) {
             return self
                 .publish_holder(&mut checkpoint, pins, position, id, ttl_seconds, call)
-                .await;
+                .await
+                .map(Some);
         }
         if let Some(id) = &id
             && self.is_ended_single_use_id(id).await?
@@ -133,27 +158,29 @@ impl Pins {
         if let Some(time_ms) = sealed_time_ms {
             self.checkpointer.set_sealed_time(time_ms);
         }
-        // Records without effects, such as those of earlier pins, must not use up the positions.
-        if pins.len() >= self.scope.get_options().max_pin_count
-            && sealed_time_ms.is_none()
-            && let Some((&position, _)) = pins.last_key_value()
-            && checkpoint.get_view().last_write_position <= position
-        {
-            return self
-                .publish_holder(&mut checkpoint, pins, position, id, ttl_seconds, call)
-                .await;
-        }
         let encoded_snapshot = checkpoint.encode_snapshot(&self.scope).await?;
-        let position = checkpoint.get_position();
-        // Opening it again gives a view that holds exactly the objects that the encoding names.
-        let view = View::open(
-            &self.scope.get_context().store,
-            self.scope.get_objects(),
-            position,
-            &encoded_snapshot,
-        )?;
-        pins.entry(position).or_insert(Pin { holders: PinHolders::new(), encoded_snapshot, view });
-        self.publish_holder(&mut checkpoint, pins, position, id, ttl_seconds, call).await
+        let mut position = checkpoint.get_position();
+        if let Some((&last_position, last_pin)) = pins.last_key_value() {
+            let is_outdated = self.checkpointer.precedes_compaction(last_pin, &checkpoint);
+            if is_outdated && last_position == position {
+                return Ok(None);
+            }
+            // Records without effects, such as those of earlier pins, must not use up the positions.
+            if !is_outdated
+                && pins.len() >= self.scope.get_options().max_pin_count
+                && sealed_time_ms.is_none()
+                && checkpoint.get_view().last_write_position <= last_position
+            {
+                position = last_position;
+            }
+        }
+        if let Entry::Vacant(entry) = pins.entry(position) {
+            // Opening it again gives a view that holds exactly the objects that the encoding names.
+            let (store, objects) = (&self.scope.get_context().store, self.scope.get_objects());
+            let view = View::open(store, objects, position, &encoded_snapshot)?;
+            entry.insert(Pin { holders: PinHolders::new(), encoded_snapshot, view });
+        }
+        self.publish_holder(&mut checkpoint, pins, position, id, ttl_seconds, call).await.map(Some)
     }
 
     pub async fn renew_pin(

@@ -220,6 +220,8 @@ impl RestoredState {
         let mut view = View::open(&context.store, &objects, checkpoint_position, &stored.snapshot)?;
         view.last_write_position = stored.last_write_position;
         view.commit_count = stored.counts.commit_count;
+        // The runs of the checkpoint are newer than those of a pin or a root at its position.
+        view.revision = 1;
         let mut pins = BTreeMap::new();
         for (position, holders, encoded_snapshot) in stored.pins {
             let view = View::open(&context.store, &objects, position, &encoded_snapshot)?;

@@ -22,6 +22,9 @@ pub(crate) struct View {
     pub record_bytes: u64,
     /// The transactions committed up to that position, in all epochs.
     pub commit_count: u64,
+    /// Rises whenever parts are replaced. Views of one position have the
+    /// same contents, and the one with the higher revision has the newer runs.
+    pub revision: u64,
 }
 
 impl View {
@@ -42,6 +45,7 @@ impl View {
             snapshot,
             record_bytes: 0,
             commit_count: 0,
+            revision: 0,
         }
     }
 
@@ -111,6 +115,7 @@ impl View {
             self.snapshot = self.snapshot.replace_parts(merge)?;
         }
         self.objects = registry.hold_objects(self.snapshot.get_object_keys());
+        self.revision += 1;
         Ok(self)
     }
 }

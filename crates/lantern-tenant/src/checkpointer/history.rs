@@ -11,7 +11,7 @@ use lantern_snapshot::verify_new_objects;
 
 use super::Checkpointer;
 use crate::{
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, Pin},
     checkpoint_state::{CLEANING_PIN_ID, CheckpointState},
     collection::{collect_orphaned_blobs, list_orphan_candidates},
     error::Result,
@@ -61,6 +61,14 @@ impl Checkpointer {
         let mut progress = self.progress.lock();
         progress.compaction_position = Some(position);
         progress.needs_compaction &= !is_finished;
+    }
+
+    /// Returns whether `pin` may have runs that a compaction has replaced in `checkpoint`, which must be encoded.
+    pub fn precedes_compaction(&self, pin: &Pin, checkpoint: &Checkpoint) -> bool {
+        let (_, objects) = checkpoint.get_encoding();
+        let keys = BTreeSet::from_iter(objects.iterate_keys());
+        Some(pin.view.get_position()) <= self.progress.lock().compaction_position
+            && pin.view.objects.iterate_keys().any(|key| !keys.contains(key))
     }
 
     /// Returns [`CheckpointState::get_inherited_deadline_ms`] of the last manifest.

@@ -179,3 +179,18 @@ async fn copy_that_is_released_before_its_cleaning_is_cleaned_and_leaves_no_remi
     assert_eq!(target.cluster.store.inspect_keys("expiry/"), [""; 0]);
     assert_eq!(target.scan_rows(json!({})).await, rows);
 }
+
+#[lantern_virtual_time::test]
+async fn pages_of_a_search_from_before_the_cleaning_keep_no_run_of_the_source() {
+    let _thresholds = ShrunkThresholds::new(Shrinking::All);
+    let (target, guard, position, _) = create_uncleaned_copy(0).await;
+    let [_, mut request] = super::holders::list_first_pages();
+    let expected = target.call_operation(Query, request.clone()).await;
+    drop(guard);
+    request["at_position"] = position.into();
+    for _ in 0..3 {
+        sleep_seconds(300).await;
+        assert_eq!(target.call_operation(Query, request.clone()).await, expected);
+    }
+    assert_eq!(count_stored_secrets(&target), 0);
+}
