@@ -241,8 +241,8 @@ impl<'a, C: ClusterConnection> Replacement<'a, C> {
         let is_applied =
             applied_replacements.iter().any(|old| old.entry.staging_name == entry.staging_name);
         let mut replacement = Self { target, cluster, name, entry, is_applied };
-        if !is_applied
-            && replacement
+        if is_applied
+            || replacement
                 .entry
                 .find_new_manifest(target, &target.read_name_state(name).await?)
                 .is_some()
@@ -403,8 +403,10 @@ impl<'a, C: ClusterConnection> Replacement<'a, C> {
         })
     }
 
-    /// Stores that step 3 is complete.
+    /// Stores that step 3 is complete. A repetition finishes an interrupted call.
     async fn mark_applied(&mut self) -> Result<()> {
+        let applied = AppliedReplacement { name: self.name.clone(), entry: self.entry.clone() };
+        self.target.insert_applied_replacement(applied).await?;
         let update = self.target.update_pending_restores(|pending| {
             self.check_entry(pending.replacements.get(self.name) == Some(&self.entry))?;
             // The replacement has superseded the unfinished restores into its name.
@@ -412,8 +414,6 @@ impl<'a, C: ClusterConnection> Replacement<'a, C> {
             Ok(())
         });
         update.await?;
-        let applied = AppliedReplacement { name: self.name.clone(), entry: self.entry.clone() };
-        self.target.insert_applied_replacement(applied).await?;
         self.is_applied = true;
         Ok(())
     }

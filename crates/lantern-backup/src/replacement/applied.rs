@@ -108,7 +108,7 @@ impl AppliedReplacement {
             (copy.incarnation, copy.checkpoint_position) == (manifest.incarnation, first_position);
         ensure!(
             is_replaced_tenant || self.entry.source_hash == Some(hash_copy(&copy)),
-            "the backup now has another copy, at position {}, than the one that was used, at position {}",
+            "the backup's copy is now at position {}, and is not the one at position {} that was used",
             copy.checkpoint_position,
             self.entry.source_position
         );
