@@ -13,9 +13,12 @@ Keys, surplus cells and the choice between row and edge had the same flaw: one o
 | Require valid RFC 4180 and one cell that needs its quotes | Chosen |
 
 A cell needs its quotes if it has a quote, a separator or a line break. One with both a separator and a line break does not count, since two unrelated quotes produce exactly that.
-Quotes are text only if the file is not valid RFC 4180, has no such cell, and all its rows are valid without quoting. Everything between is refused.
+Quotes are text only if the file is not valid RFC 4180, has no cell that is enclosed in quotes, and all its rows are valid without quoting. Everything between is refused.
 
 I expected that default writers quote only what needs it. DuckDB also quotes a cell with `#`, and so writes the same bytes for `F#` as `sqlite3` does for `"F#"`. That file is refused unless another cell decides.
+A file whose only quoted cells are `""`, DuckDB's empty string, is read as RFC 4180.
+
+The first version took quotes for text whenever one was misplaced and no cell needed them. A model tester showed that one inch mark then made [every id keep its quotes](bugs/import-kept-enclosing-quotes.md).
 
 ## What is still read by convention
 

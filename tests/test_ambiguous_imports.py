@@ -58,6 +58,19 @@ def test_edge_with_an_id_does_not_replace_a_row(import_text, run_command, name, 
     assert (records.keys(), records["1"]) == ({"1", ("1", "2")}, rows["1"])
 
 
+@pytest.mark.parametrize("name", ["edges.csv", "edges.parquet", "edges.jsonl"])
+@pytest.mark.parametrize("empty_column", ["Label", "Target"])
+def test_edge_with_an_empty_key_does_not_replace_a_row(import_text, run_command, tmp_path, name, empty_column):
+    rows = import_text("id,body\n1,paper\n")
+    frame = pd.DataFrame({"Source": ["1", "2"], "Target": ["2", "3"], "Id": ["1", "2"], "Label": ["cites", "cites"]})
+    frame.loc[0, empty_column] = None
+    frame.to_csv(tmp_path / "edges.csv", index=False)
+    frame.to_parquet(tmp_path / "edges.parquet")
+    frame.to_json(tmp_path / "edges.jsonl", orient="records", lines=True)
+    assert "--id-key none if it is an edge" in get_error(run_command, "import", name)
+    assert read_records(run_command) == rows
+
+
 def test_row_with_the_keys_of_an_edge_needs_the_id_key(import_text):
     text = "id,source,target,label\n1,Haus,house,correct\n"
     assert "--id-key id if it is a row" in get_error(import_text, text)
@@ -73,7 +86,9 @@ def test_label_without_any_edge_is_refused(import_text, run_command, text, flags
 
 
 def test_label_applies_to_the_edges_after_rows(import_text):
-    assert import_text("id,source,target\n1,web,\n,1,2\n", "--label=cites") == {"1": {"source": "web"}, ("1", "2"): {}}
+    text = "id,source,target\n1,web,\n,1,2\n"
+    assert "--id-key id" in get_error(import_text, text, "--label=cites")
+    assert import_text(text, "--label=cites", "--id-key=id") == {"1": {"source": "web"}, ("1", "2"): {}}
 
 
 def test_edge_keys_keep_their_text_beside_a_skipped_id(import_text):
@@ -92,7 +107,25 @@ def test_missing_or_formatted_key_needs_a_column_type(import_text, run_command, 
     assert (key if column == "id" else ("a", key)) in records
 
 
-@pytest.mark.parametrize("ids", [["1.0", "1.1"], ["12e45", "12f45"], ["007", "-1"], ['"NA"', '"DE"']])
+@pytest.mark.parametrize("key", ["NULL", "2.0"])
+def test_quotes_mark_no_key_as_text_if_every_cell_has_them(import_text, key):
+    text = f'"id","a"\n"{key}","x"\n"{key}","y"\n'
+    assert '--column-type "id=string"' in get_error(import_text, text)
+    assert import_text(text, "--column-type=id=string") == {key: {"a": "y"}}
+
+
+@pytest.mark.parametrize(
+    "ids",
+    [
+        ["1.0", "1.1"],
+        ["12e45", "12f45"],
+        ["007", "-1"],
+        ['"NA"', '"DE"'],
+        ['"1.0"', '"2.0"'],
+        ["Na", "nat", "none"],
+        ["1.100", "1.101"],
+    ],
+)
 def test_key_that_can_only_be_text_needs_no_column_type(import_text, ids):
     assert import_text("\n".join(["id", *ids])).keys() == {row_id.strip('"') for row_id in ids}
 
@@ -118,6 +151,30 @@ def test_surplus_empty_cell_makes_a_row_invalid(import_text, last_cell):
 
 def test_separator_at_the_end_of_every_line_is_ignored(import_text):
     assert import_text("id,price,\n1,5,\n") == {"1": {"price": 5}}
+
+
+def test_separator_at_the_end_of_every_record_needs_the_named_flag(import_text):
+    text = "id,price\n1,5,\n2,7,\n"
+    assert "--column-type column_3=skip" in get_error(import_text, text)
+    assert import_text(text, "--column-type=column_3=skip") == {"1": {"price": 5}, "2": {"price": 7}}
+
+
+@pytest.mark.parametrize("separator", ["\t", "|"])
+@pytest.mark.parametrize("title", ['5" disk', '"5" disk"'])
+def test_misplaced_quote_does_not_make_enclosing_quotes_text(import_text, separator, title):
+    text = f'id|title\n"k1"|"Smith, John"\n"k2"|{title}\n'.replace("|", separator)
+    assert "a quote is ambiguous; pass --quoting double" in get_error(import_text, text)
+
+
+def test_empty_string_of_duckdb_needs_no_quoting(import_text):
+    assert import_text('id|title\n1|""\n2|x\n') == {"1": {}, "2": {"title": "x"}}
+
+
+@pytest.mark.parametrize(("quoting", "expected"), [("backslash", "x\ny"), ("double", "x\\ny")])
+def test_escapes_beside_a_null_marker_need_a_quoting_with_commas(import_text, quoting, expected):
+    text = "id,a,b\n1,x\\ny,\\N\n"
+    assert f"--quoting {quoting}" in get_error(import_text, text)
+    assert import_text(text, f"--quoting={quoting}") == {"1": {"a": expected}}
 
 
 def test_escapes_of_clickhouse_are_decoded(import_text):
@@ -159,6 +216,7 @@ def format_column(cells):
         (["[inf 0.5]", "[2.5 1. ]"], "string", "[inf 0.5]"),
         (['{"x": Infinity}', '{"x": 1}'], "string", '{"x": Infinity}'),
         (["[INFO]", "[WARN]"], "string", "[INFO]"),
+        (["[INFO]", "[]"], "string", "[INFO]"),
     ],
 )
 def test_ambiguous_array_or_object_needs_a_column_type(import_text, cells, column_type, expected):

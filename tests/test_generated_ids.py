@@ -189,14 +189,18 @@ def test_released_id_is_kept_for_a_row_with_a_source_and_a_target(run_command, t
 
 
 @pytest.mark.parametrize(
-    ("records", "appended_record", "quoting"),
-    [('1\t"A 3"" disk"\n', '2\tA 5" disk\n', "double"), ("\\N\ta\\nb\n", "2\t\\alpha\n", "backslash")],
+    ("records", "first_flags", "appended_record", "quoting"),
+    [
+        ('1\t"Title"\n', ["--quoting", "double"], '2\tA 5" disk\n', "double"),
+        ('1\t"A 3"" disk"\n', [], '2\tA 5" disk\n', "double"),
+        ("\\N\ta\\nb\n", [], "2\t\\alpha\n", "backslash"),
+    ],
 )
 def test_appended_record_cannot_change_the_quoting_of_ids(
-    run_command, tenant, tmp_path, records, appended_record, quoting
+    run_command, tenant, tmp_path, records, first_flags, appended_record, quoting
 ):
     (tmp_path / "titles.tsv").write_text("count\ttitle\n" + records)
-    run_command("import", "titles.tsv", "--generate-ids")
+    run_command("import", "titles.tsv", "--generate-ids", *first_flags)
     (tmp_path / "titles.tsv").write_text("count\ttitle\n" + records + appended_record)
     with pytest.raises(subprocess.CalledProcessError) as failure:
         run_command("import", "titles.tsv", "--generate-ids")

@@ -8,4 +8,4 @@
 
 **Tests.** `test_surplus_empty_cell_makes_a_row_invalid`, and `test_table_is_stored_exactly_or_refused` for `sqlite3`, fail on 0.4.0.
 
-**Cost.** If each row ends with a separator, the header must too.
+**Cost.** If each row ends with a separator, the header must too, or the import needs the `--column-type column_N=skip` that its error names.

@@ -210,6 +210,24 @@ fn parse_vector_columns(fields: &mut Fields, schema: &Schema) {
     }
 }
 
+/// Fails if a table or a record with an id also has the keys of an edge among its `key_names`, unless
+/// `--id-key` decides. An edge list would otherwise replace the rows that have its ids.
+pub(crate) fn check_row_keys<'a>(
+    key_names: impl Iterator<Item = &'a String> + Clone,
+    arguments: &ImportArguments,
+) -> Result<()> {
+    let has_key = |key: &&str| {
+        (*key == "label" && arguments.label.is_some())
+            || key_names.clone().any(|name| name.eq_ignore_ascii_case(key))
+    };
+    ensure!(
+        arguments.id_key.is_some() || !EDGE_KEYS.iter().all(has_key),
+        "a record with an \"id\", a source, a target and a label is either a row or an edge; pass \
+         --id-key id if it is a row, or --id-key none if it is an edge"
+    );
+    Ok(())
+}
+
 fn convert_flat_record(
     mut fields: Fields,
     arguments: &ImportArguments,
@@ -217,16 +235,15 @@ fn convert_flat_record(
     generate_id: impl FnOnce(&Fields) -> String,
 ) -> Result<Operation> {
     let id = take_id(&mut fields, arguments.get_id_key())?;
+    if id.is_some() {
+        // The keys of a JSON record, also those of null values, stand for the columns of a table.
+        check_row_keys(fields.keys(), arguments)?;
+    }
     let has_edge_key = |key: &&str| {
         (*key == "label" && arguments.label.is_some())
             || fields.iter().any(|(name, value)| name.eq_ignore_ascii_case(key) && !value.is_null())
     };
     let has_edge_keys = EDGE_KEYS.iter().all(has_edge_key);
-    ensure!(
-        !(id.is_some() && has_edge_keys && arguments.id_key.is_none()),
-        "the record has an \"id\", but also a source, a target and a label, so it is either a row or \
-         an edge; pass --id-key id if it is a row, or --id-key none if it is an edge"
-    );
     let needs_id = arguments.generate_ids && !has_edge_keys;
     if let Some(id) = id.or_else(|| needs_id.then(|| generate_id(&fields))) {
         // Data frames write null for a missing vector or text.

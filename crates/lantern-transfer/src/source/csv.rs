@@ -9,19 +9,19 @@ use serde_json::Value;
 use super::{
     Chunk, ChunkBuilder, ChunkSink, ColumnType, ColumnTypes, InputFile, LegacyReadings, Location,
     Record, decode_utf8,
-    dialect::Dialect,
+    dialect::{Dialect, format_default_name},
     inference::TableInference,
     key_cells::KeyColumn,
-    quoting::DoubleQuoteEvidence,
+    quoting::{DoubleQuoteEvidence, EscapeEvidence},
     retyped_ids::LEADING_CELL_COUNT,
-    tokenizer::{Cell, Row},
+    tokenizer::{Cell, Quoting, Row},
 };
 use crate::{ImportArguments, batch::EDGE_KEYS};
 
 /// The dialect and the column names of one file.
 pub(super) struct CsvTable {
     dialect: Dialect,
-    column_names: Vec<String>,
+    pub(super) column_names: Vec<String>,
     /// With `--generate-ids`, the columns as this file alone gives them.
     id_columns: Vec<(String, ColumnType)>,
     /// With `--generate-ids`, the names that releases up to format 3 gave the columns.
@@ -68,7 +68,7 @@ impl CsvTable {
             arguments.generate_ids.then(|| TableInference::new(&Schema::default(), &[]));
         for (number, cell) in (1..).zip(dialect.header.iterate_cells()) {
             let name = match decode_utf8(cell.bytes).context("the header row")? {
-                "" => &format!("column_{number}"),
+                "" => &format_default_name(number),
                 name => name,
             };
             if let Some(id_inference) = &mut id_inference {
@@ -90,9 +90,9 @@ impl CsvTable {
             (column_names.iter().enumerate())
                 .filter(|(_, name)| key_names.contains(&name.as_str()) && !has_only_generated_ids)
                 .filter(|(_, name)| find_type_flag(name).is_none())
-                .map(|(index, name)| KeyColumn::new(name, index)),
+                .map(|(index, name)| KeyColumn::new(name, index, &dialect)),
         );
-        let mut quotes = DoubleQuoteEvidence::default();
+        let (mut quotes, mut escapes) = (DoubleQuoteEvidence::default(), EscapeEvidence::default());
         let initial_type = TypeChange { line: 0, column_type: ColumnType::String };
         let mut last_type_changes = Vec::from_iter(
             (legacy_indexes.iter())
@@ -100,6 +100,7 @@ impl CsvTable {
         );
         let mut observe_row = |row: &Row| {
             quotes.observe_row(row, &dialect);
+            escapes.observe_row(row);
             if dialect.is_valid_row(row) {
                 key_columns.iter_mut().for_each(|column| column.observe_row(row));
                 for (index, cell) in legacy_indexes.iter().zip(row.iterate_cells()) {
@@ -152,8 +153,9 @@ impl CsvTable {
             }
         }
         dialect.total_line = total_line;
-        if arguments.quoting.is_none() {
+        if arguments.quoting.is_none() && dialect.quoting == Quoting::Double {
             quotes.check_merged_rows()?;
+            escapes.check_literal_backslashes()?;
         }
         key_columns.iter().try_for_each(KeyColumn::check_cells)?;
         if let Some(row) = marked_header {
@@ -294,12 +296,20 @@ fn parse_row(
          --quoting none if quotes are text in this file",
         describe_lines()
     );
+    let describe_skip_flag = || match row.fits_columns(columns.len()) {
+        true => format!(
+            "; if every record ends with a separator, pass --column-type {}=skip",
+            format_default_name(columns.len() + 1)
+        ),
+        false => String::new(),
+    };
     ensure!(
         row.count_cells() == columns.len(),
-        "{}the row has {} cells, but the header has {}",
+        "{}the row has {} cells, but the header has {}{}",
         describe_lines(),
         row.count_cells(),
-        columns.len()
+        columns.len(),
+        describe_skip_flag()
     );
     let fields = parse_fields(columns, row)?;
     Ok(match id_columns {

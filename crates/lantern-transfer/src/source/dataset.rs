@@ -18,7 +18,10 @@ use super::{
     retyped_ids::{RecordIds, list_retyped_readings},
 };
 use crate::{
-    ImportArguments, batch::EDGE_KEYS, export::EXPORT_FORMAT_VERSION, file_type::Format,
+    ImportArguments,
+    batch::{EDGE_KEYS, check_row_keys},
+    export::EXPORT_FORMAT_VERSION,
+    file_type::Format,
     parquet_layout::ExportLayout,
 };
 
@@ -49,6 +52,23 @@ pub(crate) fn read_export_schema(file: &InputFile) -> Result<Option<Schema>> {
     Ok(Some(header.schema))
 }
 
+/// Fails if the columns of `file` fit both rows and edges, whichever of their cells are empty.
+fn check_key_columns<'a>(
+    file: &'a InputFile,
+    column_names: impl Iterator<Item = &'a String>,
+    arguments: &ImportArguments,
+) -> Result<()> {
+    let partition_keys =
+        file.partitions.iter().map(|(key, _)| key).chain(&file.null_partition_keys);
+    let is_skipped = |name: &str| arguments.column_type.contains(&(name.into(), ColumnType::Skip));
+    let names = Vec::from_iter(column_names.chain(partition_keys).filter(|name| !is_skipped(name)));
+    let has_id = names.iter().any(|name| name.eq_ignore_ascii_case(arguments.get_id_key()));
+    if has_id && read_export_schema(file)?.is_none() {
+        check_row_keys(names.into_iter(), arguments)?;
+    }
+    Ok(())
+}
+
 impl Dataset {
     /// Infers the column types, which takes a pass over each CSV file.
     pub(crate) fn scan_files(
@@ -61,17 +81,23 @@ impl Dataset {
             TableInference::with_legacy_rules(&schema, &arguments.column_type);
         let (mut tables, mut column_names) = (Vec::new(), BTreeSet::new());
         for file in &files {
+            let mut parquet_names = BTreeSet::new();
             let table = match file.format {
                 Format::Jsonl => Ok(None),
                 Format::Csv => {
                     CsvTable::scan_file(file, &arguments, &mut inference, &mut legacy_inference)
                 }
                 Format::Parquet => parquet::check_columns(file, &arguments).map(|names| {
-                    column_names.extend(names);
+                    parquet_names = names;
                     None
                 }),
             };
-            tables.push(table.context(file.name.clone())?);
+            let table = table.context(file.name.clone())?;
+            let csv_names = table.iter().flat_map(|table| &table.column_names);
+            check_key_columns(file, csv_names.chain(&parquet_names), &arguments)
+                .context(file.name.clone())?;
+            column_names.extend(parquet_names);
+            tables.push(table);
             for (key, value) in &file.partitions {
                 // An export names its own id column, so that `id` can be a field.
                 let is_id = key.eq_ignore_ascii_case(arguments.get_id_key())

@@ -5,7 +5,7 @@ use std::io::Read;
 use anyhow::{Result, bail};
 
 use super::{
-    InputFile,
+    ColumnType, InputFile,
     header::find_header,
     quoting::detect_quoting,
     tokenizer::{Quoting, Row, RowReader},
@@ -15,11 +15,16 @@ use crate::ImportArguments;
 /// The bytes that are searched for the header, which may follow a title and notes.
 const HEADER_SEARCH_BYTES: u64 = 256 << 10;
 
+/// Returns the name of a column whose header cell is empty. `number` is counted from 1.
+pub(super) fn format_default_name(number: usize) -> String {
+    format!("column_{number}")
+}
+
 #[derive(Clone)]
 pub(super) struct Dialect {
     pub(super) header: Row,
     pub(super) delimiter: u8,
-    quoting: Quoting,
+    pub(super) quoting: Quoting,
     has_header_flag: bool,
     /// The line of the last row, if that holds the sums of the others.
     pub(super) total_line: Option<u64>,
@@ -38,7 +43,12 @@ impl Dialect {
         }
         let quoting = arguments.quoting.unwrap_or(Quoting::Double);
         let is_whole_file = (prefix.len() as u64) < HEADER_SEARCH_BYTES;
-        let (header, delimiter) = find_header(&prefix, is_whole_file, quoting, arguments)?;
+        let (mut header, delimiter) = find_header(&prefix, is_whole_file, quoting, arguments)?;
+        // A skipped column may be absent from the header, if only the records end with a separator.
+        let is_skipped = |name| arguments.column_type.contains(&(name, ColumnType::Skip));
+        while is_skipped(format_default_name(header.count_cells() + 1)) {
+            header.append_empty_cell();
+        }
         let has_header_flag = arguments.header_line.is_some();
         let mut dialect = Self { header, delimiter, quoting, has_header_flag, total_line: None };
         let has_quoted_header = dialect.header.iterate_cells().any(|cell| cell.is_quoted);

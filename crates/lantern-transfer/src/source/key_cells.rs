@@ -7,25 +7,48 @@
 use anyhow::{Result, bail};
 use lantern_api::abbreviate_text;
 
-use super::{ColumnType, column_type::is_missing_value, tokenizer::Row};
+use super::{ColumnType, column_type::is_missing_value, dialect::Dialect, tokenizer::Row};
+
+/// The letter cases in which programs write a missing value. `Na` and `none` are ordinary keys.
+const MISSING_KEY_WORDS: [&str; 7] = ["NA", "NaN", "nan", "NaT", "NULL", "null", "None"];
+
+/// The line and the text of the first ambiguous cell of each kind.
+#[derive(Default)]
+struct AmbiguousCells {
+    /// A cell that may be a missing value.
+    missing_cell: Option<(u64, String)>,
+    /// An integer that is not written as its digits.
+    formatted_cell: Option<(u64, String)>,
+}
 
 pub(super) struct KeyColumn {
     name: String,
     index: usize,
-    /// The line and the text of the first cell that may be a missing value.
-    missing_cell: Option<(u64, String)>,
-    /// The line and the text of the first integer that is not written as its digits.
-    formatted_cell: Option<(u64, String)>,
+    /// Locales with a decimal comma do not separate cells by commas.
+    is_comma_separated: bool,
+    /// Unless some cell of the file is unquoted, quotes do not mark a cell as text.
+    has_unquoted_cell: bool,
     has_only_integers: bool,
+    all_cells: AmbiguousCells,
+    /// The cells that are unquoted, or that need their quotes.
+    unmarked_cells: AmbiguousCells,
 }
 
 impl KeyColumn {
-    pub(super) fn new(name: &str, index: usize) -> Self {
-        let name = name.to_owned();
-        Self { name, index, missing_cell: None, formatted_cell: None, has_only_integers: true }
+    pub(super) fn new(name: &str, index: usize, dialect: &Dialect) -> Self {
+        Self {
+            name: name.to_owned(),
+            index,
+            is_comma_separated: dialect.delimiter == b',',
+            has_unquoted_cell: has_unquoted_cell(&dialect.header),
+            has_only_integers: true,
+            all_cells: AmbiguousCells::default(),
+            unmarked_cells: AmbiguousCells::default(),
+        }
     }
 
     pub(super) fn observe_row(&mut self, row: &Row) {
+        self.has_unquoted_cell = self.has_unquoted_cell || has_unquoted_cell(row);
         let Some(cell) = row.iterate_cells().nth(self.index) else { return };
         let text = str::from_utf8(cell.bytes).unwrap_or_default();
         let copy_cell = || (row.line, abbreviate_text(text));
@@ -33,26 +56,33 @@ impl KeyColumn {
             let number = number_type.parse_value(text).and_then(|value| value.as_f64());
             number.is_some_and(|number| number.fract() == 0.0)
         };
-        if !cell.is_quoted && !text.is_empty() && is_missing_value(text) {
-            self.missing_cell.get_or_insert_with(copy_cell);
+        let is_unmarked = !cell.is_quoted || text.contains([',', ' ']);
+        let groups = [Some(&mut self.all_cells), is_unmarked.then_some(&mut self.unmarked_cells)];
+        if is_missing_key(text) {
+            for cells in groups.into_iter().flatten() {
+                cells.missing_cell.get_or_insert_with(copy_cell);
+            }
         } else if self.has_only_integers
             && !text.trim_start_matches('-').bytes().all(|byte| byte.is_ascii_digit())
         {
-            self.has_only_integers =
-                is_integer(ColumnType::Number) || is_integer(ColumnType::DecimalComma);
-            self.formatted_cell.get_or_insert_with(copy_cell);
+            self.has_only_integers = is_integer(ColumnType::Number)
+                || (!self.is_comma_separated && is_integer(ColumnType::DecimalComma));
+            for cells in groups.into_iter().flatten() {
+                cells.formatted_cell.get_or_insert_with(copy_cell);
+            }
         }
     }
 
     pub(super) fn check_cells(&self) -> Result<()> {
+        let cells = if self.has_unquoted_cell { &self.unmarked_cells } else { &self.all_cells };
         let name = &self.name;
-        if let Some((line, text)) = &self.missing_cell {
+        if let Some((line, text)) = &cells.missing_cell {
             bail!(
                 "line {line}: {text:?} in key column {name:?} is either text or a missing value; \
                  pass --column-type \"{name}=string\" if it is text, or else empty such cells"
             );
         }
-        if let Some((line, text)) = self.formatted_cell.as_ref().filter(|_| self.has_only_integers)
+        if let Some((line, text)) = cells.formatted_cell.as_ref().filter(|_| self.has_only_integers)
         {
             bail!(
                 "line {line}: {text:?} in key column {name:?} is either text or a formatted integer; \
@@ -62,4 +92,13 @@ impl KeyColumn {
         }
         Ok(())
     }
+}
+
+fn has_unquoted_cell(row: &Row) -> bool {
+    row.iterate_cells().any(|cell| !cell.is_quoted && !cell.bytes.is_empty())
+}
+
+fn is_missing_key(text: &str) -> bool {
+    let is_word = text.bytes().all(|byte| byte.is_ascii_alphabetic());
+    if is_word { MISSING_KEY_WORDS.contains(&text) } else { is_missing_value(text) }
 }

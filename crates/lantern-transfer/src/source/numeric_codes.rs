@@ -26,7 +26,7 @@ pub(super) struct NumberSpellings {
     time_range_cell: Option<String>,
     /// `[INFO]` or `{3F2504E0-4F89-11D3-9A0C-0305E82C3301}`: an array of one string, or text.
     enclosed_text_cell: Option<String>,
-    /// Whether a cell has anything but such enclosed text.
+    /// Whether a cell has anything but such enclosed text or `[]`, which may enclose an empty text.
     has_other_array: bool,
     /// `{NaN,0.5}` or `[inf 0.5]`, which of the inferred types only `string-array` can parse.
     non_finite_cell: Option<String>,
@@ -53,7 +53,7 @@ impl NumberSpellings {
         let is_enclosed_text = text.len() > 2
             && text.starts_with(['[', '{'])
             && !text[1..].contains([',', '"', '\'', '[', '{']);
-        self.has_other_array |= !is_enclosed_text;
+        self.has_other_array |= !is_enclosed_text && text != "[]";
         record_cell(&mut self.enclosed_text_cell, is_enclosed_text);
         let mut separators: &[char] = &[];
         if text.starts_with(['[', '{']) || is_tuple(text) {

@@ -13,16 +13,54 @@ use super::{
     tokenizer::{Quoting, Row, decode_escape},
 };
 
+/// What the backslashes of a file show, if its rows are read without decoding them.
+#[derive(Default)]
+pub(super) struct EscapeEvidence {
+    has_null_marker: bool,
+    first_backslash_line: Option<u64>,
+    /// Whether a backslash starts no escape sequence.
+    has_literal_backslash: bool,
+}
+
+impl EscapeEvidence {
+    pub(super) fn observe_row(&mut self, row: &Row) {
+        self.has_null_marker |= row.has_null_marker;
+        for mut text in row.iterate_cells().map(|cell| cell.bytes) {
+            while let Some(index) = memchr(b'\\', text) {
+                self.first_backslash_line.get_or_insert(row.line);
+                self.has_literal_backslash |=
+                    text.get(index + 1).copied().and_then(decode_escape).is_none();
+                text = text.get(index + 2..).unwrap_or_default();
+            }
+        }
+    }
+
+    /// Fails if a file that is read with [`Quoting::Double`] may come from a writer of escapes.
+    pub(super) fn check_literal_backslashes(&self) -> Result<()> {
+        match self.first_backslash_line {
+            Some(line) if self.has_null_marker && !self.has_literal_backslash => {
+                bail!(describe_ambiguous_backslash(line, "double"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn describe_ambiguous_backslash(line: u64, literal_quoting: &str) -> String {
+    format!(
+        "line {line}: a backslash is ambiguous; pass --quoting backslash if \\n, \\t and \\\\ are \
+         escape sequences, as PostgreSQL writes them, or --quoting {literal_quoting} if they are text"
+    )
+}
+
 /// What the rows of a file show if they are read with [`Quoting::None`].
 #[derive(Default)]
 struct PlainTextEvidence {
     has_invalid_row: bool,
-    has_null_marker: bool,
     /// The first line with a cell that starts with a quote.
     first_quote_line: Option<u64>,
-    first_backslash_line: Option<u64>,
-    /// Whether a backslash starts no escape sequence.
-    has_literal_backslash: bool,
+    /// Whether the only quotes of a cell are its first and its last character.
+    has_enclosed_cell: bool,
     /// Whether a cell is `"a \"b\""`, which Spark writes and no quoting reads.
     has_escaped_quote: bool,
 }
@@ -30,18 +68,11 @@ struct PlainTextEvidence {
 impl PlainTextEvidence {
     fn observe_row(&mut self, row: &Row, dialect: &Dialect) {
         self.has_invalid_row |= !dialect.is_valid_row(row);
-        self.has_null_marker |= row.has_null_marker;
-        for mut text in row.iterate_cells().map(|cell| cell.bytes) {
-            if text.starts_with(b"\"") {
-                self.first_quote_line.get_or_insert(row.line);
-                self.has_escaped_quote |= memmem::find(text, b"\\\"").is_some();
-            }
-            while let Some(index) = memchr(b'\\', text) {
-                self.first_backslash_line.get_or_insert(row.line);
-                self.has_literal_backslash |=
-                    text.get(index + 1).copied().and_then(decode_escape).is_none();
-                text = text.get(index + 2..).unwrap_or_default();
-            }
+        for text in row.iterate_cells().filter_map(|cell| cell.bytes.strip_prefix(b"\"")) {
+            self.first_quote_line.get_or_insert(row.line);
+            self.has_enclosed_cell |=
+                memchr(b'"', text).is_some_and(|index| index + 1 == text.len());
+            self.has_escaped_quote |= memmem::find(text, b"\\\"").is_some();
         }
     }
 }
@@ -56,11 +87,14 @@ pub(super) struct DoubleQuoteEvidence {
     first_merged_row_line: Option<u64>,
     /// Whether another cell of a valid row needs its quotes.
     has_required_quotes: bool,
+    /// Whether a quoted cell is not `""`, by which DuckDB tells an empty string from null.
+    has_quoted_text: bool,
 }
 
 impl DoubleQuoteEvidence {
     pub(super) fn observe_row(&mut self, row: &Row, dialect: &Dialect) {
         for cell in row.iterate_cells() {
+            self.has_quoted_text |= cell.is_quoted && !cell.bytes.is_empty();
             let has_quote = memchr(b'"', cell.bytes).is_some();
             if !cell.is_quoted && has_quote {
                 self.first_misplaced_quote_line.get_or_insert(row.line);
@@ -103,14 +137,15 @@ pub(super) fn detect_quoting(
     dialect: &Dialect,
     generates_ids: bool,
 ) -> Result<Quoting> {
-    let mut plain = PlainTextEvidence::default();
+    let (mut plain, mut escapes) = (PlainTextEvidence::default(), EscapeEvidence::default());
     dialect.with_quoting(Quoting::None).visit_rows(file.open_text()?.0, |row| {
         plain.observe_row(row, dialect);
+        escapes.observe_row(row);
         Ok(())
     })?;
-    let may_have_escapes = !plain.has_literal_backslash
-        && (plain.has_null_marker || plain.first_backslash_line.is_some());
-    let has_escapes = may_have_escapes && plain.has_null_marker && dialect.delimiter == b'\t';
+    let may_have_escapes = !escapes.has_literal_backslash
+        && (escapes.has_null_marker || escapes.first_backslash_line.is_some());
+    let has_escapes = may_have_escapes && escapes.has_null_marker && dialect.delimiter == b'\t';
 
     if let Some(line) = plain.first_quote_line {
         let mut quotes = DoubleQuoteEvidence::default();
@@ -122,11 +157,13 @@ pub(super) fn detect_quoting(
             Err(error) if error.is::<std::io::Error>() => return Err(error),
             result => result.is_ok() && quotes.first_misplaced_quote_line.is_none(),
         };
-        if is_rfc_4180 && quotes.has_required_quotes && (!has_escapes || plain.has_invalid_row) {
+        let needs_quotes = quotes.has_required_quotes || !quotes.has_quoted_text;
+        if is_rfc_4180 && needs_quotes && (!has_escapes || plain.has_invalid_row) {
             return Ok(Quoting::Double);
         }
         let may_enclose_cells = is_rfc_4180
             || quotes.has_required_quotes
+            || plain.has_enclosed_cell
             || plain.has_invalid_row
             || plain.has_escaped_quote;
         if may_enclose_cells || (generates_ids && !has_escapes) {
@@ -137,12 +174,11 @@ pub(super) fn detect_quoting(
             );
         }
     }
-    match plain.first_backslash_line {
+    match escapes.first_backslash_line {
         _ if has_escapes => Ok(Quoting::Backslash),
-        Some(line) if may_have_escapes || plain.has_null_marker => bail!(
-            "line {line}: a backslash is ambiguous; pass --quoting backslash if \\n, \\t and \\\\ \
-             are escape sequences, as PostgreSQL writes them, or --quoting none if they are text"
-        ),
+        Some(line) if may_have_escapes || escapes.has_null_marker => {
+            bail!(describe_ambiguous_backslash(line, "none"))
+        }
         _ => Ok(Quoting::None),
     }
 }

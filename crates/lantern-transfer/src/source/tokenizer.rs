@@ -53,6 +53,10 @@ impl Row {
         })
     }
 
+    pub(super) fn append_empty_cell(&mut self) {
+        self.cell_ends.push((self.bytes.len(), false));
+    }
+
     pub(super) fn count_cells(&self) -> usize {
         self.cell_ends.len()
     }

@@ -17,8 +17,7 @@ async fn quotes_and_backslashes_are_text_in_a_plain_tsv_file() {
     for cells in [
         ["\"Open", "a 5\" disk", "c"],
         ["\"Open", "b", "c"],
-        ["\"Title\" and more", "\"Whole\"", "c"],
-        ["\"Whole\"", "5\"", "c"],
+        ["\"Title\" and more", "5\"", "c"],
         ["C:\\new", "\\alpha", "c"],
     ] {
         let content = format!("id\ta\n1\t{}\n2\t{}\n3\t{}\n", cells[0], cells[1], cells[2]);
@@ -36,6 +35,8 @@ async fn ambiguous_or_invalid_text_is_refused_until_the_named_flag_is_passed() {
         ("id\ta\n1\t\"Open\n2\ta 5\"\n", "--quoting none", json!(["\"Open", "a 5\""])),
         ("id\ta\n1\t\"Open\n2\ta 5\"\n", "--quoting double", json!(["Open\n2\ta 5"])),
         ("id\ta\n1\t\"Whole\"\n2\tb\n", "--quoting none", json!(["\"Whole\"", "b"])),
+        ("id\ta\n1\t\"Whole\"\n2\t5\"\n", "--quoting none", json!(["\"Whole\"", "5\""])),
+        ("id\ta\n1\t\"A\" b\n2\t\"C\"\n", "--quoting none", json!(["\"A\" b", "\"C\""])),
         ("id\ta\n1\t\"F#\"\n2\tGo\n", "--quoting double", json!(["F#", "Go"])),
         ("id\ta\n1\t\"5\"\" disk\"\n2\t\\N\n", "--quoting double", json!(["5\" disk", null])),
         ("id,a\n1,3.10\n2,3.11\n", "--column-type a=string", json!(["3.10", "3.11"])),
