@@ -320,3 +320,10 @@ def test_none_is_rejected_where_the_default_deletes_data(add_operation):
     with pytest.raises(TypeError, match="is None"):
         add_operation(transaction)
     assert transaction.byte_count == 0
+
+
+def test_purge_that_is_not_a_bool_deletes_nothing(tenant):
+    tenant.put_schema()
+    with pytest.raises(TypeError, match="purge is 'false'"):
+        tenant.delete(purge="false")
+    assert tenant.describe()["row_count"] == 0

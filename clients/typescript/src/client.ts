@@ -2,7 +2,7 @@
 
 import { ConnectionPool } from "./connections.js";
 import { encodeJson, encodeQueryVector, rejectMissingRestrictions } from "./encoding.js";
-import { checkOptions, type OptionTypes } from "./options.js";
+import { checkOptions, checkOptionsObject, type OptionTypes } from "./options.js";
 import { Router } from "./routing.js";
 import type { TenantSession } from "./sessions.js";
 import { QUERY_TIMEOUT_MARGIN_MS, Tenant } from "./tenant.js";
@@ -27,10 +27,10 @@ export interface ClientOptions {
 
 const CLIENT_OPTIONS: OptionTypes<ClientOptions> = {
   token: ["string"],
-  caCertificates: ["string", "object"],
-  timeoutMs: ["number"],
-  maintenanceTimeoutMs: ["number"],
-  followOwner: ["boolean"],
+  caCertificates: ["string", "object", "null"],
+  timeoutMs: ["number", "null"],
+  maintenanceTimeoutMs: ["number", "null"],
+  followOwner: ["boolean", "null"],
 };
 
 export class Client {
@@ -72,8 +72,10 @@ export class Client {
   async queryTenants<const Searches extends readonly SearchQuery[]>(
     tenants: readonly (string | SearchedTenant)[],
     searches: Searches,
-    { linearizable, ...options }: MultiTenantOptions = {},
+    queryOptions: MultiTenantOptions = {},
   ): Promise<MultiTenantResponse<Searches>> {
+    checkOptionsObject(queryOptions);
+    const { linearizable, ...options } = queryOptions;
     const entries = tenants.map((entry): SearchedTenant => (typeof entry === "string" ? { name: entry } : { ...entry }));
     [{ ...options, queries: searches }, ...entries].forEach(rejectMissingRestrictions);
     for (const entry of linearizable ? [] : entries) {

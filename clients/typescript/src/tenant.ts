@@ -17,7 +17,7 @@ import {
   removeSnapshotPin,
 } from "./sessions.js";
 import type { PendingRequests, TenantGeneration, TenantSession } from "./sessions.js";
-import { generateRequestId, type Transaction } from "./transaction.js";
+import { generateRequestId, Transaction } from "./transaction.js";
 import type * as api from "./types.js";
 
 /** A query's own `timeout_ms` must expire before the call does, so that the error names it. */
@@ -32,18 +32,23 @@ interface PurgeOptions {
 
 const PURGE_OPTIONS: OptionTypes<PurgeOptions> = { purge: ["boolean"] };
 const RESTORE_OPTIONS: OptionTypes<api.RestoreOptions> = {
-  position: ["number"],
+  position: ["number", "bigint"],
   time: ["object", "string"],
   requestId: ["string"],
 };
 const CHANGE_OPTIONS: OptionTypes<api.ChangeOptions> = {
   cursor: ["string"],
-  limit: ["number"],
+  limit: ["number", "bigint"],
   waitMs: ["number"],
-  vectorEncoding: ["string"],
+  vectorEncoding: ["string", "null"],
 };
-const LOAD_EDGES_OPTIONS: OptionTypes<LoadEdgesOptions> = { concurrency: ["number"], onProgress: ["function"] };
-const LOAD_OPTIONS: OptionTypes<LoadOptions> = { ...LOAD_EDGES_OPTIONS, edges: ["object"], idField: ["string"] };
+// `loadEdges` has no use for `idField`, but takes it so that one object can serve both calls.
+const LOAD_EDGES_OPTIONS: OptionTypes<Omit<LoadOptions, "edges">> = {
+  concurrency: ["number"],
+  onProgress: ["function", "null"],
+  idField: ["string"],
+};
+const LOAD_OPTIONS: OptionTypes<LoadOptions> = { ...LOAD_EDGES_OPTIONS, edges: ["object"] };
 
 function formatPinPath(pinId: string): string {
   return `/pins/${encodePathSegment("pinId", pinId)}`;
@@ -161,7 +166,10 @@ export class Tenant {
   }
 
   /** Commits `transaction`. After an `UnknownOutcomeError`, commit it again or call `resolve`. */
-  async commit(transaction: Transaction): Promise<api.CommitResponse> {
+  commit(transaction: Transaction): Promise<api.CommitResponse>;
+  async commit(transaction: Transaction, extraArgument?: unknown): Promise<api.CommitResponse> {
+    // `Array.prototype.map` passes an index here, so only a transaction is an error.
+    if (extraArgument instanceof Transaction) throw new TypeError("commit takes one transaction; call it once for each");
     const records = transactionRecords.get(transaction) ?? new Map<string, PendingRequests>();
     const pendingRequests = records.get(this.name) ?? this.#session.pendingRequests;
     transactionRecords.set(transaction, records.set(this.name, pendingRequests));

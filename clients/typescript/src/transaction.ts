@@ -12,7 +12,7 @@ import {
   rejectGetters,
   rejectMissingRestrictions,
 } from "./encoding.js";
-import { checkOptionsObject } from "./options.js";
+import { checkOptionNames } from "./options.js";
 import type { TenantGeneration } from "./sessions.js";
 import type { EdgeDeletion, Fields, Filter } from "./types.js";
 
@@ -22,6 +22,15 @@ export interface PatchOptions {
   increment?: Readonly<Record<string, number | bigint>>;
   add?: Readonly<Record<string, readonly unknown[]>>;
   remove?: Readonly<Record<string, readonly unknown[]>>;
+}
+
+const PATCH_OPTION_NAMES = ["unset", "increment", "add", "remove"];
+
+/** Throws if `edges` is present without a value, which would delete the edges that the caller may mean to keep. */
+function rejectMissingEdges(options: { edges?: unknown }): void {
+  if ("edges" in options && (options.edges === undefined || options.edges === null)) {
+    throw new TypeError(`edges is ${String(options.edges)}; pass "none" to keep the edges, or omit the key`);
+  }
 }
 
 /** Returns a new UUIDv7, the kind of request id that a tenant can drop after 24 hours. */
@@ -92,25 +101,27 @@ export class Transaction {
 
   /** Changes top-level fields. Without `create`, a missing row aborts the transaction. */
   patch(id: string, set: Fields, options: PatchOptions & { create?: boolean } = {}): this {
-    checkOptionsObject(options);
+    checkOptionNames(options, [...PATCH_OPTION_NAMES, "create"]);
     return this.#addOperation({ op: "patch", id, set, ...options });
   }
 
   /** Deletes the row `id`, if it exists, and its edges. */
   delete(id: string, options: { edges?: EdgeDeletion } = {}): this {
-    checkOptionsObject(options);
+    checkOptionNames(options, ["edges"]);
+    rejectMissingEdges(options);
     return this.#addOperation({ op: "delete", id, ...options });
   }
 
   /** Patches each matching row. More than `max_rows` matches abort the transaction. */
   patchWhere(filter: Filter, set: Fields, options: PatchOptions & { max_rows?: number } = {}): this {
-    checkOptionsObject(options);
+    checkOptionNames(options, [...PATCH_OPTION_NAMES, "max_rows"]);
     return this.#addOperation({ op: "patch_where", filter, set, ...options });
   }
 
   /** Deletes each matching row. More than `max_rows` matches abort the transaction. */
   deleteWhere(filter: Filter, options: { edges?: EdgeDeletion; max_rows?: number } = {}): this {
-    checkOptionsObject(options);
+    checkOptionNames(options, ["edges", "max_rows"]);
+    rejectMissingEdges(options);
     return this.#addOperation({ op: "delete_where", filter, ...options });
   }
 
@@ -121,6 +132,7 @@ export class Transaction {
 
   /** Deletes the matching edges. At least one of `source` and `target` is required. */
   deleteEdges(pattern: { source?: string; label?: string; target?: string }): this {
+    checkOptionNames(pattern, ["source", "label", "target"]);
     rejectMissingRestrictions(pattern);
     return this.#addOperation({ op: "delete_edges", ...pattern });
   }

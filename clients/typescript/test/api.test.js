@@ -311,9 +311,32 @@ test("an argument that a call would ignore is an error, and changes nothing", as
     () => new Client(cluster.urls, { timeout: 1 }),
     () => new Transaction().upsert("a"),
     () => new Transaction().delete("a", false),
+    () => new Transaction().delete("b", { id: "a" }),
+    () => new Transaction().patch("b", {}, { id: "a" }),
+    () => new Transaction().patchWhere({ n: 2 }, {}, { set: { n: 3 } }),
+    () => new Transaction().deleteWhere({ n: 2 }, { filter: {} }),
+    () => new Transaction().deleteEdges({ op: "delete", id: "a" }),
+    () => new Transaction().delete("a", { edges: undefined }),
+    () => new Transaction().deleteWhere({ n: 1 }, { edges: null }),
+    () => tenant.copy(randomUUID(), { time: null }),
+    () => tenant.restore({ time: null }),
+    () => tenant.commit(new Transaction().delete("a"), new Transaction().upsert("b", {})),
+    () => tenant.loadEdges([], { edges: [{ source: "a", label: "cites", target: "b" }] }),
+    () => client.queryTenants([tenant.name], [], 5),
   ];
   for (const call of calls) await assert.rejects(async () => call(), TypeError, String(call));
   assert.deepEqual(await readRows(tenant), { a: { n: 1 } });
+});
+
+test("a position can be a bigint, and one options object serves load and loadEdges", async () => {
+  const tenant = await createTenant();
+  const options = { idField: "key", onProgress: null };
+  await tenant.load([{ key: "a" }], options);
+  assert.equal((await tenant.loadEdges([{ source: "a", label: "cites", target: "b" }], options)).edgeCount, 1);
+  const { position } = await tenant.createPin();
+  await tenant.commit(new Transaction().delete("a"));
+  await tenant.restore({ position: BigInt(position) });
+  assert.deepEqual(await readRows(tenant), { a: {} });
 });
 
 test("a page keeps the flag stale of its reply", async () => {

@@ -202,6 +202,8 @@ class BaseTenant:
     @define_method
     def delete(self, *, purge: bool = False) -> Call[PositionResponse]:
         """Deletes the tenant. `restore` undoes that within its retention, unless `purge` is set now or later."""
+        if purge not in (True, False, None):
+            raise TypeError(f"purge is {purge!r}, expected a bool")
         call = self._create_call("DELETE", "?purge=true" if purge else "")
         call.absent_incarnation_key = "retained_incarnation" if purge else None
         call.record_reply = lambda _: self._session.forget_incarnation()
