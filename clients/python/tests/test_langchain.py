@@ -546,6 +546,15 @@ def test_filter_on_a_metadata_key_without_its_prefix_is_an_error(tenant, filter)
     assert tenant.describe()["row_count"] == len(VECTORS)
 
 
+@pytest.mark.parametrize("metadata_field", ["metadata", None])
+@pytest.mark.parametrize(("name", "path"), [("id", r"\$id"), ("page_content", "text")])
+def test_filter_on_an_attribute_of_a_document_is_an_error(tenant, metadata_field, name, path):
+    store = create_store(tenant, metadata_field=metadata_field)
+    with pytest.raises(ValueError, match=f"a document's {name} is '{path}'"):
+        store.delete(filter={name: {"$nin": ["log"]}})
+    assert tenant.describe()["row_count"] == len(VECTORS)
+
+
 def test_filter_can_test_a_top_level_field(tenant):
     store = create_store(tenant)
     store.delete(filter={"is_archived": True})

@@ -1,6 +1,7 @@
 """The LlamaIndex stores, through LlamaIndex's indexes and against its in-memory stores."""
 
 import asyncio
+import contextlib
 import itertools
 
 import pytest
@@ -244,6 +245,26 @@ def test_deletion_checks_each_match_for_a_list(tenant):
     assert len(store.get_nodes()) == 21
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only ten matches of a key are checked for a list")
+def test_inequality_omits_no_node_with_a_list_among_scalars(tenant):
+    store = LanternVectorStore(tenant)
+    nodes = [TextNode(id_=f"{index:02}", metadata={"tags": "a"}) for index in range(20)]
+    store.add([*nodes, TextNode(id_="list", metadata={"tags": ["a", "b"]})])
+    with contextlib.suppress(ValueError):
+        if not store.get_nodes(filters=create_filters("tags", "!=", "a")):
+            pytest.fail("the node with a list was omitted without an error")
+
+
+def test_dates_need_no_further_conditions_unless_a_result_has_another_spelling(tenant, monkeypatch):
+    store, requests, run_query = LanternVectorStore(tenant), [], tenant.query
+    days = {"a": "2024-03-04", "b": "2024-03-05T00:00:00"}
+    store.add([TextNode(id_=name, embedding=[1, 0], metadata={"day": day}) for name, day in days.items()])
+    monkeypatch.setattr(tenant, "query", lambda *queries: requests.append(queries) or run_query(*queries))
+    for dates, has_other_spelling in [(["2024-03-03", "2024-03-04"], False), (["2024-03-04", "2024-03-05"], True)]:
+        assert store.query(VectorStoreQuery([1, 0], 10, filters=create_filters("day", "in", dates))).ids == ["a"]
+        assert ("$prefix" in str(requests)) == has_other_spelling
+
+
 def test_ambiguous_selection_is_an_error(tenant):
     with pytest.raises(ValueError, match="is None"):
         LanternVectorStore(tenant).delete_nodes(filters=create_filters("year", "!="))
@@ -259,6 +280,33 @@ def test_search_without_the_vector_field_is_an_error(tenant, mode):
     tenant.drop_field("embedding")
     with pytest.raises(ValueError, match="no vector field 'embedding'"):
         LanternVectorStore(tenant).query(VectorStoreQuery([1, 0, 0, 0], query_str="seal", mode=mode))
+
+
+class TableNode(IndexNode):
+    @classmethod
+    def class_name(cls):
+        return "TableNode"
+
+
+REUSED_ID_IS_NOT_STORED = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a new store object takes the id for a caller's restriction"
+)
+
+
+@pytest.mark.parametrize(
+    ("is_id_reused", "is_reopened"),
+    [(False, True), (True, False), pytest.param(True, True, marks=REUSED_ID_IS_NOT_STORED)],
+)
+def test_subclass_or_reused_id_does_not_hide_text_nodes_silently(tenant, is_id_reused, is_reopened):
+    index = VectorStoreIndex.from_vector_store(LanternVectorStore(tenant), embed_model=EMBEDDING)
+    index.insert_nodes([TextNode(id_="a", text="seal"), TableNode(id_="b", text="lease", index_id="c")])
+    if is_id_reused:
+        index.insert_nodes([TextNode(id_="b", text="lease")])
+    if is_reopened:
+        storage = StorageContext.from_defaults(vector_store=LanternVectorStore(tenant), docstore=index.docstore)
+        index = VectorStoreIndex(index_struct=index.index_struct, storage_context=storage, embed_model=EMBEDDING)
+    with pytest.raises(ValueError, match="VectorIndexRetriever"):
+        index.as_retriever().retrieve("seal")
 
 
 @pytest.mark.parametrize("node", [ImageNode(id_="b", text="lease"), IndexNode(id_="b", text="lease", index_id="c")])

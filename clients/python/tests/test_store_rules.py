@@ -180,3 +180,48 @@ def test_langchain_store_writes_without_the_read_scope(tmp_path):
             store.add_texts(["c"], ids=["unrelated"])
         store.delete(["a", "unrelated"])
         assert list(read_fields(admin_client.get_tenant("notes"))) == ["b", "unrelated"]
+
+
+@pytest.mark.parametrize("is_from_old_release", [False, True])
+def test_langchain_store_keeps_its_documents_after_a_drop_of_its_vector_field(tenant, is_from_old_release):
+    tenant.put_schema({"vectors": {"image": {"dimensions": 2}}})
+    LangChainStore(tenant).add_ids(["a", "b"])
+    if is_from_old_release:
+        tenant.load({"id": row_id, "text": row_id, "embedding": [1, 0]} for row_id in "ab")
+    tenant.commit(Transaction().patch_where({"text": {"$exists": True}}, {"image": [1, 0]}))
+    tenant.drop_field("embedding")
+    store = langchain.LanternVectorStore(tenant, DeterministicFakeEmbedding(size=3))
+    assert len(store.get_by_ids(["a", "b"])) == 2
+    store.delete(["a"])
+    store.add_texts(["new"], ids=["b"])
+    assert {row_id: fields["text"] for row_id, fields in read_fields(tenant).items()} == {"b": "new"}
+
+
+OLD_ROW_HAS_NO_OWNER = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="after a drop, nothing in a row of 0.4.0 names its store"
+)
+
+
+@pytest.mark.parametrize(
+    ("is_from_old_release", "is_dropped"),
+    [(False, True), (True, False), pytest.param(True, True, marks=OLD_ROW_HAS_NO_OWNER)],
+)
+def test_langchain_deletion_keeps_the_documents_of_another_store(tenant, is_from_old_release, is_dropped):
+    first_store, second_store = (langchain.LanternVectorStore(tenant, EMBEDDINGS, vector_field=name) for name in "ab")
+    first_store.add_texts(["log"], ids=["first"])
+    second_store.add_texts(["log"], ids=["second"])
+    if is_from_old_release:
+        tenant.load([{"id": "second", "text": "log", "b": [1, 0]}])
+    if is_dropped:
+        tenant.drop_field("b")
+    first_store.delete(filter={"text": "log"})
+    if "second" not in read_fields(tenant):
+        pytest.fail("the first store deleted the document of the second")
+    assert list(read_fields(tenant)) == ["second"]
+
+
+def test_langchain_store_searches_the_documents_that_were_given_its_vector(tenant):
+    LangChainStore(tenant).add_ids(["a", "b"])
+    store = langchain.LanternVectorStore(tenant, EMBEDDINGS, vector_field="image")
+    tenant.commit(Transaction().patch("a", {"image": [1, 0]}))
+    assert [document.id for document in store.similarity_search("b", hybrid=True)] == ["a"]

@@ -26,6 +26,8 @@ GRAPH_NODE_ROWS: Filter = {
     **{name: {"$exists": True} for name in ("label", "text", "properties")},
 }
 LLAMA_INDEX_ROWS: Filter = {"$or": [VECTOR_NODE_ROWS, GRAPH_NODE_ROWS]}
+# A LangChain store writes the name of its vector field to this field of each row, where a drop does not remove it.
+OWNER_FIELD = "_langchain_store"
 
 
 def has_llama_index_fields(fields: Mapping[str, Any]) -> bool:
@@ -35,15 +37,16 @@ def has_llama_index_fields(fields: Mapping[str, Any]) -> bool:
     return is_vector_node or is_graph_node
 
 
-def exclude_other_stores(vector_field: str, vector_fields: Iterable[str]) -> Filter:
-    """Returns the filter that rejects LlamaIndex's rows, and those with a vector only in other `vector_fields`.
+def exclude_other_stores(vector_field: str) -> Filter:
+    """Returns the filter that rejects the rows of LlamaIndex, and those of LangChain stores with another vector field.
 
-    The owner filter of a LangChain store is this one together with the presence of its text field.
+    The owner filter of a LangChain store is this one together with the presence of its text field. Several stores
+    share a row that has no `OWNER_FIELD`, or that has been given a vector for each of them.
     """
-    filter: dict[str, Any] = {"$not": LLAMA_INDEX_ROWS}
-    if other_names := sorted(set(vector_fields) - {vector_field}):
-        filter["$or"] = [{vector_field: {"$exists": True}}, {name: {"$exists": False} for name in other_names}]
-    return filter
+    return {
+        "$not": LLAMA_INDEX_ROWS,
+        "$or": [{OWNER_FIELD: vector_field}, {OWNER_FIELD: {"$exists": False}}, {vector_field: {"$exists": True}}],
+    }
 
 
 def collect_ids(ids: Iterable[str]) -> list[str]:

@@ -18,6 +18,7 @@ from ._encoding import decode_vector, describe_operation, encode_json, encode_ve
 from ._load_commits import FINAL_ERROR_CODES, is_generation_error
 from ._store_rows import (
     MAX_UPSERT_COUNT,
+    OWNER_FIELD,
     StoreWriter,
     collect_ids,
     count_rows,
@@ -75,6 +76,7 @@ class LanternVectorStore(VectorStore):
         self._text_field = text_field
         self._vector_field = vector_field
         self._metadata_field = metadata_field
+        self._owner_filter: Filter = {"$and": [{text_field: {"$exists": True}}, exclude_other_stores(vector_field)]}
         self._schema = StoreSchema(tenant, text_field, vector_field)
         self._expected_settings: dict[str, object] = {}
         if create_schema:
@@ -151,7 +153,10 @@ class LanternVectorStore(VectorStore):
             raise TypeError(f"ids contains {invalid_ids[0]!r}, expected a string")
         row_ids = [row_id or generate_request_id() for row_id in ids]
         metadata_fields = [self._encode_metadata(metadata) for metadata in metadatas or [{}] * len(texts)]
-        rows = [{self._text_field: text, **fields} for text, fields in zip(texts, metadata_fields, strict=True)]
+        rows = [
+            {self._text_field: text, **fields, OWNER_FIELD: self._vector_field}
+            for text, fields in zip(texts, metadata_fields, strict=True)
+        ]
         # An invalid document fails the call before any is embedded or stored.
         for index, (row_id, fields) in enumerate(zip(row_ids, rows, strict=True)):
             try:
@@ -160,9 +165,8 @@ class LanternVectorStore(VectorStore):
                 suffix = describe_operation({"id": row_id})
                 raise type(error)(f"the document at index {index} is invalid: {error}{suffix}") from None
         writer = StoreWriter(self._tenant)
-        vector_fields = self._list_vector_fields(row_ids, writer.commits.generation.names)
-        self._check_vector_field(vector_fields)
-        owner_filter = self._create_owner_filter(vector_fields)
+        if self._vector_field not in writer.commits.generation.names:
+            self._check_vector_field(self._schema.read_vector_fields())
         documents = [(self._tenant.name, self._vector_field, fields) for fields in rows]
         # By document index, the generated ids in a commit with an unknown outcome, of this call or an earlier one.
         unconfirmed_ids: dict[int, UnconfirmedId] = {}
@@ -184,7 +188,7 @@ class LanternVectorStore(VectorStore):
                 for index in new_indexes:
                     unconfirmed_ids[index] = UnconfirmedId(row_ids[index], request_id)
                 try:
-                    writer.upsert_rows(owner_filter, batch, request_id)
+                    writer.upsert_rows(self._owner_filter, batch, request_id)
                 except LanternError as error:
                     error.details["ids"] = row_ids
                     if error.outcome == "unknown":
@@ -215,14 +219,9 @@ class LanternVectorStore(VectorStore):
             raise ValueError("delete() needs either delete_all=True, or else ids or a filter that is not empty")
         ids = None if ids is None else collect_ids(ids)
         writer = StoreWriter(self._tenant)
-        conditions = [self._create_owner_filter(self._list_vector_fields(ids, writer.commits.generation.names))]
-        if delete_all:
-            # A row with only a text field may be unrelated to any store.
-            conditions.append({self._vector_field: {"$exists": True}})
-        elif filter is not None:
-            conditions.append(filter)
-        selection: Filter = {"$and": conditions}
+        selection = self._owner_filter if delete_all or filter is None else {"$and": [self._owner_filter, filter]}
         if ids is None:
+            selection = {"$and": [selection, self._exclude_unmarked_rows(delete_all)]}
             writer.commit_barrier(selection)
             ids = [row["id"] for row in read_rows(self._tenant, selection, None, [])]
         self._check_filter_paths(filter or {})
@@ -233,8 +232,7 @@ class LanternVectorStore(VectorStore):
         ids = [str(row_id) if isinstance(row_id, uuid.UUID) else row_id for row_id in collect_ids(ids)]
         # A row with the vector field but without the text field is included, so that a wrong `text_field` is an error.
         has_field: Filter = {"$or": [{name: {"$exists": True}} for name in (self._text_field, self._vector_field)]}
-        vector_fields = self._list_vector_fields(ids, [self._vector_field])
-        filter = {"$and": [has_field, exclude_other_stores(self._vector_field, vector_fields)]}
+        filter = {"$and": [has_field, exclude_other_stores(self._vector_field)]}
         documents = {row["id"]: self._create_document(row) for row in read_rows(self._tenant, filter, ids, None)}
         return [documents[row_id] for row_id in ids if row_id in documents]
 
@@ -305,21 +303,13 @@ class LanternVectorStore(VectorStore):
             return []
         filter: Filter = options.get("filter", {})
         self._check_filter_paths(filter)
-
-        def run_search(vector_fields: Iterable[str]) -> list[Row]:
-            search["filter"] = {"$and": [exclude_other_stores(self._vector_field, vector_fields), filter]}
-            result = self._tenant.query(search, vector_encoding="base64")["results"][0]
-            if result.get("truncated"):
-                raise ValueError(f"only {len(result['rows'])} of {limit} documents fit in a reply; lower k or fetch_k")
-            return result["rows"]
-
-        vector_fields = set(self._load_schema()["vectors"])
-        rows = run_search(vector_fields)
-        # The text side can find the rows of a store whose vector field is still pending.
-        if any("distance" not in row for row in rows) and (names := self._schema.read_vector_fields()) != vector_fields:
-            rows = run_search(names)
+        self._load_schema()
+        search["filter"] = {"$and": [exclude_other_stores(self._vector_field), filter]}
+        result = self._tenant.query(search, vector_encoding="base64")["results"][0]
+        if result.get("truncated"):
+            raise ValueError(f"only {len(result['rows'])} of {limit} documents fit in a reply; lower k or fetch_k")
         threshold = options.get("score_threshold") or 0
-        return [row for row in rows if self._compute_relevance(row) >= threshold]
+        return [row for row in result["rows"] if self._compute_relevance(row) >= threshold]
 
     def _search_with_mmr(
         self, vector: list[float], query: str | None, k: int, fetch_k: int, lambda_mult: float, options: dict[str, Any]
@@ -359,39 +349,37 @@ class LanternVectorStore(VectorStore):
         if self._vector_field not in vector_fields:
             raise ValueError(f"vector_field is {self._vector_field!r}, expected one of {sorted(vector_fields)}")
 
-    def _list_vector_fields(self, ids: list[str] | None, active_names: Collection[str]) -> Collection[str]:
-        """Returns the vector fields that decide which store owns the rows `ids`, or any row if that is `None`.
+    def _exclude_unmarked_rows(self, delete_all: bool) -> Filter:
+        """Restricts a deletion without ids among the rows that have neither `OWNER_FIELD` nor this store's vector.
 
-        The schema also has the pending ones, but to read it takes a bucket round trip. So the known `active_names`
-        serve if all those rows have this store's vector, and for a token without the `read` scope.
+        Such a row may be unrelated to any store, so `delete_all` keeps it. If it has another vector, it may be a
+        document that another store wrote up to release 0.4.0, so a filter keeps it too.
         """
-        try:
-            is_known = ids is not None and self._vector_field in active_names
-            if is_known and not read_rows(self._tenant, {self._vector_field: {"$exists": False}}, ids, []):
-                return active_names
-            return self._schema.read_vector_fields()
-        except LanternError as error:
-            if error.code != "forbidden":
-                raise
-            return active_names
-
-    def _create_owner_filter(self, vector_fields: Iterable[str]) -> Filter:
-        return {
-            "$and": [{self._text_field: {"$exists": True}}, exclude_other_stores(self._vector_field, vector_fields)]
-        }
+        alternatives: list[Filter] = [{name: {"$exists": True}} for name in (OWNER_FIELD, self._vector_field)]
+        if not delete_all:
+            absent_names = [OWNER_FIELD, *self._schema.read_vector_fields()]
+            alternatives.append({name: {"$exists": False} for name in absent_names})
+        return {"$or": alternatives}
 
     def _check_filter_paths(self, filter: Filter) -> None:
-        """Raises an error if `filter` names a metadata key by a wrong path, under which `$ne` matches every row."""
+        """Raises an error if `filter` names part of a document by a wrong path, under which `$ne` matches every row."""
+
+        def has_document(condition: Filter) -> bool:
+            return count_rows(self._tenant, {"$and": [self._owner_filter, condition]}) > 0
+
         prefix = "" if self._metadata_field is None else f"{self._metadata_field}."
+        attribute_paths = {"id": "$id", "page_content": self._text_field}
         for path in dict.fromkeys(_iterate_paths(filter)):
+            is_store_field = path in (self._text_field, self._vector_field, self._metadata_field)
+            if is_store_field or (prefix and path.startswith(prefix)):
+                continue
             metadata_path = prefix + path.removeprefix("metadata.")
-            if metadata_path == path or path in (self._text_field, self._vector_field, self._metadata_field):
-                continue
-            if prefix and path.startswith(prefix):
-                continue
-            has_only_metadata = {path: {"$exists": False}, metadata_path: {"$exists": True}}
-            if count_rows(self._tenant, {"$and": [self._create_owner_filter(()), has_only_metadata]}):
+            if metadata_path != path and has_document({path: {"$exists": False}, metadata_path: {"$exists": True}}):
                 raise ValueError(f"filter tests the row's field {path!r}, but that metadata key is {metadata_path!r}")
+            if path in attribute_paths and not has_document({path: {"$exists": True}}) and has_document({}):
+                raise ValueError(
+                    f"filter tests the row's field {path!r}, but a document's {path} is {attribute_paths[path]!r}"
+                )
 
     def _encode_metadata(self, metadata: dict[str, Any]) -> dict[str, Any]:
         if not isinstance(metadata, Mapping | None):
@@ -400,6 +388,8 @@ class LanternVectorStore(VectorStore):
             return {self._metadata_field: metadata}
         if names := metadata.keys() & {self._text_field, self._vector_field}:
             raise ValueError(f"the metadata keys {sorted(names)} are also the text_field or the vector_field")
+        if OWNER_FIELD in metadata:
+            raise ValueError(f"with metadata_field=None, the metadata key {OWNER_FIELD!r} is reserved")
         if has_llama_index_fields(metadata):
             raise ValueError("with metadata_field=None, the metadata would make the row a node of a LlamaIndex store")
         return metadata
@@ -409,7 +399,7 @@ class LanternVectorStore(VectorStore):
         if self._text_field not in fields:
             raise ValueError(f"text_field is {self._text_field!r}, but row {row['id']!r} has only {sorted(fields)}")
         if self._metadata_field is None:
-            excluded_names = {self._text_field, *self._get_schema()["vectors"]}
+            excluded_names = {self._text_field, OWNER_FIELD, *self._get_schema()["vectors"]}
             metadata = {name: value for name, value in fields.items() if name not in excluded_names}
         else:
             metadata = fields.get(self._metadata_field) or {}

@@ -4,9 +4,10 @@ LlamaIndex compares values as Python does. A Lantern filter differs in three way
 it takes all spellings of a timestamp for equal, it tells booleans from numbers, and it tests the elements of a list.
 """
 
+import functools
 import operator
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from llama_index.core.vector_stores.types import FilterCondition, FilterOperator, MetadataFilter, MetadataFilters
@@ -20,11 +21,13 @@ ORDER_OPERATORS = {
     FilterOperator.LTE: ("$lte", operator.le),
 }
 NEGATED_OPERATORS = (FilterOperator.NE, FilterOperator.NIN)
+MEMBERSHIP_OPERATORS = (FilterOperator.EQ, FilterOperator.IN, FilterOperator.CONTAINS, FilterOperator.ANY)
 SCALAR_OPERATORS = (FilterOperator.EQ, FilterOperator.IN, *NEGATED_OPERATORS, *ORDER_OPERATORS)
 # This matches every timestamp. A match that is none only gets a longer filter.
 TIMESTAMP_PATTERN = re.compile(r"\d{4}-\d\d-\d\d([Tt ]\d[-+\d:., ZzUTC]*)?")
 # The characters that can follow a timestamp in a longer spelling of the same instant.
 TIMESTAMP_CONTINUATIONS = "Tt :.,0ZzU+-"
+DATE_CONTINUATIONS = "Tt "
 # LlamaIndex's value for the document id of a node without a source, for which a row has null.
 MISSING_DOCUMENT_ID = "None"
 
@@ -33,15 +36,39 @@ class FilterConversion:
     """The `filter` that equals `filters` for the rows that pass `check_rows`.
 
     `field` holds the metadata of a row. `implied_paths` has the path that stands in for a key which the metadata lack.
+
+    `filter` has up to 30 conditions for each timestamp. `candidate_filter` is as cheap for timestamps as for other
+    values, and also matches their other spellings. Its result is that of `filter` unless `has_other_spelling` holds.
     """
 
     def __init__(self, filters: MetadataFilters | None, field: str, implied_paths: Mapping[str, str]) -> None:
         self._field = field
         self._implied_paths = implied_paths
-        self._scalar_conditions: list[MetadataFilter] = []
+        self._filters = filters or MetadataFilters(filters=[])
+        self._scalar_conditions = [
+            condition for condition in _iterate_conditions(self._filters) if condition.operator in SCALAR_OPERATORS
+        ]
+        # The key and the timestamps of each condition that `candidate_filter` compares by instant.
+        self._timestamp_operands: list[tuple[str, set[str]]] = []
+        self.candidate_filter = self._convert_filters(self._filters, is_exact=False)
         # By path, the filters that a list there matches if a scalar operator would test its elements.
         self.element_filters: dict[str, list[Filter]] = {}
-        self.filter = self._convert_filters(filters) if filters else {}
+        for condition in self._scalar_conditions:
+            path = f"{field}.{condition.key}"
+            filter = _create_positive_filter(path, condition.operator, _get_values(condition), is_exact=False)
+            self.element_filters.setdefault(path, []).append(filter)
+
+    @functools.cached_property
+    def filter(self) -> Filter:
+        return self._convert_filters(self._filters, is_exact=True)
+
+    def has_other_spelling(self, rows: Iterable[Row]) -> bool:
+        """Returns whether one of `rows` may match `candidate_filter` only by another spelling of a timestamp."""
+        return any(
+            not operands.issuperset(_iterate_timestamps(row["fields"].get(self._field, {}).get(key)))
+            for row in rows
+            for key, operands in self._timestamp_operands
+        )
 
     def check_rows(self, rows: Iterable[Row]) -> None:
         """Raises an error if a scalar operator has matched an element of a list, which LlamaIndex compares whole."""
@@ -56,41 +83,48 @@ class FilterConversion:
                         f"{condition.key!r} is one in the node {row['id']!r}; use contains, any or all"
                     )
 
-    def _convert_filters(self, filters: MetadataFilters | MetadataFilter) -> Filter:
+    def _convert_filters(self, filters: MetadataFilters | MetadataFilter, *, is_exact: bool) -> Filter:
         """An empty list of filters matches every row."""
         if isinstance(filters, MetadataFilter):
-            return self._convert_condition(filters)
-        members = [self._convert_filters(member) for member in filters.filters]
+            return self._convert_condition(filters, is_exact=is_exact)
+        # Under a negation, additional matches would remove rows from the result.
+        is_exact = is_exact or filters.condition == FilterCondition.NOT
+        members = [self._convert_filters(member, is_exact=is_exact) for member in filters.filters]
         if not members:
             return {}
         if filters.condition == FilterCondition.NOT:
             return {"$not": {"$or": members}}
         return {"$or" if filters.condition == FilterCondition.OR else "$and": members}
 
-    def _convert_condition(self, condition: MetadataFilter) -> Filter:
+    def _convert_condition(self, condition: MetadataFilter, *, is_exact: bool) -> Filter:
         if condition.value is None and condition.operator != FilterOperator.IS_EMPTY:
             raise ValueError(f"the value of the filter on {condition.key!r} is None; use the operator is_empty")
         path, values = f"{self._field}.{condition.key}", _get_values(condition)
-        filter = _create_positive_filter(path, condition.operator, values)
-        if condition.operator in SCALAR_OPERATORS:
-            self._scalar_conditions.append(condition)
-            self.element_filters.setdefault(path, []).append(filter)
+        # A key with a dot reaches into nested objects, which `has_other_spelling` does not read.
+        is_exact = is_exact or condition.operator not in MEMBERSHIP_OPERATORS or "." in condition.key
+        if not is_exact and (timestamps := set(_iterate_timestamps(values))):
+            self._timestamp_operands.append((condition.key, timestamps))
+        filter = _create_positive_filter(path, condition.operator, values, is_exact=is_exact)
         if implied_path := self._implied_paths.get(condition.key):
             values = [*values, None] if MISSING_DOCUMENT_ID in values else values
-            implied_filter = _create_positive_filter(implied_path, condition.operator, values)
+            implied_filter = _create_positive_filter(implied_path, condition.operator, values, is_exact=True)
             alternatives = [(True, filter), (False, implied_filter)]
             filter = {"$or": [{"$and": [{path: {"$exists": exists}}, member]} for exists, member in alternatives]}
         return {"$not": filter} if condition.operator in NEGATED_OPERATORS else filter
 
 
-def create_equality_filter(path: str, values: Iterable[Any]) -> Filter:
-    """Matches if the value at `path`, or one of its elements, equals one of `values` in Python."""
+def create_equality_filter(path: str, values: Iterable[Any], *, is_exact: bool = True) -> Filter:
+    """Matches if the value at `path`, or one of its elements, equals one of `values` in Python.
+
+    Without `is_exact`, it also matches the other spellings of a timestamp.
+    """
     plain_values: list[Any] = []
     alternatives: list[Filter] = []
     for value in values:
-        if isinstance(value, str) and TIMESTAMP_PATTERN.fullmatch(value):
+        if is_exact and isinstance(value, str) and TIMESTAMP_PATTERN.fullmatch(value):
             # `$prefix` tests the written text, so these conditions leave one spelling of the instant.
-            longer_spellings = [{"$prefix": value + character} for character in TIMESTAMP_CONTINUATIONS]
+            continuations = TIMESTAMP_CONTINUATIONS if value[len("2024-03-04") :] else DATE_CONTINUATIONS
+            longer_spellings = [{"$prefix": value + character} for character in continuations]
             conditions = {"$eq": value, "$prefix": value}
             alternatives.append(
                 {path: conditions, "$not": {"$or": [{path: spelling} for spelling in longer_spellings]}}
@@ -108,6 +142,20 @@ def create_property_filter(path: str, value: Any) -> Filter:
     return {**create_equality_filter(path, [value]), "$not": {path: {"$elemMatch": {"$in": _list_equal_values(value)}}}}
 
 
+def _iterate_conditions(filters: MetadataFilters) -> Iterator[MetadataFilter]:
+    for member in filters.filters:
+        yield from [member] if isinstance(member, MetadataFilter) else _iterate_conditions(member)
+
+
+def _iterate_timestamps(value: Any) -> Iterator[str]:
+    """Yields `value`, or its elements at any depth, if they may be timestamps."""
+    if isinstance(value, list):
+        for element in value:
+            yield from _iterate_timestamps(element)
+    elif isinstance(value, str) and TIMESTAMP_PATTERN.fullmatch(value):
+        yield value
+
+
 def _list_equal_values(value: Any) -> list[Any]:
     return [bool(value), int(value)] if value in (0, 1) else [value]
 
@@ -118,7 +166,7 @@ def _get_values(condition: MetadataFilter) -> list[Any]:
     return list(condition.value) if takes_list and isinstance(condition.value, list) else [condition.value]
 
 
-def _create_positive_filter(path: str, operator: FilterOperator, values: list[Any]) -> Filter:
+def _create_positive_filter(path: str, operator: FilterOperator, values: list[Any], *, is_exact: bool) -> Filter:
     """For `!=` and `nin`, this returns the filter of `==` and `in`."""
     if operator == FilterOperator.IS_EMPTY:
         is_empty: Filter = {"$in": [None, "", []]}
@@ -132,4 +180,4 @@ def _create_positive_filter(path: str, operator: FilterOperator, values: list[An
         return {"$or": [{path: {name: values[0]}}, {path: {"$in": booleans}}]}
     if operator not in (*SCALAR_OPERATORS, FilterOperator.CONTAINS, FilterOperator.ANY):
         raise ValueError(f"the filter operator {operator.value!r} is not supported; use the mode text_search")
-    return create_equality_filter(path, values)
+    return create_equality_filter(path, values, is_exact=is_exact)

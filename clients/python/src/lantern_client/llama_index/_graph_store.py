@@ -122,11 +122,10 @@ class LanternPropertyGraphStore(PropertyGraphStore):
         if query.doc_ids is not None:
             raise ValueError("doc_ids is not supported, because an entity has no document; use filters")
         conversion = self._rows.convert_filters(query.filters, "properties", {})
-        filters: list[Filter] = [{"node_type": "entity"}, conversion.filter]
+        filters: list[Filter] = [{"node_type": "entity"}]
         if query.node_ids is not None:
             filters.append({"$id": {"$in": query.node_ids}})
-        rows, similarities = self._rows.search_rows(query, filters)
-        conversion.check_rows(rows)
+        rows, similarities = self._rows.search_rows(query, conversion, filters)
         return [_decode_node(row) for row in rows], similarities
 
     async def avector_query(self, query: VectorStoreQuery, **kwargs: Any) -> tuple[list[LabelledNode], list[float]]:

@@ -80,8 +80,17 @@ class RowStore:
         writer.commit_barrier(self.create_filter(filter))
         return writer
 
-    def search_rows(self, query: VectorStoreQuery, filters: list[Filter]) -> tuple[list[Row], list[float]]:
-        """Returns this store's best rows that match all `filters`, and their similarities."""
+    def search_rows(
+        self, query: VectorStoreQuery, conversion: FilterConversion, filters: list[Filter]
+    ) -> tuple[list[Row], list[float]]:
+        """Returns this store's best rows that match `conversion` and all `filters`, and their similarities."""
+        rows, similarities = self._run_search(query, [conversion.candidate_filter, *filters])
+        if conversion.has_other_spelling(rows):
+            rows, similarities = self._run_search(query, [conversion.filter, *filters])
+        conversion.check_rows(rows)
+        return rows, similarities
+
+    def _run_search(self, query: VectorStoreQuery, filters: list[Filter]) -> tuple[list[Row], list[float]]:
         if query.mode not in (VectorStoreQueryMode.DEFAULT, VectorStoreQueryMode.HYBRID, *TEXT_MODES):
             raise ValueError(f"mode is {query.mode!r}, expected default, hybrid, sparse or text_search")
         if query.embedding_field not in (None, VECTOR_FIELD):

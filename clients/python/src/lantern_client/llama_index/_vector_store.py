@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Sequence
 from typing import Any
 
-from llama_index.core.schema import BaseNode, MetadataMode
+from llama_index.core.schema import BaseNode, ImageNode, IndexNode, MetadataMode
 from llama_index.core.vector_stores.types import (
     BasePydanticVectorStore,
     MetadataFilters,
@@ -27,8 +27,8 @@ IMPLIED_PATHS = {
     "document_id": "ref_doc_id",
     "_node_type": "node._node_type",
 }
-# The nodes that a `VectorStoreIndex` does not record if its store keeps the text.
-UNRECORDED_NODE_ROWS: Filter = {"node._node_type": {"$nin": ["ImageNode", "IndexNode"]}}
+# The only nodes that a `VectorStoreIndex` records if its store keeps the text.
+RECORDED_NODE_CLASSES = (ImageNode, IndexNode)
 
 
 class LanternVectorStore(BasePydanticVectorStore):
@@ -39,6 +39,8 @@ class LanternVectorStore(BasePydanticVectorStore):
 
     stores_text: bool = True
     _rows: RowStore = PrivateAttr()
+    # The ids of the added nodes of `RECORDED_NODE_CLASSES`. An index keeps them even if a text node replaces the row.
+    _recorded_ids: set[str] = PrivateAttr(default_factory=set)
 
     def __init__(self, tenant: Tenant, *, language: str = "english") -> None:
         """`language` is that of the text field, if the tenant does not declare one yet."""
@@ -54,6 +56,7 @@ class LanternVectorStore(BasePydanticVectorStore):
         return self._rows.tenant
 
     def add(self, nodes: Sequence[BaseNode], **kwargs: Any) -> list[str]:
+        self._recorded_ids.update(node.node_id for node in nodes if isinstance(node, RECORDED_NODE_CLASSES))
         self._rows.upsert_rows([_encode_node(node) for node in nodes])
         return [node.node_id for node in nodes]
 
@@ -64,7 +67,10 @@ class LanternVectorStore(BasePydanticVectorStore):
 
     def get_nodes(self, node_ids: list[str] | None = None, filters: MetadataFilters | None = None) -> list[BaseNode]:
         conversion = self._convert_filters(filters)
-        rows = self._rows.read_rows(conversion.filter, node_ids)
+        node_ids = None if node_ids is None else collect_ids(node_ids)
+        rows = self._rows.read_rows(conversion.candidate_filter, node_ids)
+        if conversion.has_other_spelling(rows):
+            rows = self._rows.read_rows(conversion.filter, node_ids)
         conversion.check_rows(rows)
         return [_decode_node(row) for row in rows]
 
@@ -82,18 +88,16 @@ class LanternVectorStore(BasePydanticVectorStore):
     def query(self, query: VectorStoreQuery, **kwargs: Any) -> VectorStoreQueryResult:
         reject_arguments(kwargs)
         conversion = self._convert_filters(query.filters)
-        filters = [conversion.filter]
+        filters: list[Filter] = []
         if query.doc_ids is not None:
             filters.append(create_equality_filter("ref_doc_id", collect_ids(query.doc_ids)))
         # An index over a store that keeps the text passes an empty list for all nodes.
         if query.node_ids:
-            id_filter: Filter = {"$id": {"$in": query.node_ids}}
             # A query without a text does not come from a retriever.
             if query.query_str is not None:
-                self._check_retriever_ids(id_filter, filters)
-            filters.append(id_filter)
-        rows, similarities = self._rows.search_rows(query, filters)
-        conversion.check_rows(rows)
+                self._check_retriever_ids(query.node_ids, [conversion.filter, *filters])
+            filters.append({"$id": {"$in": query.node_ids}})
+        rows, similarities = self._rows.search_rows(query, conversion, filters)
         return VectorStoreQueryResult([_decode_node(row) for row in rows], similarities, [row["id"] for row in rows])
 
     async def async_add(self, nodes: Sequence[BaseNode], **kwargs: Any) -> list[str]:
@@ -114,21 +118,28 @@ class LanternVectorStore(BasePydanticVectorStore):
             conversion.check_rows(rows)
         writer.delete_rows(self._rows.create_filter(filter), [row["id"] for row in rows])
 
-    def _check_retriever_ids(self, id_filter: Filter, filters: list[Filter]) -> None:
+    def _check_retriever_ids(self, node_ids: list[str], filters: list[Filter]) -> None:
         """Raises an error if the ids may be those that `as_retriever()` passes, and hide other nodes.
 
         That method passes the ids of the index's image and index nodes, also of deleted ones, although it means all
         nodes. The store cannot tell them from a caller's restriction, which it must not ignore.
         """
-        named_count, candidate_count = (
-            count_rows(self.client, self._rows.create_filter(UNRECORDED_NODE_ROWS, *members))
-            for members in ([id_filter], filters)
+        text_nodes: Filter = {"node._node_type": {"$nin": _list_class_names(RECORDED_NODE_CLASSES)}}
+        unrecorded_ids = [node_id for node_id in node_ids if node_id not in self._recorded_ids]
+        named_count, hidden_count = (
+            count_rows(self.client, self._rows.create_filter(text_nodes, *members))
+            for members in ([{"$id": {"$in": unrecorded_ids}}], [{"$id": {"$nin": node_ids}}, *filters])
         )
-        if named_count == 0 and candidate_count > 0:
+        if named_count == 0 and hidden_count > 0:
             raise ValueError(
                 "node_ids names no stored text node, as in as_retriever() of an index with an ImageNode or IndexNode; "
                 "use VectorIndexRetriever(index) to search all nodes, or a filter on _node_type to omit the text nodes"
             )
+
+
+def _list_class_names(classes: Sequence[type[BaseNode]]) -> list[str]:
+    """Returns the `_node_type` of each of `classes` and of their subclasses."""
+    return [name for cls in classes for name in (cls.class_name(), *_list_class_names(cls.__subclasses__()))]
 
 
 def _encode_node(node: BaseNode) -> NewRow:

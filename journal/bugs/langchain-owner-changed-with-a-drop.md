@@ -1,0 +1,11 @@
+# A drop of a vector field moved documents to another LangChain store
+
+**Found** by a model tester who had not written the code. After a drop of its own field, a store ignored its documents with a second vector. After a drop of another store's field, it deleted that store's documents.
+
+**Cause.** The store inferred its rows from the vectors that they had at that time.
+
+**Fix.** Each row [names its store](../store-ownership.md#two-langchain-stores).
+
+**Tests.** `test_langchain_store_keeps_its_documents_after_a_drop_of_its_vector_field` and `test_langchain_deletion_keeps_the_documents_of_another_store` failed before the fix. The second has an expected failure for rows of 0.4.0, in which nothing names the store after a drop.
+
+**Cost.** Each row has one more field. A store with a new `vector_field` cannot replace the documents of the old one by id, even after a drop.
