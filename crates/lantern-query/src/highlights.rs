@@ -3,106 +3,141 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lantern_api::{ApiError, Snippet, TextQuery, check_limit, limits::MAX_PATTERN_WORD_COUNT};
-use lantern_index::text::{Analyzer, SpanFinder, Term};
+use lantern_api::limits::MAX_PATTERN_WORD_COUNT;
+use lantern_api::{
+    ApiError, DEFAULT_SNIPPET_LENGTH, ResultRow, SearchQuery, TextQuery, check_limit,
+};
+use lantern_index::text::{Analyzer, SpanCollector, SpanFinder, Term};
 use lantern_run::text::TextReader;
 use lantern_run::{Row, TenantSchema, TextField};
+use lantern_scheduler::yield_after_steps;
 
 use crate::budget::MemoryBudget;
 use crate::page::ItemSize;
 use crate::part_searcher::get_text_field;
+use crate::projection::reserve_parsed_json;
 use crate::snippets::create_snippet;
 
 /// The memory of a finder for each byte of its query, which has at most one term for each byte.
 const FINDER_MEMORY_FACTOR: usize = 2 * size_of::<Term>();
+/// The memory for each byte of a text: of its spans and code points if every word matches, or of
+/// its tokens if it is one run of CJK characters, which the analyzer cannot divide.
+pub(crate) const TOKEN_MEMORY_FACTOR: usize = 48;
 
+type FieldFinders = BTreeMap<String, (TextField, Arc<SpanFinder>)>;
+
+/// Computes the `highlights` and the `snippets` of result rows.
 pub(crate) struct Highlighter {
-    finders: BTreeMap<String, (TextField, Arc<SpanFinder>)>,
+    highlight_finders: FieldFinders,
+    /// Has the maximum length of a snippet, in code points.
+    snippet_finders: Option<(FieldFinders, usize)>,
 }
 
 impl Highlighter {
-    /// `fields` must be declared text fields; they need not be the ones that `query` searches.
-    pub fn new(
+    /// Returns `None` if `query` has neither `highlight` nor `snippets`.
+    pub fn for_search(
         schema: &TenantSchema,
-        query: &TextQuery,
-        fields: &[String],
+        query: &SearchQuery,
         budget: &MemoryBudget,
-    ) -> Result<Self, ApiError> {
-        let mut finders = BTreeMap::new();
-        let mut shared_finders: Vec<(Analyzer, Arc<SpanFinder>)> = Vec::new();
-        for name in fields {
-            let field = *get_text_field(schema, name)?;
-            let analyzer = field.get_analyzer();
-            let finder = match shared_finders.iter().find(|(other, _)| *other == analyzer) {
-                Some((_, finder)) => finder.clone(),
-                None => {
-                    budget.consume(FINDER_MEMORY_FACTOR * query.query.len())?;
-                    let finder = Arc::new(SpanFinder::from_query(analyzer, query));
-                    let description = "with prefix or fuzzy, the word count of text.query";
-                    check_limit(description, finder.count_pattern_words(), MAX_PATTERN_WORD_COUNT)?;
-                    shared_finders.push((analyzer, finder.clone()));
-                    finder
-                }
-            };
-            finders.insert(name.clone(), (field, finder));
+    ) -> Result<Option<Box<Self>>, ApiError> {
+        if query.highlight.is_empty() && query.snippets.is_none() {
+            return Ok(None);
         }
-        Ok(Self { finders })
+        let default_text = TextQuery::default();
+        let text = query.text.as_ref().unwrap_or(&default_text);
+        let highlight_finders = create_finders(schema, text, &query.highlight, budget)?;
+        let mut snippet_finders = None;
+        if let Some(options) = &query.snippets {
+            let finders = create_finders(schema, text, &options.fields, budget)?;
+            snippet_finders = Some((finders, options.length.unwrap_or(DEFAULT_SNIPPET_LENGTH)));
+        }
+        Ok(Some(Box::new(Self { highlight_finders, snippet_finders })))
     }
 
-    /// Returns the matching code point ranges of each field, and adds them to `size`.
-    pub fn find_highlights(
+    /// Adds the matches in `row` to `result` and to `size`. A missing field has an empty text.
+    #[lantern_runtime::boxed_future]
+    pub async fn annotate_row(
         &self,
         row: &Row,
+        result: &mut ResultRow,
         size: &mut ItemSize,
-    ) -> BTreeMap<String, Vec<[usize; 2]>> {
-        self.map_matches(row, |name, _, spans| {
+    ) -> Result<(), ApiError> {
+        let mut reservation = reserve_parsed_json(&row.fields)?;
+        reservation.grow(TOKEN_MEMORY_FACTOR * row.fields.len())?;
+        let mut reader = TextReader::new(row).ok();
+        for (name, (field, finder)) in &self.highlight_finders {
+            let spans = find_joined_spans(finder, &copy_texts(reader.as_mut(), name, field)).await;
             size.add_highlights(name, &spans);
-            spans
-        })
-    }
-
-    /// Returns a snippet of at most `length` code points for each field, and adds them to `size`.
-    pub fn create_snippets(
-        &self,
-        row: &Row,
-        length: usize,
-        size: &mut ItemSize,
-    ) -> BTreeMap<String, Snippet> {
-        self.map_matches(row, |name, text, spans| {
-            let snippet = create_snippet(text, &spans, length);
+            result.highlights.get_or_insert_default().insert(name.clone(), spans);
+        }
+        let Some((finders, length)) = &self.snippet_finders else { return Ok(()) };
+        let snippets = result.snippets.insert(BTreeMap::new());
+        for (name, (field, finder)) in finders {
+            let texts = copy_texts(reader.as_mut(), name, field);
+            let spans = find_joined_spans(finder, &texts).await;
+            let snippet = create_snippet(&texts.join("\n"), &spans, *length).await;
             size.add_json(br#"{"text":"","highlights":[]}"#);
             size.add_text(&snippet.text);
             size.add_highlights(name, &snippet.highlights);
-            snippet
-        })
-    }
-
-    /// Converts the name, the text and the matches of each field. A missing field has an empty text.
-    fn map_matches<T>(
-        &self,
-        row: &Row,
-        mut convert: impl FnMut(&str, &str, Vec<[usize; 2]>) -> T,
-    ) -> BTreeMap<String, T> {
-        let mut reader = TextReader::new(row).ok();
-        let convert_field = |(name, (field, finder)): (&String, &(TextField, Arc<SpanFinder>))| {
-            let join_texts = |texts: &[&str]| (texts.join("\n"), find_joined_spans(finder, texts));
-            let matches =
-                reader.as_mut().and_then(|reader| reader.map_texts(name, field, join_texts).ok());
-            let (text, spans) = matches.flatten().unwrap_or_default();
-            (name.clone(), convert(name, &text, spans))
-        };
-        self.finders.iter().map(convert_field).collect()
+            snippets.insert(name.clone(), snippet);
+        }
+        Ok(())
     }
 }
 
+/// `fields` must be declared text fields; they need not be the ones that `query` searches.
+fn create_finders(
+    schema: &TenantSchema,
+    query: &TextQuery,
+    fields: &[String],
+    budget: &MemoryBudget,
+) -> Result<FieldFinders, ApiError> {
+    let mut finders = FieldFinders::new();
+    let mut shared_finders: Vec<(Analyzer, Arc<SpanFinder>)> = Vec::new();
+    for name in fields {
+        if finders.contains_key(name) {
+            continue;
+        }
+        let field = *get_text_field(schema, name)?;
+        let analyzer = field.get_analyzer();
+        let finder = match shared_finders.iter().find(|(other, _)| *other == analyzer) {
+            Some((_, finder)) => finder.clone(),
+            None => {
+                budget.consume(FINDER_MEMORY_FACTOR * query.query.len())?;
+                let finder = Arc::new(SpanFinder::from_query(analyzer, query));
+                let description = "with prefix or fuzzy, the word count of text.query";
+                check_limit(description, finder.count_pattern_words(), MAX_PATTERN_WORD_COUNT)?;
+                shared_finders.push((analyzer, finder.clone()));
+                finder
+            }
+        };
+        finders.insert(name.clone(), (field, finder));
+    }
+    Ok(finders)
+}
+
+/// Returns the strings of the text field at `path`, or none if the row has no valid value there.
+pub(crate) fn copy_texts(
+    reader: Option<&mut TextReader>,
+    path: &str,
+    field: &TextField,
+) -> Vec<String> {
+    let copy = |texts: &[&str]| texts.iter().map(|&text| text.to_owned()).collect();
+    reader.and_then(|reader| reader.map_texts(path, field, copy).ok()?).unwrap_or_default()
+}
+
 /// Tokenizes each of `texts` alone, as the index does. The spans count one separator after each.
-fn find_joined_spans(finder: &SpanFinder, texts: &[&str]) -> Vec<[usize; 2]> {
+async fn find_joined_spans(finder: &SpanFinder, texts: &[String]) -> Vec<[usize; 2]> {
     let (mut spans, mut text_offset) = (Vec::new(), 0);
     for text in texts {
-        spans.extend(
-            finder.find_spans(text).iter().map(|span| span.map(|offset| text_offset + offset)),
-        );
+        let mut collector = SpanCollector::new(finder, text);
+        while collector.read_token() {
+            yield_after_steps().await;
+        }
+        let text_spans = collector.into_spans();
+        spans.extend(text_spans.iter().map(|span| span.map(|offset| text_offset + offset)));
         text_offset += text.chars().count() + 1;
     }
+    spans.shrink_to_fit();
     spans
 }

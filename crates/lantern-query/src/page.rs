@@ -3,11 +3,13 @@
 use lantern_api::limits::MAX_PAGE_BYTES;
 use lantern_api::{ApiError, ResultRow, estimate_parsed_bytes};
 use lantern_run::Row;
-use lantern_scheduler::yield_if_due;
+use lantern_scheduler::{ExclusiveSection, yield_if_due};
 use lantern_snapshot::RowLocation;
+use lantern_threshold::record_steps;
 
 use crate::budget::MemoryBudget;
 use crate::execution::Execution;
+use crate::highlights::Highlighter;
 use crate::projection::Projection;
 
 /// The keys, punctuation and numbers of one row, edge or group.
@@ -42,6 +44,7 @@ impl ItemSize {
     }
 
     pub fn add_json(&mut self, json: &[u8]) {
+        record_steps(json.len() / 4);
         self.json_bytes += json.len();
         self.memory_bytes += estimate_parsed_bytes(json);
     }
@@ -51,13 +54,14 @@ impl ItemSize {
 pub(crate) struct Page<'a> {
     budget: &'a MemoryBudget,
     pub limit: usize,
+    pub highlighter: Option<Box<Highlighter>>,
     item_count: usize,
     size: ItemSize,
 }
 
 impl<'a> Page<'a> {
     pub fn new(budget: &'a MemoryBudget, limit: usize) -> Self {
-        Self { budget, limit, item_count: 0, size: ItemSize::default() }
+        Self { budget, limit, highlighter: None, item_count: 0, size: ItemSize::default() }
     }
 
     /// Returns whether an item of `size` fits. The first item always does, so paging advances.
@@ -77,6 +81,24 @@ impl<'a> Page<'a> {
         Ok(true)
     }
 
+    /// Returns the result for `row`, or `None` if it does not fit. `annotate` adds what is specific
+    /// to the query type.
+    pub async fn admit_row(
+        &mut self,
+        row: &Row,
+        projection: &Projection<'_>,
+        annotate: impl FnOnce(&mut ResultRow, &mut ItemSize),
+    ) -> Result<Option<ResultRow>, ApiError> {
+        let _section = ExclusiveSection::enter_for_row(row.fields.len()).await;
+        yield_if_due().await;
+        let (mut result_row, mut size, _reservation) = projection.project_row(row)?;
+        annotate(&mut result_row, &mut size);
+        if let Some(highlighter) = &self.highlighter {
+            highlighter.annotate_row(row, &mut result_row, &mut size).await?;
+        }
+        Ok(self.admit_item(size)?.then_some(result_row))
+    }
+
     /// Reads as many of the rows at `locations` as fit. `annotate` gets each row's index in
     /// `locations`, and adds what is specific to the query type.
     pub async fn read_rows(
@@ -90,12 +112,11 @@ impl<'a> Page<'a> {
         let mut result_rows = Vec::with_capacity(locations.len());
         for batch in locations.chunks(execution.get_row_batch_size()) {
             for row in execution.read_rows(batch, &projection.vector_fields).await? {
-                yield_if_due().await;
-                let (mut result_row, mut size) = projection.project_row(&row)?;
-                annotate(result_rows.len(), &row, &mut result_row, &mut size);
-                if !self.admit_item(size)? {
-                    return Ok(result_rows);
-                }
+                let index = result_rows.len();
+                let result_row = self.admit_row(&row, projection, |result_row, size| {
+                    annotate(index, &row, result_row, size)
+                });
+                let Some(result_row) = result_row.await? else { return Ok(result_rows) };
                 result_rows.push(result_row);
             }
         }

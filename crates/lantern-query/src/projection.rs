@@ -3,19 +3,23 @@
 //! Whole fields are copied as text. Only a `select` with vectors or dotted paths parses them.
 
 use std::collections::BTreeSet;
-use std::ops::Bound;
+use std::ops::{Bound, Deref};
 
 use lantern_api::{
     ApiError, ErrorCode, Fields, JsonText, ResultRow, VectorEncoding, Verbatim,
-    encode_vector_bytes, parse_json, visit_stored_members,
+    encode_vector_bytes, estimate_parsed_bytes, parse_json, visit_stored_members,
 };
 use lantern_run::{DecodeError, Row, TenantSchema, VectorField, split_fields};
+use lantern_scheduler::{MemoryAccount, Reservation};
+use lantern_threshold::{Threshold, record_steps};
 use serde_json::Value;
 
 use crate::page::ItemSize;
 
 /// The longest JSON spelling of an f32 that was widened to f64, and its comma.
 const MAX_ELEMENT_JSON_BYTES: usize = 24;
+/// Shorter JSON is parsed without a reservation, whose estimate would read it once more.
+const MIN_RESERVED_JSON_BYTES: Threshold = Threshold::new(2048, 1..=64);
 
 pub(crate) struct Projection<'a> {
     /// The selected names and dotted paths, or `None` for all stored fields.
@@ -57,13 +61,17 @@ impl<'a> Projection<'a> {
         self.vector_fields.extend(field);
     }
 
-    /// `row` must have been read with `self.vector_fields`.
-    pub fn project_row(&self, row: &Row) -> Result<(ResultRow, ItemSize), ApiError> {
+    /// `row` must have been read with `self.vector_fields`. The reservation covers the parsed fields
+    /// until a page admits them.
+    pub fn project_row(&self, row: &Row) -> Result<(ResultRow, ItemSize, Reservation), ApiError> {
         let (id, version) = (row.id.to_string(), row.version);
         if let Some((json, size)) = self.copy_stored_fields(row) {
             let unparsed_fields = Some(json);
-            return Ok((ResultRow { id, version, unparsed_fields, ..ResultRow::default() }, size));
+            let result_row = ResultRow { id, version, unparsed_fields, ..ResultRow::default() };
+            return Ok((result_row, size, Reservation::default()));
         }
+        let selects_nothing = self.paths.as_ref().is_some_and(BTreeSet::is_empty);
+        let reservation = reserve_parsed_json(if selects_nothing { &[] } else { &row.fields })?;
         let mut size = ItemSize::for_text(&row.id);
         let mut fields = match &self.paths {
             None => {
@@ -82,7 +90,7 @@ impl<'a> Projection<'a> {
             size.memory_bytes += name.len() + vector.len() / 4 * memory_bytes;
             fields.insert((*name).to_owned(), encode_vector_bytes(vector, self.vector_encoding));
         }
-        Ok((ResultRow { id, version, fields, ..ResultRow::default() }, size))
+        Ok((ResultRow { id, version, fields, ..ResultRow::default() }, size, reservation))
     }
 
     /// Returns the text of the selected fields, or `None` if they have to be parsed.
@@ -95,7 +103,7 @@ impl<'a> Projection<'a> {
             size.add_json(&row.fields);
             return Some((JsonText::new(String::from_utf8(row.fields.to_vec()).ok()?)?, size));
         };
-        let mut pieces = Vec::with_capacity(4 * paths.len() + 1);
+        let mut pieces = Vec::with_capacity(4 * paths.len().min(row.fields.len() / 4) + 1);
         visit_stored_members(&row.fields, |name, quoted_name, value| {
             if paths.contains(&*name) {
                 size.add_text(&name);
@@ -121,14 +129,42 @@ fn report_corrupt_row(row: &Row, cause: DecodeError) -> ApiError {
     ApiError::new(ErrorCode::Corruption, format!("row {:?}: {cause}", row.id))
 }
 
+/// Reserves the memory of the parsed form of `json`, which can be a hundred times its size, and
+/// records the steps of parsing it.
+pub(crate) fn reserve_parsed_json(json: &[u8]) -> Result<Reservation, ApiError> {
+    record_steps(json.len() / 4);
+    match MIN_RESERVED_JSON_BYTES.is_reached_by(json.len()) {
+        true => MemoryAccount::get_current().reserve_bytes(estimate_parsed_bytes(json)),
+        false => Ok(Reservation::default()),
+    }
+}
+
+/// Fields of a row, with the reservation of their memory.
+pub(crate) struct ParsedFields {
+    pub fields: Fields,
+    _reservation: Reservation,
+}
+
+impl Deref for ParsedFields {
+    type Target = Fields;
+
+    fn deref(&self) -> &Fields {
+        &self.fields
+    }
+}
+
 /// Returns the fields of `row` that filters, orders and groups can name.
-pub(crate) fn parse_attributes(row: &Row) -> Result<Fields, ApiError> {
-    row.parse_attributes().map_err(|cause| report_corrupt_row(row, cause))
+pub(crate) fn parse_attributes(row: &Row) -> Result<ParsedFields, ApiError> {
+    let _reservation = reserve_parsed_json(&row.fields)?;
+    let fields = row.parse_attributes().map_err(|cause| report_corrupt_row(row, cause))?;
+    Ok(ParsedFields { fields, _reservation })
 }
 
 /// Parses only the fields of `row` that hold the values at `path`.
-pub(crate) fn parse_path_fields(row: &Row, path: &str) -> Result<Fields, ApiError> {
-    row.parse_path_fields(path).map_err(|cause| report_corrupt_row(row, cause))
+pub(crate) fn parse_path_fields(row: &Row, path: &str) -> Result<ParsedFields, ApiError> {
+    let _reservation = reserve_parsed_json(&row.fields)?;
+    let fields = row.parse_path_fields(path).map_err(|cause| report_corrupt_row(row, cause))?;
+    Ok(ParsedFields { fields, _reservation })
 }
 
 /// Parses only the fields of `row` that `paths` select.

@@ -1,11 +1,8 @@
 //! The `search` query: selects the best rows of a ranking, orders their ties and reads them.
 
 use futures::future::try_join;
-use lantern_api::{
-    ApiError, DEFAULT_SNIPPET_LENGTH, ID_FIELD, QueryResult, ResultRow, SearchQuery, TextQuery,
-};
+use lantern_api::{ApiError, ID_FIELD, QueryResult, ResultRow, SearchQuery};
 use lantern_run::Row;
-use lantern_scheduler::yield_if_due;
 use lantern_snapshot::RowLocation;
 use lantern_threshold::Threshold;
 
@@ -90,17 +87,7 @@ pub(crate) async fn run_search(
     mut page: Page<'_>,
 ) -> Result<QueryResult, ApiError> {
     let schema = execution.snapshot.get_schema();
-    let create_highlighter = |fields| {
-        Highlighter::new(
-            schema,
-            query.text.as_ref().unwrap_or(&TextQuery::default()),
-            fields,
-            execution.budget,
-        )
-    };
-    let highlighter = create_highlighter(&query.highlight[..])?;
-    let snippet_highlighter =
-        create_highlighter(query.snippets.as_ref().map_or(&[], |options| &options.fields))?;
+    page.highlighter = Highlighter::for_search(schema, query, execution.budget)?;
     let resolved =
         match query.vector.as_ref().and_then(|vector| Some((vector, vector.id.as_ref()?))) {
             Some((vector, id)) => {
@@ -133,12 +120,6 @@ pub(crate) async fn run_search(
                 .map(|key| vector.convert_to_distance(key)),
             None => query.vector.is_some().then_some(0.0 - score),
         };
-        result.highlights =
-            (!query.highlight.is_empty()).then(|| highlighter.find_highlights(row, size));
-        result.snippets = query.snippets.as_ref().map(|options| {
-            let length = options.length.unwrap_or(DEFAULT_SNIPPET_LENGTH);
-            snippet_highlighter.create_snippets(row, length, size)
-        });
     };
     let get_locations = |ranked: &RankedRows| ranked.iter().map(|row| row.1).collect::<Vec<_>>();
     let mut result_rows = Vec::new();
@@ -159,12 +140,9 @@ pub(crate) async fn run_search(
             compare_scores(&a.0, &b.0).then_with(|| (&left.id, a.1).cmp(&(&right.id, b.1)))
         });
         for (hit, row) in rows.into_iter().take(page.limit) {
-            yield_if_due().await;
-            let (mut result_row, mut size) = projection.project_row(&row)?;
-            annotate(hit, &row, &mut result_row, &mut size);
-            if !page.admit_item(size)? {
-                break;
-            }
+            let result_row =
+                page.admit_row(&row, projection, |result, size| annotate(hit, &row, result, size));
+            let Some(result_row) = result_row.await? else { break };
             result_rows.push(result_row);
         }
     } else {

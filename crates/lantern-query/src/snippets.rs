@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use lantern_api::Snippet;
+use lantern_scheduler::yield_after_steps;
+use lantern_threshold::record_steps;
 
 /// An end of a snippet moves by up to this many code points to reach white space.
 const MAX_TRIMMED_LENGTH: usize = 20;
 
 /// Returns at most `length` code points of `text` around its best `spans`, which are disjoint,
 /// ascending ranges of code points.
-pub(crate) fn create_snippet(text: &str, spans: &[[usize; 2]], length: usize) -> Snippet {
+pub(crate) async fn create_snippet(text: &str, spans: &[[usize; 2]], length: usize) -> Snippet {
     let text: Vec<char> = text.chars().collect();
-    let matches = find_best_matches(&text, spans, length);
+    let matches = find_best_matches(&text, spans, length).await;
     let start = matches.start.saturating_sub((length - matches.len()) / 2);
     let end = (start + length).min(text.len());
     let start = end.saturating_sub(length);
@@ -33,11 +35,13 @@ pub(crate) fn create_snippet(text: &str, spans: &[[usize; 2]], length: usize) ->
 }
 
 /// Returns the first range within `length` that has the most distinct matches, and then the most matches.
-fn find_best_matches(text: &[char], spans: &[[usize; 2]], length: usize) -> Range<usize> {
+async fn find_best_matches(text: &[char], spans: &[[usize; 2]], length: usize) -> Range<usize> {
     let get_word = |[start, end]: [usize; 2]| String::from_iter(&text[start..end]).to_lowercase();
     let mut word_counts: BTreeMap<String, usize> = BTreeMap::new();
     let (mut best_counts, mut best_range, mut end_index) = ((0, 0), 0..0, 0);
     for (index, &span) in spans.iter().enumerate() {
+        record_steps(30 + span[1] - span[0]);
+        yield_after_steps().await;
         let max_end = span[0] + length;
         while let Some(&next) =
             spans.get(end_index).filter(|next| next[1] <= max_end || end_index == index)
@@ -58,7 +62,13 @@ fn find_best_matches(text: &[char], spans: &[[usize; 2]], length: usize) -> Rang
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
+
+    fn create_snippet(text: &str, spans: &[[usize; 2]], length: usize) -> Snippet {
+        super::create_snippet(text, spans, length).now_or_never().unwrap()
+    }
 
     #[test]
     fn snippet_has_whole_words_around_the_most_distinct_matches() {

@@ -143,6 +143,15 @@ impl Runtime {
         matches!(self.0, Backend::Simulated(_))
     }
 
+    /// Reads a clock that advances during a poll. A simulated process has one only after
+    /// [`SimulatedProcess::set_poll_clock`].
+    pub fn read_poll_clock(&self) -> Option<Duration> {
+        match &self.0 {
+            Backend::Real(_) => Some(self.now()),
+            Backend::Simulated(process) => process.read_poll_clock(),
+        }
+    }
+
     /// Waits for the time of [`SimulatedProcess::set_poll_time`]. In production it does nothing.
     pub async fn simulate_poll_time(&self) {
         if let Backend::Simulated(process) = &self.0

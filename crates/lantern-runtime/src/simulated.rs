@@ -44,6 +44,8 @@ struct ProcessState {
     /// The probability that a poll is delayed, and the longest delay.
     scheduling_jitter: (f64, Duration),
     poll_time: Duration,
+    poll_clock: Option<fn() -> Duration>,
+    longest_poll: Duration,
     backlogged_io_thread_count: usize,
     tasks: BTreeMap<u64, AbortHandle>,
     critical_task_ids: BTreeSet<u64>,
@@ -66,6 +68,8 @@ impl SimulatedProcess {
             paused_wakers: Vec::new(),
             scheduling_jitter: (0.0, Duration::ZERO),
             poll_time: Duration::ZERO,
+            poll_clock: None,
+            longest_poll: Duration::ZERO,
             backlogged_io_thread_count: 0,
             tasks: BTreeMap::new(),
             critical_task_ids: BTreeSet::new(),
@@ -110,6 +114,30 @@ impl SimulatedProcess {
 
     pub(crate) fn get_poll_time(&self) -> Duration {
         self.0.lock().poll_time
+    }
+
+    /// Makes `poll_clock` measure polls and end time slices, as the real clock does in production.
+    pub fn set_poll_clock(&self, poll_clock: fn() -> Duration) {
+        self.0.lock().poll_clock = Some(poll_clock);
+    }
+
+    pub(crate) fn read_poll_clock(&self) -> Option<Duration> {
+        self.0.lock().poll_clock.map(|read_clock| read_clock())
+    }
+
+    /// Returns the longest poll of any task since the previous call, by [`Self::set_poll_clock`].
+    pub fn take_longest_poll(&self) -> Duration {
+        std::mem::take(&mut self.0.lock().longest_poll)
+    }
+
+    fn measure_poll<T>(&self, poll: impl FnOnce() -> T) -> T {
+        let (start_time, output) = (self.read_poll_clock(), poll());
+        if let Some(start_time) = start_time {
+            let duration = self.read_poll_clock().unwrap_or_default() - start_time;
+            let mut state = self.0.lock();
+            state.longest_poll = state.longest_poll.max(duration);
+        }
+        output
     }
 
     /// Sets what [`Runtime::count_backlogged_io_threads`] returns. It is 0 in a new process.
@@ -215,7 +243,7 @@ impl SimulatedProcess {
                     delay = None;
                 }
                 match process.admit_poll(context.waker()) {
-                    true => future.as_mut().poll(context),
+                    true => process.measure_poll(|| future.as_mut().poll(context)),
                     false => Poll::Pending,
                 }
             });

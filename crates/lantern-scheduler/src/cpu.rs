@@ -107,7 +107,7 @@ impl CpuScheduler {
                 runtime.simulate_poll_time().await;
                 let (poll, has_yielded) = poll_fn(|task_context| {
                     let poll = || future.as_mut().poll(task_context);
-                    Poll::Ready(run_time_slice(&runtime, &registration.task, start_time, poll))
+                    Poll::Ready(run_time_slice(&runtime, &registration.task, context.class, poll))
                 })
                 .await;
                 registration.record_poll(runtime.measure_poll(start_time));

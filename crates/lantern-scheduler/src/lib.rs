@@ -9,6 +9,7 @@ mod backlog;
 mod context;
 mod cpu;
 mod cpu_times;
+mod joined_futures;
 mod memory;
 mod profile;
 mod queue;
@@ -19,10 +20,11 @@ pub use backlog::Backlog;
 pub use context::{Class, TenantKey, WorkContext};
 pub use cpu::{CpuScheduler, CpuUsage, TaskSize};
 pub use cpu_times::CpuTimes;
+pub use joined_futures::ExclusiveSection;
 pub use memory::{
     BuildReservation, MEMTABLE_MEMORY_FACTOR, MemoryAccount, MemoryLedger, MemoryUse,
     MemtableBudget, Reservation, ReservedBuffer, attach_guard,
 };
 pub use profile::{Counter, Profile, StageTimer};
 pub use queue::{ClassWeights, DEFAULT_WEIGHTS, Eligibility, FairQueue, QueueKey};
-pub use time_slice::{CriticalSection, yield_if_due};
+pub use time_slice::{CriticalSection, yield_after_steps, yield_if_due};

@@ -105,6 +105,7 @@ pub(crate) struct TaskState {
     waker: AtomicWaker,
     pub critical_section_count: AtomicU32,
     pub queue_time: Mutex<Duration>,
+    pub joined_futures: crate::joined_futures::JoinedFutures,
 }
 
 impl TaskState {
@@ -347,6 +348,7 @@ impl Registration {
             has_thread: false.into(),
             waker: AtomicWaker::new(),
             queue_time: Mutex::default(),
+            joined_futures: Default::default(),
             critical_section_count: u32::from(group.class == Class::Log).into(),
         });
         let (rank, queue_key) = pool.update_state(|state, now| {

@@ -3,6 +3,10 @@
 //! A [`Threshold`] has its production value unless a [`ShrunkThresholds`] exists on the calling
 //! thread, which costs one thread-local load to find out. Its value must affect only speed, memory
 //! and layout: no answer, and nothing that a decoder has to know.
+//!
+//! [`record_steps`] measures work without a clock, for the scheduler and for tests.
+
+mod steps;
 
 use std::{
     cell::{Cell, RefCell},
@@ -12,6 +16,8 @@ use std::{
     panic::Location,
     path::Path,
 };
+
+pub use steps::{get_step_count, record_steps};
 
 thread_local! {
     static SHRINKING: Cell<Option<Shrinking>> = const { Cell::new(None) };

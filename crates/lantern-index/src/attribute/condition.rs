@@ -2,6 +2,7 @@
 
 use std::ops::Bound;
 
+use lantern_threshold::record_steps;
 use serde_json::{Map, Value};
 
 use super::timestamp::Timestamp;
@@ -229,6 +230,7 @@ impl Condition {
 
     /// The exact test, for one result of [`collect_path_values`].
     pub fn matches_value(&self, value: &Value) -> bool {
+        record_steps(2 + value.as_str().map_or(0, |text| text.len() / 64));
         if let Some(prefix) = &self.prefix {
             return value.as_str().is_some_and(|text| text.starts_with(prefix));
         }
@@ -255,6 +257,7 @@ fn cover_candidates(value: &Value) -> KeyRange {
 pub fn encode_composite(value: &Value) -> Vec<u8> {
     let mut output = Vec::new();
     write_composite(value, &mut output);
+    record_steps(output.len() / 8);
     output
 }
 
@@ -294,6 +297,7 @@ pub fn collect_path_values<'a>(fields: &'a Map<String, Value>, path: &str) -> Ve
 }
 
 fn visit_members<'a>(members: &'a Map<String, Value>, path: &str, values: &mut Vec<&'a Value>) {
+    record_steps(members.len());
     for (name, member) in members {
         match path.strip_prefix(name.as_str()) {
             Some("") => visit_value(member, None, values),
@@ -309,6 +313,7 @@ fn visit_value<'a>(value: &'a Value, remaining_path: Option<&str>, values: &mut 
     }
     match (value, remaining_path) {
         (Value::Array(elements), _) => {
+            record_steps(elements.len());
             elements.iter().for_each(|element| visit_value(element, remaining_path, values));
         }
         (Value::Object(members), Some(path)) => visit_members(members, path, values),

@@ -22,7 +22,7 @@ mod tests;
 mod timestamp;
 mod value;
 
-pub use builder::DictionaryBuilder;
+pub use builder::{DictionaryBuilder, DictionaryEncoder};
 pub use condition::{Condition, KeyRange, KeyRanges, collect_path_values, encode_composite};
 pub use dictionary::{Block, BlockCursor, BlockEntries, BlockWriter, find_blocks};
 pub use postings::Postings;

@@ -78,6 +78,7 @@ impl RowKeys {
             .deserialize_map(root)
             .map_err(|_| DecodeError("row fields are not a JSON object"))?;
         let mut keys = extractor.keys;
+        lantern_threshold::record_steps(fields.len() / 8 + 4 * keys.entries.len());
         if MIN_DEDUPLICATED_ELEMENT_COUNT.is_exceeded_by(extractor.element_count) {
             keys = keys.select_distinct_keys(|_| true);
         }
@@ -118,6 +119,7 @@ impl RowKeys {
 
     /// The encoded values, presence markers included, at the encoded path `path`.
     pub fn get_values(&self, path: &[u8]) -> impl Iterator<Item = &[u8]> {
+        lantern_threshold::record_steps(1 + self.entries.len() / 4);
         self.iter().filter(move |(other, _)| *other == path).map(|(_, value)| value)
     }
 

@@ -39,7 +39,7 @@ pub use adjacency::AdjacencyTest;
 pub use analyzed::AnalyzedText;
 pub use analyzer::{
     Analyzer, AnalyzerVersion, FRAGMENT_STEP, LEADING_FRAGMENT_OFFSET, QueryWord,
-    TRAILING_FRAGMENT_OFFSET, Term, Token, TokenKind, TokenText,
+    TRAILING_FRAGMENT_OFFSET, Term, Token, TokenKind, TokenText, Tokens,
 };
 pub use bm25::{Bm25Scorer, ClauseScorer, RowPosting};
 pub use columns::{RowTerms, TextColumns};
@@ -48,12 +48,12 @@ pub use lengths::{CountedRows, FieldStatistics, RowLengths};
 pub use merge::{MergeError, MergeInput, TermMerger, TermRange};
 pub use occurrences::{OccurrenceIndex, OccurrenceIndexBuilder};
 pub use passes::SearchPass;
-pub use pattern::PatternQuery;
+pub use pattern::{PatternPhraseMatcher, PatternQuery};
 pub use phrase::PhraseMatcher;
 pub use postings::PostingList;
 pub use query::{Clause, ParsedQuery};
 pub use search::{ClausePostings, RunSearch, ScoredRow};
-pub use spans::SpanFinder;
+pub use spans::{SpanCollector, SpanFinder};
 pub use term_block::{EncodedTermBlock, TermBlock};
 pub use word_pattern::WordPattern;
 pub use word_segment::{

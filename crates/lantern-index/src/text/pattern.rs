@@ -3,12 +3,15 @@
 //! A word matches a token of a row by its term, or by its pattern on the token's surface form. So
 //! whether a row matches depends on no other row.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use fixedbitset::FixedBitSet;
 use lantern_api::{MatchMode, TextQuery};
+use lantern_threshold::record_steps;
 
 use super::phrase::get_next_positions;
-use super::{Analyzer, QueryWord, Token, WordPattern};
+use super::{Analyzer, FRAGMENT_STEP, QueryWord, Term, Token, Tokens, WordPattern};
 
 /// The character counts from which `fuzzy` allows one edit, and two.
 const MIN_FUZZY_LENGTHS: [usize; 2] = [5, 9];
@@ -72,43 +75,71 @@ impl PatternQuery {
         ends.map(|index| [&self.words[index - 1], &self.words[index]]).collect()
     }
 
-    /// Calls `visit` for each token of `text` and each range of words that it matches.
-    pub(super) fn visit_matches(&self, text: &str, mut visit: impl FnMut(&Token, Range<usize>)) {
-        let mut buffer = String::new();
-        self.analyzer.visit_tokens(text, |token| {
-            for (index, word) in self.words.iter().enumerate() {
-                if word.terms.contains(&token.term) || word.stop_term == Some(token.term) {
-                    visit(&token, index..index + 1);
-                }
-            }
-            let form = self.analyzer.find_surface_form(&text[token.span.clone()], &mut buffer);
-            for (indexes, pattern) in &self.patterns {
-                if form.is_some_and(|form| pattern.matches_word(form)) {
-                    visit(&token, indexes.clone());
-                }
-            }
-        });
+    /// Returns whether a token with `term` and the surface `form` matches any of the words.
+    pub(super) fn matches_token(&self, term: Term, form: Option<&str>) -> bool {
+        (0..self.words.len()).any(|index| self.find_match_ends(index, term, form).next().is_some())
     }
 
-    /// Returns whether `text` has the words in sequence.
-    pub fn matches_phrase(&self, text: &str) -> bool {
-        // For each word, the position of each match that starts with it, and the index of the next word.
-        let mut matches = vec![Vec::new(); self.words.len()];
-        self.visit_matches(text, |token, indexes| {
-            matches[indexes.start].push((token.position, indexes.end))
-        });
-        // For each word, the positions at which it continues the words before it.
-        let mut expected_positions = vec![Vec::new(); self.words.len()];
-        for (index, matches) in matches.into_iter().enumerate() {
-            expected_positions[index].sort_unstable();
-            for (position, next_index) in matches {
-                if index == 0 || expected_positions[index].binary_search(&position).is_ok() {
-                    let Some(next_word) = self.words.get(next_index) else { return true };
-                    let distance = next_word.position - self.words[next_index - 1].position;
-                    expected_positions[next_index].extend(get_next_positions(position, distance));
+    /// Returns the end of each range of words from `start` that a token with `term` and `form` matches.
+    fn find_match_ends(
+        &self,
+        start: usize,
+        term: Term,
+        form: Option<&str>,
+    ) -> impl Iterator<Item = usize> {
+        record_steps(2);
+        let word = &self.words[start];
+        let has_term = word.terms.contains(&term) || word.stop_term == Some(term);
+        let first_index = self.patterns.partition_point(|(indexes, _)| indexes.start < start);
+        let pattern_ends = (self.patterns[first_index..].iter())
+            .take_while(move |(indexes, _)| indexes.start == start)
+            .filter(move |(_, pattern)| form.is_some_and(|form| pattern.matches_word(form)))
+            .map(|(indexes, _)| indexes.end);
+        has_term.then_some(start + 1).into_iter().chain(pattern_ends)
+    }
+}
+
+/// Tests one text for the words of a [`PatternQuery`] in sequence, one token at a time.
+///
+/// It keeps only the partial matches that a later token can continue. That relies on the order of the
+/// tokens, in which a word or a fragment precedes those that can follow it in a phrase.
+pub struct PatternPhraseMatcher<'a> {
+    query: &'a PatternQuery,
+    text: &'a str,
+    tokens: Tokens<'a>,
+    form_buffer: String,
+    /// By position, the indexes of the query words that would continue a partial match there.
+    expected_words: BTreeMap<u32, FixedBitSet>,
+}
+
+impl<'a> PatternPhraseMatcher<'a> {
+    pub fn new(query: &'a PatternQuery, text: &'a str) -> Self {
+        let (tokens, (form_buffer, expected_words)) =
+            (Tokens::new(query.analyzer, text), Default::default());
+        Self { query, text, tokens, form_buffer, expected_words }
+    }
+
+    /// Reads one token. Returns whether the text has the phrase, or `None` if that is still unknown.
+    pub fn read_token(&mut self) -> Option<bool> {
+        let words = &self.query.words;
+        let Some(Token { term, position, span, .. }) =
+            self.tokens.next().filter(|_| !words.is_empty())
+        else {
+            return Some(false);
+        };
+        let form = self.query.analyzer.find_surface_form(&self.text[span], &mut self.form_buffer);
+        self.expected_words.retain(|other, _| other % FRAGMENT_STEP >= position % FRAGMENT_STEP);
+        let starts = self.expected_words.get(&position).cloned().unwrap_or_default();
+        for start in [0].into_iter().chain(starts.ones()) {
+            for end in self.query.find_match_ends(start, term, form) {
+                let Some(next_word) = words.get(end) else { return Some(true) };
+                let distance = next_word.position - words[end - 1].position;
+                for next_position in get_next_positions(position, distance) {
+                    let create_set = || FixedBitSet::with_capacity(words.len());
+                    self.expected_words.entry(next_position).or_insert_with(create_set).insert(end);
                 }
             }
         }
-        false
+        None
     }
 }

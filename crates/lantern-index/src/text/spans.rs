@@ -2,7 +2,7 @@
 
 use lantern_api::{MatchMode, TextQuery};
 
-use super::{Analyzer, PatternQuery, Term, Token};
+use super::{Analyzer, PatternQuery, Term, Token, Tokens};
 
 pub struct SpanFinder {
     analyzer: Analyzer,
@@ -43,25 +43,55 @@ impl SpanFinder {
         (0..query.words.len()).filter(can_match).count()
     }
 
-    /// Returns the start and end, in code points, of each match in `text`. They are in order, and
-    /// matches that overlap are joined.
+    /// Returns the result of a [`SpanCollector`] for `text`, without a yield.
+    #[cfg(test)]
     pub fn find_spans(&self, text: &str) -> Vec<[usize; 2]> {
-        let mut spans: Vec<[usize; 2]> = Vec::new();
-        let mut add_span = |token: &Token| match spans.last_mut() {
-            Some([_, end]) if token.span.start < *end => *end = token.span.end.max(*end),
-            _ => spans.push([token.span.start, token.span.end]),
+        let mut collector = SpanCollector::new(self, text);
+        while collector.read_token() {}
+        collector.into_spans()
+    }
+}
+
+/// Collects the matches of a [`SpanFinder`] in one text, one token at a time.
+pub struct SpanCollector<'a> {
+    finder: &'a SpanFinder,
+    text: &'a str,
+    tokens: Tokens<'a>,
+    form_buffer: String,
+    byte_spans: Vec<[usize; 2]>,
+}
+
+impl<'a> SpanCollector<'a> {
+    pub fn new(finder: &'a SpanFinder, text: &'a str) -> Self {
+        let tokens = Tokens::new(finder.analyzer, text);
+        Self { finder, text, tokens, form_buffer: String::new(), byte_spans: Vec::new() }
+    }
+
+    /// Returns `false` after the last token.
+    pub fn read_token(&mut self) -> bool {
+        let Some(Token { term, span, .. }) = self.tokens.next() else { return false };
+        let is_match = match &self.finder.patterns {
+            Some(patterns) => {
+                let word = &self.text[span.clone()];
+                let form = self.finder.analyzer.find_surface_form(word, &mut self.form_buffer);
+                patterns.matches_token(term, form)
+            }
+            None => self.finder.terms.binary_search(&term).is_ok(),
         };
-        match &self.patterns {
-            Some(patterns) => patterns.visit_matches(text, |token, _| add_span(token)),
-            None => self.analyzer.visit_tokens(text, |token| {
-                if self.terms.binary_search(&token.term).is_ok() {
-                    add_span(&token);
-                }
-            }),
+        match self.byte_spans.last_mut() {
+            _ if !is_match => {}
+            Some([_, end]) if span.start < *end => *end = span.end.max(*end),
+            _ => self.byte_spans.push([span.start, span.end]),
         }
-        let (mut byte_offset, mut code_point_offset) = (0, 0);
+        true
+    }
+
+    /// Returns the start and end, in code points, of each match. They are in order, and matches that
+    /// overlap are joined.
+    pub fn into_spans(self) -> Vec<[usize; 2]> {
+        let (mut spans, mut byte_offset, mut code_point_offset) = (self.byte_spans, 0, 0);
         for offset in spans.as_flattened_mut() {
-            code_point_offset += text[byte_offset..*offset].chars().count();
+            code_point_offset += self.text[byte_offset..*offset].chars().count();
             byte_offset = std::mem::replace(offset, code_point_offset);
         }
         spans

@@ -63,7 +63,10 @@ impl WordPattern {
     }
 
     pub(super) fn matches_word(&self, word: &str) -> bool {
-        let advance = |state, character| self.advance_state(&state, self.compute_mask(character));
+        let advance = |state, character| {
+            lantern_threshold::record_steps(1 + self.character_count / 8);
+            self.advance_state(&state, self.compute_mask(character))
+        };
         word.chars()
             .try_fold(PatternState::START, advance)
             .is_some_and(|state| self.is_match(&state))

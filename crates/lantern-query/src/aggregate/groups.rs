@@ -9,13 +9,16 @@ use chrono::{Datelike, Days, NaiveDate};
 use foldhash::HashMap;
 use lantern_api::{ApiError, GroupField, Interval, IntervalField};
 use lantern_index::attribute::{ENCODED_NULL, encode_exact_value, is_timestamp_value};
-use lantern_scheduler::yield_if_due;
+use lantern_scheduler::yield_after_steps;
+use lantern_threshold::record_steps;
 
-use super::values::{PartRows, ValueOptions};
+use super::values::{PartRows, ValueOptions, ValueReader};
 use crate::budget::{MemoryBudget, Reservation};
 
 /// The memory of a hash table's entry with its spare capacity, and of a slot in a growing vector.
 const ENTRY_BYTES: usize = 64;
+/// The iterations of a tight loop between its yield points.
+const BATCH_SIZE: usize = 4096;
 /// The first day that a timestamp can have. The week that contains it starts there.
 const MIN_DATE: NaiveDate = NaiveDate::from_ymd_opt(0, 1, 1).expect("the date exists");
 
@@ -51,14 +54,22 @@ pub(super) struct RowLists<'a> {
 
 impl<'a> RowLists<'a> {
     /// Sorts `entries`, which are pairs of an ordinal and an id, by counting.
-    fn from_entries(entries: &[(u32, u32)], part: PartRows<'a>) -> Result<Self, ApiError> {
+    async fn from_entries(entries: &[(u32, u32)], part: PartRows<'a>) -> Result<Self, ApiError> {
         let memory = part.execution.budget.reserve(4 * (part.rows.len() + entries.len()))?;
         let (mut offsets, mut ids) = (vec![0u32; part.rows.len() + 1], vec![0; entries.len()]);
-        entries.iter().for_each(|&(ordinal, _)| offsets[ordinal as usize] += 1);
+        for batch in entries.chunks(BATCH_SIZE) {
+            batch.iter().for_each(|&(ordinal, _)| offsets[ordinal as usize] += 1);
+            record_steps(batch.len());
+            yield_after_steps().await;
+        }
         (1..offsets.len()).for_each(|index| offsets[index] += offsets[index - 1]);
-        for &(ordinal, id) in entries {
-            offsets[ordinal as usize] -= 1;
-            ids[offsets[ordinal as usize] as usize] = id;
+        for batch in entries.chunks(BATCH_SIZE) {
+            for &(ordinal, id) in batch {
+                offsets[ordinal as usize] -= 1;
+                ids[offsets[ordinal as usize] as usize] = id;
+            }
+            record_steps(batch.len());
+            yield_after_steps().await;
         }
         Ok(Self { offsets, ids, _memory: memory })
     }
@@ -117,17 +128,18 @@ impl<'a> GroupTable<'a> {
             let child_count: usize = entries.iter().map(|entry| get_values(entry.0).len()).sum();
             let child_memory = budget.reserve(8 * child_count)?;
             let mut children = Vec::with_capacity(child_count);
-            for batch in entries.chunks(4096) {
-                yield_if_due().await;
-                for &(ordinal, parent) in batch {
-                    for &value_id in get_values(ordinal) {
-                        let new_id = level.nodes.len() as u32;
-                        let node_id = *level.node_ids.entry((parent, value_id)).or_insert(new_id);
-                        if node_id == new_id {
-                            self.memory.grow(ENTRY_BYTES)?;
-                            level.nodes.push((parent, value_id));
-                        }
-                        children.push((ordinal, node_id));
+            for &(ordinal, parent) in &entries {
+                for &value_id in get_values(ordinal) {
+                    let new_id = level.nodes.len() as u32;
+                    let node_id = *level.node_ids.entry((parent, value_id)).or_insert(new_id);
+                    if node_id == new_id {
+                        self.memory.grow(ENTRY_BYTES)?;
+                        level.nodes.push((parent, value_id));
+                    }
+                    children.push((ordinal, node_id));
+                    if children.len() % BATCH_SIZE == 0 {
+                        record_steps(2 * BATCH_SIZE);
+                        yield_after_steps().await;
                     }
                 }
             }
@@ -135,11 +147,11 @@ impl<'a> GroupTable<'a> {
         }
         self.row_counts.resize(self.levels.last().map_or(1, |level| level.nodes.len()), 0);
         entries.iter().for_each(|&(_, group)| self.row_counts[group as usize] += 1);
-        RowLists::from_entries(&entries, part)
+        RowLists::from_entries(&entries, part).await
     }
 
     /// Returns the encoded key and the index of the first `limit` groups after `previous_key`.
-    pub fn list_first_groups(
+    pub async fn list_first_groups(
         &self,
         previous_key: Option<&[Vec<u8>]>,
         limit: usize,
@@ -152,6 +164,8 @@ impl<'a> GroupTable<'a> {
                 let (parent, value_id) = level.nodes[node as usize];
                 (key[index], node) = (values[index][value_id as usize], parent);
             }
+            record_steps(10 + key.iter().map(|value| value.len() / 8).sum::<usize>());
+            yield_after_steps().await;
             if previous_key
                 .is_none_or(|previous| key.iter().copied().gt(previous.iter().map(Vec::as_slice)))
             {
@@ -177,7 +191,7 @@ async fn read_key_values<'p>(
     // The last value id of each row. Timestamps ascend, so those of one interval are consecutive.
     let mut last_ids = vec![u32::MAX; part.rows.len()];
     let (mut last_hour, mut id) = (Vec::new(), 0);
-    let add_value = |value: &[u8], ordinals: &[u32]| {
+    let mut add_value = |value: &[u8], ordinals: &[u32]| {
         match field {
             GroupField::Value(_) => id = value_ids.assign_id(value, value_memory)?,
             GroupField::Interval(_) if !is_timestamp_value(value) => return Ok(()),
@@ -200,14 +214,19 @@ async fn read_key_values<'p>(
                 entries.push((ordinal, id));
             }
         }
-        Ok(())
+        Ok::<_, ApiError>(())
     };
     let options = ValueOptions {
         needs_long_strings: matches!(field, GroupField::Value(_)),
         needs_repetitions: false,
     };
-    part.visit_values(field.get_path(), options, add_value).await?;
-    RowLists::from_entries(&entries, part)
+    let index = part.open_index(field.get_path()).await?;
+    let mut reader = ValueReader::open(part, field.get_path(), &index, options).await?;
+    while reader.advance().await? {
+        let (value, ordinals) = reader.get_entry();
+        add_value(value, ordinals)?;
+    }
+    RowLists::from_entries(&entries, part).await
 }
 
 /// Returns the encoded start of the `interval` that contains `hour`, a valid `YYYY-MM-DD[THH]`.

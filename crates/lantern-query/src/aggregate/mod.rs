@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 
 use lantern_api::{AggregateQuery, ApiError, QueryResult, ResultGroup};
 use lantern_index::attribute::encode_exact_value;
+use lantern_scheduler::yield_after_steps;
 use serde_json::Value;
 
 use self::groups::GroupTable;
@@ -52,7 +53,8 @@ pub(crate) async fn run_aggregate(
 
     let (mut groups, mut next_cursor) = (Vec::<ResultGroup>::new(), None);
     // One more group shows whether there is another page.
-    for (key, group) in table.list_first_groups(previous_key.as_deref(), page.limit + 1) {
+    for (key, group) in table.list_first_groups(previous_key.as_deref(), page.limit + 1).await {
+        yield_after_steps().await;
         let key: Vec<Value> = key.into_iter().map(decode_result_value).collect::<Result<_, _>>()?;
         let mut metrics = BTreeMap::new();
         for (name, metric) in &query.metrics {

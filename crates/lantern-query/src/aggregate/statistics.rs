@@ -6,17 +6,22 @@
 use foldhash::HashSet;
 use lantern_api::{AggregateMetric, ApiError};
 use lantern_index::attribute::decode_encoded_number;
+use lantern_scheduler::yield_after_steps;
+use lantern_threshold::record_steps;
 use serde_json::{Number, Value};
 
 use super::exact_sum::ExactSum;
 use super::groups::{RowLists, ValueIds};
-use super::values::{PartRows, ValueOptions, decode_result_value};
+use super::values::{PartRows, ValueOptions, ValueReader, decode_result_value};
 use crate::budget::{MemoryBudget, Reservation};
 
 /// An accumulator, with the spare capacity of its vector and its small allocations.
 const ACCUMULATOR_BYTES: usize = 2 * size_of::<Accumulator>() + size_of::<ExactSum>() + 96;
 /// An entry of `seen_values`, with the spare capacity of the table.
 const PAIR_BYTES: usize = 20;
+const PAIR_TABLE_COUNT: usize = 32;
+/// The work of one call of `add_value`.
+const STEPS_PER_BATCH: usize = 4096;
 
 #[derive(Clone, Default)]
 struct Accumulator {
@@ -37,7 +42,9 @@ pub(super) struct FieldStatistics<'a> {
     accumulators: Vec<Accumulator>,
     value_ids: ValueIds,
     /// The pairs of a group and a value id that `distinct_count` includes.
-    seen_values: HashSet<(u32, u32)>,
+    /// They are divided among many tables, since the growth of one holds its old and its new allocation,
+    /// and cannot yield.
+    seen_values: Vec<HashSet<(u32, u32)>>,
     memory: Reservation<'a>,
 }
 
@@ -49,7 +56,7 @@ impl<'a> FieldStatistics<'a> {
             needs_distinct: false,
             accumulators: vec![Accumulator::default()],
             value_ids: ValueIds::default(),
-            seen_values: HashSet::default(),
+            seen_values: vec![HashSet::default(); PAIR_TABLE_COUNT],
             memory: budget.reserve(0)?,
         })
     }
@@ -77,11 +84,29 @@ impl<'a> FieldStatistics<'a> {
             needs_long_strings: self.needs_extremes,
             needs_repetitions: self.needs_sum,
         };
-        part.visit_values(path, options, |value, ordinals| {
-            let groups = ordinals.iter().flat_map(|&ordinal| row_groups.get_ids(ordinal)).copied();
-            self.add_value(value, groups)
-        })
-        .await
+        let index = part.open_index(path).await?;
+        let mut reader = ValueReader::open(part, path, &index, options).await?;
+        let mut groups = Vec::new();
+        while reader.advance().await? {
+            let (value, ordinals) = reader.get_entry();
+            let group_step_count = 1 + value.len() / 64;
+            let batch_size = STEPS_PER_BATCH.div_ceil(group_step_count);
+            for (row_index, &ordinal) in ordinals.iter().enumerate() {
+                // Most rows have one group, but one with arrays in `group_by` can have millions.
+                let mut batches = row_groups.get_ids(ordinal).chunks(batch_size).peekable();
+                while let Some(batch) = batches.next() {
+                    groups.extend_from_slice(batch);
+                    let is_last = row_index + 1 == ordinals.len() && batches.peek().is_none();
+                    if groups.len() >= batch_size || is_last {
+                        record_steps(groups.len() * group_step_count);
+                        self.add_value(value, groups.iter().copied())?;
+                        groups.clear();
+                        yield_after_steps().await;
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Adds the encoded `value` once for each element of `groups`.
@@ -122,7 +147,11 @@ impl<'a> FieldStatistics<'a> {
         }
         if self.needs_distinct {
             let value_id = self.value_ids.assign_id(value, &mut self.memory)?;
-            for group in groups.filter(|&group| self.seen_values.insert((group, value_id))) {
+            let is_new_pair = |&group: &u32| {
+                let table_index = (group ^ value_id) as usize % PAIR_TABLE_COUNT;
+                self.seen_values[table_index].insert((group, value_id))
+            };
+            for group in groups.filter(is_new_pair) {
                 self.accumulators[group as usize].distinct_count += 1;
                 added_bytes += PAIR_BYTES;
             }

@@ -1,5 +1,6 @@
 //! The `edges` query.
 
+mod evaluator;
 mod fields;
 mod order;
 mod pages;
@@ -9,8 +10,10 @@ use std::collections::BTreeSet;
 
 use lantern_api::{ApiError, EdgesQuery, NodeSet, QueryResult, ResultEdge};
 use lantern_run::{Direction, Edge};
+use lantern_scheduler::yield_after_steps;
 
-pub(crate) use self::fields::visit_edge_values;
+pub(crate) use self::evaluator::FieldEvaluator;
+use self::fields::visit_edge_values;
 pub(crate) use self::order::SmallestEdges;
 pub(crate) use self::stream::EdgeSelection;
 use crate::cursor::CursorScope;
@@ -34,19 +37,19 @@ pub(crate) async fn run_edges(
         (sources, targets) => (Direction::Outgoing, sources, targets),
     };
     let (label, filter) =
-        (query.label.as_deref(), query.edge_filter.as_ref().map(ValueFilter::new));
+        (query.label.as_deref(), query.edge_filter.as_ref().map(ValueFilter::new).transpose()?);
     let selection = &EdgeSelection { execution, direction, nodes, label, neighbors, filter };
     // One more edge shows whether another page exists.
     let needed_count = page.limit + 1;
     let (mut result_edges, mut has_more) = (Vec::new(), false);
     if let Some(order) = &query.order_by {
         let edges = order::find_first_edges(selection, order, cursor_key, needed_count).await?;
-        has_more = !append_edges(edges, &mut page, &mut result_edges)?;
+        has_more = !append_edges(edges, &mut page, &mut result_edges).await?;
     } else {
         let mut stream = selection.open_stream(cursor_key, needed_count);
         while !has_more && let Some(mut edges) = stream.read_batch().await? {
             selection.retain_visible_edges(&mut edges, |edge| edge).await?;
-            has_more = !append_edges(edges, &mut page, &mut result_edges)?;
+            has_more = !append_edges(edges, &mut page, &mut result_edges).await?;
         }
     }
     let next_cursor = result_edges.last().filter(|_| has_more).map(|edge| {
@@ -60,12 +63,13 @@ pub(crate) async fn run_edges(
 }
 
 /// Returns whether all `edges` fit in the page.
-pub(crate) fn append_edges(
+pub(crate) async fn append_edges(
     edges: Vec<Edge>,
-    page: &mut Page,
+    page: &mut Page<'_>,
     result_edges: &mut Vec<ResultEdge>,
 ) -> Result<bool, ApiError> {
     for edge in edges {
+        yield_after_steps().await;
         let mut size = ItemSize::for_text(&edge.source);
         size.add_text(&edge.label);
         size.add_text(&edge.target);

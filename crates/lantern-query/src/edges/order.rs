@@ -10,10 +10,12 @@ use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, OrderBy, SortDirection};
 use lantern_index::attribute::encode_exact_value;
 use lantern_run::Edge;
+use lantern_scheduler::yield_after_steps;
 
 use super::{EdgeSelection, visit_edge_values};
 use crate::budget::{MemoryBudget, Reservation};
 use crate::cursor::reject_cursor;
+use crate::projection::reserve_parsed_json;
 
 /// The exactly encoded value that an edge sorts by.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +26,7 @@ enum SortValue {
 }
 
 fn find_sort_value(edge: &Edge, order: &OrderBy) -> Result<SortValue, ApiError> {
+    let _reservation = reserve_parsed_json(&edge.fields)?;
     let mut first_value = SortValue::Missing;
     let visit = |value: &_| {
         let value = match (encode_exact_value(value), order.direction) {
@@ -60,6 +63,7 @@ pub(super) async fn find_first_edges(
     while let Some(edges) = stream.read_batch().await? {
         let mut candidates = Vec::new();
         for edge in edges {
+            yield_after_steps().await;
             // The stream is in the default order, which breaks ties.
             edge_index += 1;
             let key = (find_sort_value(&edge, order)?, edge_index);

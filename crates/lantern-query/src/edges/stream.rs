@@ -6,12 +6,12 @@ use std::ops::Bound;
 use futures::future::{try_join, try_join_all};
 use lantern_api::ApiError;
 use lantern_run::{Direction, Edge, EdgeScan};
-use lantern_scheduler::yield_if_due;
+use lantern_scheduler::{ExclusiveSection, yield_after_steps, yield_if_due};
 use lantern_threshold::Threshold;
 
 use super::pages::{EdgePages, get_neighbor};
 use crate::execution::{Execution, is_visible};
-use crate::projection::parse_stored_json;
+use crate::projection::{parse_stored_json, reserve_parsed_json};
 use crate::value_filter::ValueFilter;
 
 /// The nodes whose first edges are read at once.
@@ -172,7 +172,10 @@ impl EdgeSelection<'_> {
         }
         if let Some(filter) = &self.filter {
             for edge in std::mem::take(&mut edges) {
-                if filter.matches_value(&parse_stored_json(&edge.fields)?) {
+                let _section = ExclusiveSection::enter_for_row(edge.fields.len()).await;
+                yield_after_steps().await;
+                let _reservation = reserve_parsed_json(&edge.fields)?;
+                if filter.matches_value(&parse_stored_json(&edge.fields)?).await {
                     edges.push(edge);
                 }
             }

@@ -6,16 +6,14 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use futures::future::try_join;
 use lantern_api::{ApiError, PageRankQuery};
-use lantern_run::{DecodeError, EdgeEvaluator};
+use lantern_run::EdgeEvaluator;
 use lantern_snapshot::RowLocation;
-use serde_json::Value;
 
 use crate::budget::Reservation;
-use crate::edges::visit_edge_values;
+use crate::edges::FieldEvaluator;
 use crate::execution::{Execution, is_visible};
 use crate::ranking::IdSource;
 use crate::traversal::{NODE_BATCH_SIZE, get_directions, visit_neighbors};
-use crate::value_filter::ValueFilter;
 
 /// A node's entries in all lists and maps of the query, with their spare capacity.
 const NODE_BYTES: usize = 160;
@@ -41,7 +39,7 @@ pub(super) struct Graph<'a> {
     execution: &'a Execution<'a>,
     query: &'a PageRankQuery,
     visible_rows: Option<&'a [FixedBitSet]>,
-    evaluator: Option<Box<EdgeEvaluator<'a>>>,
+    evaluator: Option<Box<dyn EdgeEvaluator + 'a>>,
     /// The starts are the first nodes.
     pub start_count: usize,
     /// The row of each node.
@@ -51,15 +49,6 @@ pub(super) struct Graph<'a> {
     edge_ranges: Vec<Option<Range<usize>>>,
     edges: Vec<WeightedEdge>,
     reservation: Reservation<'a>,
-}
-
-/// Returns the largest number at `path`, or 1 if there is none. It is `None` unless it is positive.
-fn read_weight(json: &[u8], path: &str) -> Result<Option<f64>, DecodeError> {
-    let mut weight = f64::NAN;
-    visit_edge_values(json, path, |value: &Value| {
-        weight = weight.max(value.as_f64().unwrap_or(f64::NAN))
-    })?;
-    Ok(if weight.is_nan() { Some(1.0) } else { (weight > 0.0).then_some(weight) })
 }
 
 impl<'a> Graph<'a> {
@@ -77,18 +66,13 @@ impl<'a> Graph<'a> {
             Vec::from_iter(rows.into_iter().flatten().filter(|&row| is_visible(visible_rows, row)));
         rows.sort_unstable();
         rows.dedup();
-        let filter = query.edge_filter.as_ref().map(ValueFilter::new);
-        let reads_fields = filter.is_some() || query.weight.is_some();
-        let evaluate = move |json: &[u8]| match (&filter, &query.weight) {
-            (Some(filter), _) if !filter.matches_json(json)? => Ok(None),
-            (_, Some(path)) => read_weight(json, path),
-            (_, None) => Ok(Some(1.0)),
-        };
+        let evaluator =
+            FieldEvaluator::compile_options(query.edge_filter.as_ref(), query.weight.as_deref())?;
         Ok(Self {
             execution,
             query,
             visible_rows,
-            evaluator: reads_fields.then(|| Box::new(evaluate) as _),
+            evaluator,
             start_count: rows.len(),
             node_indexes: rows.iter().copied().zip(0..).collect(),
             edge_ranges: vec![None; rows.len()],

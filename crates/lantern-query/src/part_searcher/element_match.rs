@@ -6,10 +6,10 @@
 use fixedbitset::FixedBitSet;
 use futures::future::try_join;
 use lantern_api::{ApiError, Condition, ELEMENT_PATH, Filter};
-use lantern_scheduler::{StageTimer, yield_if_due};
+use lantern_scheduler::{ExclusiveSection, StageTimer, yield_if_due};
 use lantern_snapshot::{RowLocation, Snapshot};
 
-use super::filter::{FilterScope, evaluate_filter};
+use super::filter::{FilterScope, estimate_value_bytes, evaluate_filter};
 use crate::budget::MemoryBudget;
 use crate::projection::parse_path_fields;
 use crate::row_set::RowSet;
@@ -54,12 +54,14 @@ pub(super) async fn select_element_matches(
     mut add_match: impl FnMut(RowLocation),
 ) -> Result<(), ApiError> {
     let _timer = StageTimer::start("rows");
-    let filter = ValueFilter::for_elements(path, filter);
+    let filter = ValueFilter::for_elements(path, filter)?;
     let mut reader = snapshot.create_row_reader(candidates, &[]);
     while let Some(batch) = reader.read_batch().await? {
         for (location, row) in batch {
+            let _section = ExclusiveSection::enter_for_row(row.fields.len()).await;
             yield_if_due().await;
-            if filter.matches_value(&parse_path_fields(&row, path)?.into()) {
+            let parsed = parse_path_fields(&row, path)?;
+            if filter.matches_value(&parsed.fields.into()).await {
                 add_match(location);
             }
         }
@@ -68,7 +70,7 @@ pub(super) async fn select_element_matches(
 }
 
 /// Returns a filter that holds at least for the rows with an element at `array_path` that satisfies `filter`.
-/// Each condition gets a copy of `array_path`, which is charged to `budget`.
+/// Each condition gets a copy of `array_path` and of its operand, which are charged to `budget`.
 pub(crate) fn create_candidate_filter(
     array_path: &str,
     filter: &Filter,
@@ -86,6 +88,14 @@ pub(crate) fn create_candidate_filter(
         Filter::And(members) if !members.is_empty() => Filter::And(convert_members(members)?),
         Filter::Or(members) => Filter::Or(convert_members(members)?),
         Filter::Field { path, condition } => {
+            budget.consume(match condition {
+                Condition::Equal(value) | Condition::Compare(_, value) => {
+                    estimate_value_bytes(value)
+                }
+                Condition::In(values) => values.iter().map(estimate_value_bytes).sum(),
+                Condition::Prefix(prefix) => prefix.len(),
+                Condition::Exists => 0,
+            })?;
             Filter::Field { path: join_path(path), condition: condition.clone() }
         }
         Filter::ElementMatch { path, filter } => {

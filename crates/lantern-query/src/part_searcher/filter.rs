@@ -27,6 +27,8 @@ const MAX_CONCURRENT_MEMBERS: Threshold = Threshold::new(16, 1..=2);
 const OPERAND_BYTES: usize = 1024;
 /// The copy of one scalar of `$in`, and its two key ranges.
 const LIST_VALUE_BYTES: usize = 256;
+/// A node of the B-tree of a JSON object. It has up to 11 members, and usually at least 6.
+const MAP_NODE_BYTES: usize = 640;
 const ID_BATCH_SIZE: Threshold = Threshold::new(4096, 1..=2);
 
 /// The group of parts on which a filter is evaluated. A [`RowSet`] here has only their bitmaps.
@@ -222,6 +224,8 @@ async fn evaluate_membership<'a>(
     path: &str,
     values: Vec<&[Value]>,
 ) -> Result<RowSet<'a>, ApiError> {
+    let byte_count = values.iter().copied().flatten().map(estimate_value_bytes).sum();
+    let _reservation = MemoryAccount::get_current().reserve_bytes(byte_count)?;
     evaluate_conditions(scope, path, vec![&lantern_api::Condition::In(values.concat())]).await
 }
 
@@ -257,12 +261,8 @@ async fn evaluate_conditions<'a>(
     if is_vector_field && conditions != [&lantern_api::Condition::Exists] {
         return RowSet::create_empty(scope.parts, scope.budget);
     }
-    let value_counts = conditions.iter().map(|condition| match condition {
-        lantern_api::Condition::In(values) => values.len(),
-        _ => 0,
-    });
-    let _reservation = MemoryAccount::get_current()
-        .reserve_bytes(value_counts.sum::<usize>() * LIST_VALUE_BYTES)?;
+    let byte_count = conditions.iter().copied().map(estimate_condition_bytes).sum();
+    let _reservation = MemoryAccount::get_current().reserve_bytes(byte_count)?;
     let conditions: Vec<_> = conditions.into_iter().map(compile_condition).collect();
     find_rows_in_parts(scope, path, &conditions).await
 }
@@ -309,6 +309,29 @@ pub(super) async fn find_group_rows<'a>(
     .await?;
     rows.combine(&repeated_rows, FixedBitSet::difference_with);
     Ok(rows)
+}
+
+/// Returns the memory of a clone of `value`.
+pub(super) fn estimate_value_bytes(value: &Value) -> usize {
+    let estimate_member = |(name, member): (&String, _)| name.len() + estimate_value_bytes(member);
+    size_of::<Value>()
+        + match value {
+            Value::String(text) => text.len(),
+            Value::Array(elements) => elements.iter().map(estimate_value_bytes).sum(),
+            Value::Object(members) => {
+                MAP_NODE_BYTES * members.len().div_ceil(6)
+                    + members.iter().map(estimate_member).sum::<usize>()
+            }
+            _ => 0,
+        }
+}
+
+/// Returns the memory that [`compile_condition`] takes for a list of operands.
+pub(crate) fn estimate_condition_bytes(condition: &lantern_api::Condition) -> usize {
+    match condition {
+        lantern_api::Condition::In(values) => values.len() * LIST_VALUE_BYTES,
+        _ => 0,
+    }
 }
 
 pub(crate) fn compile_condition(condition: &lantern_api::Condition) -> Condition {

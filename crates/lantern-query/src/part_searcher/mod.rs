@@ -42,7 +42,7 @@ use lantern_threshold::Threshold;
 use tokio::sync::OnceCell;
 
 pub(crate) use self::element_match::create_candidate_filter;
-pub(crate) use self::filter::compile_condition;
+pub(crate) use self::filter::{compile_condition, estimate_condition_bytes};
 pub(crate) use self::messages::*;
 use self::pattern_search::PatternSearch;
 use self::recent_rows::RecentRows;

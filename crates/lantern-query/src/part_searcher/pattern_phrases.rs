@@ -8,15 +8,17 @@
 use fixedbitset::FixedBitSet;
 use futures::future::try_join_all;
 use lantern_api::{ApiError, MatchMode};
-use lantern_index::text::{AdjacencyTest, QueryWord};
-use lantern_run::text::TextBlocks;
+use lantern_index::text::{AdjacencyTest, PatternPhraseMatcher, QueryWord};
+use lantern_run::text::{TextBlocks, TextReader};
 use lantern_run::{QUERY_READ_OPTIONS, Row, Run, RunError};
-use lantern_scheduler::yield_if_due;
+use lantern_scheduler::{ExclusiveSection, yield_after_steps, yield_if_due};
 use lantern_threshold::Threshold;
 
 use super::PartSearcher;
 use super::pattern_search::{FieldSearch, ScoredGroup, select_best_rows};
+use crate::highlights::{TOKEN_MEMORY_FACTOR, copy_texts};
 use crate::hit::{Hit, compare_scores, convert_hits};
+use crate::projection::reserve_parsed_json;
 use crate::ranking::{get_next_depth, keep_first_by_id};
 
 /// The positions are used once this many rows were read and lacked the phrase.
@@ -32,12 +34,6 @@ pub(super) async fn find_phrases(
     exact_bonus: f64,
     limit: usize,
 ) -> Result<Vec<Hit>, ApiError> {
-    let has_phrase = |row: &Row| {
-        group.fields.iter().any(|FieldSearch { path, field, query, .. }| {
-            let match_texts = |texts: &[&str]| texts.iter().any(|text| query.matches_phrase(text));
-            matches!(row.map_texts(path, field, match_texts), Ok(Some(true)))
-        })
-    };
     let (mut hits, mut depth) = (Vec::new(), limit);
     let (mut rejected_count, mut has_used_positions) = (0, false);
     while candidates.iter().any(|rows| !rows.is_clear()) {
@@ -51,7 +47,7 @@ pub(super) async fn find_phrases(
             for (&(score, location), row) in batch.iter().zip(rows) {
                 candidates[location.part_index - group.part_indexes.start]
                     .remove(location.ordinal as usize);
-                match has_phrase(&row) {
+                match has_phrase(&row, &group.fields).await? {
                     true => hits.push(Hit::new(location.part_index, location.ordinal, score)),
                     false => rejected_count += 1,
                 }
@@ -74,6 +70,26 @@ pub(super) async fn find_phrases(
         }
     }
     Ok(hits)
+}
+
+async fn has_phrase(row: &Row, fields: &[FieldSearch<'_>]) -> Result<bool, ApiError> {
+    let _section = ExclusiveSection::enter_for_row(row.fields.len()).await;
+    let mut reservation = reserve_parsed_json(&row.fields)?;
+    reservation.grow(TOKEN_MEMORY_FACTOR * row.fields.len())?;
+    let mut reader = TextReader::new(row).ok();
+    for FieldSearch { path, field, query, .. } in fields {
+        for text in copy_texts(reader.as_mut(), path, field) {
+            let (mut matcher, mut result) = (PatternPhraseMatcher::new(query, &text), None);
+            while result.is_none() {
+                yield_after_steps().await;
+                result = matcher.read_token();
+            }
+            if result == Some(true) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// Keeps the `rows` of `run` in which some field has all consecutive words without patterns adjacent.

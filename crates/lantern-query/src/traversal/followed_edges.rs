@@ -47,7 +47,7 @@ impl<'a> FollowedEdges<'a> {
             nodes: Some(nodes),
             label: step.definition.label.as_deref(),
             neighbors,
-            filter: step.definition.edge_filter.as_ref().map(ValueFilter::new),
+            filter: step.definition.edge_filter.as_ref().map(ValueFilter::new).transpose()?,
         };
         for &direction in get_directions(step.definition.direction) {
             selection.direction = direction;
@@ -73,10 +73,10 @@ impl<'a> FollowedEdges<'a> {
         Ok(())
     }
 
-    pub fn store_in_result(self, result: &mut QueryResult) -> Result<(), ApiError> {
+    pub async fn store_in_result(self, result: &mut QueryResult) -> Result<(), ApiError> {
         let page = &mut Page::new(self.execution.budget, MAX_RESULT_COUNT);
         result.truncated |=
-            !append_edges(self.edges.into_edges(), page, result.edges.insert(Vec::new()))?;
+            !append_edges(self.edges.into_edges(), page, result.edges.insert(Vec::new())).await?;
         Ok(())
     }
 }

@@ -14,10 +14,10 @@ use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{NeighborScan, RowLocation};
 use lantern_threshold::Threshold;
 
+use crate::edges::FieldEvaluator;
 use crate::execution::{Execution, is_visible};
 use crate::part_searcher::RowCondition;
 use crate::row_set::RowSet;
-use crate::value_filter::ValueFilter;
 pub(crate) use paths::run_traverse;
 pub(crate) use resolution::{FilterResolution, resolve_filter};
 
@@ -39,7 +39,7 @@ struct Step<'a> {
     definition: &'a TraversalStep,
     matching_rows: Option<RowSet<'a>>,
     visible_rows: Option<&'a [FixedBitSet]>,
-    edge_evaluator: Option<Box<EdgeEvaluator<'a>>>,
+    edge_evaluator: Option<Box<dyn EdgeEvaluator + 'a>>,
 }
 
 impl<'a> Step<'a> {
@@ -153,9 +153,7 @@ async fn prepare_traversal<'a>(
     let mut steps = Vec::with_capacity(definitions.len());
     for (definition, (matching_rows, ())) in definitions.iter().zip(filters) {
         let edge_evaluator =
-            (definition.edge_filter.as_ref().map(ValueFilter::new)).map(|filter| {
-                Box::new(move |json: &[u8]| Ok(filter.matches_json(json)?.then_some(1.0))) as _
-            });
+            FieldEvaluator::compile_options(definition.edge_filter.as_ref(), None)?;
         steps.push(Step { execution, definition, matching_rows, visible_rows, edge_evaluator });
     }
 

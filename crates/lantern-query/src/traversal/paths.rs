@@ -70,7 +70,7 @@ pub(crate) async fn run_traverse(
                 traversal.add_expanded_edges(&ends[..rows.len()], truncated, &mut edges).await?
             }
         }
-        edges.store_in_result(&mut result)?;
+        edges.store_in_result(&mut result).await?;
     }
     Ok(QueryResult { rows: Some(rows), ..result })
 }

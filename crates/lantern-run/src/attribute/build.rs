@@ -84,7 +84,7 @@ async fn invert_rows(
                     yield_if_due().await;
                 }
             }
-            while builder.sort_next_path() {
+            while builder.sort_next_range() {
                 yield_if_due().await;
             }
             dictionaries.push(builder.finish(context.get_row_count() as usize));

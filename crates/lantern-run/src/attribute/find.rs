@@ -6,10 +6,12 @@ use lantern_api::Fields;
 use lantern_index::attribute::{
     Condition, KeyRange, collect_path_values, encode_vector_path, is_timestamp_value,
 };
+use lantern_scheduler::yield_after_steps;
+use lantern_threshold::record_steps;
 
 use super::PathIndex;
 use super::patched::find_overlay;
-use super::path_index::visit_fields;
+use super::path_index::FieldReader;
 use crate::{FieldId, PartData, ReadOptions, RunError, TenantSchema};
 
 /// Returns the rows, dead ones included, for which each of `conditions` holds at `path`.
@@ -32,20 +34,32 @@ pub async fn find_rows(
             Candidates { certain, possible }
         }
     };
-    let is_match = |fields: &Fields| {
-        let values = collect_path_values(fields, path);
-        conditions.iter().all(|condition| values.iter().any(|value| condition.matches_value(value)))
-    };
     if let Some(overlay) = find_overlay(part, path).filter(|_| has_index) {
-        Box::pin(overlay.correct_matches(path, is_match, &mut certain, &mut possible)).await?;
+        Box::pin(overlay.correct_matches(path, conditions, &mut certain, &mut possible)).await?;
     }
     possible.difference_with(&certain);
     if !possible.is_clear() {
-        let verify_row =
-            |ordinal: u32, fields: &Fields| certain.set(ordinal as usize, is_match(fields));
-        Box::pin(visit_fields(part, schema, &possible, options, verify_row)).await?;
+        let mut reader = FieldReader::new(part, schema, &possible, options);
+        while let Some((ordinal, fields)) = reader.read_next().await? {
+            certain.set(ordinal as usize, matches_fields(conditions, &fields, path).await);
+        }
     }
     Ok(certain)
+}
+
+/// Returns whether each of `conditions` holds for some value at `path`.
+pub(super) async fn matches_fields(conditions: &[Condition], fields: &Fields, path: &str) -> bool {
+    let values = collect_path_values(fields, path);
+    'conditions: for condition in conditions {
+        for value in &values {
+            yield_after_steps().await;
+            if condition.matches_value(value) {
+                continue 'conditions;
+            }
+        }
+        return false;
+    }
+    true
 }
 
 /// Returns the rows, dead ones included, that have a vector in the field `field_id`.
@@ -101,6 +115,9 @@ async fn search_index(
     }
     let mut result: Option<Candidates> = None;
     for condition in conditions {
+        // A cached result takes no block, and so passes no other yield point.
+        record_steps(64 + index.row_count / 256);
+        yield_after_steps().await;
         let certain = index.find_rows(condition.certain.as_slice());
         let (mut certain, possible) = match condition.uncertain.as_slice() {
             [] => (certain.await?, FixedBitSet::new()),

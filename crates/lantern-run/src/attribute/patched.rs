@@ -12,13 +12,14 @@ use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use lantern_api::{Fields, VERSION_FIELD, estimate_parsed_bytes, parse_json};
-use lantern_index::attribute::{BlockWriter, KeyRange, encode_path};
+use lantern_index::attribute::{BlockWriter, Condition, KeyRange, encode_path};
 use lantern_index::codec::DecodeError;
-use lantern_scheduler::{CriticalSection, yield_if_due};
+use lantern_scheduler::{CriticalSection, yield_after_steps, yield_if_due};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::PathIndex;
+use super::find::matches_fields;
 use super::memory::{MAX_CACHED_PATHS, PathDictionary};
 use super::path_index::reserve_memory;
 use crate::{OverlayEntry, PartData, PatchOverlay, Row, RowPatch, RowVectors, RunError};
@@ -75,18 +76,18 @@ impl OverlayEntry {
 }
 
 impl PatchOverlay {
-    /// Sets the bit in `matching_rows` of each row whose `path` is patched to `is_match` of its new
-    /// fields, and removes the row from `undecided_rows`, which may have no bits.
+    /// Sets the bit in `matching_rows` of each row whose `path` is patched to whether its new
+    /// fields satisfy `conditions`, and removes the row from `undecided_rows`, which may have no bits.
     pub(super) async fn correct_matches(
         &self,
         path: &str,
-        is_match: impl Fn(&Fields) -> bool,
+        conditions: &[Condition],
         matching_rows: &mut FixedBitSet,
         undecided_rows: &mut FixedBitSet,
     ) -> Result<(), RunError> {
         // The entries of a row are in the order of their writes, so its last patch decides.
         for entry in self.get_entries().iter().filter(|entry| changes_path(&entry.patch, path)) {
-            let is_match = is_match(&entry.parse_path_fields(path)?);
+            let is_match = matches_fields(conditions, &entry.parse_path_fields(path)?, path).await;
             entry.ordinals.iter().for_each(|ordinal| matching_rows.set(ordinal as usize, is_match));
             if !undecided_rows.is_empty() {
                 entry.ordinals.iter().for_each(|ordinal| undecided_rows.remove(ordinal as usize));
@@ -137,6 +138,7 @@ impl PatchOverlay {
             for value in row.get_attribute_keys()?.get_values(&encode_path(path)) {
                 new_values.entry(value.to_vec()).or_default().push(ordinals.clone());
             }
+            yield_after_steps().await;
         }
         let mut new_values = new_values.into_iter().peekable();
         let (mut writer, mut ordinals) = (BlockWriter::new(index.row_count), Vec::new());

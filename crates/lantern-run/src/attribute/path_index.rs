@@ -13,8 +13,10 @@ use lantern_index::attribute::{
     find_blocks, is_under_field,
 };
 use lantern_index::codec::DecodeError;
-use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
-use lantern_threshold::Threshold;
+use lantern_scheduler::{
+    ExclusiveSection, MemoryAccount, Reservation, yield_after_steps, yield_if_due,
+};
+use lantern_threshold::{Threshold, record_steps};
 
 use super::Directory;
 use super::memory::PathDictionary;
@@ -69,14 +71,22 @@ impl<'a> PathIndex<'a> {
         {
             return Ok(index);
         }
-        let mut row_keys = Vec::new();
-        let extract = |ordinal, fields: &Fields| {
-            row_keys.push((ordinal, RowKeys::extract_path(fields, path)));
-        };
-        visit_fields(part, schema, rows, options, extract).await?;
+        let (mut reader, mut row_keys) =
+            (FieldReader::new(part, schema, rows, options), Vec::new());
+        let mut reservations = Vec::new();
+        while let Some((ordinal, fields)) = reader.read_next().await? {
+            let keys = RowKeys::extract_path(&fields, path);
+            // A key takes at least 12 bytes here, and up to 64 in the growing builder.
+            reservations.extend(reserve_memory(6 * keys.get_memory_bytes())?);
+            row_keys.push((ordinal, keys));
+        }
         let mut builder = DictionaryBuilder::default();
-        row_keys.iter().for_each(|(ordinal, keys)| builder.add_row(*ordinal, keys));
-        Ok(Self::from_dictionary(PathDictionary::new(builder, rows.len()), rows.len()))
+        for (ordinal, keys) in &row_keys {
+            builder.add_row(*ordinal, keys);
+            record_steps(keys.get_memory_bytes() / 16);
+            yield_after_steps().await;
+        }
+        Ok(Self::from_dictionary(PathDictionary::new(builder, rows.len()).await, rows.len()))
     }
 
     /// Opens an index of all rows of `part` with the values of its overlay, or returns `None` if its
@@ -146,7 +156,10 @@ impl<'a> PathIndex<'a> {
         let row_count = part.get_summary().row_count as usize;
         let (run, directory) = match part {
             PartData::Memory(part) => {
-                return Ok(Self::from_dictionary(part.get_path_dictionary(&path)?, row_count));
+                return Ok(Self::from_dictionary(
+                    part.load_path_dictionary(&path).await?,
+                    row_count,
+                ));
             }
             PartData::Run(run) if row_count == 0 => (run, Arc::default()),
             PartData::Run(run) => (run, run.get_section(SectionId::Attribute, options).await?),
@@ -375,24 +388,50 @@ fn take_next(indexes: &mut Range<usize>, is_descending: bool) -> Option<usize> {
     if is_descending { indexes.next_back() } else { indexes.next() }
 }
 
-/// Reads and parses the fields of `rows` in batches. This is the slow path, for what keys cannot
+/// Reads and parses the fields of rows in batches. This is the slow path, for what keys cannot
 /// answer.
-pub(super) async fn visit_fields(
-    part: &PartData,
-    schema: &TenantSchema,
-    rows: &FixedBitSet,
+pub(super) struct FieldReader<'a> {
+    part: &'a PartData,
+    schema: &'a TenantSchema,
     options: ReadOptions,
-    mut visit: impl FnMut(u32, &Fields),
-) -> Result<(), RunError> {
-    let ordinals: Vec<_> = rows.ones().map(|ordinal| ordinal as u32).collect();
-    for batch in ordinals.chunks(ROW_BATCH_SIZE.get_limit_for(ordinals.len())) {
-        for (&ordinal, row) in batch.iter().zip(part.get_rows(schema, batch, &[], options).await?) {
-            yield_if_due().await;
-            let _reservation = reserve_memory(lantern_api::estimate_parsed_bytes(&row.fields))?;
-            visit(ordinal, &parse_fields(part, &row)?);
-        }
+    ordinals: Vec<u32>,
+    /// The index in `ordinals` of the first row of `batch`.
+    next_index: usize,
+    batch: VecDeque<Arc<Row>>,
+    /// Covers the fields that [`Self::read_next`] has returned last.
+    reservation: Option<Reservation>,
+    section: Option<ExclusiveSection>,
+}
+
+impl<'a> FieldReader<'a> {
+    pub fn new(
+        part: &'a PartData,
+        schema: &'a TenantSchema,
+        rows: &FixedBitSet,
+        options: ReadOptions,
+    ) -> Self {
+        let ordinals = rows.ones().map(|ordinal| ordinal as u32).collect();
+        let (next_index, batch, reservation, section) = Default::default();
+        Self { part, schema, options, ordinals, next_index, batch, reservation, section }
     }
-    Ok(())
+
+    /// Returns the ordinal and the fields of the next row.
+    #[lantern_runtime::boxed_future]
+    pub async fn read_next(&mut self) -> Result<Option<(u32, Fields)>, RunError> {
+        (self.reservation, self.section) = (None, None);
+        let ordinals = &self.ordinals[self.next_index..];
+        if self.batch.is_empty() && !ordinals.is_empty() {
+            let batch_size = ROW_BATCH_SIZE.get_limit_for(ordinals.len()).min(ordinals.len());
+            let rows = self.part.get_rows(self.schema, &ordinals[..batch_size], &[], self.options);
+            self.batch = rows.await?.into();
+        }
+        let Some(row) = self.batch.pop_front() else { return Ok(None) };
+        self.section = ExclusiveSection::enter_for_row(row.fields.len()).await;
+        yield_if_due().await;
+        self.next_index += 1;
+        self.reservation = reserve_memory(lantern_api::estimate_parsed_bytes(&row.fields))?;
+        Ok(Some((ordinals[0], parse_fields(self.part, &row)?)))
+    }
 }
 
 pub(super) fn reserve_memory(byte_count: usize) -> Result<Option<Reservation>, RunError> {

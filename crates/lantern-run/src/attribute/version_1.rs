@@ -71,5 +71,5 @@ async fn convert_dictionary(index: &PathIndex<'_>) -> Result<Option<PathDictiona
     let mut builder = DictionaryBuilder::default();
     builder
         .add_values(occurrences.into_iter().map(|(ordinal, range)| (ordinal, &value_bytes[range])));
-    Ok(Some(PathDictionary::new(builder, index.row_count)))
+    Ok(Some(PathDictionary::new(builder, index.row_count).await))
 }

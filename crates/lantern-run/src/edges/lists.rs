@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use compact_str::CompactString;
+use futures::future::BoxFuture;
 use lantern_cache::ReadOptions;
 use lantern_index::bloom::hash_key;
 use lantern_index::edge::{append_components, decode_key};
@@ -10,10 +11,16 @@ use lantern_index::edge::{append_components, decode_key};
 use super::pattern::is_edge_deleted;
 use super::{Direction, EMPTY_FIELDS, EdgeScanner, decode_value};
 use crate::table::Probe;
-use crate::{DecodeError, FilterUse, PartData, RunError};
+use crate::{FilterUse, PartData, RunError};
 
-/// Maps the fields of an edge, which are a JSON object, to its weight, or to `None` to skip the edge.
-pub type EdgeEvaluator<'a> = dyn Fn(&[u8]) -> Result<Option<f64>, DecodeError> + Send + Sync + 'a;
+/// Selects and weighs edges. One edge can take seconds, so the evaluation is a future that yields.
+pub trait EdgeEvaluator: Send + Sync {
+    /// Maps the fields of an edge, which are a JSON object, to its weight, or to `None` to skip it.
+    fn evaluate_edge<'a>(
+        &'a self,
+        fields: &'a [u8],
+    ) -> BoxFuture<'a, Result<Option<f64>, RunError>>;
+}
 
 /// The key prefixes of adjacency lists, prepared for lookups in several parts.
 pub struct EdgeListBatch {
@@ -83,26 +90,36 @@ impl EdgeScanner<'_> {
         &self,
         direction: Direction,
         ordinals: &[u32],
-        evaluator: Option<&EdgeEvaluator<'_>>,
+        evaluator: Option<&dyn EdgeEvaluator>,
     ) -> Result<Vec<(u32, Option<(CompactString, f64)>)>, RunError> {
         let table = self.part.open_table(direction.get_section_id(), self.options).await?;
         let (mut neighbors, mut buffer) = (vec![(0, None); ordinals.len()], Vec::new());
+        // For `evaluator`, the index of each live edge and the range of its fields in `field_bytes`.
+        let (mut live_edges, mut field_bytes) = (Vec::new(), Vec::new());
         let visit = table.visit_ordinals(ordinals, |index, entry| {
             let (number, fields) = decode_value(direction, &entry, table.get_entry_count())?;
             let fields = if fields.is_empty() { EMPTY_FIELDS } else { fields };
             neighbors[index].0 = number;
-            if !self.dead_edges.outgoing.contains(number)
-                && let Some(weight) =
-                    evaluator.map_or(Ok(Some(1.0)), |evaluate| evaluate(fields))?
-            {
+            if !self.dead_edges.outgoing.contains(number) {
                 let sort_key = decode_key(entry.key, &mut buffer)?;
                 if !is_edge_deleted(&self.pending_deletions, direction, sort_key) {
-                    neighbors[index].1 = Some((sort_key[2].into(), weight));
+                    neighbors[index].1 = Some((CompactString::from(sort_key[2]), 1.0));
+                    if evaluator.is_some() {
+                        live_edges
+                            .push((index, field_bytes.len()..field_bytes.len() + fields.len()));
+                        field_bytes.extend_from_slice(fields);
+                    }
                 }
             }
             Ok(())
         });
         visit.await?;
+        let Some(evaluator) = evaluator else { return Ok(neighbors) };
+        for (index, range) in live_edges {
+            let weight = evaluator.evaluate_edge(&field_bytes[range]).await?;
+            let neighbor = &mut neighbors[index].1;
+            *neighbor = neighbor.take().map(|(id, _)| id).zip(weight);
+        }
         Ok(neighbors)
     }
 }

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use lantern_cache::ReadOptions;
 use lantern_index::codec::{DecodeError, Reader};
 use lantern_index::prefetch::prefetch_prefix;
-use lantern_scheduler::{Counter, MemoryAccount, Reservation, attach_guard, yield_if_due};
+use lantern_scheduler::{
+    Counter, MemoryAccount, Reservation, attach_guard, yield_after_steps, yield_if_due,
+};
 use lantern_threshold::Threshold;
 
 use super::directory::{RowDirectory, RowEntry};
@@ -61,9 +63,11 @@ impl PartData {
             if let Some(reservations) = &reservations {
                 row.fields = attach_guard(row.fields, reservations.clone());
             }
+            lantern_threshold::record_steps(row.fields.len() / 64);
             rows.push(Arc::new(row));
-            if rows.len() % ROWS_PER_YIELD == 0 {
-                yield_if_due().await;
+            match rows.len() % ROWS_PER_YIELD {
+                0 => yield_if_due().await,
+                _ => yield_after_steps().await,
             }
         }
         Ok(rows)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch, prefetch_line};
 use lantern_index::text::{Clause, CountedRows, OccurrenceIndexBuilder, RowPosting, TextColumns};
-use lantern_scheduler::{Reservation, yield_if_due};
+use lantern_scheduler::{Reservation, yield_after_steps, yield_if_due};
 use lantern_threshold::Threshold;
 
 use crate::{FieldId, MemoryPart, RunError, TenantSchema};
@@ -42,6 +42,7 @@ impl MemoryPart {
             rows.iter().for_each(|row| row.prefetch_unanalyzed_fields());
             for (ordinal, row) in (first_ordinal..).zip(rows) {
                 texts.extend(row.get_analyzed_text(schema, field_id)?.map(|text| (ordinal, text)));
+                yield_after_steps().await;
             }
             yield_if_due().await;
         }

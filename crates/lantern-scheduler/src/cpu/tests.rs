@@ -251,3 +251,28 @@ fn work_outside_the_queue_is_charged_to_its_tenant_and_class() {
     assert_eq!(cpu.get_usage()[Class::Query as usize].cpu_time, POLL_TIME);
     assert_eq!(cpu.take_cpu_times()[&context.tenant][Class::Query as usize], POLL_TIME);
 }
+
+/// `join_all` polls few futures in a fixed order, and many in a rotating one.
+#[lantern_virtual_time::test]
+async fn joined_futures_share_one_slice_and_none_starves() {
+    for future_count in [2, 4, 30, 32, 33] {
+        let process = SimulatedProcess::new(1);
+        process.set_poll_clock(|| Duration::from_millis(lantern_threshold::get_step_count()));
+        let run_loop = || async {
+            let mut first_step_count = None;
+            yield_if_due().await;
+            for _ in 0..100 {
+                lantern_threshold::record_steps(1);
+                yield_if_due().await;
+                first_step_count.get_or_insert_with(lantern_threshold::get_step_count);
+            }
+            (first_step_count.unwrap(), lantern_threshold::get_step_count())
+        };
+        let loops = join_all((0..future_count).map(|_| run_loop()));
+        let cpu = CpuScheduler::new(process.get_runtime());
+        let times = cpu.spawn(create_context(Class::Query, 0), TaskSize::Unbounded, loops).await;
+        let (start_times, end_times): (Vec<_>, Vec<_>) = times.into_iter().unzip();
+        assert!(start_times.iter().max() < end_times.iter().min(), "{future_count} futures");
+        assert!(process.take_longest_poll() <= Duration::from_millis(2), "{future_count} futures");
+    }
+}

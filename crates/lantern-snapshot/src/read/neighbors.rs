@@ -38,7 +38,7 @@ pub struct NeighborScan<'a> {
     parts: &'a [Part],
     part_indexes: HashMap<PartId, usize>,
     has_label: bool,
-    evaluator: Option<&'a EdgeEvaluator<'a>>,
+    evaluator: Option<&'a dyn EdgeEvaluator>,
     tables: Vec<TableLists<'a>>,
 }
 
@@ -141,7 +141,7 @@ impl Snapshot {
 
 impl<'a> NeighborScan<'a> {
     /// Has `evaluator` select and weigh edges. Hints have no fields, so they then save only the lookup.
-    pub fn with_evaluator(self, evaluator: Option<&'a EdgeEvaluator<'a>>) -> Self {
+    pub fn with_evaluator(self, evaluator: Option<&'a dyn EdgeEvaluator>) -> Self {
         Self { evaluator, ..self }
     }
 

@@ -21,6 +21,7 @@ use lantern_api::{Language, MatchMode};
 use serde::{Deserialize, Serialize};
 
 use super::AnalyzedText;
+pub use tokenizer::Tokens;
 use tokenizer::{TextRole, Tokenizer};
 
 /// The 64-bit XXH3 hash of an analyzed term. Indexes store only the hash: it has a fixed width

@@ -1,6 +1,9 @@
 //! The pass over a text, which dispatches on the script and has a fast path for ASCII words.
 
+use std::collections::VecDeque;
 use std::ops::Range;
+
+use lantern_threshold::{Threshold, record_steps};
 
 use super::ascii::load_short_ascii_word;
 use super::terms::OMITTED_TERM;
@@ -9,6 +12,40 @@ use super::{Analyzer, AnalyzerVersion, Term, Token, TokenKind};
 use crate::text::stem_cache;
 
 const WORD_BATCH_SIZE: usize = 32;
+/// The text that [`Tokens`] analyzes at once.
+const READ_AHEAD_BYTES: Threshold = Threshold::new(1024, 1..=16);
+
+/// The tokens of [`Analyzer::visit_tokens`], for a caller that yields between them.
+pub struct Tokens<'a> {
+    analyzer: Analyzer,
+    text: &'a str,
+    /// The byte and the position at which the analysis continues.
+    offset: usize,
+    position: u32,
+    pending_tokens: VecDeque<Token>,
+}
+
+impl<'a> Tokens<'a> {
+    pub fn new(analyzer: Analyzer, text: &'a str) -> Self {
+        Self { analyzer, text, offset: 0, position: 0, pending_tokens: VecDeque::new() }
+    }
+}
+
+impl Iterator for Tokens<'_> {
+    type Item = Token;
+
+    fn next(&mut self) -> Option<Token> {
+        while self.pending_tokens.is_empty() && self.offset < self.text.len() {
+            let Self { analyzer, text, offset, position, .. } = *self;
+            let end = text.len().min(offset + READ_AHEAD_BYTES.get_limit_for(text.len() - offset));
+            let visit = |token| self.pending_tokens.push_back(token);
+            let mut tokenizer =
+                Tokenizer { analyzer, text, role: TextRole::Document, position, visit };
+            (self.offset, self.position) = (tokenizer.visit_range(offset..end), tokenizer.position);
+        }
+        self.pending_tokens.pop_front()
+    }
+}
 
 /// A document is indexed under every reading of ambiguous white space. A query has one reading.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,19 +67,28 @@ impl<'a, V: FnMut(Token)> Tokenizer<'a, V> {
     /// Returns the position after the last word.
     pub fn visit_tokens(analyzer: Analyzer, text: &'a str, role: TextRole, visit: V) -> u32 {
         let mut tokenizer = Self { analyzer, text, role, position: 0, visit };
+        tokenizer.visit_range(0..text.len());
+        tokenizer.position
+    }
+
+    /// Visits at least the tokens that begin in `bytes`, and returns the byte at which to continue.
+    #[inline]
+    fn visit_range(&mut self, bytes: Range<usize>) -> usize {
+        let (analyzer, text) = (self.analyzer, self.text);
         let mut words = [const { (0, 0..0) }; WORD_BATCH_SIZE];
-        let mut offset = 0;
-        while offset < text.len() {
+        let mut offset = bytes.start;
+        while offset < bytes.end {
             let word_count = split_ascii_words(analyzer, text.as_bytes(), &mut offset, &mut words);
             for (word, span) in &words[..word_count] {
                 let term = analyzer.get_cached_term(*word, span.len());
-                tokenizer.visit_word_term(term, span.clone());
+                self.visit_word_term(term, span.clone());
             }
             if word_count < WORD_BATCH_SIZE {
-                offset = tokenizer.visit_unicode_tokens(offset);
+                offset = self.visit_unicode_tokens(offset);
             }
         }
-        tokenizer.position
+        record_steps(offset - bytes.start);
+        offset
     }
 
     /// Visits the tokens that begin at byte `start`, or skips a separator, and returns the end.
