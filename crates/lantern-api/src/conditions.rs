@@ -42,6 +42,10 @@ pub struct RequestConditions {
     /// is absent unless the trace is sampled. The server sets it, and it has no effect on the result.
     #[serde(default, with = "crate::tagged_only", skip_serializing_if = "Option::is_none")]
     pub parent_span_id: Option<u64>,
+    /// The upper half of the id that a `HoldSnapshot` assigns. With it, the coordinator can release the
+    /// snapshot without having received the reply. No header sets it.
+    #[serde(default, with = "crate::tagged_only", skip_serializing_if = "Option::is_none")]
+    pub snapshot_id_prefix: Option<u64>,
 }
 
 impl RequestConditions {
@@ -78,6 +82,7 @@ impl RequestConditions {
             clock_echoes: find_header(CLOCK_HEADER).map(parse_echoes).transpose()?,
             is_operator: false,
             parent_span_id: None,
+            snapshot_id_prefix: None,
             source_incarnation: parse_integer(SOURCE_INCARNATION_HEADER)?.map(Epoch),
             idempotency_key: find_header(IDEMPOTENCY_KEY_HEADER).map(parse_key).transpose()?,
         };

@@ -11,7 +11,7 @@ use lantern_api::{
     ApiError, ClockEcho, ClockSample, ErrorCode, ErrorResponse, Gate, MULTI_TENANT_QUERY_PATH,
     MultiTenantSearch, RELEASE_0_4_WRITE_VERSION, TenantName, TenantOperation,
 };
-use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
+use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext, attach_guard};
 use lantern_tenant::{TenantConnector, TenantError};
 use parking_lot::Mutex;
 
@@ -27,25 +27,25 @@ struct Connector {
 }
 
 impl Connector {
-    fn route_operation(
+    fn route_request(
         &self,
-        tenant: &TenantName,
-        operation: TenantOperation,
-        body: Bytes,
+        request: NodeRequest,
     ) -> impl Future<Output = Result<Bytes, ApiError>> + use<> {
-        let mut request = NodeRequest::new(tenant.clone(), operation, body);
-        if request.operation == TenantOperation::HoldSnapshot {
-            request.conditions.clock_echoes = self.clock_echoes.clone();
-        }
-        let clock_samples = self.clock_samples.clone();
         let (node, request) =
             (self.node.clone(), NodeRequest { trace_id: self.trace_id, ..request });
+        let clock_samples = self.clock_samples.clone();
         async move {
-            let account = node.reserve_request(&request.tenant, request.body.len())?;
-            let reply = account.attach_to(node.handle_request(request)).await;
+            let account = node.reserve_request(&request.tenant, request.body.len());
+            let account = match request.operation {
+                // A release frees memory, so a tenant that has used up its share needs it most.
+                TenantOperation::ReleaseSnapshot { .. } => account.unwrap_or_default(),
+                _ => account?,
+            };
+            let reply = account.clone().attach_to(node.handle_request(request)).await;
             clock_samples.lock().extend(reply.clock.map(|sample| (sample.node_id, sample)));
             if reply.status == 200 {
-                return Ok(reply.body);
+                // The account covers a forwarded reply until the coordinator has decoded it.
+                return Ok(attach_guard(reply.body, account));
             }
             Err(match serde_json::from_slice::<ErrorResponse>(&reply.body) {
                 Ok(response) => response.error,
@@ -60,18 +60,31 @@ impl Connector {
 
 /// The coordinator runs on a compute thread, so each operation gets a task on the I/O threads.
 impl TenantConnector for Connector {
+    fn hold_snapshot(
+        &self,
+        tenant: &TenantName,
+        id_prefix: u64,
+        body: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, ApiError>> {
+        let mut request = NodeRequest::new(tenant.clone(), TenantOperation::HoldSnapshot, body);
+        request.conditions.clock_echoes = self.clock_echoes.clone();
+        request.conditions.snapshot_id_prefix = Some(id_prefix);
+        self.node.0.context.runtime.spawn(self.route_request(request)).abort_on_drop().boxed()
+    }
+
     fn call_owner(
         &self,
         tenant: &TenantName,
         operation: TenantOperation,
         body: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, ApiError>> {
-        let runtime = &self.node.0.context.runtime;
-        runtime.spawn(self.route_operation(tenant, operation, body)).abort_on_drop().boxed()
+        let request = NodeRequest::new(tenant.clone(), operation, body);
+        self.node.0.context.runtime.spawn(self.route_request(request)).abort_on_drop().boxed()
     }
 
     fn notify_owner(&self, tenant: &TenantName, operation: TenantOperation) {
-        self.node.0.context.runtime.spawn(self.route_operation(tenant, operation, Bytes::new()));
+        let request = NodeRequest::new(tenant.clone(), operation, Bytes::new());
+        self.node.0.context.runtime.spawn(self.route_request(request));
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, QueryRequest};
 use lantern_query::HeldSnapshot;
 use lantern_runtime::AbortOnDrop;
@@ -20,7 +21,33 @@ struct Entry {
 
 pub(crate) struct HeldSnapshots {
     scope: Arc<TenantScope>,
-    entries: Mutex<BTreeMap<u128, Entry>>,
+    /// The value is `None` until the snapshot of a [`PendingHold`] is ready.
+    entries: Mutex<BTreeMap<u128, Option<Entry>>>,
+}
+
+/// A hold whose id no coordinator knows yet. Dropping it releases the snapshot, also if the task that
+/// creates the snapshot is still running on another thread.
+pub(crate) struct PendingHold<'a> {
+    snapshots: &'a HeldSnapshots,
+    id: u128,
+    is_confirmed: bool,
+}
+
+impl PendingHold<'_> {
+    /// Leaves the snapshot to the coordinator, and returns its description.
+    pub fn confirm_snapshot(mut self) -> Result<Bytes, ApiError> {
+        let description = self.snapshots.find_snapshot(self.id)?.get_description();
+        self.is_confirmed = true;
+        Ok(description)
+    }
+}
+
+impl Drop for PendingHold<'_> {
+    fn drop(&mut self) {
+        if !self.is_confirmed {
+            self.snapshots.release_snapshot(self.id);
+        }
+    }
 }
 
 impl HeldSnapshots {
@@ -28,7 +55,12 @@ impl HeldSnapshots {
         Arc::new(Self { scope, entries: Mutex::default() })
     }
 
-    /// Holds the snapshot of `view` for `request` under the new `id`.
+    pub fn open_hold(&self, id: u128) -> PendingHold<'_> {
+        self.entries.lock().insert(id, None);
+        PendingHold { snapshots: self, id, is_confirmed: false }
+    }
+
+    /// Holds the snapshot of `view` for `request` under `id`, unless its [`PendingHold`] was dropped.
     pub async fn hold_snapshot(
         self: &Arc<Self>,
         id: u128,
@@ -43,19 +75,28 @@ impl HeldSnapshots {
             snapshots.upgrade().inspect(|snapshots| snapshots.release_snapshot(id));
         };
         // The task starts under the lock, so that it cannot miss the entry.
-        let mut entries = self.entries.lock();
-        let expiry = self.scope.get_runtime().spawn(expire).abort_on_drop();
-        entries.insert(id, Entry { snapshot, _view: view, _expiry: expiry });
+        if let Some(entry) = self.entries.lock().get_mut(&id) {
+            let expiry = self.scope.get_runtime().spawn(expire).abort_on_drop();
+            *entry = Some(Entry { snapshot, _view: view, _expiry: expiry });
+        }
         Ok(())
     }
 
     pub fn find_snapshot(&self, id: u128) -> Result<Arc<HeldSnapshot>, ApiError> {
-        let snapshot = self.entries.lock().get(&id).map(|entry| entry.snapshot.clone());
+        let snapshot =
+            self.entries.lock().get(&id).and_then(|entry| Some(entry.as_ref()?.snapshot.clone()));
         let message = "the snapshot of the search has expired, or was held by another owner";
         snapshot.ok_or_else(|| ApiError::new(ErrorCode::SnapshotExpired, message))
     }
 
-    pub fn release_snapshot(&self, id: u128) {
+    /// Releases the snapshots whose id has the same upper half as `id`.
+    pub fn release_prefix(&self, id: u128) {
+        let ids = id >> 64 << 64..=id | u128::from(u64::MAX);
+        let ids = Vec::from_iter(self.entries.lock().range(ids).map(|(&id, _)| id));
+        ids.into_iter().for_each(|id| self.release_snapshot(id));
+    }
+
+    fn release_snapshot(&self, id: u128) {
         // The binding frees the snapshot after the lock is released.
         let _entry = self.entries.lock().remove(&id);
     }

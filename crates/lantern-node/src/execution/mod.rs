@@ -213,7 +213,9 @@ impl Executor {
         let deadline = Some(arrival_time.saturating_add(query_timeout));
         let proof = query.allow_stale.then(|| staleness.start_proof(tenant, &query).boxed());
         let execution = match request.operation {
-            TenantOperation::HoldSnapshot => tenant.hold_snapshot(query).left_future(),
+            TenantOperation::HoldSnapshot => {
+                tenant.hold_snapshot(query, request.conditions.snapshot_id_prefix).left_future()
+            }
             _ => self.dispatcher.dispatch_query(tenant, query, &request.body).right_future(),
         };
         let result =

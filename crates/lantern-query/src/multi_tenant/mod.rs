@@ -9,7 +9,9 @@
 //!    evaluates the tenant's permission filter once, and describes its fields and parts.
 //! 2. The coordinator checks that the searched fields agree, and builds a schema for all tenants.
 //! 3. The phases of the searches run on the held snapshots. A row's location identifies its tenant.
-//! 4. The coordinator releases the snapshots. An owner also drops one when the request's timeout ends.
+//! 4. The coordinator releases the snapshots. It chooses the upper half of each id, and a release
+//!    names only that half, so it also reaches a snapshot whose reply is still on its way. An owner
+//!    drops a snapshot itself when the request's timeout ends.
 //!
 //! If a tenant changes its owner meanwhile, its snapshot is gone, and the request starts again.
 
@@ -39,6 +41,14 @@ const MAX_ATTEMPT_COUNT: usize = 4;
 
 /// Carries operations to the owners of tenants.
 pub trait TenantConnector: Send + Sync {
+    /// Sends a `HoldSnapshot` whose id starts with `id_prefix`, and returns the body of the reply.
+    fn hold_snapshot(
+        &self,
+        tenant: &TenantName,
+        id_prefix: u64,
+        body: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, ApiError>>;
+
     /// Returns the body of the reply.
     fn call_owner(
         &self,
@@ -70,6 +80,8 @@ struct TenantSearcher {
     connector: Arc<dyn TenantConnector>,
     tenant: TenantName,
     snapshot_id: u128,
+    /// It is false only if the hold was refused.
+    needs_release: bool,
     vector_field_ids: FieldIdPairs,
 }
 
@@ -85,7 +97,9 @@ impl RemoteSearcher for TenantSearcher {
 impl Drop for TenantSearcher {
     fn drop(&mut self) {
         let operation = TenantOperation::ReleaseSnapshot { id: self.snapshot_id };
-        self.connector.notify_owner(&self.tenant, operation);
+        if self.needs_release {
+            self.connector.notify_owner(&self.tenant, operation);
+        }
     }
 }
 
@@ -121,7 +135,7 @@ async fn run_attempt(
     let mut holds = Vec::new();
     for (index, tenant) in request.tenants.iter().enumerate() {
         let body = search.encode_tenant_request(index).into();
-        holds.push(hold_snapshot(connector, &tenant.name, body));
+        holds.push(hold_snapshot(connector, &tenant.name, store.runtime.random_u64(), body));
     }
     let (searchers, descriptions): (Vec<_>, Vec<_>) =
         try_join_all(holds).await?.into_iter().unzip();
@@ -153,16 +167,23 @@ async fn run_attempt(
 async fn hold_snapshot(
     connector: &Arc<dyn TenantConnector>,
     name: &TenantName,
+    id_prefix: u64,
     body: Bytes,
 ) -> Result<(TenantSearcher, SnapshotDescription), ApiError> {
-    let reply = connector.call_owner(name, TenantOperation::HoldSnapshot, body).await;
-    let description: SnapshotDescription =
-        decode_message(&reply.map_err(|error| name_tenant(error, name))?)?;
-    let searcher = TenantSearcher {
+    // It exists before the call, so that it releases the snapshot if this future is dropped.
+    let mut searcher = TenantSearcher {
         connector: connector.clone(),
         tenant: name.clone(),
-        snapshot_id: description.id,
+        snapshot_id: u128::from(id_prefix) << 64,
+        needs_release: true,
         vector_field_ids: Vec::new(),
     };
+    let reply = connector.hold_snapshot(name, id_prefix, body).await;
+    let is_refusal =
+        |error: &ApiError| matches!(error.code, ErrorCode::Overloaded | ErrorCode::TenantNotFound);
+    searcher.needs_release = !reply.as_ref().is_err_and(is_refusal);
+    let description: SnapshotDescription =
+        decode_message(&reply.map_err(|error| name_tenant(error, name))?)?;
+    searcher.snapshot_id = description.id;
     Ok((searcher, description))
 }

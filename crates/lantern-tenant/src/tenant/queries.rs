@@ -29,11 +29,17 @@ impl Tenant {
 
     /// Holds the snapshot that `request` would read for its `timeout_ms`, and describes it.
     #[lantern_runtime::boxed_future]
-    pub async fn hold_snapshot(&self, request: QueryRequest) -> Result<Bytes> {
-        // An id of the sender's choice could name two snapshots, if its request arrived twice.
+    pub async fn hold_snapshot(
+        &self,
+        request: QueryRequest,
+        id_prefix: Option<u64>,
+    ) -> Result<Bytes> {
+        // An id of the sender's choice alone could name two snapshots, if its request arrived twice.
         let id = self.engine.scope.get_runtime().random_u128();
+        let id = id_prefix.map_or(id, |prefix| u128::from(prefix) << 64 | id >> 64);
+        let hold = self.engine.reads.held_snapshots.open_hold(id);
         self.run_query(request, Some(id), |_| Ok(())).await?;
-        Ok(self.engine.reads.held_snapshots.find_snapshot(id)?.get_description())
+        Ok(hold.confirm_snapshot()?)
     }
 
     /// Runs the phase in `body` on the held snapshot `id`. That was current when it was taken, so
@@ -49,8 +55,9 @@ impl Tenant {
         self.engine.scope.spawn_request_task(Class::Query, TaskSize::Unbounded, search).await
     }
 
+    /// Releases the snapshots whose id has the same upper half as `id`.
     pub fn release_snapshot(&self, id: u128) {
-        self.engine.reads.held_snapshots.release_snapshot(id);
+        self.engine.reads.held_snapshots.release_prefix(id);
     }
 
     async fn run_query<T: Send + 'static>(

@@ -52,6 +52,20 @@ impl LocalConnector {
 }
 
 impl TenantConnector for LocalConnector {
+    fn hold_snapshot(
+        &self,
+        name: &TenantName,
+        id_prefix: u64,
+        body: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, ApiError>> {
+        let tenant = self.tenants.lock()[name.as_str()].clone();
+        self.hold_count.fetch_add(1, Relaxed);
+        Box::pin(async move {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            unwrap_api_error(tenant.hold_snapshot(parse_request(&body)?, Some(id_prefix)).await)
+        })
+    }
+
     fn call_owner(
         &self,
         name: &TenantName,
@@ -59,17 +73,11 @@ impl TenantConnector for LocalConnector {
         body: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, ApiError>> {
         let tenant = self.tenants.lock()[name.as_str()].clone();
-        if let TenantOperation::SearchSnapshot { id } = operation {
-            self.phases.lock().push((tenant.clone(), id, body.clone()));
-        } else {
-            self.hold_count.fetch_add(1, Relaxed);
-        }
+        let TenantOperation::SearchSnapshot { id } = operation else { panic!("{operation:?}") };
+        self.phases.lock().push((tenant.clone(), id, body.clone()));
         Box::pin(async move {
             tokio::time::sleep(Duration::from_millis(1)).await;
-            unwrap_api_error(match operation {
-                TenantOperation::SearchSnapshot { id } => tenant.search_snapshot(id, body).await,
-                _ => tenant.hold_snapshot(parse_request(&body)?).await,
-            })
+            unwrap_api_error(tenant.search_snapshot(id, body).await)
         })
     }
 
