@@ -28,7 +28,30 @@ impl Serialize for Filter {
     }
 }
 
-/// Returns the normal form at any depth, which the fingerprints of requests hash.
+/// One item of a JSON value, in document order.
+pub enum JsonEvent<'a> {
+    /// Its members follow, each as a `Key` and a value, sorted by key.
+    Object {
+        member_count: usize,
+    },
+    Key(&'a str),
+    /// Its elements follow.
+    Array {
+        element_count: usize,
+    },
+    Text(&'a str),
+    Value(&'a Value),
+}
+
+impl Filter {
+    /// Visits the normal form, which the fingerprints of requests hash. As a [`Value`], it would take
+    /// 1.3 KB for each condition.
+    pub fn visit_normal_form(&self, visit: &mut dyn FnMut(JsonEvent)) {
+        encode_filter(self, Spelling::Normal).visit_events(visit);
+    }
+}
+
+/// Returns the normal form at any depth.
 impl From<Filter> for Value {
     fn from(filter: Filter) -> Self {
         json!(encode_filter(&filter, Spelling::Normal))
@@ -65,6 +88,30 @@ type Member<'a> = (&'a str, JsonTree<'a>);
 
 fn serialize_members<S: Serializer>(members: &[Member], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_map(members.iter().map(|(key, value)| (key, value)))
+}
+
+impl JsonTree<'_> {
+    fn visit_events(&self, visit: &mut dyn FnMut(JsonEvent)) {
+        match &self.content {
+            Content::Text(text) => visit(JsonEvent::Text(text)),
+            Content::Value(value) => visit(JsonEvent::Value(value)),
+            Content::Values(values) => {
+                visit(JsonEvent::Array { element_count: values.len() });
+                values.iter().for_each(|value| visit(JsonEvent::Value(value)));
+            }
+            Content::Array(elements) => {
+                visit(JsonEvent::Array { element_count: elements.len() });
+                elements.iter().for_each(|element| element.visit_events(visit));
+            }
+            Content::Object(members) => {
+                visit(JsonEvent::Object { member_count: members.len() });
+                for (key, value) in members {
+                    visit(JsonEvent::Key(key));
+                    value.visit_events(visit);
+                }
+            }
+        }
+    }
 }
 
 impl Serialize for JsonTree<'_> {

@@ -53,6 +53,7 @@ pub use error::*;
 pub use explain::*;
 pub use field_updates::*;
 pub use filter::*;
+pub use filter_encoding::JsonEvent;
 pub use float16::*;
 pub use gate::*;
 pub use history::*;

@@ -11,7 +11,7 @@ use lantern_api::{
     ApiError, ErrorCode, Filter, NodeSet, Query, QueryRequest, QueryResult, TenantName,
 };
 use lantern_run::{CompactString, Row, VectorField};
-use lantern_scheduler::{Counter, StageTimer};
+use lantern_scheduler::{Counter, MemoryAccount, Reservation, StageTimer};
 use lantern_snapshot::{Part, RowLocation, Snapshot};
 use tokio::sync::{OnceCell, SetOnce};
 
@@ -29,6 +29,11 @@ use crate::row_set::RowSet;
 use crate::shards::Shard;
 use crate::traversal::{FilterResolution, Visibility, resolve_filter};
 use crate::{aggregate, count, edges, get, pagerank, scan, search, traversal};
+
+/// The entries of one row in the rankings of a query, and its slot in the result.
+const CANDIDATE_BYTES: usize = 512;
+/// A candidate of one shard, in the decoded reply and in the merged list.
+const SHARD_CANDIDATE_BYTES: usize = 96;
 
 pub(crate) struct Execution<'a> {
     pub snapshot: &'a Snapshot,
@@ -113,7 +118,8 @@ impl<'a> Execution<'a> {
                 (self.run_query(CursorScope { tenant, request, query, request_hasher }).await)
                     .map_err(|error| error.with_location(format_args!("queries[{index}]")))?;
             if index + 1 < request.queries.len() {
-                let ids = result.rows.iter().flatten().map(|row| row.id.clone()).collect();
+                let ids = Vec::from_iter(result.rows.iter().flatten().map(|row| row.id.clone()));
+                self.budget.consume(ids.iter().map(|id| size_of_val(id) + id.len()).sum())?;
                 self.result_ids[index].set(ids).expect("each query runs once");
             }
             Ok(result)
@@ -124,6 +130,7 @@ impl<'a> Execution<'a> {
     async fn run_query(&self, scope: CursorScope<'_>) -> Result<QueryResult, ApiError> {
         let _timer = StageTimer::start(scope.query.get_type_name());
         let limit = scope.query.get_limit();
+        let _reservation = self.reserve_candidates(scope.query)?;
         let page = Page::new(self.budget, limit);
         let project = |select| {
             Projection::new(self.snapshot.get_schema(), select, scope.request.vector_encoding)
@@ -151,6 +158,19 @@ impl<'a> Execution<'a> {
             }
             Query::Edges(query) => Box::pin(edges::run_edges(self, query, scope, page)).await,
         }
+    }
+
+    /// Reserves the lists of candidates that a query keeps until its page is complete.
+    fn reserve_candidates(&self, query: &Query) -> Result<Reservation, ApiError> {
+        let depth = match query {
+            Query::Search(search) => query.get_limit() + search.offset.unwrap_or(0),
+            Query::Count(_) | Query::Aggregate(_) | Query::Edges(_) => 0,
+            _ => query.get_limit(),
+        };
+        let row_count = self.count_searched_rows() as usize;
+        let byte_count = depth.min(row_count) * CANDIDATE_BYTES
+            + (depth * self.shards.len()).min(row_count) * SHARD_CANDIDATE_BYTES;
+        MemoryAccount::get_current().reserve_bytes(byte_count)
     }
 
     /// Returns the ids of `nodes`, in their order and with their duplicates.

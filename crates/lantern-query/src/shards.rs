@@ -10,12 +10,15 @@
 mod wire;
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use lantern_api::{ApiError, ErrorCode};
 use lantern_run::VectorField;
+use lantern_scheduler::{MemoryAccount, Reservation, attach_guard, yield_after_steps};
 use lantern_snapshot::{Encoding, RowLocation, Snapshot};
+use lantern_threshold::record_steps;
 use serde::de::DeserializeOwned;
 
 use self::wire::{
@@ -27,6 +30,9 @@ use crate::part_searcher::{
     FetchReply, FetchedColumns, PartSearcher, PrepareReply, PrepareRequest, RowSelection,
     ScoreReply, ScoreRequest, SearchCache, SearchDefinition, TextScoring,
 };
+
+/// The memory of a fetched row beyond its bytes in the reply.
+const FETCHED_ROW_BYTES: usize = size_of::<lantern_run::Row>() + 128;
 
 /// Carries the phases of a search to the parts of one [`Shard`].
 pub trait RemoteSearcher: Send + Sync {
@@ -70,7 +76,7 @@ impl Shard {
             vector: definition.vector.filter(|_| vector_limit.is_some()),
             text: definition.text.filter(|_| computes_text_statistics),
         };
-        self.send_phase::<WirePrepareReply>(definition, phase).await?.decode(self)
+        self.send_phase::<WirePrepareReply>(definition, phase).await?.0.decode(self)
     }
 
     /// See [`PartSearcher::score`].
@@ -91,7 +97,7 @@ impl Shard {
             vector_rows: self.encode_locations(request.vector_rows),
             caches_fields: request.caches_fields,
         };
-        self.send_phase::<WireScoreReply>(definition, phase).await?.decode(self)
+        self.send_phase::<WireScoreReply>(definition, phase).await?.0.decode(self)
     }
 
     /// See [`PartSearcher::fetch`].
@@ -108,21 +114,32 @@ impl Shard {
             FetchedColumns::Rows(vector_fields) => Some(vector_fields.to_vec()),
         };
         let phase = Phase::Fetch { rows: self.encode_locations(locations), vector_fields };
-        Ok(self.send_phase::<WireFetchReply>(SearchDefinition::default(), phase).await?.decode())
+        let (reply, mut reservation) =
+            self.send_phase::<WireFetchReply>(SearchDefinition::default(), phase).await?;
+        reservation.grow(locations.len() * FETCHED_ROW_BYTES)?;
+        Ok(reply.decode(&Arc::new(reservation)))
     }
 
+    /// Returns the reply, and the reservation of the bytes that its decoding has copied.
     async fn send_phase<T: DeserializeOwned>(
         &self,
         definition: SearchDefinition<'_>,
         phase: Phase,
-    ) -> Result<T, ApiError> {
+    ) -> Result<(T, Reservation), ApiError> {
         let request = PhaseRequest {
             vector: definition.vector.map(|(query, mode)| (Cow::Borrowed(query), mode)),
             text: definition.text.map(Cow::Borrowed),
             phase,
         };
-        let request = encode_message(&request);
-        decode_message(&self.searcher.send_phase(request).await?)
+        let message = encode_reserved_message(&request, 0)?;
+        drop(request);
+        record_steps(message.len() / 4);
+        yield_after_steps().await;
+        let reply = self.searcher.send_phase(message).await?;
+        record_steps(reply.len() / 32);
+        yield_after_steps().await;
+        let reservation = MemoryAccount::get_current().reserve_bytes(reply.len())?;
+        Ok((decode_message(&reply)?, reservation))
     }
 
     /// Returns the index of the snapshot's part `part_index` within this shard, if it has that part.
@@ -164,6 +181,10 @@ pub(crate) async fn run_phase(
     find_own_field: &(dyn Fn(&VectorField) -> Option<VectorField> + Sync),
 ) -> Result<Bytes, ApiError> {
     let PhaseRequest { vector, text, phase } = decode_message(request)?;
+    let _reservation = MemoryAccount::get_current()
+        .reserve_bytes(request.len() + phase.estimate_filter_bytes())?;
+    record_steps(request.len() / 4);
+    yield_after_steps().await;
     let vector = vector.as_ref().map(|(query, mode)| (&**query, *mode));
     let cache = SearchCache::new(SearchDefinition { vector, text: text.as_deref() });
     match phase {
@@ -189,7 +210,7 @@ pub(crate) async fn run_phase(
                 vector_limit,
             };
             let reply = searcher.prepare(&cache, &selection.as_selection(), request).await?;
-            Ok(encode_message(&WirePrepareReply::new(reply)))
+            encode_reserved_message(&WirePrepareReply::new(reply), 0)
         }
         Phase::Score { text, vector_rows, caches_fields } => {
             let mut request = ScoreRequest {
@@ -206,7 +227,7 @@ pub(crate) async fn run_phase(
                 let (statistics, selection) = (&statistics, &selection);
                 request.text = Some(TextScoring { statistics, selection, limit, exact_bonus });
             }
-            Ok(encode_message(&WireScoreReply::new(searcher.score(&cache, request).await?)))
+            encode_reserved_message(&WireScoreReply::new(searcher.score(&cache, request).await?), 0)
         }
         Phase::Fetch { rows, vector_fields } => {
             let pair_field = |field: &VectorField| Some((field.id, find_own_field(field)?));
@@ -215,13 +236,31 @@ pub(crate) async fn run_phase(
             let columns =
                 vector_fields.map_or(FetchedColumns::Ids, |_| FetchedColumns::Rows(&own_fields));
             let reply = searcher.fetch(&decode_locations(rows), columns).await?;
-            Ok(encode_message(&WireFetchReply::new(reply, &own_fields, &ids)))
+            yield_after_steps().await;
+            let byte_count = reply.rows.iter().map(|row| row.get_byte_count()).sum();
+            encode_reserved_message(&WireFetchReply::new(reply, &own_fields, &ids), byte_count)
         }
     }
 }
 
 pub(crate) fn encode_message(message: &impl serde::Serialize) -> Bytes {
     Encoding::Tagged.encode_value(&[], message, &[]).into()
+}
+
+/// Encodes a message that stays reserved in the current account until its receiver drops it, which
+/// can be long after the sender has finished. `expected_bytes` is reserved before the encoding.
+pub(crate) fn encode_reserved_message(
+    message: &impl serde::Serialize,
+    expected_bytes: usize,
+) -> Result<Bytes, ApiError> {
+    // The buffer grows by doubling.
+    let mut reservation = MemoryAccount::get_current().reserve_bytes(2 * expected_bytes)?;
+    let mut bytes = Encoding::Tagged.encode_value(&[], message, &[]);
+    record_steps(bytes.len() / 32);
+    bytes.shrink_to_fit();
+    reservation.grow_to(bytes.len())?;
+    reservation.set_bytes(bytes.len() as u64);
+    Ok(attach_guard(bytes.into(), reservation))
 }
 
 pub(crate) fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {

@@ -7,8 +7,8 @@
 
 use lantern_api::{
     BlindOperation, BlindWrite, BorrowedFields, CommitRequest, EdgeDeletion, FieldValue, Fields,
-    Filter, Operation, Position, Precondition, Schema, VectorEncoding, append_vector_bytes,
-    decode_vector, encode_vector,
+    Filter, JsonEvent, Operation, Position, Precondition, Schema, VectorEncoding,
+    append_vector_bytes, decode_vector, encode_vector,
 };
 use lantern_index::codec::{write_bytes, write_varint};
 use serde::{Deserialize, Serialize};
@@ -258,8 +258,21 @@ impl<F: Fn(&str) -> bool, R: Fn(&str, &Value) -> Option<Value>> CanonicalWriter<
 
     fn write_selection(&mut self, tag: u8, filter: &Filter, max_rows: usize) {
         self.output.push(tag);
-        self.write_value(&Value::from(filter.clone()));
+        filter.visit_normal_form(&mut |event| self.write_event(event));
         self.write_count(max_rows);
+    }
+
+    /// Writes the same bytes as [`Self::write_value`] does for the value that has the events.
+    fn write_event(&mut self, event: JsonEvent) {
+        let (tag, count) = match event {
+            JsonEvent::Object { member_count } => (b'{', member_count),
+            JsonEvent::Array { element_count } => (b'[', element_count),
+            JsonEvent::Key(name) => return self.write_head(0, name),
+            JsonEvent::Text(text) => return self.write_head(b'"', text),
+            JsonEvent::Value(value) => return self.write_value(value),
+        };
+        self.output.push(tag);
+        self.write_count(count);
     }
 
     fn write_patch(&mut self, set: &Fields, unset: &[String]) {

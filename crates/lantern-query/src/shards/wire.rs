@@ -9,11 +9,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_api::{
     ApiError, Comparison, Condition, Filter, NodeSet, Position, Reachable, TextQuery, VectorQuery,
-    parse_json,
+    estimate_parsed_bytes, parse_json,
 };
 use lantern_index::text::FieldStatistics;
 use lantern_index::vector::Candidate;
 use lantern_run::{FieldId, Row, VectorField};
+use lantern_scheduler::{Reservation, attach_guard};
 use lantern_snapshot::RowLocation;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -59,6 +60,21 @@ pub(super) enum Phase {
     Fetch { rows: Vec<WireLocation>, vector_fields: Option<Vec<VectorField>> },
 }
 
+impl Phase {
+    /// Returns the memory that the filters of this phase take once they are decoded.
+    pub fn estimate_filter_bytes(&self) -> usize {
+        match self {
+            Self::Prepare { selection, element_matches, .. } => {
+                let filters = element_matches.iter().map(|(_, filter)| filter);
+                selection.estimate_decoded_bytes()
+                    + filters.map(WireFilter::estimate_decoded_bytes).sum::<usize>()
+            }
+            Self::Score { text: Some(scoring), .. } => scoring.selection.estimate_decoded_bytes(),
+            Self::Score { text: None, .. } | Self::Fetch { .. } => 0,
+        }
+    }
+}
+
 /// The nodes of a filter in postfix order, with operands as JSON text. The decoder of the tagged
 /// encoding would refuse the nesting that a filter and its operands may have.
 #[derive(Serialize, Deserialize)]
@@ -90,6 +106,11 @@ fn encode_values(values: &[Value]) -> Vec<String> {
 
 fn decode_value(json: String) -> Result<Value, ApiError> {
     parse_json(json.as_bytes()).map_err(report_malformed_message)
+}
+
+fn estimate_operand_bytes(values: &[String]) -> usize {
+    let estimate = |json: &String| 2 * size_of::<Value>() + estimate_parsed_bytes(json.as_bytes());
+    values.iter().map(estimate).sum()
 }
 
 fn decode_values(values: Vec<String>) -> Result<Vec<Value>, ApiError> {
@@ -142,6 +163,21 @@ impl WireFilter {
             }
         };
         self.0.push(node);
+    }
+
+    fn estimate_decoded_bytes(&self) -> usize {
+        let estimate_operands = |node: &FilterNode| match node {
+            FilterNode::Field { condition: WireCondition::In(values), .. } => {
+                estimate_operand_bytes(values)
+            }
+            FilterNode::Field {
+                condition: WireCondition::Equal(json) | WireCondition::Compare(_, json),
+                ..
+            } => estimate_operand_bytes(std::slice::from_ref(json)),
+            _ => 0,
+        };
+        let node_bytes = size_of::<FilterNode>() + 2 * size_of::<Filter>();
+        self.0.len() * node_bytes + self.0.iter().map(estimate_operands).sum::<usize>()
     }
 
     pub fn decode(self) -> Result<Filter, ApiError> {
@@ -268,6 +304,19 @@ impl WireSelection {
             permission_filter: selection.permission_filter.map(encode_filter),
             excluded_rows: shard.encode_locations(&selection.excluded_rows),
         }
+    }
+
+    fn estimate_decoded_bytes(&self) -> usize {
+        let estimate_filter = |resolved: &WireResolvedFilter| {
+            let bitmaps = resolved.reachable_rows.iter().flatten();
+            resolved.filter.estimate_decoded_bytes() + bitmaps.map(Bytes::len).sum::<usize>()
+        };
+        let conditions = self.conditions.iter().map(|condition| match condition {
+            WireRowCondition::Filter(filter) => estimate_filter(filter),
+            WireRowCondition::OutsideScalars { values, .. } => estimate_operand_bytes(values),
+            WireRowCondition::OutsideScalarSets { .. } => 0,
+        });
+        conditions.chain(self.permission_filter.iter().map(estimate_filter)).sum()
     }
 
     pub fn decode(self) -> Result<OwnedSelection, ApiError> {
@@ -435,9 +484,15 @@ impl WireFetchReply {
         Self { ids, rows: reply.rows.iter().map(encode_row).collect() }
     }
 
-    pub fn decode(self) -> FetchReply {
+    /// Each row keeps `reservation` alive.
+    pub fn decode(self, reservation: &Arc<Reservation>) -> FetchReply {
         let decode_row = |(id, version, fields, vectors): WireRow| {
-            Arc::new(Row::new(id, version, fields, vectors.into()))
+            Arc::new(Row::new(
+                id,
+                version,
+                attach_guard(fields, reservation.clone()),
+                vectors.into(),
+            ))
         };
         let ids = self.ids.into_iter().map(Into::into).collect();
         FetchReply { ids, rows: self.rows.into_iter().map(decode_row).collect() }

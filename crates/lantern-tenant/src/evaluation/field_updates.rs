@@ -1,9 +1,11 @@
 //! Computes the values that `increment`, `add` and `remove` give a row.
 
 use foldhash::HashSet;
-use lantern_api::{ApiError, FieldUpdates, Fields, parse_json};
+use lantern_api::{ApiError, FieldUpdates, Fields, estimate_parsed_bytes, parse_json};
 use lantern_index::attribute::encode_composite;
 use lantern_run::{DecodeError, Row, RunError, TenantSchema, split_fields};
+use lantern_scheduler::{MemoryAccount, Reservation};
+use parking_lot::Mutex;
 use serde_json::{Number, Value};
 
 use crate::{
@@ -20,7 +22,11 @@ enum Update<'a> {
 }
 
 /// The updates of one operation with their field names, prepared for many rows.
-pub(super) struct UpdateList<'a>(Vec<(&'a String, Update<'a>)>);
+pub(super) struct UpdateList<'a> {
+    updates: Vec<(&'a String, Update<'a>)>,
+    /// Covers the parsed values of the largest row so far. A caller encodes each row before the next.
+    memory: Mutex<Reservation>,
+}
 
 fn report_field_error(index: usize, name: &str, message: &str) -> ApiError {
     ApiError::invalid_request(append_field_name(message, name)).with_detail(FIELD_INDEX_KEY, index)
@@ -41,7 +47,9 @@ impl<'a> UpdateList<'a> {
             let entries = values.iter().map(|value| (encode_composite(value), value));
             Update::Add(entries.filter(|(key, _)| keys.insert(key.clone())).collect())
         });
-        Ok(Self(updates.iterate_names().zip(increments.chain(removals).chain(additions)).collect()))
+        let updates = updates.iterate_names().zip(increments.chain(removals).chain(additions));
+        let memory = MemoryAccount::get_current().record_bytes(0).into();
+        Ok(Self { updates: updates.collect(), memory })
     }
 
     /// Like [`Self::compute_values`], for `row` after `earlier_patch`. It also returns the bytes to
@@ -54,7 +62,7 @@ impl<'a> UpdateList<'a> {
         let mut charged_bytes = 0;
         if let Some(row) = row
             && earlier_patch.stored_fields.is_none()
-            && !self.0.iter().all(|(name, _)| earlier_patch.contains_field(name))
+            && !self.updates.iter().all(|(name, _)| earlier_patch.contains_field(name))
         {
             let members = split_fields(&row.fields).map_err(RunError::from_memory_corruption)?;
             let members = Vec::from_iter(members.into_iter().map(|(name, json)| {
@@ -86,13 +94,19 @@ impl<'a> UpdateList<'a> {
             let index = stored.binary_search_by_key(&name, |(name, _)| name).ok()?;
             Some(&fields[stored[index].1.start as usize..stored[index].1.end as usize])
         };
-        let mut values = Fields::new();
-        for (index, (name, update)) in self.0.iter().enumerate() {
+        let (mut values, mut parsed_bytes) = (Fields::new(), 0);
+        for (index, (name, update)) in self.updates.iter().enumerate() {
             let value = match (values.remove(*name), find_json(name)) {
                 (None, _) if earlier_patch.contains_field(name) => {
                     earlier_patch.set.get(*name).cloned().unwrap_or_default()
                 }
-                (None, Some(json)) => parse_json(json).map_err(report_corruption)?,
+                (None, Some(json)) => {
+                    parsed_bytes += estimate_parsed_bytes(json);
+                    // `add` also keeps the encoding of each element in a hash table.
+                    let copy_count = if matches!(update, Update::Add(_)) { 2 } else { 1 };
+                    self.memory.lock().grow_to(copy_count * parsed_bytes)?;
+                    parse_json(json).map_err(report_corruption)?
+                }
                 (value, _) => value.unwrap_or_default(),
             };
             let value = update
