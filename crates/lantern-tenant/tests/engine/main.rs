@@ -14,6 +14,7 @@ mod graph;
 mod heap;
 mod indexing;
 mod inherited_quantizers;
+mod isolation;
 mod large_rows;
 mod load_tickets;
 mod maintenance;

@@ -18,6 +18,8 @@ use crate::support::Owner;
 /// Each holder serves all owners of a test, and so keeps values from other epochs and positions.
 pub struct RandomShards {
     holders: Vec<Arc<Holder>>,
+    /// Whether the coordinator keeps some of the stored runs.
+    keeps_runs: bool,
 }
 
 struct Holder {
@@ -34,6 +36,15 @@ struct HolderSearcher {
 
 impl RandomShards {
     pub fn new(owner: &Owner, holder_count: usize) -> Arc<Self> {
+        Self::create_holders(owner, holder_count, true)
+    }
+
+    /// Puts every stored run into one of two shards.
+    pub fn for_all_parts(owner: &Owner) -> Arc<Self> {
+        Self::create_holders(owner, 2, false)
+    }
+
+    fn create_holders(owner: &Owner, holder_count: usize, keeps_runs: bool) -> Arc<Self> {
         let create_holder = |index| {
             let runtime = Runtime::new_simulated(100 + index as u64);
             let bucket = owner.client.create_client("holder").open_bucket(&runtime);
@@ -43,7 +54,7 @@ impl RandomShards {
             Arc::new(Holder { encoder: ShardEncoder::default(), cache, request_count: 0.into() })
         };
         let holders = (0..holder_count).map(create_holder).collect();
-        Arc::new(Self { holders })
+        Arc::new(Self { holders, keeps_runs })
     }
 }
 
@@ -62,7 +73,7 @@ impl ShardRouter for RandomShards {
                 && (part.get_kind() == PartKind::Stored || seed.is_multiple_of(4))
             {
                 let hash = XxHash64::oneshot(seed, &index.to_le_bytes()) as usize;
-                groups[hash % (self.holders.len() + 1)].push(index);
+                groups[hash % (self.holders.len() + usize::from(self.keeps_runs))].push(index);
             }
         }
         let create_shard = |(holder, part_indexes): (&Arc<Holder>, Vec<usize>)| Shard {
