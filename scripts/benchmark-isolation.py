@@ -41,11 +41,11 @@ Json = dict[str, Any]
 
 
 def send_request(port: int, path: str, body: Json | bytes = b"", method: str = "POST") -> int:
-    """Returns the HTTP status, or 0 if the connection failed."""
+    """Returns the HTTP status, or 0 if the connection failed. A relative `path` starts with a tenant."""
     payload = body if isinstance(body, bytes) else encode_json(body)
     connection = http.client.HTTPConnection("127.0.0.1", port, timeout=REQUEST_TIMEOUT_SECONDS)
     with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
-        connection.request(method, f"/v1/tenants/{path}", payload)
+        connection.request(method, path if path.startswith("/") else f"/v1/tenants/{path}", payload)
         response = connection.getresponse()
         while response.read(1 << 20):
             pass
@@ -559,6 +559,80 @@ def keep_many_connections_open(experiment: Experiment) -> None:
     with experiment.measure_tenant():
         for _ in range(19_000):
             experiment.send_without_reading("heavy/query", len(body), body)
+
+
+def repeat_after_timeouts(experiment: Experiment, *queries: Json) -> None:
+    """Work that outlived its timeout would accumulate, and take all threads."""
+    with experiment.measure_tenant():
+        for query in queries:
+            body = {"timeout_ms": 300, "queries": [query]}
+            experiment.send_concurrently("query", 4, functools.partial(encode_json, body), 4)
+        time.sleep(2)
+
+
+@register_load
+def aggregate_long_arrays(experiment: Experiment) -> None:
+    """One row is in 250,000 groups, and adds 200,000 numbers to each."""
+    experiment.load_rows(1, 1, lambda _: {"a": list(range(500)), "b": list(range(500)), "c": [1] * 200_000})
+    aggregate = {"type": "aggregate", "group_by": ["a", "b"], "metrics": {"total": {"sum": "c"}}}
+    repeat_after_timeouts(experiment, aggregate)
+
+
+@register_load
+def filter_long_arrays(experiment: Experiment) -> None:
+    """Each operator of a filter tests each of the 400,000 elements of a row or an edge."""
+    fields = {"a": [0] * 400_000}
+    experiment.load_rows(3, 1, lambda _: fields)
+    edge = {"op": "upsert_edge", "source": "00000000", "label": "l", "target": "00000001", "fields": fields}
+    experiment.send_until_accepted("heavy/commit", create_commit([edge]))
+    element_filter = {"$or": [{"$not": {"$lt": bound}} for bound in range(1, 120)]}
+    edge_filter = {"$or": [{"a": {"$gt": bound}} for bound in range(1, 250)]}
+    repeat_after_timeouts(
+        experiment,
+        {"type": "count", "filter": {"a": {"$elemMatch": element_filter}}},
+        {"type": "edges", "edge_filter": edge_filter},
+        {"type": "pagerank", "start": "00000000", "edge_filter": edge_filter},
+    )
+
+
+@register_load
+def send_long_edge_filters(experiment: Experiment) -> None:
+    query = {"type": "edges", "edge_filter": {"a": {"$in": list(range(900_000))}}}
+    with experiment.measure_tenant():
+        experiment.send_concurrently("query", 8, lambda: create_queries(query, 1))
+
+
+@register_load
+def search_phrases_with_patterns(experiment: Experiment) -> None:
+    """Each of the 128 words of the phrase matches each of the 170,000 words of a row."""
+    experiment.send_until_accepted("heavy", {"text": {"body": {"language": "none"}}}, "PUT")
+    experiment.load_rows(4, 1, lambda _: {"body": ("xxxxx " * 120 + "y ") * 1400})
+    phrase = {"field": "body", "query": "xxxxx " * 128, "match": "phrase"}
+    searches = [{"type": "search", "text": {**phrase, option: True}} for option in ["prefix", "fuzzy"]]
+    repeat_after_timeouts(experiment, *searches)
+
+
+def search_four_tenants(experiment: Experiment, row_count: int, fields: Json, request_count: int) -> None:
+    """Each request has 32 searches that return one short field of `row_count` rows."""
+    names = [f"tenant{index}" for index in range(4)]
+    rows = [{"op": "upsert", "id": str(i), "fields": {"body": "x", **fields}} for i in range(row_count)]
+    for name in names:
+        experiment.send_until_accepted(name, {"text": {"body": {}}}, "PUT")
+        experiment.send_until_accepted(f"{name}/commit", create_commit(rows))
+    search = {"type": "search", "text": {"field": "body", "query": "x"}, "select": ["body"]}
+    tenants = [{"name": name} for name in names]
+    body = encode_json({"tenants": tenants, "queries": [{**search, "limit": row_count}] * 32})
+    send_to_paths(experiment, "POST", [("/v1/query", body)] * request_count)
+
+
+@register_load
+def search_large_rows_of_several_tenants(experiment: Experiment) -> None:
+    search_four_tenants(experiment, 30, {"data": "x" * 1_000_000}, request_count=8)
+
+
+@register_load
+def search_many_rows_of_several_tenants(experiment: Experiment) -> None:
+    search_four_tenants(experiment, 10_000, {}, request_count=24)
 
 
 def main() -> int:
