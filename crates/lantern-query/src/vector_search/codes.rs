@@ -132,9 +132,9 @@ impl<'a> CodeScan<'a> {
     async fn scan_round(&mut self, mut includes_memory_parts: bool) -> Result<(), RunError> {
         while includes_memory_parts || self.runs.iter().any(RunScan::has_pending_lists) {
             let threshold = self.shortlist.get_threshold();
-            let mut loads = Vec::new();
+            let (mut loads, mut byte_count) = (Vec::new(), 0);
             for run in &mut self.runs {
-                if !run.start_step(threshold) {
+                if !run.start_step(threshold, &mut byte_count) {
                     loads.push(Box::pin(run.load_lists()));
                 }
             }

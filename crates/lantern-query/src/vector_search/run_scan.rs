@@ -13,7 +13,7 @@ use lantern_threshold::Threshold;
 
 use super::codes::{AllowedRows, PendingList};
 
-/// The stored codes of one run that one step covers. It holds those that it downloads.
+/// The stored codes of all runs that one step covers. It holds those that it downloads.
 const MAX_STEP_BYTES: Threshold = Threshold::new(48 << 20, 1..=1024);
 
 /// These three size the first round. They affect only how low the threshold is at which the second round
@@ -144,11 +144,11 @@ impl<'a> RunScan<'a> {
     }
 
     /// Moves pending lists into a new step, except those that have no key up to `threshold`. Returns
-    /// whether their codes are resident. If not, the caller must call [`Self::load_lists`].
-    pub fn start_step(&mut self, threshold: f64) -> bool {
+    /// whether their codes are resident. If not, the caller must call [`Self::load_lists`]. `byte_count` is
+    /// the stored size of the lists that all runs have in this step.
+    pub fn start_step(&mut self, threshold: f64, byte_count: &mut usize) -> bool {
         self.step = Step::default();
-        let mut byte_count = 0;
-        while !MAX_STEP_BYTES.is_reached_by(byte_count)
+        while !MAX_STEP_BYTES.is_reached_by(*byte_count)
             && let Some(rank) = self.pending_ranks.next()
         {
             let min_key = self.ranking.compute_min_key(rank);
@@ -157,7 +157,7 @@ impl<'a> RunScan<'a> {
                 continue;
             }
             let list_index = self.query.get_ranked_lists()[rank].geometry.list_index;
-            byte_count += self.index.get_list_bytes(list_index);
+            *byte_count += self.index.get_list_bytes(list_index);
             self.step.ranks.push((rank, min_key));
             self.step.list_indexes.push(list_index);
         }
