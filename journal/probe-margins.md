@@ -1,5 +1,7 @@
 # Which lists a vector search scans
 
+Release 0.4.1 has replaced this design with [proven bounds](list-bounds.md).
+
 ## Problem
 
 A model tester measured a recall@10 of 0.34 to 0.9 when the nearest rows were outliers of their lists: a few texts among images, or rows between

@@ -1,5 +1,7 @@
 # Less care for the last candidates of a vector search
 
+Release 0.4.1 has replaced this design with [one confidence for all candidates](list-bounds.md).
+
 ## Problem
 
 A hybrid search asks the vector side for 100 candidates, and the [cascade](vector-cascade.md) gave the hundredth the same error bound as the first. On text embeddings, a quarter of all rows passed their heads.
