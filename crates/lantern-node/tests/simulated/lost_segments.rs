@@ -86,6 +86,11 @@ async fn successor_that_has_missed_the_reports_learns_of_lost_segments_from_any_
         }
         tokio::time::sleep(std::time::Duration::from_millis(400)).await;
         lose_newest_segments(&cluster, owner);
+        // The informed node would otherwise leave its evidence in a seal of its own.
+        let store = cluster.get_node(informed_node).store;
+        store.set_connectivity(Connectivity::RequestsLost);
+        sleep_seconds(10).await;
+        store.set_connectivity(Connectivity::Connected);
         sleep_seconds(10).await;
         let reply = cluster.call_operation(informed_node, TENANT, Describe).await;
         assert_eq!(reply.body["error"]["code"], "corruption", "{informed_offset}: {reply:?}");
