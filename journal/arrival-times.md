@@ -17,10 +17,10 @@ in both directions. It [missed](bugs/expired-writes-in-the-kernel.md) every wait
 
 ## Details that the first design missed
 
-- HTTP/2 reads the whole socket before it starts the first request, and reads again between requests. The bound of buffered bytes therefore lasts until the connection's poll has ended with a pending read.
+- HTTP/2 reads the whole socket before it starts the first request, and reads again between requests. The bound of buffered bytes therefore lasts until the end of a poll that has read again.
 - A pending read is no evidence of an empty socket, because Tokio answers it from its own readiness flags.
 - A sender that flow control or the TLS handshake has blocked has older requests in its own queue, and a paused virtual machine has them in its network device. So a socket that was unattended for a second
-  keeps its old bound for 3 s or 0.2 s. These two times are estimates. Unlike the old rule, they apply only to connections that existed during the wait.
+  keeps its old bound for 3 s. That time is an estimate. Unlike the old rule, it applies only to connections that existed during the wait.
 - The deadline cannot simply count from the head, because an upload may take 120 s. The time that the node waits for the client is added to the arrival time, unless one wait reaches 10 s.
 - Queries keep counting their `timeout_ms` from the read, because the bound is up to 100 ms early.
 

@@ -82,7 +82,8 @@ def test_write_expires_at_every_stage_but_a_slow_upload_succeeds(tmp_path):
         )
         descriptor_limit = DelayedWrites(cleanup, exhausted, "descriptors")
         stalled_upload, slow_upload = (DelayedWrites(cleanup, healthy, stage) for stage in ["stalled", "slow"])
-        for writes in [socket_buffer, buffered_head, partial_body, stalled_upload, slow_upload]:
+        stalled_head = DelayedWrites(cleanup, healthy, "line")
+        for writes in [socket_buffer, buffered_head, partial_body, stalled_upload, slow_upload, stalled_head]:
             writes.open_connections(wait_for_accept=True)
 
         partial_body.send_bytes(end=-1)
@@ -97,6 +98,7 @@ def test_write_expires_at_every_stage_but_a_slow_upload_succeeds(tmp_path):
             writes.send_bytes()
         for writes in [buffered_head, stalled_upload]:
             writes.send_bytes(end=-1)
+        stalled_head.send_bytes(end=10)
         # Only the commits have bodies that can be large.
         slow_upload.connections = {kind: slow_upload.connections[kind] for kind in ["commit", "batch"]}
         slow_upload.send_bytes(end=-WAIT_SECONDS)
@@ -105,6 +107,7 @@ def test_write_expires_at_every_stage_but_a_slow_upload_succeeds(tmp_path):
             slow_upload.send_bytes(offset, offset + 1 or None)
 
         stalled_upload.send_bytes(start=-1)
+        stalled_head.send_bytes(start=10)
         resource.prlimit(exhausted_pid, resource.RLIMIT_NOFILE, file_limits)
         os.kill(paused_pid, signal.SIGCONT)
         # These bodies end when the node has long read its backlog.
@@ -113,7 +116,8 @@ def test_write_expires_at_every_stage_but_a_slow_upload_succeeds(tmp_path):
             writes.send_bytes(start=-1)
 
         assert slow_upload.read_statuses() == {"commit": 200, "batch": 200}
-        expired = [accept_queue, socket_buffer, buffered_head, partial_body, descriptor_limit, stalled_upload]
+        expired = [accept_queue, socket_buffer, buffered_head, partial_body, descriptor_limit]
+        expired += [stalled_upload, stalled_head]
         statuses = {writes.stage: writes.read_statuses() for writes in expired}
         assert statuses == {writes.stage: dict.fromkeys(WRITE_KINDS, 503) for writes in expired}
         assert {tenant.describe()["position"] for writes in expired for tenant in writes.tenants.values()} == {1}

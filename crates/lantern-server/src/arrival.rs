@@ -9,6 +9,7 @@
 //! newest timestamp, so one late byte or a FIN would make every request before it look new.
 
 mod backlog;
+mod framing;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -36,14 +37,19 @@ use tokio::time::MissedTickBehavior;
 
 pub(crate) use self::{
     backlog::SocketBacklog,
+    framing::FrameTracker,
     socket::{MonitoredSocket, SocketMonitor},
 };
 
 /// An arrival time is too early by up to this interval, while the node keeps up with its sockets.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// An upload that delivers nothing for this long has stalled, which counts against its deadline.
-const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+/// A client that sends nothing of a request for this long has stalled, which counts against the deadline.
+const MIN_STALL_DURATION: Duration = Duration::from_secs(10);
+
+/// An HTTP/2 stream can stall while its connection carries other bytes. So the wait for a frame is also
+/// limited to [`MIN_STALL_DURATION`], and as much again for each of these in its size.
+const MIN_PROGRESS_BYTES: usize = 16 << 10;
 
 /// An extension of each request. It advances while the request's body is read.
 #[derive(Clone)]
@@ -82,11 +88,11 @@ struct TrackedBody<B> {
     body: B,
     arrival_time: ArrivalTime,
     backlog: Arc<SocketBacklog>,
-    /// [`SocketBacklog::get_idle_duration`] when the wait for the next frame began.
+    /// [`SocketBacklog::get_progress_duration`] when the wait for the next frame began.
     wait_start: Option<Duration>,
 }
 
-impl<B: HttpBody + Unpin> HttpBody for TrackedBody<B> {
+impl<B: HttpBody<Data = Bytes> + Unpin> HttpBody for TrackedBody<B> {
     type Data = B::Data;
     type Error = B::Error;
 
@@ -96,10 +102,15 @@ impl<B: HttpBody + Unpin> HttpBody for TrackedBody<B> {
     ) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
         let frame = Pin::new(&mut self.body).poll_frame(context);
         if frame.is_pending() {
-            self.wait_start = self.wait_start.or_else(|| Some(self.backlog.get_idle_duration()));
+            self.wait_start =
+                self.wait_start.or_else(|| Some(self.backlog.get_progress_duration()));
         } else if let Some(wait_start) = self.wait_start.take() {
-            let wait = self.backlog.get_idle_duration() - wait_start;
-            if wait < MAX_PROGRESS_INTERVAL {
+            let wait = self.backlog.get_progress_duration() - wait_start;
+            let byte_count = match &frame {
+                Poll::Ready(Some(Ok(frame))) => frame.data_ref().map_or(0, Bytes::len),
+                _ => 0,
+            };
+            if wait < MIN_STALL_DURATION * (1 + byte_count / MIN_PROGRESS_BYTES) as u32 {
                 let mut arrival_time = self.arrival_time.0.lock();
                 *arrival_time = arrival_time.add_duration(wait);
             }

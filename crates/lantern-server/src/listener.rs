@@ -161,7 +161,6 @@ async fn serve_socket(
         Some(acceptor) => {
             let handshake = backlog.run_connection(acceptor.accept(socket));
             let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-            backlog.finish_handshake();
             Box::pin(serve_connection(stream, backlog, state, watcher, head_permits)).await
         }
         None => {
@@ -235,6 +234,7 @@ async fn serve_connection(
         true => HeadTimeoutStream::new(stream, STALL_TIMEOUT, None),
         false => HeadTimeoutStream::new(stream, UNRESERVED_CONNECTION_LIFETIME, Some(head_permits)),
     };
+    let stream = stream.with_backlog(backlog.clone());
     let phase = stream.get_phase();
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(STALL_TIMEOUT));

@@ -1,56 +1,65 @@
 //! Derives the earliest arrival of a connection's next request from the times when its socket was empty.
+//!
+//! A connection is *interrupted* if the node does not attend to its socket, or if its client stalls in
+//! the middle of a TLS record, an HTTP/2 frame or a request head. Whatever it delivers until
+//! [`DRAIN_DURATION`] after an interruption counts as having arrived before that.
 
 use std::{pin::pin, time::Duration};
 
 use lantern_runtime::Timestamp;
 use parking_lot::Mutex;
 
-/// A socket that is not seen empty for this long has been unattended. Its sender may then have older
-/// requests outside the socket, so the bound from before stays in force for one of the next two times.
+use super::MIN_STALL_DURATION;
+
+/// A socket that is not seen empty for this long has been unattended.
 const MIN_UNATTENDED_DURATION: Duration = Duration::from_secs(1);
 
-/// If the whole host was paused, the packets in its network device reach the socket within this time.
-const DEVICE_DRAIN_DURATION: Duration = Duration::from_millis(200);
-
-/// A sender that was blocked by flow control or by the TLS handshake gets this time to send its queue.
-const SENDER_DRAIN_DURATION: Duration = Duration::from_secs(3);
-
-/// Fewer unread bytes fill no receive window.
-const MIN_WINDOW_BYTES: usize = 16 << 10;
+/// Flow control, the TLS handshake or a pause of the whole host may have kept older requests in the
+/// client. It gets this time to send or retransmit them.
+const DRAIN_DURATION: Duration = Duration::from_secs(3);
 
 pub(crate) struct SocketBacklog(Mutex<BacklogState>);
 
 struct BacklogState {
     /// When the socket was last seen empty.
     empty_time: Timestamp,
-    /// The bytes that have been read since then.
-    read_bytes: usize,
-    is_in_handshake: bool,
-    /// The `empty_time` before an unattended period, and the monotonic time until which it applies.
-    retained_bound: Option<(Timestamp, Duration)>,
+    /// The start of the latest interruption, and the monotonic time until which it is the bound.
+    interruption: Option<(Timestamp, Duration)>,
     /// The bound of the oldest bytes that TLS or HTTP have read, and may not have passed to a request.
     buffered_bound: Option<Timestamp>,
-    /// Whether the last read found nothing. TLS and HTTP read only when they have no complete frame.
-    is_read_pending: bool,
-    idle_duration: Duration,
+    /// The bound of the bytes of the last read, which is `None` if that was pending.
+    last_read_bound: Option<Timestamp>,
+    /// `empty_time` when the last bytes were read.
+    last_input_time: Timestamp,
+    /// Whether the last bytes have ended inside a record, a frame or a head.
+    has_incomplete_input: bool,
+    /// The time since the last bytes in which the node has attended to the socket.
+    silent_duration: Duration,
+    /// The sum of the silent durations that were no stalls.
+    progress_duration: Duration,
 }
 
 impl BacklogState {
     fn get_unread_bound(&self) -> Timestamp {
-        self.retained_bound.map_or(self.empty_time, |(bound, _)| bound)
+        self.interruption.map_or(self.empty_time, |(start_time, _)| start_time)
+    }
+
+    fn record_interruption(&mut self, start_time: Timestamp, end_time: Timestamp) {
+        self.interruption.get_or_insert((start_time, end_time.monotonic_time + DRAIN_DURATION));
     }
 }
 
 impl SocketBacklog {
-    pub(super) fn new(connect_time: Timestamp, is_in_handshake: bool) -> Self {
+    pub(super) fn new(connect_time: Timestamp) -> Self {
         Self(Mutex::new(BacklogState {
             empty_time: connect_time,
-            read_bytes: 0,
-            is_in_handshake,
-            retained_bound: None,
+            interruption: None,
             buffered_bound: None,
-            is_read_pending: false,
-            idle_duration: Duration::ZERO,
+            last_read_bound: None,
+            last_input_time: connect_time,
+            has_incomplete_input: false,
+            silent_duration: Duration::ZERO,
+            progress_duration: Duration::ZERO,
         }))
     }
 
@@ -60,9 +69,14 @@ impl SocketBacklog {
         state.buffered_bound.unwrap_or(state.get_unread_bound())
     }
 
-    /// Returns the total time in which the node has kept up with the socket.
-    pub(super) fn get_idle_duration(&self) -> Duration {
-        self.0.lock().idle_duration
+    /// Returns a time before which no byte has arrived that is still in the socket.
+    pub(super) fn get_unread_bound(&self) -> Timestamp {
+        self.0.lock().get_unread_bound()
+    }
+
+    /// Returns the total time in which the node has waited for a client that went on sending.
+    pub(super) fn get_progress_duration(&self) -> Duration {
+        self.0.lock().progress_duration
     }
 
     /// Records that the socket was empty at `time` or later.
@@ -72,48 +86,52 @@ impl SocketBacklog {
         let Some(interval) = time.monotonic_time.checked_sub(previous_time.monotonic_time) else {
             return;
         };
-        state.retained_bound.take_if(|(_, end_time)| *end_time <= time.monotonic_time);
-        if time.measure_time_since(previous_time) < MIN_UNATTENDED_DURATION {
-            state.idle_duration += interval;
-        } else {
-            let drain_duration = match state.is_in_handshake || state.read_bytes >= MIN_WINDOW_BYTES
-            {
-                true => SENDER_DRAIN_DURATION,
-                false => DEVICE_DRAIN_DURATION,
-            };
-            state
-                .retained_bound
-                .get_or_insert((previous_time, time.monotonic_time + drain_duration));
+        state.interruption.take_if(|(_, end_time)| *end_time <= time.monotonic_time);
+        match time.measure_time_since(previous_time) < MIN_UNATTENDED_DURATION {
+            true => state.silent_duration += interval,
+            false => state.record_interruption(previous_time, time),
         }
-        (state.empty_time, state.read_bytes) = (time, 0);
+        state.empty_time = time;
     }
 
-    /// Records a read of `byte_count` bytes, which is `None` if the read is pending. `bound` is the
-    /// result of [`Self::get_earliest_arrival`] before that read.
-    pub(super) fn record_read(&self, bound: Timestamp, byte_count: Option<usize>) {
+    /// Records a read that has returned bytes. `bound` is [`Self::get_unread_bound`] before that read.
+    pub(super) fn record_read(&self, mut bound: Timestamp) {
         let mut state = self.0.lock();
-        state.is_read_pending = byte_count.is_none();
-        if let Some(byte_count) = byte_count {
-            state.read_bytes += byte_count;
-            state.buffered_bound = Some(bound);
+        let silent_duration = std::mem::take(&mut state.silent_duration);
+        if silent_duration < MIN_STALL_DURATION {
+            state.progress_duration += silent_duration;
         }
+        let end_time = state.empty_time;
+        let start_time = std::mem::replace(&mut state.last_input_time, end_time);
+        if std::mem::take(&mut state.has_incomplete_input)
+            && end_time.measure_time_since(start_time) >= MIN_STALL_DURATION
+        {
+            state.interruption = None;
+            state.record_interruption(start_time, end_time);
+            bound = start_time;
+        }
+        state.last_read_bound = Some(bound);
+        state.buffered_bound.get_or_insert(bound);
     }
 
-    pub(crate) fn finish_handshake(&self) {
-        self.0.lock().is_in_handshake = false;
+    pub(super) fn record_pending_read(&self) {
+        self.0.lock().last_read_bound = None;
     }
 
-    /// Runs the TLS handshake or the HTTP `connection` of this socket.
-    /// HTTP/2 reads all that it can before it starts the first
-    /// request, so the bound of the bytes that it has read ends only with its poll.
+    /// Records that a read is pending in the middle of a record, a frame or a head.
+    pub(crate) fn record_incomplete_input(&self) {
+        self.0.lock().has_incomplete_input = true;
+    }
+
+    /// Runs the TLS handshake or the HTTP `connection` of this socket. Both read only when they have no
+    /// complete frame, so only the bytes of their last read can be waiting after a poll. Within a poll,
+    /// HTTP/2 reads all that it can before it starts the first request.
     pub(crate) async fn run_connection<F: Future>(&self, connection: F) -> F::Output {
         let mut connection = pin!(connection);
         std::future::poll_fn(|context| {
             let result = connection.as_mut().poll(context);
             let mut state = self.0.lock();
-            if state.is_read_pending {
-                state.buffered_bound = None;
-            }
+            state.buffered_bound = state.last_read_bound;
             result
         })
         .await

@@ -16,7 +16,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use super::{SAMPLE_INTERVAL, SocketBacklog};
+use super::{FrameTracker, SAMPLE_INTERVAL, SocketBacklog};
 
 /// One system call checks this many sockets. It must be below the limit of open files.
 const SOCKETS_PER_POLL: usize = 128;
@@ -39,9 +39,10 @@ impl SocketMonitor {
         has_tls: bool,
     ) -> io::Result<MonitoredSocket> {
         let connect_time = self.runtime.read_timestamp().subtract_duration(read_age(&stream)?);
-        let backlog = Arc::new(SocketBacklog::new(connect_time, has_tls));
+        let backlog = Arc::new(SocketBacklog::new(connect_time));
         self.new_sockets.lock().push((stream.as_raw_fd(), Arc::downgrade(&backlog)));
-        Ok(MonitoredSocket { stream, backlog, runtime: self.runtime.clone() })
+        let tls_records = has_tls.then(FrameTracker::for_tls);
+        Ok(MonitoredSocket { stream, backlog, tls_records, runtime: self.runtime.clone() })
     }
 
     pub(crate) async fn run_sampling(&self) {
@@ -102,6 +103,7 @@ fn read_age(_stream: &TcpStream) -> io::Result<Duration> {
 pub(crate) struct MonitoredSocket {
     pub stream: TcpStream,
     pub backlog: Arc<SocketBacklog>,
+    tls_records: Option<FrameTracker>,
     runtime: Runtime,
 }
 
@@ -111,12 +113,22 @@ impl AsyncRead for MonitoredSocket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let (bound, time) = (self.backlog.get_earliest_arrival(), self.runtime.read_timestamp());
-        let capacity = buffer.remaining();
+        let (bound, time) = (self.backlog.get_unread_bound(), self.runtime.read_timestamp());
+        let offset = buffer.filled().len();
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
-        self.backlog.record_read(bound, result.is_ready().then(|| capacity - buffer.remaining()));
-        // A pending read proves nothing, because Tokio answers it without a system call.
-        if result.is_ready() && buffer.remaining() > 0 {
+        if result.is_pending() {
+            // This does not prove an empty socket, because Tokio answers it without a system call.
+            self.backlog.record_pending_read();
+            if self.tls_records.as_ref().is_some_and(FrameTracker::is_inside_frame) {
+                self.backlog.record_incomplete_input();
+            }
+            return result;
+        }
+        if let Some(records) = &mut self.tls_records {
+            records.record_bytes(&buffer.filled()[offset..]);
+        }
+        self.backlog.record_read(bound);
+        if buffer.remaining() > 0 {
             self.backlog.record_empty_socket(time);
         }
         result

@@ -71,55 +71,101 @@ async fn every_http2_request_of_a_backlog_is_as_old_as_the_backlog() {
     }
 }
 
+/// Records one poll of the connection, in which it reads bytes and then perhaps finds no more.
+fn record_poll(backlog: &SocketBacklog, is_drained: bool) {
+    futures::executor::block_on(backlog.run_connection(async {
+        backlog.record_read(backlog.get_unread_bound());
+        is_drained.then(|| backlog.record_pending_read());
+    }));
+}
+
 #[test]
-fn bound_outlasts_an_unattended_period_for_longer_if_the_sender_was_blocked() {
-    for (is_in_handshake, byte_count, expected_end_ms) in
-        [(false, 100, 30_200), (false, 64 << 10, 33_000), (true, 100, 33_000)]
+fn bound_outlasts_an_unattended_period_by_3_seconds() {
+    let backlog = SocketBacklog::new(create_timestamp(0));
+    record_samples(&backlog, 0..=5000);
+    record_samples(&backlog, 30_000..=32_900);
+    assert_eq!(backlog.get_earliest_arrival(), create_timestamp(5000));
+    record_samples(&backlog, 33_000..=33_000);
+    assert_eq!(backlog.get_earliest_arrival(), create_timestamp(33_000));
+}
+
+#[test]
+fn only_a_stall_inside_a_frame_interrupts_a_connection() {
+    for (is_incomplete, end_ms, expected_ms) in
+        [(true, 24_000, 0), (true, 9000, 10_000), (false, 24_000, 25_000)]
     {
-        let backlog = SocketBacklog::new(create_timestamp(0), is_in_handshake);
-        record_samples(&backlog, 0..=5000);
-        backlog.record_read(backlog.get_earliest_arrival(), Some(byte_count));
-        backlog.record_read(backlog.get_earliest_arrival(), None);
-        futures::executor::block_on(backlog.run_connection(async {}));
-        record_samples(&backlog, 30_000..=expected_end_ms - 100);
-        assert_eq!(backlog.get_earliest_arrival(), create_timestamp(5000));
-        record_samples(&backlog, expected_end_ms..=expected_end_ms);
-        assert_eq!(backlog.get_earliest_arrival(), create_timestamp(expected_end_ms));
+        let backlog = SocketBacklog::new(create_timestamp(0));
+        record_poll(&backlog, true);
+        is_incomplete.then(|| backlog.record_incomplete_input());
+        record_samples(&backlog, 0..=end_ms);
+        record_poll(&backlog, true);
+        record_samples(&backlog, end_ms..=end_ms + 1000);
+        assert_eq!(backlog.get_earliest_arrival(), create_timestamp(expected_ms));
     }
 }
 
 #[test]
-fn bytes_that_http_has_buffered_keep_their_bound() {
-    let backlog = SocketBacklog::new(create_timestamp(0), false);
-    backlog.record_read(backlog.get_earliest_arrival(), Some(100));
-    futures::executor::block_on(backlog.run_connection(async {}));
-    record_samples(&backlog, 0..=30_000);
-    assert_eq!(backlog.get_earliest_arrival(), create_timestamp(0));
+fn pipelined_requests_have_the_bound_of_their_own_read() {
+    let backlog = SocketBacklog::new(create_timestamp(0));
+    for start_ms in [0, 30_000, 60_000] {
+        record_poll(&backlog, false);
+        record_samples(&backlog, start_ms..=start_ms + 30_000);
+        assert_eq!(backlog.get_earliest_arrival(), create_timestamp(start_ms));
+    }
+}
+
+#[test]
+fn frame_tracker_finds_the_boundaries_however_the_bytes_are_split() {
+    let tls_record = [&[23, 3, 3, 1, 2][..], &[7; 258]].concat();
+    let http2_frame = [&[0, 1, 2, 0, 0, 0, 0, 0, 1][..], &[7; 258]].concat();
+    for (create_tracker, frames) in [
+        (
+            FrameTracker::for_tls as fn() -> _,
+            [tls_record.clone(), vec![23, 3, 3, 0, 0], tls_record],
+        ),
+        (FrameTracker::for_http2, [vec![b'P'; 24], vec![0; 9], http2_frame]),
+    ] {
+        let bytes = frames.concat();
+        let boundaries = [frames[0].len(), frames[0].len() + frames[1].len(), bytes.len()];
+        for chunk_bytes in [1, 2, 7, 1000] {
+            let (mut tracker, mut offset) = (create_tracker(), 0);
+            for chunk in bytes.chunks(chunk_bytes) {
+                tracker.record_bytes(chunk);
+                offset += chunk.len();
+                assert_eq!(tracker.is_inside_frame(), !boundaries.contains(&offset), "{offset}");
+            }
+        }
+    }
 }
 
 #[tokio::test]
 async fn only_an_upload_that_makes_progress_postpones_its_arrival() {
-    for (interval_ms, is_node_paused, expected_ms) in
-        [(5000, false, 30_000), (15_000, false, 0), (5000, true, 0)]
-    {
-        let backlog = Arc::new(SocketBacklog::new(create_timestamp(0), false));
+    // Each case has one frame of `frame_bytes` in 30 s, in which the socket is read at `interval_ms`.
+    for (frame_bytes, interval_ms, is_node_paused, expected_ms) in [
+        (256 << 10, 5000, false, 30_000),
+        (256 << 10, 15_000, false, 0),
+        (256 << 10, 5000, true, 0),
+        (100, 5000, false, 0),
+    ] {
+        let backlog = Arc::new(SocketBacklog::new(create_timestamp(0)));
         let (sender, chunks) = futures::channel::mpsc::unbounded::<Result<Bytes, Infallible>>();
         let request = track_request(Request::new(Body::from_stream(chunks)), &backlog);
         let (head, mut body) = request.into_parts();
+        assert!(futures::poll!(body.frame()).is_pending());
         for end_ms in (1..=30_000 / interval_ms).map(|index| index * interval_ms) {
-            assert!(futures::poll!(body.frame()).is_pending());
             let start_ms = if is_node_paused { end_ms } else { end_ms - interval_ms };
             record_samples(&backlog, start_ms..=end_ms);
-            sender.unbounded_send(Ok("chunk".into())).unwrap();
-            body.frame().await.unwrap().unwrap();
+            record_poll(&backlog, true);
         }
+        sender.unbounded_send(Ok(vec![0; frame_bytes].into())).unwrap();
+        body.frame().await.unwrap().unwrap();
         assert_eq!(get_arrival_time(&head), create_timestamp(expected_ms));
     }
 }
 
 #[lantern_virtual_time::test]
 async fn chunk_of_a_message_stream_has_the_bound_from_before_it_was_buffered() {
-    let backlog = Arc::new(SocketBacklog::new(create_timestamp(0), false));
+    let backlog = Arc::new(SocketBacklog::new(create_timestamp(0)));
     let (sender, chunks) = futures::channel::mpsc::unbounded::<Result<Bytes, Infallible>>();
     let request = Request::post(crate::peer::PEER_PATH).body(Body::from_stream(chunks)).unwrap();
     let (head, body) = track_request(request, &backlog).into_parts();

@@ -19,6 +19,8 @@ use tokio::{
     time::{Instant, Sleep, sleep_until},
 };
 
+use crate::arrival::{FrameTracker, SocketBacklog};
+
 const AWAITING_HEAD: u8 = 0;
 const READING_HEAD: u8 = 1;
 const SERVING: u8 = 2;
@@ -107,12 +109,38 @@ pub(crate) struct HeadTimeoutStream<S> {
     /// If set, the stream waits for the rest of a head only while it has one of these.
     permits: Option<Arc<Semaphore>>,
     pending_head: Option<(Pin<Box<Sleep>>, Option<OwnedSemaphorePermit>)>,
+    /// Is told when the stream waits for the rest of a head or of an HTTP/2 frame.
+    backlog: Option<Arc<SocketBacklog>>,
+    /// The first bytes set it. It has a tracker if they begin the HTTP/2 preface.
+    http2_frames: Option<Option<FrameTracker>>,
 }
 
 impl<S> HeadTimeoutStream<S> {
     pub(crate) fn new(stream: S, timeout: Duration, permits: Option<Arc<Semaphore>>) -> Self {
         let (phase, deadline) = (ConnectionPhase::default(), Instant::now());
-        Self { stream, phase, timeout, deadline, permits, pending_head: None }
+        Self {
+            stream,
+            phase,
+            timeout,
+            deadline,
+            permits,
+            pending_head: None,
+            backlog: None,
+            http2_frames: None,
+        }
+    }
+
+    pub(crate) fn with_backlog(self, backlog: Arc<SocketBacklog>) -> Self {
+        Self { backlog: Some(backlog), ..self }
+    }
+
+    fn has_incomplete_input(&self) -> bool {
+        match &self.http2_frames {
+            Some(Some(frames)) => frames.is_inside_frame(),
+            _ => {
+                self.phase.0.phase.load(Relaxed) == READING_HEAD || self.phase.has_pipelined_head()
+            }
+        }
     }
 
     pub(crate) fn get_phase(&self) -> ConnectionPhase {
@@ -152,8 +180,16 @@ impl<S: AsyncRead + Unpin> AsyncRead for HeadTimeoutStream<S> {
     ) -> Poll<io::Result<()>> {
         let offset = buffer.filled().len();
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        if result.is_pending() && self.has_incomplete_input() {
+            self.backlog.iter().for_each(|backlog| backlog.record_incomplete_input());
+        }
         if result.is_ready() {
-            self.phase.record_read(&buffer.filled()[offset..]);
+            let bytes = &buffer.filled()[offset..];
+            self.phase.record_read(bytes);
+            let detect_http2 = || bytes.starts_with(b"PRI").then(FrameTracker::for_http2);
+            if let Some(frames) = self.http2_frames.get_or_insert_with(detect_http2) {
+                frames.record_bytes(bytes);
+            }
         } else if self.phase.has_pipelined_head() {
             self.deadline = Instant::now() + self.timeout;
             return self.poll_timeout(context);
