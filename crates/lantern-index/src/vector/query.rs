@@ -27,10 +27,10 @@ use crate::prefetch::prefetch;
 /// For signs it is about `sqrt(1 - 2 / pi)`. For fine codes it includes the query's rounding.
 const SIGN_DEVIATION: f32 = 0.61;
 const FINE_DEVIATION: f32 = 0.33;
-/// A bound also allows this many deviations of the error from the query's rounding. That error dominates
-/// only near a centroid, where it exceeds the distances of all near rows. Rows with similar sign codes
-/// share it, so one excess would reject all nearest rows at once.
-const ROUNDING_CONFIDENCE: f32 = 6.0;
+/// A bound allows the worst case of the query's rounding unless the variance of the code's own error is this
+/// many times larger. Near a centroid, the residuals of a tight cluster are mostly the centroid's rounding
+/// error. Their signs can then follow the query's rounding error, so that its terms do not cancel.
+const MIN_CODE_VARIANCE_RATIO: f32 = 4.0;
 /// The relative error of the `f32` arithmetic in an estimate.
 pub(super) const ROUNDING_ERROR: f32 = 1e-6;
 /// The absolute error of an estimate for a vector whose squared norm underflows.
@@ -209,11 +209,11 @@ impl<'a> RunQuery<'a> {
         let factor = length / bit_count as f32;
         let rounding_variance = self.sign_step.powi(2) / 12.0 * length * factor;
         let code_variance = (SIGN_DEVIATION * SIGN_DEVIATION + factor - 1.0) * squared_distance;
-        let error =
-            self.confidence.get_sign_deviation_count() * (code_variance + rounding_variance).sqrt();
-        let rounding_error = ROUNDING_CONFIDENCE * rounding_variance.sqrt();
-        // The comparison keeps a NaN in `error`, which rejects nothing.
-        if rounding_error > error { rounding_error } else { error }
+        let deviation_count = self.confidence.get_sign_deviation_count();
+        match code_variance >= MIN_CODE_VARIANCE_RATIO * rounding_variance {
+            true => deviation_count * (code_variance + rounding_variance).sqrt(),
+            false => deviation_count * code_variance.sqrt() + length * self.sign_step / 2.0,
+        }
     }
 
     /// Prepares the query for the fine codes of one list. It is taken relative to the centroid before

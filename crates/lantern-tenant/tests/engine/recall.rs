@@ -493,3 +493,24 @@ async fn every_search_finds_its_nearest_rows_on_a_circle() {
         assert!(found_count >= 9, "found_count is {found_count} for the query {query:?}");
     }
 }
+
+/// The rotation maps some axes to few distinct values. The rounding errors of a centroid and of a query far
+/// along such an axis are then correlated.
+#[lantern_virtual_time::test]
+async fn searches_and_pages_are_exact_in_clusters_that_are_far_apart_along_an_axis() {
+    for (metric, axis) in [("euclidean", 107), ("euclidean", 18), ("cosine", 107)] {
+        let mut vectors = sample_centers(&mut StdRng::seed_from_u64(1), 9020, 128);
+        vectors.iter_mut().step_by(2).for_each(|vector| vector[axis] += 1e5);
+        let (queries, rows) = vectors.split_at(20);
+        let owner = create_compacted_owner(metric, rows).await;
+        for query in queries {
+            let mut search = create_vector_search(query, 10);
+            let ids = find_ids(&owner, &search).await;
+            search["offset"] = 0.into();
+            let page_ids = find_ids(&owner, &search).await;
+            search["vector"]["exact"] = true.into();
+            let expected = find_ids(&owner, &search).await;
+            assert_eq!([&ids, &page_ids], [&expected; 2], "{metric}, axis {axis}");
+        }
+    }
+}
