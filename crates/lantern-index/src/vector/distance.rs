@@ -118,7 +118,11 @@ impl QueryVector {
                     (1.0 - dot / (self.squared_norm * squared_norm).sqrt()).clamp(0.0, 2.0)
                 }
                 Metric::Dot => 0.0 - sum_terms(&self.bytes, vector, |q, x| q * x),
-                Metric::Euclidean => sum_terms(&self.bytes, vector, |q, x| (q - x) * (q - x)),
+                Metric::Euclidean => {
+                    // Two sums can have the same square root. Their rows tie, so their keys must too.
+                    let distance = sum_terms(&self.bytes, vector, |q, x| (q - x) * (q - x)).sqrt();
+                    distance * distance
+                }
             },
         )
     }

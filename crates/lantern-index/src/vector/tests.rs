@@ -154,6 +154,14 @@ fn distances_follow_their_definitions() {
 }
 
 #[test]
+fn rows_at_the_same_euclidean_distance_have_the_same_key() {
+    let query = QueryVector::new(Metric::Euclidean, encode_values([0.0, 0.0]));
+    let keys = [0.0, 0.5f32.powi(26)].map(|value| query.compute_key(&encode_values([1.0, value])));
+    assert_eq!(keys.map(|key| query.convert_to_distance(key)), [1.0; 2]);
+    assert_eq!(keys[0], keys[1]);
+}
+
+#[test]
 fn deviations_predict_the_errors_of_estimates() {
     for metric in METRICS {
         for (dimension_count, mean, scale) in [(768, 0.0, 1.0), (100, 5.0, 1e30), (900, 1.0, 1e-30)]
