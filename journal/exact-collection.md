@@ -18,3 +18,6 @@ A damaged root keeps every object with one of its names, as before. A stale list
 
 **A side effect.** A new database has no swept day, so it is swept after 100 s. That erased the row of `daily_sweep_erases_a_deleted_tenant_whose_reminder_is_lost` early, and could hide a leak in any other test.
 The harness of the simulated tests therefore stores the present day when it starts a cluster.
+
+**A failed seed.** One of 1,183 new seeds with `--history` reported a run that was not deleted. It belonged to a live tenant: the bucket had held the manifest write of a copy until 9 s after the simulation's
+deletion of that name got 404. The copy's first attempts had no reply, so that is allowed, and the simulation's check is wrong for this order.
