@@ -81,6 +81,7 @@ fn tenant_with_shrunk_thresholds_matches_the_reference_model_on_both_sides_of_ea
     });
     let list_uncovered =
         |name| counts.borrow().list_uncovered(&format!("crates/lantern-{name}/src"));
-    let uncovered = ["index", "run", "snapshot", "query"].map(|name| list_uncovered(name).unwrap());
+    let uncovered = ["index", "run", "snapshot", "query", "scheduler"]
+        .map(|name| list_uncovered(name).unwrap());
     assert!(uncovered.concat().is_empty(), "{uncovered:#?}");
 }
