@@ -31,9 +31,9 @@ use crate::traversal::{FilterResolution, Visibility, resolve_filter};
 use crate::{aggregate, count, edges, get, pagerank, scan, search, traversal};
 
 /// The entries of one row in the rankings of a query, and its slot in the result.
-const CANDIDATE_BYTES: usize = 512;
+const CANDIDATE_BYTES: usize = 320;
 /// A candidate of one shard, in the decoded reply and in the merged list.
-const SHARD_CANDIDATE_BYTES: usize = 96;
+const SHARD_CANDIDATE_BYTES: usize = 48;
 
 pub(crate) struct Execution<'a> {
     pub snapshot: &'a Snapshot,
