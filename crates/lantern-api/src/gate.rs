@@ -19,11 +19,13 @@ pub enum Gate {
     Quota,
     /// The tenant's transactions that are evaluated one at a time have a persistent backlog.
     Transactions,
+    /// Too many tenants are waiting to be opened or created.
+    Openings,
 }
 
 impl Gate {
     /// The values of `gate` in errors and metrics, in the order of the variants.
-    pub const NAMES: [&str; 8] = [
+    pub const NAMES: [&str; 9] = [
         "cpu",
         "bucket_reads",
         "memory",
@@ -32,6 +34,7 @@ impl Gate {
         "operations",
         "quota",
         "transactions",
+        "openings",
     ];
 }
 

@@ -266,13 +266,13 @@ impl Log {
     /// Soon deletes the blobs of `tenant` that a crash left behind: uploaded but never logged, or
     /// covered but not deleted. Takeovers and deletes do this by themselves; any node may.
     pub fn schedule_blob_sweep(&self, tenant: &TenantName) {
-        let tenant = tenant.clone();
-        self.run_in_background(Duration::ZERO, move |log| {
-            let tenant = tenant.clone();
-            async move {
-                sleep(SWEEP_DELAY).await;
-                let max_delay = SWEEP_DELAY.mul_f64(log.0.runtime.random_fraction() / 2.0);
-                log.sweep_blobs(&tenant, max_delay).await
+        let (log, tenant) = (self.clone(), tenant.clone());
+        self.0.blob_sweeps.schedule_job(SWEEP_DELAY, move || async move {
+            let max_delay = SWEEP_DELAY.mul_f64(log.0.runtime.random_fraction() / 2.0);
+            match log.sweep_blobs(&tenant, max_delay).await {
+                Ok(()) => {}
+                Err(LogError::Bucket(_)) => log.schedule_blob_sweep(&tenant),
+                Err(error) => tracing::error!(%error, "collection failed"),
             }
         });
     }

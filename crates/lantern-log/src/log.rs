@@ -8,8 +8,8 @@ use lantern_runtime::Runtime;
 use parking_lot::Mutex;
 
 use crate::{
-    FlushPolicy, KeyHasher, LogError, NodeIdentity, RequestRates, SharedListing, StoredManifest,
-    Stream, StreamId, store::Store, tail::TailCache,
+    DelayedJobs, FlushPolicy, KeyHasher, LogError, NodeIdentity, RequestRates, SharedListing,
+    StoredManifest, Stream, StreamId, store::Store, tail::TailCache,
 };
 
 /// The flush policies and limits of a process.
@@ -78,6 +78,9 @@ pub struct LogCounters {
     pub manifest_barrier_count: u64,
 }
 
+/// Running blob sweeps mostly wait for a listing that they can share, and one page answers about this many.
+const MAX_BLOB_SWEEP_COUNT: usize = 512;
+
 pub(crate) struct LogContext {
     pub(crate) store: Store,
     pub(crate) runtime: Runtime,
@@ -87,6 +90,7 @@ pub(crate) struct LogContext {
     pub(crate) request_rates: Mutex<RequestRates>,
     pub(crate) tails: TailCache,
     pub(crate) blob_listing: SharedListing,
+    pub(crate) blob_sweeps: DelayedJobs,
 }
 
 /// Creates streams and tenants, and takes tenants over. A process has one; clones share it.
@@ -121,6 +125,7 @@ impl Log {
         let (counters, request_rates) = Default::default();
         Self(Arc::new(LogContext {
             blob_listing: SharedListing::new(store.bucket.clone(), "blobs/"),
+            blob_sweeps: DelayedJobs::new(runtime.clone(), MAX_BLOB_SWEEP_COUNT),
             store,
             runtime,
             identity,

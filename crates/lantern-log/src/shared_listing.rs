@@ -48,17 +48,22 @@ impl SharedListing {
             waiters.senders.insert(key.clone(), sender);
             key
         };
+        scopeguard::defer! { self.waiters.lock().senders.remove(&key); }
         if let Ok(Ok(sizes)) = timeout(max_delay, &mut receiver).await {
             return Ok(sizes);
         }
-        self.waiters.lock().senders.retain(|_, sender| !sender.is_closed());
         let first_key = (self.waiters.lock().senders.range(..&key).rev())
             .take(PRECEDING_WAITER_COUNT)
             .last()
             .map_or_else(|| key.clone(), |(first_key, _)| first_key.clone());
         let has_followers = self.waiters.lock().senders.range(&first_key..).nth(1).is_some();
         if has_followers {
-            self.distribute_page(&first_key.0).await?;
+            // Of many calls that are due together, the first page cancels the requests of the others.
+            tokio::select! {
+                biased;
+                Ok(sizes) = &mut receiver => return Ok(sizes),
+                result = self.distribute_page(&first_key.0) => result?,
+            }
         }
         if let Ok(sizes) = receiver.try_recv() {
             return Ok(sizes);

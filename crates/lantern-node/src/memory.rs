@@ -75,6 +75,16 @@ impl MemoryLimit {
         (self.get_share(10) / OPEN_TENANT_BYTES) as usize
     }
 
+    /// Returns the bytes of pending collections of deleted tenants above which a sweep waits.
+    pub fn get_collection_target(self) -> u64 {
+        self.get_share(10)
+    }
+
+    /// Returns the bytes of those collections above which deletions are refused.
+    pub fn get_collection_limit(self) -> u64 {
+        self.get_share(20)
+    }
+
     /// Returns the size of all memtables above which the largest are checkpointed early.
     pub fn get_memtable_target(self) -> u64 {
         self.get_share(7)

@@ -55,7 +55,8 @@ pub enum MemoryUse {
     Index,
     /// The schemas of open tenants.
     Schema,
-    /// The tasks and the bookkeeping that every open tenant has, whatever its data.
+    /// The tasks and the bookkeeping that every open tenant has, whatever its data, and those of
+    /// openings and of the collections of deleted tenants.
     Tenant,
     /// The buffers of open connections.
     Connection,

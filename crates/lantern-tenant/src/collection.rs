@@ -21,12 +21,6 @@ use crate::{
     scope::TenantScope,
 };
 
-/// The delays of a deleted tenant's last listings. No other pass follows, so they are not options:
-/// their sum must exceed the lag of listings plus the 15 minutes for which S3 accepts a signed PUT.
-const FINAL_LISTING_DELAYS: [Duration; 3] =
-    [Duration::from_secs(480), Duration::from_secs(240), Duration::from_secs(240)];
-const LISTING_RETRY_DELAY: Duration = Duration::from_secs(30);
-
 /// Keeps the keys of `sizes` that an epoch of `tenant` up to `max_epoch` has written.
 fn retain_epochs(sizes: &mut BTreeMap<String, u64>, tenant: &TenantName, max_epoch: Epoch) {
     let prefix = format_object_prefix(tenant);
@@ -76,7 +70,7 @@ impl TenantContext {
     }
 
     /// Lists the objects of `tenant` up to `epoch` that the tombstone with `state` does not need.
-    async fn list_erased_objects(
+    pub(crate) async fn list_erased_objects(
         &self,
         tenant: &TenantName,
         epoch: Epoch,
@@ -85,43 +79,6 @@ impl TenantContext {
     ) -> Result<Vec<String>, RunError> {
         let sizes = self.list_objects(tenant, epoch, Duration::ZERO).await?;
         self.select_unneeded_keys(tenant, incarnation, state, sizes).await
-    }
-
-    /// Removes `tenant` from this node's cache, and deletes the objects up to `epoch` that `state`
-    /// does not need, in the background. The caller must have read or written that tombstone.
-    pub fn collect_deleted_tenant(
-        &self,
-        tenant: &TenantName,
-        epoch: Epoch,
-        incarnation: Epoch,
-        state: Bytes,
-    ) {
-        let (context, tenant) = (self.clone(), tenant.clone());
-        self.store.runtime.spawn(async move {
-            context.store.cache.remove_prefix(&format_object_prefix(&tenant)).await;
-            if let Err(error) = context.repair_erasure_reminder(&tenant, &state).await {
-                tracing::warn!(%tenant, %error, "cannot store the reminder of an overdue tombstone");
-            }
-            // Later passes find what a stale listing has missed and what was still being uploaded.
-            let delay = context.options.orphan_collection_delay;
-            for delay in [Duration::ZERO, delay].into_iter().chain(FINAL_LISTING_DELAYS) {
-                tokio::time::sleep(delay).await;
-                let keys = loop {
-                    match context.list_erased_objects(&tenant, epoch, incarnation, &state).await {
-                        Ok(keys) => break keys,
-                        Err(RunError::Bucket(error)) => {
-                            tracing::warn!(%tenant, %error, "listing objects failed")
-                        }
-                        // The history is damaged or gone. The manifest that drops it collects again.
-                        Err(_) => return,
-                    }
-                    tokio::time::sleep(LISTING_RETRY_DELAY).await;
-                };
-                for key in keys {
-                    let _ = context.deletion_queue.send(DeletionRequest::Key(key));
-                }
-            }
-        });
     }
 }
 

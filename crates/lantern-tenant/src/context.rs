@@ -26,6 +26,7 @@ use crate::{
     memory::MEMTABLE_MEMORY_FACTOR,
     objects::{DeletionQueue, delete_queued_objects},
     options::{NODE_HOLD_DIVISOR, create_hold_budget},
+    tombstone_collection::TombstoneCollector,
 };
 
 /// Totals of all tenants of a node.
@@ -83,6 +84,7 @@ pub struct TenantContext {
     pub(crate) slow_query_log_times: Arc<parking_lot::Mutex<Vec<Duration>>>,
     pub(crate) deletion_queue: DeletionQueue,
     pub(crate) object_listing: Arc<SharedListing>,
+    pub(crate) tombstone_collector: Arc<TombstoneCollector>,
     /// One for each background merge that may run on this node. A short merge never waits for a long one.
     pub(crate) short_merge_permits: Arc<Semaphore>,
     pub(crate) long_merge_permits: Arc<Semaphore>,
@@ -124,6 +126,7 @@ impl TenantContext {
         Self {
             cpu: CpuScheduler::new(store.runtime.clone()),
             object_listing: Arc::new(SharedListing::new(store.cache.get_bucket().clone(), "runs/")),
+            tombstone_collector: Arc::new(TombstoneCollector::new(store.runtime.clone(), &ledger)),
             store,
             held_byte_permits: create_hold_budget(&options, NODE_HOLD_DIVISOR),
             cursors: CursorRegistry::start(&ledger),

@@ -77,6 +77,7 @@ mod state_builder;
 mod tenant;
 mod timestamp_offset;
 mod tombstone;
+mod tombstone_collection;
 mod usage;
 mod view;
 mod word_paths;

@@ -188,6 +188,7 @@ impl Collector {
             let has_blobs =
                 objects.as_ref().is_some_and(|objects| objects.blobs.contains_key(name));
             if manifest.state == ManifestState::Deleted {
+                self.ownership.wait_for_collection_capacity().await;
                 if find_sizes(name).is_some() || has_blobs {
                     self.ownership.start_tombstone_collection(&manifest);
                 } else if objects.is_none()

@@ -85,6 +85,7 @@ impl Executor {
         request: &NodeRequest,
     ) -> Result<Position, TenantError> {
         let scope = get_erasure_scope(request);
+        self.ownership.admit_deletion()?;
         open.tenant.prepare_deletion(scope).await?;
         self.context.tenant_context.check_write_deadline()?;
         let transition = self.ownership.begin_closing(open).ok_or(TenantError::NotOwner)?;

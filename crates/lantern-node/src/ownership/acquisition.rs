@@ -8,14 +8,15 @@ use lantern_api::{ApiError, Epoch, ErrorCode, QueryRequest, TakeoverStatus, Tena
 use lantern_cluster::{Health, NodeId, Peer};
 use lantern_log::{LogError, ManifestState, StoredManifest, Stream};
 use lantern_runtime::Task;
-use lantern_scheduler::{Class, TenantKey, WorkContext};
-use lantern_tenant::{ErasureScope, Recovery, Tenant};
+use lantern_scheduler::{Class, MemoryUse, Reservation, TenantKey, WorkContext};
+use lantern_tenant::{ErasureScope, OPEN_TENANT_BYTES, Recovery, Tenant};
 use parking_lot::Mutex;
 
 use super::{
     Ownership,
     activity::Activity,
-    table::{Acquisition, OpenTenant, Opening},
+    permit_queue::Permit,
+    table::{Acquisition, OpenTenant, Opening, Transition},
 };
 use crate::{
     Layout, NodeRequest,
@@ -25,6 +26,9 @@ use crate::{
 
 /// After this long without the bucket, a manifest is unlikely to be read soon.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_millis(500);
+
+/// The task and the table entry of an acquisition that waits in a queue.
+const ACQUISITION_BYTES: usize = 4 << 10;
 
 /// The checkpoint state of a new tenant, and the tombstone that it replaces.
 pub(crate) struct Creation {
@@ -39,6 +43,8 @@ pub(crate) struct Intent {
     pub failed_owner: Option<NodeId>,
     /// The last owner has released the tenant for this node.
     pub is_move: bool,
+    /// This node has failed to open or has stopped serving the tenant, and no request waits for it.
+    pub is_retry: bool,
     /// A deletion must not act on the cached error of an earlier attempt.
     pub is_deletion: bool,
     /// A query that waits for the tenant. If the tenant is released, its reads overlap the open.
@@ -47,34 +53,46 @@ pub(crate) struct Intent {
 
 /// A manifest write for a tenant that is not open.
 pub(crate) enum NameChange {
-    Creation(Creation),
+    /// The permit is that of [`Ownership::admit_creation`].
+    Creation(Creation, Permit),
     /// Deletes this incarnation of the tenant, which cannot be opened.
     Erasure(Epoch, ErasureScope),
 }
 
 impl Ownership {
     /// Starts an acquisition, or joins the running transition. Returns the future result and
-    /// whether this call started it. The work is a detached task, so no caller can cancel it.
+    /// whether this call started it. The work is a detached task. It ends early only if it waits for
+    /// its admission when all those futures have been dropped.
     pub fn start_acquisition(
         self: &Arc<Self>,
         tenant: &TenantName,
         intent: Intent,
     ) -> (impl Future<Output = Acquisition> + Send + use<>, bool) {
+        let is_urgent = intent.failed_owner.is_some() || intent.is_move || intent.is_retry;
         let (waiter, is_initiator) = match self.table.begin_opening(tenant) {
             Opening::Open(open) => (Err(open), false),
-            Opening::InProgress(waiter) => (Ok(waiter), false),
+            Opening::InProgress(waiter) => {
+                if is_urgent {
+                    waiter.mark_urgent();
+                }
+                (Ok(waiter), false)
+            }
             Opening::Started(transition) => {
                 let (node, waiter) = (self.clone(), transition.create_waiter());
+                if is_urgent {
+                    waiter.mark_urgent();
+                }
+                let reservation = self.record_opening_bytes(ACQUISITION_BYTES);
                 let context = WorkContext::new(Class::Log, TenantKey::from_name(tenant.as_str()));
                 self.context.runtime.spawn(async move {
                     let start_time = node.context.runtime.now();
-                    let result =
-                        context.attach_to(node.acquire_tenant(&transition.name, intent)).await;
+                    let result = context.attach_to(node.acquire_tenant(&transition, intent)).await;
                     node.context.failures.record_attempt(
                         &transition.name,
                         start_time,
                         result.is_err(),
                     );
+                    drop(reservation);
                     transition.finish(result.unwrap_or_else(Acquisition::Failed));
                 });
                 (Ok(waiter), true)
@@ -113,14 +131,15 @@ impl Ownership {
         let (node, tenant) = (self.clone(), tenant.clone());
         let context = WorkContext::new(Class::Log, TenantKey::from_name(tenant.as_str()));
         self.context.runtime.spawn(context.attach_to(async move {
+            let _reservation = node.record_opening_bytes(OPEN_TENANT_BYTES as usize);
             let transition = node.table.wait_for_transition(&tenant).await?;
             // A new manifest needs no earlier object, so only this read shows a deleted database.
             let has_database = node.context.cluster.refresh_members().await.is_ok();
             let result = match change {
                 _ if !has_database || node.context.has_failed() => Ok(Acquisition::Declined),
-                NameChange::Creation(_) if node.context.is_draining() => Ok(Acquisition::Declined),
-                NameChange::Creation(Creation { state, tombstone }) => {
-                    node.create_tenant(&tenant, state, tombstone.as_deref()).await
+                NameChange::Creation(..) if node.context.is_draining() => Ok(Acquisition::Declined),
+                NameChange::Creation(Creation { state, tombstone }, slot) => {
+                    node.create_tenant(&tenant, state, tombstone.as_deref(), slot).await
                 }
                 NameChange::Erasure(incarnation, scope) => {
                     node.erase_tenant(&tenant, incarnation, scope).await
@@ -132,28 +151,50 @@ impl Ownership {
         }))
     }
 
+    /// The queues of the opening gate bound this memory, so the ledger does not refuse it.
+    fn record_opening_bytes(&self, byte_count: usize) -> Reservation {
+        let ledger = self.context.tenant_context.get_ledger();
+        ledger.open_account(TenantKey::NODE, MemoryUse::Tenant).record_bytes(byte_count)
+    }
+
     async fn acquire_tenant(
         &self,
-        tenant: &TenantName,
+        transition: &Transition,
         intent: Intent,
     ) -> Result<Acquisition, ApiError> {
+        let tenant = &transition.name;
+        let lookup_permit = match self.admit_lookup(transition).await {
+            Ok(permit) => permit,
+            Err(result) => return Ok(result),
+        };
         if self.context.has_failed() {
             return Ok(Acquisition::Declined);
         }
         // After a pause, the prefix may hold the tenants of another database.
         if !self.context.cluster.holds_lease() {
-            self.context.cluster.refresh_members().await.map_err(create_retryable_error)?;
+            self.context.cluster.refresh_members().boxed().await.map_err(create_retryable_error)?;
         }
         let start_time = self.context.runtime.now();
-        let manifest =
-            match self.context.log.read_manifest(tenant).await.map_err(convert_log_error)? {
-                Some(manifest) if manifest.state != ManifestState::Deleted => manifest,
-                None => return Box::pin(self.check_missing_manifest(tenant)).await,
-                tombstone => {
-                    tombstone.as_ref().inspect(|tombstone| self.collect_tombstone(tombstone));
-                    return Ok(Acquisition::Absent(tombstone.map(Arc::new)));
+        let manifest = self.context.log.read_manifest(tenant).await.map_err(convert_log_error)?;
+        drop(lookup_permit);
+        let manifest = match manifest {
+            Some(manifest) if manifest.state != ManifestState::Deleted => manifest,
+            None => {
+                return match self.admit_search(transition).await {
+                    Ok(_permit) => Box::pin(self.check_missing_manifest(tenant)).await,
+                    Err(result) => Ok(result),
+                };
+            }
+            tombstone => {
+                // Its deleter or a sweep collects it too, so this is skipped under a backlog.
+                if let Some(tombstone) =
+                    tombstone.as_ref().filter(|_| self.has_collection_capacity())
+                {
+                    self.collect_tombstone(tombstone);
                 }
-            };
+                return Ok(Acquisition::Absent(tombstone.map(Arc::new)));
+            }
+        };
         let mut owner = manifest.owner.as_ref().map(convert_identity);
         if let Some(last_owner) = owner.take_if(|_| manifest.state == ManifestState::Released) {
             // Its disk cache may still be warm, also after a restart.
@@ -168,21 +209,33 @@ impl Ownership {
         }
         if let Some(owner) = owner.as_ref().filter(|owner| owner.id != self.context.get_local().id)
             && let Some(peer) =
-                self.find_responsible_peer(owner, tenant, intent.failed_owner).await?
+                self.find_responsible_peer(owner, tenant, intent.failed_owner).boxed().await?
         {
             self.set_route(tenant, &peer);
             return Ok(Acquisition::OwnedBy(peer));
         }
         // A draining node still recovers its own tenants, since no other node takes them from it.
-        if self.context.has_failed()
-            || (self.context.is_draining() && owner.as_ref() != Some(self.context.get_local()))
-        {
+        let is_declined = || {
+            self.context.has_failed()
+                || (self.context.is_draining() && owner.as_ref() != Some(self.context.get_local()))
+        };
+        if is_declined() {
             return Ok(Acquisition::Declined);
         }
         if !intent.is_deletion {
             self.unavailable.check_corruption(tenant, self.context.runtime.now())?;
         }
-        let result = self.open_tenant(manifest, owner, intent.query, start_time).await;
+        let slot = match manifest.state {
+            ManifestState::Released => match self.admit_wake(transition, &intent).await {
+                Ok(_) if is_declined() => return Ok(Acquisition::Declined),
+                Ok(slot) => slot,
+                Err(result) => return Ok(result),
+            },
+            _ => self.opening_gate.slots.force_permit(),
+        };
+        let _reservation = self.record_opening_bytes(OPEN_TENANT_BYTES as usize);
+        let result =
+            self.open_tenant(manifest, owner, intent.query, start_time, slot).boxed().await;
         result.inspect_err(|error| {
             tracing::warn!(%tenant, %error, "cannot open a tenant");
             self.unavailable.insert_tenant(tenant, error.clone(), self.context.runtime.now());
@@ -221,6 +274,7 @@ impl Ownership {
         previous_owner: Option<Peer>,
         query: Option<NodeRequest>,
         start_time: Duration,
+        slot: Permit,
     ) -> Result<Acquisition, ApiError> {
         let (runtime, tenant) = (&self.context.runtime, manifest.tenant.clone());
         let incarnation = manifest.incarnation;
@@ -296,7 +350,7 @@ impl Ownership {
             self.record_takeover(previous_owner.id, takeover);
         }
         let started = recovery.and_then(|recovery| Tenant::start(log.clone(), recovery));
-        Ok(self.finish_opening(tenant, started.inspect_err(|_| log.abandon())?))
+        Ok(self.finish_opening(tenant, started.inspect_err(|_| log.abandon())?, slot, !is_released))
     }
 
     async fn create_tenant(
@@ -304,6 +358,7 @@ impl Ownership {
         tenant: &TenantName,
         state: Bytes,
         tombstone: Option<&StoredManifest>,
+        slot: Permit,
     ) -> Result<Acquisition, ApiError> {
         let shared_stream = self.find_shared_stream(tenant).await?;
         let stream = shared_stream.unwrap_or_else(|| self.context.log.create_dedicated_stream());
@@ -321,10 +376,17 @@ impl Ownership {
             Vec::new(),
         )?;
         let started = Tenant::start(log, recovery)?;
-        Ok(self.finish_opening(tenant.clone(), started))
+        Ok(self.finish_opening(tenant.clone(), started, slot, false))
     }
 
-    fn finish_opening(&self, name: TenantName, tenant: Tenant) -> Acquisition {
+    fn finish_opening(
+        &self,
+        name: TenantName,
+        tenant: Tenant,
+        slot: Permit,
+        is_recovered: bool,
+    ) -> Acquisition {
+        self.opening_gate.refusal_times.remove_value(&name);
         self.routes.remove_value(&name);
         self.unavailable.remove_tenant(&name);
         let open_time = self.context.runtime.now();
@@ -335,6 +397,8 @@ impl Ownership {
             open_time,
             query_cancellation: Default::default(),
             use_tracker: Default::default(),
+            is_recovered,
+            _slot: slot,
         }))
     }
 

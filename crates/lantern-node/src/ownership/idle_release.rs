@@ -6,17 +6,21 @@
 //! | Open tenants | A tenant is released once it has been idle for | Unless it has |
 //! |---|---|---|
 //! | Any number | `idle_timeout` | Cursors, pins or background work |
-//! | Over the limit | [`MIN_IDLE_TIME`] | Cursors or a merge |
+//! | Near the limit | [`MIN_IDLE_TIME`] | Cursors or a merge |
 //! | Over twice what the memory limit allows | [`MIN_IDLE_TIME`] | A merge |
 //!
 //! The limit is the lowest of `max_open_tenant_count` and the counts that the tenants' own memory and
 //! their schemas allow. A reminder covers the pins and the orphan collection of a released tenant.
+//!
+//! Openings wait for a slot of the `opening_gate`, so they cannot outrun the releases. There are as many
+//! slots as the limit, unless tenants that cannot be released would leave too few; see [`OpenLimits`].
 
 use std::{sync::Arc, time::Duration};
 
 use lantern_scheduler::MemoryUse;
 
 use super::{Ownership, maintenance::SAMPLE_INTERVAL, table::OpenTenant};
+use crate::context::NodeContext;
 
 /// A tenant is released early only if it has been idle for this long.
 pub(super) const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
@@ -30,6 +34,52 @@ const MAX_EARLY_RELEASES_PER_SAMPLE: usize = 1000;
 /// A tenant with this many queries in about the last five minutes is released after all others. Its
 /// release would also expose its cached runs to eviction, so single visits must not displace it.
 const MIN_STEADY_QUERY_COUNT: f64 = 4.0;
+
+/// Within the memory limit, tenants that cannot be released leave this many slots for the others.
+const MIN_WAKE_SLOT_COUNT: usize = 1000;
+
+/// The smallest memory limit and the largest schemas leave this many slots.
+const MIN_SLOT_COUNT: usize = 16;
+
+/// A tenant that has been open for this long, and is not idle, has had more than a single visit.
+const MIN_CONTINUOUS_USE_TIME: Duration = Duration::from_secs(4);
+
+/// The limits on the number of open tenants.
+pub(super) struct OpenLimits {
+    /// The limit that the tenants' own memory and their schemas allow.
+    memory_count: usize,
+    max_count: usize,
+    /// The tenants, or their schemas, then take a fifth of the memory limit.
+    max_slot_count: usize,
+}
+
+impl OpenLimits {
+    /// Estimates the size of a schema from those of the `tenant_count` open tenants.
+    pub fn new(context: &NodeContext, tenant_count: usize) -> Self {
+        let schema_bytes = context.tenant_context.get_ledger().get_bytes(MemoryUse::Schema);
+        let mean_schema_bytes = (schema_bytes / tenant_count.max(1) as u64).max(1);
+        let schema_count = (context.memory.get_schema_limit() / mean_schema_bytes) as usize;
+        let base_count = context.memory.get_max_tenant_count();
+        let memory_count = schema_count.min(base_count);
+        Self {
+            memory_count,
+            max_count: memory_count.min(context.options.max_open_tenant_count),
+            max_slot_count: (4 * schema_count).min(2 * base_count).max(MIN_SLOT_COUNT),
+        }
+    }
+
+    /// Returns the number of slots while `retained_count` tenants cannot be released. Releasing tenants
+    /// that are in continuous use would only multiply the openings, so the slots grow with them.
+    pub fn get_slot_count(&self, retained_count: usize) -> usize {
+        self.max_count.max(retained_count + MIN_WAKE_SLOT_COUNT).min(self.max_slot_count)
+    }
+
+    /// Returns the number of open tenants above which idle ones are released. An eighth of the slots
+    /// stays free, so that the wakes between two samples need not wait.
+    fn get_target_count(&self) -> usize {
+        self.max_count.min(self.get_slot_count(0) / 8 * 7)
+    }
+}
 
 impl Ownership {
     /// Starts the releases that are due. `active_tenants` has every tenant whose timeout has passed.
@@ -61,21 +111,28 @@ impl Ownership {
         }
     }
 
-    /// Returns the tenants whose release brings the node back to its limit.
+    /// Returns the tenants whose release brings the node back to its limit, with a slot for each
+    /// opening that waits, and sets the number of slots.
     fn select_excess_tenants(&self) -> Vec<Arc<OpenTenant>> {
-        let (memory, entry_count) = (self.context.memory, self.table.count_entries());
-        let schema_bytes = self.context.tenant_context.get_ledger().get_bytes(MemoryUse::Schema);
-        let mean_schema_bytes = (schema_bytes / entry_count.max(1) as u64).max(1);
-        let memory_count = ((memory.get_schema_limit() / mean_schema_bytes) as usize)
-            .min(memory.get_max_tenant_count());
-        let max_count = memory_count.min(self.context.options.max_open_tenant_count);
-        if entry_count <= max_count {
+        let (slots, admitted_count) = (&self.opening_gate.slots, self.count_admitted_tenants());
+        let (limits, waiter_count) =
+            (OpenLimits::new(&self.context, admitted_count), slots.count_waiters());
+        if admitted_count + waiter_count <= limits.get_target_count() {
+            slots.set_capacity(limits.get_slot_count(0));
             return Vec::new();
         }
         let (now, mut tenants) = (self.context.runtime.now(), self.table.list_open());
-        let excess_count = tenants.len().saturating_sub(max_count);
-        let forced_count = tenants.len().saturating_sub(2 * memory_count);
-        tenants.retain(|open| open.get_idle_time(now) >= MIN_IDLE_TIME);
+        let excess_count = (tenants.len() + waiter_count).saturating_sub(limits.get_target_count());
+        let forced_count = (tenants.len().saturating_sub(2 * limits.memory_count))
+            .max((tenants.len() + waiter_count).saturating_sub(limits.max_slot_count));
+        // The idle time omits the sample that has found no request, which a waiting opening cannot afford.
+        let min_idle_time = MIN_IDLE_TIME - SAMPLE_INTERVAL * u32::from(waiter_count > 0);
+        let is_in_continuous_use = |open: &&Arc<OpenTenant>| {
+            open.get_idle_time(now) < min_idle_time
+                && (open.is_recovered || now >= open.open_time + MIN_CONTINUOUS_USE_TIME)
+        };
+        let mut retained_count = tenants.iter().filter(is_in_continuous_use).count();
+        tenants.retain(|open| open.get_idle_time(now) >= min_idle_time);
         tenants.sort_by_cached_key(|open| {
             let is_steady = open.activity.lock().recent_query_count >= MIN_STEADY_QUERY_COUNT;
             (is_steady, open.use_tracker.get_state())
@@ -83,10 +140,11 @@ impl Ownership {
         let (mut selected_tenants, mut cursor_tenants) = (Vec::new(), Vec::new());
         for open in tenants {
             if selected_tenants.len() >= excess_count.min(MAX_EARLY_RELEASES_PER_SAMPLE) {
-                return selected_tenants;
+                break;
             }
             let statistics = open.tenant.get_statistics();
             if statistics.is_rewriting || statistics.failure.is_some() {
+                retained_count += 1;
                 continue;
             }
             match statistics.has_cursors || statistics.has_search_pages {
@@ -94,6 +152,7 @@ impl Ownership {
                 false => selected_tenants.push(open),
             }
         }
+        slots.set_capacity(limits.get_slot_count(retained_count + cursor_tenants.len()));
         let remaining_count =
             forced_count.min(MAX_EARLY_RELEASES_PER_SAMPLE).saturating_sub(selected_tenants.len());
         selected_tenants.extend(cursor_tenants.into_iter().take(remaining_count));

@@ -60,7 +60,7 @@ impl Ownership {
     fn update_memtable_budget(&self) {
         let budget = self.context.tenant_context.get_ledger().get_memtable_budget();
         budget.set_guaranteed_bytes(
-            self.context.memory.get_guaranteed_memtable_bytes(self.table.count_entries()),
+            self.context.memory.get_guaranteed_memtable_bytes(self.count_admitted_tenants()),
         );
         let mut shortage_bytes = budget.take_shortage_bytes();
         if shortage_bytes == 0 {

@@ -1,7 +1,7 @@
 //! Which tenants this node serves: opens, takes over and releases them, and bounds their tails.
 //!
 //! A tenant's entry in the `table` is absent, open, or being changed by one task, for which requests
-//! wait. `acquisition` opens tenants, and `takeover` starts that after a failure.
+//! wait. `acquisition` opens tenants as `opening_gate` admits them, and `takeover` starts that after a failure.
 
 mod acquisition;
 mod active_tenants;
@@ -10,6 +10,8 @@ mod damaged_tenants;
 mod idle_release;
 mod key_downloads;
 mod maintenance;
+mod opening_gate;
+mod permit_queue;
 mod request_budget;
 mod streams;
 mod table;
@@ -34,6 +36,7 @@ use lantern_runtime::Pool;
 use parking_lot::Mutex;
 
 use self::{
+    opening_gate::OpeningGate,
     streams::SharedStream,
     table::{TenantTable, Transition},
     unavailable::UnavailableTenants,
@@ -58,6 +61,7 @@ pub(crate) struct Ownership {
     context: Arc<NodeContext>,
     admission: Arc<Admission>,
     table: TenantTable,
+    opening_gate: OpeningGate,
     /// The last known owners of other nodes' tenants. A wrong entry costs one redirect.
     routes: BoundedMap<Route>,
     unavailable: UnavailableTenants,
@@ -80,6 +84,9 @@ impl Ownership {
         let runtime = context.runtime.clone();
         let ownership = Arc::new(Self {
             shared_stream: SharedStream::new(context.clone()),
+            opening_gate: OpeningGate::new(
+                idle_release::OpenLimits::new(&context, 0).get_slot_count(0),
+            ),
             context,
             admission,
             table: TenantTable::default(),
@@ -110,6 +117,11 @@ impl Ownership {
     /// Returns whether the tenant is open or being changed.
     pub fn contains_tenant(&self, name: &TenantName) -> bool {
         self.table.contains_tenant(name)
+    }
+
+    /// Returns the number of tenants that are open or being changed, without those in a queue.
+    fn count_admitted_tenants(&self) -> usize {
+        self.table.count_entries().saturating_sub(self.opening_gate.count_waiters())
     }
 
     /// Returns whether no tenant is open or being changed.

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     activity::Activity,
+    permit_queue::Permit,
     use_state::{RunningRequest, UseState, UseTracker},
 };
 
@@ -32,6 +33,10 @@ pub(crate) struct OpenTenant {
     pub query_cancellation: CancellationToken,
     pub activity: Mutex<Activity>,
     pub(super) use_tracker: UseTracker,
+    /// Whether its last owner had not released it.
+    pub(super) is_recovered: bool,
+    /// The tenant counts as open until its memory is freed.
+    pub(super) _slot: Permit,
 }
 
 impl OpenTenant {
@@ -59,6 +64,8 @@ pub(crate) enum Acquisition {
     Declined,
     /// The manifest has changed, so look again.
     Changed,
+    /// The opening was not admitted.
+    Refused(ApiError),
     Failed(ApiError),
 }
 
@@ -72,11 +79,20 @@ enum Entry {
 /// Receives the result of a [`Transition`]. Waiters wake in the order of their arrival, which a
 /// `watch` channel would shuffle, so the oldest of the held queries is admitted first.
 #[derive(Clone)]
-pub(crate) struct Waiter(Shared<oneshot::Receiver<Acquisition>>);
+pub(crate) struct Waiter {
+    result: Shared<oneshot::Receiver<Acquisition>>,
+    /// Is cancelled by [`Self::mark_urgent`].
+    urgency: CancellationToken,
+}
 
 impl Waiter {
     pub async fn wait_result(self) -> Acquisition {
-        self.0.await.unwrap_or(Acquisition::Changed)
+        self.result.await.unwrap_or(Acquisition::Changed)
+    }
+
+    /// Lets the lookup of the transition bypass its queue, also if another caller has started it.
+    pub fn mark_urgent(&self) {
+        self.urgency.cancel();
     }
 }
 
@@ -187,7 +203,7 @@ impl TenantTable {
         name: &TenantName,
     ) -> Transition {
         let (sender, receiver) = oneshot::channel();
-        let waiter = Waiter(receiver.shared());
+        let waiter = Waiter { result: receiver.shared(), urgency: CancellationToken::new() };
         match entries.get_mut(name) {
             Some(Entry::Changing(last_waiter, _)) => *last_waiter = waiter.clone(),
             _ => _ = entries.insert(name.clone(), Entry::Changing(waiter.clone(), VecDeque::new())),
@@ -215,6 +231,16 @@ pub(crate) struct Transition {
 impl Transition {
     pub fn create_waiter(&self) -> Waiter {
         self.waiter.clone()
+    }
+
+    /// Returns whether a [`Waiter`] exists besides those of this value and of the table's entry.
+    pub fn has_waiters(&self) -> bool {
+        self.waiter.result.strong_count() > Some(2)
+    }
+
+    /// Completes once [`Waiter::mark_urgent`] has been called.
+    pub async fn wait_until_urgent(&self) {
+        self.waiter.urgency.cancelled().await;
     }
 
     /// Updates the table first, so that a woken request finds the new state.

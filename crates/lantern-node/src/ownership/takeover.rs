@@ -121,7 +121,8 @@ impl Ownership {
 
     /// Opens an unavailable tenant again, or finds that it is another node's concern by now.
     async fn retry_acquisition(self: &Arc<Self>, tenant: TenantName) {
-        let (result, _) = self.start_acquisition(&tenant, Intent::default());
+        let (result, _) =
+            self.start_acquisition(&tenant, Intent { is_retry: true, ..Intent::default() });
         if let Ok(Acquisition::Opened(_) | Acquisition::OwnedBy(_) | Acquisition::Absent(_)) =
             timeout(RETRY_TIMEOUT, result).await
         {

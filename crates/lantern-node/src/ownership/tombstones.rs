@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use lantern_api::{Epoch, TenantName};
+use lantern_api::{ApiError, Epoch, Gate, TenantName};
 use lantern_log::{LogError, StoredManifest};
 
 use super::Ownership;
@@ -14,7 +14,34 @@ use super::Ownership;
 /// The last pass over a deleted tenant's objects has finished after this long.
 const TOMBSTONE_COLLECTION_TIME: Duration = Duration::from_secs(1380);
 
+const CAPACITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 impl Ownership {
+    /// Returns whether a collection that no deletion depends on may start.
+    pub(super) fn has_collection_capacity(&self) -> bool {
+        self.context.tenant_context.get_collection_bytes()
+            < self.context.memory.get_collection_target()
+    }
+
+    /// A sweep calls this before each collection that it starts.
+    pub async fn wait_for_collection_capacity(&self) {
+        while !self.has_collection_capacity() {
+            tokio::time::sleep(CAPACITY_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Refuses a deletion while the collections of earlier ones fill their share of the memory.
+    pub fn admit_deletion(&self) -> Result<(), ApiError> {
+        let byte_count = self.context.tenant_context.get_collection_bytes();
+        if byte_count < self.context.memory.get_collection_limit() {
+            return Ok(());
+        }
+        let message = format!(
+            "the collections of recently deleted tenants hold {byte_count} bytes of memory"
+        );
+        Err(ApiError::overloaded(Gate::Memory, message))
+    }
+
     /// Deletes what the owner of a deleted tenant may have left, once for each tombstone.
     pub fn collect_tombstone(&self, tombstone: &StoredManifest) {
         if self.find_tombstone_age(tombstone).is_none() {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use lantern_api::{ErrorCode, PositionResponse, TenantOperation};
+use lantern_api::{ApiError, ErrorCode, PositionResponse, TenantOperation};
 use lantern_cluster::{Health, Peer};
 use lantern_log::StoredManifest;
 use lantern_runtime::Timestamp;
@@ -192,6 +192,7 @@ impl Router {
             }
             Acquisition::OwnedBy(owner) => Some(AttemptResult::Redirect(owner)),
             Acquisition::Declined => Some(AttemptResult::Declined),
+            Acquisition::Refused(error) => Some(self.refuse_opening(error)),
             Acquisition::Failed(error) if error.retryable => {
                 Some(AttemptResult::Retry { reason: error.message })
             }
@@ -209,6 +210,11 @@ impl Router {
             }
             Acquisition::Failed(error) => Some(AttemptResult::Reply(error.into())),
         }
+    }
+
+    fn refuse_opening(&self, error: ApiError) -> AttemptResult {
+        self.context.counters.record_refusal(&error);
+        AttemptResult::Reply(error.into())
     }
 
     /// Handles an owner that the routing node cannot use. `None` means that this node takes over.
@@ -255,6 +261,10 @@ impl Router {
             }
             return Some(AttemptResult::Reply(reply));
         }
+        let slot = match self.ownership.admit_creation(tenant).await {
+            Ok(slot) => slot,
+            Err(error) => return Some(self.refuse_opening(error)),
+        };
         let is_recreation = tombstone.is_some();
         let plan = tokio::select! {
             biased;
@@ -271,7 +281,7 @@ impl Router {
             Err(TenantError::Api(error)) => return Some(AttemptResult::Reply(error.into())),
             Err(TenantError::NotOwner) => return None,
         };
-        let waiter = self.ownership.start_change(tenant, NameChange::Creation(creation));
+        let waiter = self.ownership.start_change(tenant, NameChange::Creation(creation, slot));
         let result = tokio::select! {
             biased;
             result = timeout(self.context.options.commit_timeout, waiter) => result,

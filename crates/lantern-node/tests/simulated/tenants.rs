@@ -1,8 +1,10 @@
 //! The life cycle of a tenant, and the outcomes that routing reports.
 
+mod deleted_tenants;
 mod late_manifest_writes;
 mod listings;
 mod lost_manifests;
+mod openings;
 mod scans;
 mod waking;
 

@@ -124,6 +124,11 @@ impl MemoryAccount {
         CURRENT_ACCOUNT.scope(self, future)
     }
 
+    /// Returns the sum of the account's reservations.
+    pub fn get_bytes(&self) -> u64 {
+        self.0.as_ref().map_or(0, |state| state.byte_count.load(Relaxed))
+    }
+
     pub fn get_tenant(&self) -> Option<TenantKey> {
         self.0.as_ref().map(|state| state.tenant)
     }

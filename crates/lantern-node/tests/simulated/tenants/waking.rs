@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use lantern_api::TenantOperation::{Compact, CreatePin, Describe, Query};
 use lantern_log::format::decode_manifest;
 use lantern_node::{Layout, NodeOptions};
@@ -23,7 +23,8 @@ pub async fn start_with_idle_tenants(tenant_count: u64) -> TestCluster {
         cluster.create_tenant(0, &format_name(index)).await;
         assert_eq!(cluster.commit_row(0, &format_name(index), "first").await.status, 200);
     };
-    join_all((0..tenant_count).map(&create_tenant)).await;
+    // A node refuses the creations that exceed its queues.
+    stream::iter(0..tenant_count).for_each_concurrent(1000, &create_tenant).await;
     sleep_seconds(200).await;
     assert_eq!(cluster.get_metrics(0).open_tenant_count, 0);
     cluster
