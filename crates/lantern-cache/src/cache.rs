@@ -108,16 +108,23 @@ pub(crate) struct CacheState {
 }
 
 impl Cache {
-    /// Creates a cache. If the directory is unusable, it logs a warning and works without it.
+    /// Creates a cache. If the directory is unusable, it counts an error, and works without it until
+    /// a write succeeds.
     pub fn new(bucket: Bucket, runtime: Runtime, options: CacheOptions) -> Self {
         // A simulation must not depend on the free space of its machine.
         let read_free_bytes: FreeBytesReader =
             if runtime.is_simulated() { |_| None } else { read_free_bytes };
-        let disk = options.directory.and_then(|directory| {
-            DiskTier::open(directory.join("objects"), options.disk_limit, read_free_bytes)
-                .inspect_err(|error| tracing::warn!(?directory, %error, "disk cache is disabled"))
-                .ok()
+        let disk = options.directory.as_ref().map(|directory| {
+            DiskTier::new(directory.join("objects"), options.disk_limit, read_free_bytes)
         });
+        let start_error = disk.as_ref().and_then(|disk| match disk.recover_directory() {
+            Ok(()) if disk.has_pending_removals() => Some("a file cannot be removed".to_owned()),
+            result => result.err().map(|error| error.to_string()),
+        });
+        if let Some(error) = &start_error {
+            tracing::warn!(directory = ?options.directory, error, "the disk cache is unusable");
+        }
+        let error_count = u64::from(start_error.is_some());
         let writeback = disk.as_ref().filter(|_| !runtime.is_simulated()).and_then(|_| {
             Writeback::start(&runtime, WRITEBACK_DELAY, write_dirty_pages)
                 .inspect_err(|error| tracing::warn!(%error, "the writeback thread did not start"))
@@ -140,8 +147,8 @@ impl Cache {
             served_block_count: AtomicU64::new(0),
             disk_hit_count: AtomicU64::new(0),
             miss_count: AtomicU64::new(0),
-            disk_error_count: AtomicU64::new(0),
-            failed_write_count: AtomicU64::new(0),
+            disk_error_count: AtomicU64::new(error_count),
+            failed_write_count: AtomicU64::new(error_count * MAX_FAILED_WRITE_COUNT),
         }))
     }
 
@@ -375,7 +382,10 @@ impl Cache {
         remove: impl FnOnce(&DiskTier) + Send + 'static,
     ) -> impl Future<Output = ()> {
         let cache = self.clone();
-        let operation = move || cache.0.disk.as_ref().map(remove);
+        let operation = move || {
+            // A directory that cannot be listed has no file in the tier.
+            cache.0.disk.as_ref().filter(|disk| disk.recover_directory().is_ok()).map(remove)
+        };
         let removal = self
             .0
             .disk

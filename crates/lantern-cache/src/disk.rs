@@ -6,6 +6,7 @@
 //! and readers. Not every block's checksum covers its object, so a file ends with the object's id.
 
 mod files;
+mod removals;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -24,9 +25,12 @@ use std::{
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
-use self::files::{
-    COMPLETE_EXTENSION, PARTIAL_EXTENSION, configure_reads, erase_suffix, parse_file_name,
-    read_from_page_cache, recover_prefix,
+use self::{
+    files::{
+        COMPLETE_EXTENSION, PARTIAL_EXTENSION, configure_reads, erase_suffix, is_in_memory,
+        parse_file_name, read_from_page_cache, recover_prefix,
+    },
+    removals::PendingRemovals,
 };
 use crate::ObjectHandle;
 
@@ -77,6 +81,10 @@ pub(crate) struct DiskTier {
     /// standby's copies are not read until a takeover.
     retained_ends: Mutex<Arc<foldhash::HashMap<u128, u64>>>,
     descriptors: quick_cache::sync::Cache<u64, Arc<File>>,
+    pending_removals: PendingRemovals,
+    /// Is set once the files of earlier processes have been adopted. No file is created before that.
+    has_adopted_files: AtomicBool,
+    is_in_memory: AtomicBool,
 }
 
 #[derive(Default)]
@@ -144,17 +152,11 @@ impl CachedFile {
 }
 
 impl DiskTier {
-    /// Opens `directory` and adopts the files in it.
-    pub(crate) fn open(
-        directory: PathBuf,
-        limit: u64,
-        read_free_bytes: FreeBytesReader,
-    ) -> io::Result<Self> {
-        fs::create_dir_all(&directory)?;
+    /// Creates an empty tier without a system call on `directory`; see [`Self::recover_directory`].
+    pub(crate) fn new(directory: PathBuf, limit: u64, read_free_bytes: FreeBytesReader) -> Self {
         let open_file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
         let descriptor_count = (open_file_limit.unwrap_or(u64::MAX) / 4).clamp(16, 16_384);
-        let entries = fs::read_dir(&directory)?.collect::<io::Result<Vec<_>>>()?;
-        let tier = Self {
+        Self {
             directory,
             max_limit: limit,
             limit: limit.into(),
@@ -164,32 +166,59 @@ impl DiskTier {
             size: AtomicU64::new(0),
             retained_ends: Mutex::default(),
             descriptors: quick_cache::sync::Cache::new(descriptor_count as usize),
-        };
+            pending_removals: PendingRemovals::default(),
+            has_adopted_files: AtomicBool::new(false),
+            is_in_memory: AtomicBool::new(false),
+        }
+    }
+
+    /// Adopts the files in the directory unless that is done, and repeats the removals that have failed.
+    /// Every write and removal calls this, so a disk that was unusable at the start is used once it works.
+    pub(crate) fn recover_directory(&self) -> io::Result<()> {
+        if !self.has_adopted_files.load(Ordering::Acquire) {
+            self.adopt_files()?;
+        }
+        self.pending_removals.retry_removals();
+        Ok(())
+    }
+
+    pub(crate) fn has_pending_removals(&self) -> bool {
+        !self.pending_removals.is_empty()
+    }
+
+    fn adopt_files(&self) -> io::Result<()> {
+        let mut usage = self.usage.lock();
+        if self.has_adopted_files.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        fs::create_dir_all(&self.directory)?;
+        self.is_in_memory.store(is_in_memory(&self.directory), Ordering::Relaxed);
+        let entries = fs::read_dir(&self.directory)?.collect::<io::Result<Vec<_>>>()?;
         let mut paths: Vec<_> = entries.iter().map(fs::DirEntry::path).collect();
         paths.sort();
         for path in paths {
             let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
             let Some((key, number, extension)) = parse_file_name(name) else { continue };
-            let size = fs::metadata(&path)?.len().saturating_sub(size_of::<u128>() as u64);
-            let object = ObjectHandle::new(key, size);
-            let mut usage = tier.usage.lock();
+            let length = fs::metadata(&path).map_or(0, |metadata| metadata.len());
+            let object = ObjectHandle::new(key, length.saturating_sub(size_of::<u128>() as u64));
             usage.next_file_number = usage.next_file_number.max(number + 1);
             let is_complete = extension == COMPLETE_EXTENSION;
             let end = recover_prefix(&path, &object, is_complete).unwrap_or(0);
             let charge = compute_file_charge(&object, end);
             if end > 0
-                && tier.get_size() + charge <= limit
+                && self.get_size() + charge <= self.max_limit
                 && !usage.files_by_key.contains_key(&object.key)
             {
-                let file = tier.register_file(&mut usage, &object, number, charge);
+                let file = self.register_file(&mut usage, &object, number, charge);
                 file.mark_written(&(0..end));
                 file.is_complete.store(is_complete, Ordering::Release);
             } else {
-                fs::remove_file(&path)?;
+                self.pending_removals.remove_file(path);
             }
         }
-        tier.update_limit();
-        Ok(tier)
+        self.update_limit();
+        self.has_adopted_files.store(true, Ordering::Release);
+        Ok(())
     }
 
     pub(crate) fn get_limit(&self) -> u64 {
@@ -233,7 +262,7 @@ impl DiskTier {
             false => self.descriptors.get(&file.number).ok_or(io::ErrorKind::WouldBlock)?,
         };
         let mut buffer = vec![0; (range.end - range.start) as usize];
-        if may_block {
+        if may_block || self.is_in_memory.load(Ordering::Relaxed) {
             descriptor.read_exact_at(&mut buffer, range.start)?;
         } else {
             read_from_page_cache(&descriptor, &mut buffer, range.start)?;
@@ -250,6 +279,7 @@ impl DiskTier {
         source: WriteSource,
         now: Duration,
     ) -> io::Result<()> {
+        self.recover_directory()?;
         let size: u64 = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         let range = offset..offset + size;
         let Some((file, descriptor)) = self.reserve_space(object, &range, now)? else {
@@ -303,8 +333,11 @@ impl DiskTier {
         self.delete_files(removed_files);
     }
 
+    /// Includes the objects whose files could not be removed yet.
     pub(crate) fn list_keys(&self) -> Vec<Arc<str>> {
-        self.files.read().values().map(|file| file.object.key.clone()).collect()
+        let mut keys = self.pending_removals.list_keys();
+        keys.extend(self.files.read().values().map(|file| file.object.key.clone()));
+        keys
     }
 
     pub(crate) fn get_size(&self) -> u64 {
@@ -465,8 +498,7 @@ impl DiskTier {
     /// Unlinking a large file takes milliseconds, so this runs without the locks.
     fn delete_files(&self, files: impl IntoIterator<Item = Arc<CachedFile>>) {
         for file in files {
-            // The file may be missing already, and there is no remedy for any other failure.
-            let _ = fs::remove_file(self.get_path(&file));
+            self.pending_removals.remove_file(self.get_path(&file));
             self.descriptors.remove(&file.number);
         }
     }

@@ -397,3 +397,44 @@ async fn payload_from_the_page_cache_enters_memory_on_its_second_read() {
     object.assert_blocks(&cache, &[2, 3], RETAINED).await;
     assert_eq!([2, 3].map(is_resident), [true, false]);
 }
+
+/// Not even root can remove a directory as a file, so it stands for a file on a read-only disk.
+#[lantern_virtual_time::test]
+async fn disk_that_fails_at_the_start_is_reported_and_used_after_its_repair() {
+    for is_listable in [true, false] {
+        let fixture = Fixture::new();
+        let directory = fixture.directory.path().join("objects");
+        let erased_path = directory.join("runs%2Ferased%2F1.0.object");
+        match is_listable {
+            true => fs::create_dir_all(&erased_path).unwrap(),
+            false => fs::write(&directory, "not a directory").unwrap(),
+        }
+        let cache = fixture.open_cache(1 << 30);
+        assert_eq!(cache.get_metrics().disk_error_count, 1);
+
+        match is_listable {
+            true => fs::remove_dir(&erased_path).unwrap(),
+            false => fs::remove_file(&directory).and_then(|()| fs::create_dir(&directory)).unwrap(),
+        }
+        fs::write(&erased_path, "erased").unwrap();
+        let object = fixture.store_object("runs/lab/1", 1);
+        cache.insert_object(&object.handle, object.content).await;
+        assert_eq!((fixture.list_files().len(), erased_path.exists()), (1, false));
+        assert_eq!(cache.get_capacity(), 1 << 30);
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn failed_removal_stays_listed_and_is_repeated() {
+    let fixture = Fixture::new();
+    let (cache, object) = (fixture.open_cache(1 << 30), fixture.store_object("runs/erased/1", 1));
+    cache.insert_object(&object.handle, object.content).await;
+    let path = fixture.list_files().remove(0);
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    cache.remove_prefix("runs/erased/").await;
+    assert_eq!(Vec::from_iter(cache.list_keys()), ["runs/erased/1".into()]);
+
+    fs::remove_dir(&path).and_then(|()| fs::write(&path, "erased")).unwrap();
+    cache.remove_objects(cache.list_keys()).await;
+    assert_eq!((cache.list_keys().len(), fixture.list_files().len()), (0, 0));
+}

@@ -53,14 +53,25 @@ pub(super) fn configure_reads(file: File) -> Arc<File> {
     Arc::new(file)
 }
 
+/// Returns whether `directory` is on tmpfs, whose reads never wait for a device.
+#[cfg(target_os = "linux")]
+pub(super) fn is_in_memory(directory: &Path) -> bool {
+    rustix::fs::statfs(directory).is_ok_and(|statistics| statistics.f_type == libc::TMPFS_MAGIC)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn is_in_memory(_: &Path) -> bool {
+    false
+}
+
+/// Fails with `WouldBlock` unless the kernel can return all bytes without waiting.
 #[cfg(target_os = "linux")]
 pub(super) fn read_from_page_cache(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
     use rustix::io::{Errno, ReadWriteFlags, preadv2};
     match preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
         Ok(length) if length == buffer.len() => Ok(()),
-        Ok(_) => Err(io::ErrorKind::WouldBlock.into()),
-        // tmpfs, whose reads never wait for a device, does not implement the flag.
-        Err(Errno::OPNOTSUPP | Errno::NOSYS) => file.read_exact_at(buffer, offset),
+        // Overlayfs and FUSE do not implement the flag, and any of their reads can wait for the device.
+        Ok(_) | Err(Errno::OPNOTSUPP | Errno::NOSYS) => Err(io::ErrorKind::WouldBlock.into()),
         Err(errno) => Err(errno.into()),
     }
 }

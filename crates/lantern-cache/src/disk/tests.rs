@@ -144,7 +144,7 @@ fn small_file_system_lowers_the_limit_and_causes_evictions() {
         Some(FILE_SYSTEM_BYTES.checked_sub(sizes.sum()).expect("the file system is full"))
     };
     let directory = TempDir::new().unwrap();
-    let disk = DiskTier::open(directory.path().into(), 1 << 30, read_free_bytes).unwrap();
+    let disk = DiskTier::new(directory.path().into(), 1 << 30, read_free_bytes);
     for index in 0..40 {
         let object = ObjectHandle::new(format!("object{index}"), 4 * PAGE_SIZE);
         let chunks = [Bytes::from(vec![1; object.size as usize])];
@@ -180,7 +180,7 @@ fn small_and_partial_files_take_no_more_blocks_than_the_limit() {
     const LIMIT: u64 = 4 << 20;
     for object_size in [3000, 64 * PAGE_SIZE] {
         let directory = TempDir::new().unwrap();
-        let disk = DiskTier::open(directory.path().into(), LIMIT, |_| None).unwrap();
+        let disk = DiskTier::new(directory.path().into(), LIMIT, |_| None);
         let chunks = [Bytes::from(vec![1; object_size.min(PAGE_SIZE) as usize])];
         for index in 0..1500 {
             let object =
@@ -195,4 +195,17 @@ fn small_and_partial_files_take_no_more_blocks_than_the_limit() {
             "{used_bytes}"
         );
     }
+}
+
+/// Like overlayfs and FUSE, procfs does not implement `RWF_NOWAIT`.
+#[cfg(target_os = "linux")]
+#[test]
+fn file_system_without_nonblocking_reads_is_read_only_on_a_blocking_thread() {
+    let disk = DiskTier::new("/proc/self".into(), 1 << 20, |_| None);
+    disk.recover_directory().unwrap();
+    let object = ObjectHandle::new("version", 5);
+    disk.register_file(&mut disk.usage.lock(), &object, 0, 0).mark_written(&(0..5));
+    disk.descriptors.insert(0, File::open("/proc/self/cmdline").unwrap().into());
+    assert_eq!(disk.read(&object, 0..5, false).unwrap_err().kind(), io::ErrorKind::WouldBlock);
+    assert!(disk.read(&object, 0..5, true).unwrap().is_some());
 }
