@@ -14,7 +14,8 @@
 //! - It is unknown: the stream ended, or the message's handler panicked, before the reply.
 //!
 //! A node that shuts down sends `Closing`, answers the messages that it has accepted, and ends the
-//! response. A sender that stops waiting sends `Cancel`, which drops the message's handler.
+//! response. A sender that stops waiting sends `Cancel`, which drops the message's handler. If a sender
+//! reads no reply for 30 s, the node drops all its messages and replies, and ends the response.
 //! `journal/peer-message-streams.md` has the measurements.
 
 mod client;

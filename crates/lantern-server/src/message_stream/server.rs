@@ -15,8 +15,10 @@ use futures::{FutureExt, StreamExt, stream};
 use lantern_runtime::{AbortOnDrop, Runtime};
 use lantern_scheduler::{MemoryLedger, MemoryUse, Reservation};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 
 use super::frames::{Frame, FrameDecoder, FrameKind, MAX_PAYLOAD_BYTES, TARGET_CHUNK_BYTES};
+use crate::body::STALL_TIMEOUT;
 
 struct StreamServer<H> {
     runtime: Runtime,
@@ -33,6 +35,8 @@ struct ServerState {
     /// The queue of the response's body. The payload of a reply is its unsent rest.
     frames: VecDeque<(Frame, Reservation)>,
     body_waker: Option<Waker>,
+    /// When the body last took a chunk, or else when `frames` stopped being empty.
+    progress_time: Option<Instant>,
     /// Whether further messages are ignored.
     is_closing: bool,
 }
@@ -53,7 +57,15 @@ pub(crate) fn serve_stream<F: Future<Output = Bytes> + Send + 'static>(
     let reader = runtime.spawn(async move {
         // This also runs when the response's body is dropped, which aborts this task.
         let server = scopeguard::guard(task_server, |server| server.cancel_handlers());
-        let mut receive = pin!(server.receive_frames(request));
+        let mut receive = pin!(async {
+            tokio::select! {
+                biased;
+                result = server.receive_frames(request) => result,
+                () = server.wait_for_stall() => {
+                    Err(format!("the peer has read no reply for {STALL_TIMEOUT:?}").into())
+                }
+            }
+        });
         let result = tokio::select! {
             biased;
             () = shutdown => {
@@ -92,6 +104,23 @@ impl<F: Future<Output = Bytes> + Send + 'static, H: Fn(Bytes) -> F + Send + Sync
         Ok(())
     }
 
+    /// Completes when a reply has been queued for [`STALL_TIMEOUT`] while the body took nothing. Flow
+    /// control stops the writes to a frozen peer, so the socket's write timeout does not detect it.
+    async fn wait_for_stall(&self) {
+        loop {
+            let now = Instant::now();
+            let progress_time = {
+                let state = self.state.lock();
+                state.progress_time.filter(|_| !state.frames.is_empty())
+            };
+            let deadline = progress_time.unwrap_or(now) + STALL_TIMEOUT;
+            if deadline <= now {
+                return;
+            }
+            sleep_until(deadline).await;
+        }
+    }
+
     fn start_handler(self: &Arc<Self>, frame: Frame) {
         // The lock is held until the insertion, so that the task cannot remove itself before that.
         let mut state = self.state.lock();
@@ -118,6 +147,9 @@ impl<F: Future<Output = Bytes> + Send + 'static, H: Fn(Bytes) -> F + Send + Sync
         let reservation = account.record_bytes(frame.payload.len());
         self.update_state(|state| {
             if state.handlers.remove(&id).is_some() {
+                if state.frames.is_empty() {
+                    state.progress_time = Some(Instant::now());
+                }
                 state.frames.push_back((frame, reservation));
             }
         });
@@ -145,6 +177,7 @@ impl<F: Future<Output = Bytes> + Send + 'static, H: Fn(Bytes) -> F + Send + Sync
 impl ServerState {
     fn stop_accepting(&mut self) {
         self.is_closing = true;
+        self.progress_time = Some(Instant::now());
         let frame = Frame::new(FrameKind::Closing, self.last_accepted_id);
         self.frames.push_front((frame, Reservation::default()));
     }
@@ -167,6 +200,7 @@ impl ServerState {
             }
         }
         if !chunk.is_empty() {
+            self.progress_time = Some(Instant::now());
             return Poll::Ready(Some(chunk));
         }
         if self.is_closing && self.handlers.is_empty() {

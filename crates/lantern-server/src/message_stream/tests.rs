@@ -128,6 +128,41 @@ async fn small_reply_precedes_the_rest_of_an_earlier_large_one() {
     assert_eq!(Vec::from_iter(frames.map(|frame| frame.id)), [1, 2, 1]);
 }
 
+/// Returns the response to one message with a reply of 8 MiB, on a stream whose request stays open.
+fn request_large_reply(ledger: &MemoryLedger) -> Body {
+    let mut request = Vec::new();
+    Frame::new(FrameKind::Message, 1).append_to(&mut request);
+    let request = futures::stream::iter([Ok::<_, std::io::Error>(request)]);
+    let handle_message = async |_| {
+        sleep(100 * SECOND).await;
+        vec![0; 8 << 20].into()
+    };
+    let request = Body::from_stream(request.chain(futures::stream::pending()));
+    serve_stream(&Runtime::from_current(), ledger, request, std::future::pending(), handle_message)
+}
+
+#[lantern_virtual_time::test]
+async fn unread_replies_are_freed_after_the_stall_timeout_and_end_the_stream() {
+    let ledger = MemoryLedger::new(16 << 20);
+    let response = request_large_reply(&ledger);
+    sleep(129 * SECOND).await;
+    assert_eq!(ledger.get_total_bytes(), 8 << 20);
+    sleep(2 * SECOND).await;
+    assert_eq!(ledger.get_total_bytes(), 0);
+    assert!(response.into_data_stream().next().await.is_none());
+}
+
+#[lantern_virtual_time::test]
+async fn slow_reader_gets_the_whole_reply_and_keeps_its_idle_stream() {
+    let ledger = MemoryLedger::new(16 << 20);
+    let (mut chunks, mut byte_count) = (request_large_reply(&ledger).into_data_stream(), 0);
+    while byte_count < 8 << 20 {
+        byte_count += chunks.next().await.unwrap().unwrap().len();
+        sleep(29 * SECOND).await;
+    }
+    assert!(timeout(100 * SECOND, chunks.next()).await.is_err());
+}
+
 #[lantern_virtual_time::test]
 async fn cancelled_message_is_dropped_and_a_panic_fails_only_its_own() {
     let mut stream = open_stream();
