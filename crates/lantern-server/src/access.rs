@@ -4,12 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use axum::http::{HeaderName, HeaderValue, header, request::Parts};
 use lantern_api::{ApiError, DATABASE_HEADER, ErrorCode, check_loopback_host, check_origin};
-use lantern_scheduler::{MemoryAccount, MemoryUse, TenantKey};
 
-use crate::{
-    ServerState,
-    token::{Claims, TenantSelection},
-};
+use crate::{ServerState, token::Claims};
 
 static UNRESTRICTED_CLAIMS: LazyLock<Arc<Claims>> =
     LazyLock::new(|| Arc::new(Claims::create_unrestricted()));
@@ -37,21 +33,6 @@ pub(crate) fn authenticate(state: &ServerState, request: &Parts) -> Result<Arc<C
         Err("the request needs the header `Authorization: Bearer TOKEN`".into())
     };
     result.map_err(|message| ApiError::new(ErrorCode::Unauthenticated, message))
-}
-
-/// Opens the account for a body whose tenants are unknown until it has arrived. The requests to `path`
-/// with tokens for the same first tenant, or for the same prefix, together have the share of one tenant.
-pub(crate) fn open_token_account(
-    state: &ServerState,
-    claims: &Claims,
-    path: &str,
-) -> MemoryAccount {
-    let name = match &claims.tenants {
-        TenantSelection::Names(names) => names.first().map_or("", |name| name.as_str()),
-        TenantSelection::Prefix(prefix) => prefix,
-    };
-    let key = TenantKey::from_name(&format!("{path}/{name}"));
-    state.node.get_ledger().open_account(key, MemoryUse::Request)
 }
 
 /// Returns the value of the header `Lantern-Database`.

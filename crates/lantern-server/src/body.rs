@@ -29,26 +29,42 @@ pub(crate) async fn read_body(
     max_bytes: usize,
     account: &MemoryAccount,
 ) -> Result<Bytes, ApiError> {
+    Ok(read_attributed_body(body, max_bytes, |_| account.clone()).await?.0)
+}
+
+/// Like [`read_body`], but `open_account` selects the account from the body's first chunk.
+pub(crate) async fn read_attributed_body(
+    body: &mut Body,
+    max_bytes: usize,
+    open_account: impl FnOnce(&[u8]) -> MemoryAccount,
+) -> Result<(Bytes, MemoryAccount), ApiError> {
     let check_size = |size| check_limit("the request size in bytes", size, max_bytes);
     check_size(usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX))?;
-    let mut buffer = ReservedBuffer::new(account, body.size_hint().exact());
-    let start_time = tokio::time::Instant::now();
-    let mut frame_timeout = STALL_TIMEOUT;
-    while let Some(frame) =
-        timeout(frame_timeout, body.frame()).await.map_err(|_| report_timeout())?
-    {
-        let frame = frame.map_err(|error| {
-            ApiError::new(ErrorCode::Unavailable, format!("cannot read the body: {error}"))
-        })?;
-        let chunk = frame.into_data().unwrap_or_default();
-        check_size(buffer.get_length() + chunk.len())?;
-        if buffer.get_length() == 0 && body.is_end_stream() {
-            return Ok(chunk);
-        }
-        buffer.append_bytes(&chunk)?;
-        frame_timeout = STALL_TIMEOUT.min(READ_TIMEOUT.saturating_sub(start_time.elapsed()));
+    let (length, start_time) = (body.size_hint().exact(), tokio::time::Instant::now());
+    let first_chunk = read_chunk(body, STALL_TIMEOUT).await?.unwrap_or_default();
+    check_size(first_chunk.len())?;
+    let account = open_account(&first_chunk);
+    if body.is_end_stream() {
+        return Ok((first_chunk, account));
     }
-    Ok(buffer.into_bytes())
+    let (mut buffer, mut next_chunk) = (ReservedBuffer::new(&account, length), Some(first_chunk));
+    while let Some(chunk) = next_chunk {
+        check_size(buffer.get_length() + chunk.len())?;
+        buffer.append_bytes(&chunk)?;
+        drop(chunk);
+        let max_wait = STALL_TIMEOUT.min(READ_TIMEOUT.saturating_sub(start_time.elapsed()));
+        next_chunk = read_chunk(body, max_wait).await?;
+    }
+    Ok((buffer.into_bytes(), account))
+}
+
+/// Returns the data of the next frame of `body`, or `None` at its end.
+async fn read_chunk(body: &mut Body, max_wait: Duration) -> Result<Option<Bytes>, ApiError> {
+    let frame = timeout(max_wait, body.frame()).await.map_err(|_| report_timeout())?;
+    let frame = frame.transpose().map_err(|error| {
+        ApiError::new(ErrorCode::Unavailable, format!("cannot read the body: {error}"))
+    })?;
+    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
 }
 
 fn report_timeout() -> ApiError {

@@ -23,10 +23,11 @@ use lantern_runtime::{Timestamp, yield_to_woken_task};
 use self::splitting::{SplitCommit, split_batch};
 use crate::{
     ServerState,
-    access::{authenticate, open_token_account},
+    access::authenticate,
     arrival::get_arrival_time,
     audit_log::AuditEntry,
-    body::{attach_body, read_body},
+    body::{attach_body, read_attributed_body},
+    body_accounts::open_body_account,
     reply::{JSON_CONTENT_TYPE, create_response, report_handler_panic},
     route_table::Route,
     token::{Claims, Scope},
@@ -51,8 +52,9 @@ pub(crate) async fn execute_batch(
              `drop_generation`"
         )));
     }
-    let account = open_token_account(state, claims, lantern_api::COMMIT_BATCH_PATH);
-    let body = read_body(body, MAX_REQUEST_BYTES, &account).await?;
+    let open_account =
+        |chunk: &[u8]| open_body_account(state, claims, lantern_api::COMMIT_BATCH_PATH, chunk);
+    let (body, account) = read_attributed_body(body, MAX_REQUEST_BYTES, open_account).await?;
     let arrival_time = get_arrival_time(request);
     // The commits are copies of parts of the body.
     let mut reservation = account.reserve_bytes(2 * body.len())?;

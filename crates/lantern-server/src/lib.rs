@@ -9,6 +9,7 @@ mod arrival;
 mod audit_log;
 mod backup_time;
 mod body;
+mod body_accounts;
 mod commit_batch;
 mod connection;
 mod console;

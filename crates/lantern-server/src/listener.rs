@@ -1,5 +1,6 @@
 //! The accept loop, for HTTP/1.1 and HTTP/2 with or without TLS.
 
+mod descriptor_share;
 mod head_timeout;
 
 use std::{
@@ -13,7 +14,10 @@ use std::{
     time::Duration,
 };
 
-use axum::{body::HttpBody, response::Response};
+use axum::{
+    body::{Body, HttpBody},
+    response::Response,
+};
 use futures::{FutureExt, future::BoxFuture};
 use hyper::{Request, Version, body::Incoming, service::Service};
 use hyper_util::{
@@ -23,6 +27,7 @@ use hyper_util::{
         graceful::{GracefulShutdown, Watcher},
     },
 };
+use lantern_api::{ApiError, ErrorCode};
 use lantern_runtime::{Pool, Runtime, Task};
 use lantern_scheduler::{MemoryUse, TenantKey};
 use tokio::{
@@ -34,13 +39,17 @@ use tokio::{
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
-use self::head_timeout::{ConnectionPhase, HeadTimeoutStream};
+use self::{
+    descriptor_share::{ConnectionCount, DescriptorShare},
+    head_timeout::{ConnectionPhase, HeadTimeoutStream},
+};
 use crate::{
     ServerState,
     arrival::{MonitoredSocket, SocketBacklog, SocketMonitor, track_request},
-    body::STALL_TIMEOUT,
+    body::{STALL_TIMEOUT, discard_body},
     connection::StreamExecutor,
     peer::PEER_PATH,
+    reply::convert_error,
     routes::dispatch_request,
     tls,
 };
@@ -62,6 +71,8 @@ const UNRESERVED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 /// for [`UNRESERVED_CONNECTION_LIFETIME`].
 const MAX_UNRESERVED_HEAD_COUNT: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection that may not stay idle must send its first byte, or finish its handshake, within this time.
+const SINGLE_USE_START_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
 /// A drain takes up to 25 s, and the process exits within 30 s.
@@ -124,19 +135,24 @@ async fn accept_connections(
     shutdown: &GracefulShutdown,
 ) {
     let head_permits = Arc::new(Semaphore::new(MAX_UNRESERVED_HEAD_COUNT));
+    let connection_count = ConnectionCount::default();
     loop {
+        connection_count.wait_for_capacity().await;
         let result = socket.accept().await;
         match result.and_then(|(stream, _)| monitor.add_socket(stream, acceptor.is_some())) {
             Ok(stream) => {
                 let (state, acceptor, watcher) =
                     (state.clone(), acceptor.clone(), shutdown.watcher());
-                let head_permits = head_permits.clone();
+                let (head_permits, permit) =
+                    (head_permits.clone(), connection_count.add_connection());
                 state.runtime.clone().spawn(async move {
                     if let Err(error) =
-                        serve_socket(stream, acceptor, state, watcher, head_permits).await
+                        serve_socket(stream, acceptor, state, watcher, head_permits, permit.share)
+                            .await
                     {
                         tracing::debug!(%error, "connection failed");
                     }
+                    drop(permit);
                 });
             }
             Err(error) => {
@@ -154,18 +170,23 @@ async fn serve_socket(
     state: Arc<ServerState>,
     watcher: Watcher,
     head_permits: Arc<Semaphore>,
+    share: DescriptorShare,
 ) -> Result<(), axum::BoxError> {
+    let limit_timeout = |duration| match share {
+        DescriptorShare::KeepAlive => duration,
+        _ => SINGLE_USE_START_TIMEOUT,
+    };
     socket.stream.set_nodelay(true)?;
     let backlog = socket.backlog.clone();
     match acceptor {
         Some(acceptor) => {
             let handshake = backlog.run_connection(acceptor.accept(socket));
-            let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-            Box::pin(serve_connection(stream, backlog, state, watcher, head_permits)).await
+            let stream = timeout(limit_timeout(HANDSHAKE_TIMEOUT), handshake).await??;
+            Box::pin(serve_connection(stream, backlog, state, watcher, head_permits, share)).await
         }
         None => {
-            timeout(IDLE_TIMEOUT, socket.stream.readable()).await??;
-            Box::pin(serve_connection(socket, backlog, state, watcher, head_permits)).await
+            timeout(limit_timeout(IDLE_TIMEOUT), socket.stream.readable()).await??;
+            Box::pin(serve_connection(socket, backlog, state, watcher, head_permits, share)).await
         }
     }
 }
@@ -176,6 +197,14 @@ struct RequestService {
     is_peer: Arc<AtomicBool>,
     phase: ConnectionPhase,
     backlog: Arc<SocketBacklog>,
+    share: DescriptorShare,
+}
+
+async fn refuse_request(request: Request<Incoming>) -> Result<Response, Infallible> {
+    let (head, body) = request.into_parts();
+    discard_body(&head, Body::new(body)).await;
+    let message = "the node's connections have used up their share of its file descriptors";
+    Ok(convert_error(ApiError::new(ErrorCode::Unavailable, message)))
 }
 
 impl Service<Request<Incoming>> for RequestService {
@@ -190,6 +219,9 @@ impl Service<Request<Incoming>> for RequestService {
         self.phase.finish_head();
         let phase = (request.version() < Version::HTTP_2).then(|| self.phase.clone());
         phase.iter().for_each(|phase| phase.record_body_length(request.body().size_hint().exact()));
+        if self.share == DescriptorShare::Refusal && request.uri().path().starts_with("/v1/") {
+            return refuse_request(request).boxed();
+        }
         let database_id = self.state.database_id.clone();
         dispatch_request(self.state.clone(), track_request(request, &self.backlog))
             .map(move |mut response| {
@@ -207,16 +239,18 @@ async fn serve_connection(
     state: Arc<ServerState>,
     watcher: Watcher,
     head_permits: Arc<Semaphore>,
+    share: DescriptorShare,
 ) -> Result<(), axum::BoxError> {
     let key = TenantKey::from_name(CONNECTION_ACCOUNT_NAME);
     let account = state.node.get_ledger().open_account(key, MemoryUse::Connection);
     let reservation = account.reserve_bytes(CONNECTION_BYTES);
+    let is_reserved = reservation.is_ok() && share == DescriptorShare::KeepAlive;
     let executor = StreamExecutor::new(&state.runtime);
     let mut builder = Builder::new(executor.clone());
     builder
         .http1()
         .timer(TokioTimer::new())
-        .keep_alive(reservation.is_ok())
+        .keep_alive(is_reserved)
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(READ_BUFFER_BYTES);
     builder
@@ -230,7 +264,7 @@ async fn serve_connection(
         .max_frame_size(256 << 10)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-    let stream = match reservation.is_ok() {
+    let stream = match is_reserved {
         true => HeadTimeoutStream::new(stream, STALL_TIMEOUT, None),
         false => HeadTimeoutStream::new(stream, UNRESERVED_CONNECTION_LIFETIME, Some(head_permits)),
     };
@@ -238,12 +272,13 @@ async fn serve_connection(
     let phase = stream.get_phase();
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(STALL_TIMEOUT));
-    let (is_reserved, is_peer) = (reservation.is_ok(), Arc::new(AtomicBool::new(false)));
+    let is_peer = Arc::new(AtomicBool::new(false));
     let service = RequestService {
         state: state.clone(),
         is_peer: is_peer.clone(),
         phase,
         backlog: backlog.clone(),
+        share,
     };
     let connection = builder.serve_connection(TokioIo::new(Box::pin(stream)), service);
     let expiry = GracefulShutdown::new();

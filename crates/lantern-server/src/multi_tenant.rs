@@ -9,8 +9,9 @@ use lantern_api::{
 
 use crate::{
     ServerState,
-    access::{authenticate, open_token_account},
-    body::{attach_body, read_body},
+    access::authenticate,
+    body::{attach_body, read_attributed_body},
+    body_accounts::{open_body_account, open_token_account},
     reply::{JSON_CONTENT_TYPE, create_response, insert_clock_header},
     restricted_query::check_permission_filter,
     token::{Claims, Scope},
@@ -35,8 +36,11 @@ pub(crate) async fn search_tenants(
     }
     let find_header = |name| Some(head.headers.get(name)?.to_str().unwrap_or_default());
     let clock_echoes = RequestConditions::parse_headers(find_header)?.clock_echoes;
-    let account = open_token_account(state, claims, MULTI_TENANT_QUERY_PATH);
-    let body = read_body(body, MAX_BODY_BYTES, &account).await?;
+    let open_account =
+        |chunk: &[u8]| open_body_account(state, claims, MULTI_TENANT_QUERY_PATH, chunk);
+    let (body, account) = read_attributed_body(body, MAX_BODY_BYTES, open_account).await?;
+    // The CPU time of parsing is the token's, so that naming other tenants gains it no threads.
+    let token_account = open_token_account(state, claims, MULTI_TENANT_QUERY_PATH);
     // The token can expire or be revoked while the body arrives.
     let claims = authenticate(state, head)?;
     let parser_account = account.clone();
@@ -45,7 +49,7 @@ pub(crate) async fn search_tenants(
         let reservation = parser_account.reserve_bytes(byte_count)?;
         Ok((authorize_search(&claims, &body)?, reservation))
     };
-    let (search, _reservation) = state.node.process_query_text(&account, body, parse).await?;
+    let (search, _reservation) = state.node.process_query_text(&token_account, body, parse).await?;
     let execution_account = state.node.reserve_request(&search.request.tenants[0].name, 0)?;
     let search = state.node.search_tenants(search, clock_echoes, trace_id);
     let (body, clock_samples) = execution_account.attach_to(search).await?;

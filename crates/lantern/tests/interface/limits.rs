@@ -167,3 +167,40 @@ async fn stalled_head_behind_a_complete_request_times_out() {
     assert!(is_closed_behind_chunks, "a head behind a chunked body has no timeout");
     assert!(!is_idle_closed, "a connection that is idle after a chunked body has the head timeout");
 }
+
+#[tokio::test]
+async fn unfinished_uploads_of_one_tenant_leave_memory_for_the_requests_of_another() {
+    let flags = vec!["--memory-limit=128MiB".into()];
+    let cluster = TestCluster::start_in(tempfile::tempdir().unwrap(), 1, flags).await;
+    let schema = json!({"text": {"body": {"language": "english"}}});
+    assert_eq!(cluster.call_route("PUT /v1/tenants/neighbor", schema).await.0, 201);
+    let (address, text) =
+        (cluster.processes.get_node_url(0).replace("http://", ""), "x".repeat(500_000));
+    let operations = json!([{"op": "upsert", "id": "a", "fields": {"payload": text}}]);
+    let batch = format!(
+        r#"{{"commits": [{{"tenant": "neighbor", "request_id": "a", "operations": {operations}}}]}}"#
+    );
+    let search = format!(
+        r#"{{"tenants": ["neighbor"], {} "queries": [{{"type": "search", "text": {{"field": "body", "query": "log"}}}}]}}"#,
+        " ".repeat(text.len())
+    );
+    for (path, body) in [("/v1/commits", batch), ("/v1/query", search)] {
+        let bulk_body = body.replace("neighbor", "bulk");
+        let head = format!(
+            "POST {path} HTTP/1.1\r\nhost: localhost\r\ncontent-length: {}\r\n\r\n",
+            bulk_body.len() + 1
+        );
+        let mut replies = Vec::new();
+        for _ in 0..100 {
+            let mut socket = TcpStream::connect(&address).await.unwrap();
+            // The node may close a refused upload.
+            let _ = socket.write_all([&head[..], &bulk_body].concat().as_bytes()).await;
+            replies.push(Box::pin(async move { socket.read_u8().await.is_ok() }));
+        }
+        // No upload is complete, so the first reply shows that `bulk` has used up its share.
+        let (_, _, _uploads) = futures::future::select_all(replies).await;
+        let request = cluster.create_request(0, &format!("POST {path}"), &Value::Null).body(body);
+        let (status, reply) = send_request(request).await;
+        assert!(status == 200 && !reply.to_string().contains("error"), "{path}: {reply}");
+    }
+}

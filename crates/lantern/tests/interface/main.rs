@@ -5,6 +5,8 @@
 mod access;
 mod commands;
 mod commit_batches;
+#[cfg(target_os = "linux")]
+mod descriptor_limit;
 mod documentation;
 #[cfg(target_os = "linux")]
 mod file_size_limit;
