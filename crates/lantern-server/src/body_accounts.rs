@@ -52,16 +52,15 @@ fn open_account(state: &ServerState, path: &str, name: &str) -> MemoryAccount {
     state.node.get_ledger().open_account(key, MemoryUse::Request)
 }
 
-/// Returns the string that follows the key `tenant` or `tenants`, or the key `name` in the latter.
+/// Returns the string of the first key `tenant`, or of the first key `name` after `tenants`.
 fn find_first_tenant(json: &[u8]) -> Option<TenantName> {
     let mut parts = json[..json.len().min(MAX_SCANNED_BYTES)].split(|byte| *byte == b'"');
     let key = parts.find(|part| matches!(*part, b"tenant" | b"tenants"))?;
-    let starts_object = parts.next()?.contains(&b'{');
-    if key == b"tenants" && starts_object {
+    if key == b"tenants" {
         parts.find(|part| *part == b"name")?;
-        parts.next()?;
     }
-    str::from_utf8(parts.next()?).ok()?.parse().ok()
+    // The part between the key and its value is the colon.
+    str::from_utf8(parts.nth(1)?).ok()?.parse().ok()
 }
 
 #[cfg(test)]
@@ -73,7 +72,6 @@ mod tests {
         for (json, expected) in [
             (r#"{"commits":[{"tenant":"lab","operations":[{"op"#, Some("lab")),
             (r#"{"commits": [{"request_id": "a\"b", "tenant" : "name"}]}"#, Some("name")),
-            (r#"{"tenants": ["name", "lab"]}"#, Some("name")),
             (r#"{"tenants": [{"filter": {"a": 1}, "name": "lab"}]}"#, Some("lab")),
             (r#"{"commits": [{"tenant": "not/a name"}]}"#, None),
             (r#"{"commits": [{"tenant":"#, None),

@@ -181,7 +181,7 @@ async fn unfinished_uploads_of_one_tenant_leave_memory_for_the_requests_of_anoth
         r#"{{"commits": [{{"tenant": "neighbor", "request_id": "a", "operations": {operations}}}]}}"#
     );
     let search = format!(
-        r#"{{"tenants": ["neighbor"], {} "queries": [{{"type": "search", "text": {{"field": "body", "query": "log"}}}}]}}"#,
+        r#"{{"tenants": [{{"name": "neighbor"}}], {} "queries": [{{"type": "search", "text": {{"field": "body", "query": "log"}}}}]}}"#,
         " ".repeat(text.len())
     );
     for (path, body) in [("/v1/commits", batch), ("/v1/query", search)] {
