@@ -41,7 +41,7 @@ const MIN_WAKE_SLOT_COUNT: usize = 1000;
 /// The smallest memory limit and the largest schemas leave this many slots.
 const MIN_SLOT_COUNT: usize = 16;
 
-/// A tenant that has been open for this long, and is not idle, has had more than a single visit.
+/// A tenant that is in use this long after its opening has had more than a single visit.
 const MIN_CONTINUOUS_USE_TIME: Duration = Duration::from_secs(4);
 
 /// The limits on the number of open tenants.
@@ -128,8 +128,10 @@ impl Ownership {
         // The idle time omits the sample that has found no request, which a waiting opening cannot afford.
         let min_idle_time = MIN_IDLE_TIME - SAMPLE_INTERVAL * u32::from(waiter_count > 0);
         let is_in_continuous_use = |open: &&Arc<OpenTenant>| {
-            open.get_idle_time(now) < min_idle_time
-                && (open.is_recovered || now >= open.open_time + MIN_CONTINUOUS_USE_TIME)
+            let idle_time = open.get_idle_time(now);
+            idle_time < min_idle_time
+                && (open.is_recovered
+                    || now - idle_time >= open.open_time + MIN_CONTINUOUS_USE_TIME)
         };
         let mut retained_count = tenants.iter().filter(is_in_continuous_use).count();
         tenants.retain(|open| open.get_idle_time(now) >= min_idle_time);
