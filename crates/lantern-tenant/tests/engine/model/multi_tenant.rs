@@ -102,7 +102,8 @@ impl Generator {
             let filter = self.draw_chance(30).then(|| json!({"$not": self.generate_filter()}));
             remove_nulls(json!({"name": name, "filter": filter, "min_position": self.draw_chance(80).then_some(0)}))
         });
-        json!({"tenants": tenants, "queries": [search]})
+        // With shrunk thresholds, a search can read the simulated bucket for over the default 10 s.
+        json!({"tenants": tenants, "queries": [search], "timeout_ms": 600_000})
     }
 }
 
