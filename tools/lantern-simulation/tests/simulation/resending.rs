@@ -11,8 +11,10 @@ use lantern_simulation::{
 
 use crate::scenarios::sleep_seconds;
 
+/// Only some seeds produce the race. The protected run must pass with each seed up to the first one
+/// with which the unprotected run fails.
 fn check_protection(
-    mut options: ResendingOptions,
+    options: ResendingOptions,
     remove_protection: impl Fn(&mut Configuration, &mut ResendingOptions),
     expected_failure: &str,
     scenario: impl AsyncFn(&Simulation),
@@ -20,13 +22,19 @@ fn check_protection(
     let mut configuration = Configuration::new(Layout::Shared);
     (configuration.node_count, configuration.tenant_count) = (3, 1);
     configuration.has_recreated_tenant = true;
-    assert_eq!(
-        run_resending_scenario(1, configuration.clone(), Some(options), &scenario).failures,
-        Vec::<String>::new()
-    );
-    remove_protection(&mut configuration, &mut options);
-    let failures = run_resending_scenario(1, configuration, Some(options), &scenario).failures;
-    assert!(failures.iter().any(|failure| failure.contains(expected_failure)), "{failures:?}");
+    let (mut unprotected_configuration, mut unprotected_options) = (configuration.clone(), options);
+    remove_protection(&mut unprotected_configuration, &mut unprotected_options);
+    let list_failures = |seed, configuration: &Configuration, options| {
+        run_resending_scenario(seed, configuration.clone(), Some(options), &scenario).failures
+    };
+    for seed in 1..=8 {
+        assert_eq!(list_failures(seed, &configuration, options), [""; 0], "seed {seed}");
+        let failures = list_failures(seed, &unprotected_configuration, unprotected_options);
+        if failures.iter().any(|failure| failure.contains(expected_failure)) {
+            return;
+        }
+    }
+    panic!("no unprotected run has failed with {expected_failure:?}");
 }
 
 /// Returns a node that has served the resending client's tenant for a second, and so has a read lease.
