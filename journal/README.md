@@ -39,6 +39,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A small commit is sequenced straight from its body](direct-commits.md)
 - [Handling a segment's commits together](commit-groups.md)
 - [Holding the default bill](default-bill.md)
+- [A request is as old as the last time that its socket was empty](arrival-times.md)
 
 ## Storage engine
 
@@ -88,6 +89,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Paths to a target, followed edges and PageRank](graph-queries.md)
 - [One ranking over several tenants](multi-tenant-search.md)
 - [The slowest queries at full size](query-tail.md)
+- [A search skips only the lists that a proof excludes](list-bounds.md)
+- [Exact first rows of a hybrid search, and one scan for a vector search](exact-fused-ranks.md)
 
 ## Cluster and placement
 
@@ -128,6 +131,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Executors that wake no second thread](executors.md)
 - [A backlog of checkpoints sheds other work first](checkpoint-backlog.md)
 - [Small commits are not refused for CPU time, and queries yield cores to them](commits-before-queries.md)
+- [Checking the slice and the reservation of every request](request-budgets.md)
+- [Admitting openings and collections](opening-admission.md)
 
 ## History and backups
 
@@ -143,6 +148,11 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Identifiers of pins and incarnations](identifiers-from-the-node.md)
 - [The source of a copy records the target's name](source-records-its-copies.md)
 - [The listings and reads of a backup of many tenants](listings-of-a-backup.md)
+- [A backup proves its position from the log](backup-position-from-the-log.md)
+- [The database remembers each replacement](stored-replacements.md)
+- [Collections compare exact keys](exact-collection.md)
+- [A new holder never gets replaced runs](new-holders-get-new-runs.md)
+- [Why four listed leaks remain](remaining-leaks.md)
 
 ## Clients, import and operations
 
@@ -159,6 +169,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Tokens limited to rows](tokens-limited-to-rows.md)
 - [Azure Blob](azure-blob.md)
 - [Request traces](request-traces.md)
+- [Import refuses a file that has a second reading](import-refuses-a-second-reading.md)
+- [One set of rules for the LangChain and LlamaIndex stores](store-ownership.md)
 
 ## Measurements
 
@@ -170,6 +182,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A load generator that shares the machine](load-generator.md)
 - [A release build takes 39 CPU-minutes instead of 64](build-time.md)
 - [The customer's load at full size, with 0.4](customer-on-0.4.md)
+- [The fixes of 0.4.1 cost a quarter of the work for each core](cost-of-the-fixes-in-0.4.1.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [A release build is timed by the clock](build-wall-time.md)
 - [Profile-guided optimization is a separate build](profile-guided-optimization.md)
@@ -194,3 +207,4 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [The tasks of a demanding user, repeated](check-of-the-user-tasks.md)
 - [A check of the release build](check-of-the-release-build.md)
 - [A check of the earlier releases, and 10,500 new seeds](check-of-releases-and-seeds.md)
+- [Independent checks of the fixes in 0.4.1](check-of-the-fixes-in-0.4.1.md)

@@ -921,3 +921,21 @@ Bold rates are the highest measured within T1's p99 and p99.9; none is within it
 higher. From 4 to 14 nodes the rate grows in proportion. From 14 to 60 it grows 3.0 times, which misses the 3.4 times
 for four times the nodes: with equal shares, the slowest of 60 machines sets the p99. The 14 nodes are 15 of which one had
 been stopped by mistake, with the limits of 15.
+
+## The eight-node model, 0.3.0 and 0.4.0
+
+The builds ran alternately, and a cell has the three runs in order. The first run of 0.3.0 is void, because the host withheld 994 CPU-seconds.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Commits a CPU-second | 993; 1,168; 1,174 | 1,747; 1,863; 1,781 |
+| Commit p50, ms | 73; 68; 68 | 61; 61; 61 |
+| Commit p99, ms | 121; 113; 113 | 105; 104; 105 |
+| Query p50, ms | 11; 6.0; 6.3 | 3.7; 3.6; 3.7 |
+| Query p99, ms | 146; 69; 67 | 58; 22; 23 |
+| Query p99.9, ms | 295; 153; 148 | 176; 109; 73 |
+| $ a million commits | 0.175; 0.173; 0.171 | 0.185; 0.185; 0.185 |
+| Uploaded / committed bytes, with hedges | 7.0; 7.3; 6.9 | 7.7; 7.2; 7.0 |
+| Most runs in one tenant | 18; 16; 16 | 9; 8; 8 |
+
+No request failed and no reply had a violation; the runs had no final read. The median of commits a CPU-second is 1.52 times that of the two valid runs of 0.3.0.

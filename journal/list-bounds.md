@@ -51,7 +51,7 @@ The larger cost is on an empty cache, because a list is downloaded with its fine
 | 100,000 | 94 | 103 | 12 | 55 | 277 | 663 |
 | 500,000 | 108 | 391 | 22 | 153 | 231 | 1,301 |
 
-The gaps add two bytes a row to a run that trained its centroids. **`customer` has not run with this change.** Extrapolated from the first table, its mean query scans about 180,000 codes, which would add two to three cores to the 16 that it used of 60.
+The gaps add two bytes a row to a run that trained its centroids. **`customer` has not run at full size with this change;** [its model](cost-of-the-fixes-in-0.4.1.md) has. Extrapolated from the first table, its mean query scans about 180,000 codes, which would add two to three cores to the 16 that it used of 60.
 Its largest tenant has about a third of that, and scans most lists until its runs of earlier releases have been rewritten.
 
 ## Wrong guesses

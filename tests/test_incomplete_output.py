@@ -1,8 +1,11 @@
 """A command or an SDK says so if its output may lack data."""
 
+import http.server
 import json
 import os
+import re
 import subprocess
+import threading
 
 import pytest
 
@@ -29,16 +32,35 @@ def test_closed_standard_output_is_no_failure_of_an_export(run_command, tenant):
         assert run_command("export", stdout=output) is None
 
 
-def test_failed_store_check_fails_although_its_standard_output_is_closed(tmp_path):
-    with start_cluster(tmp_path, 1) as cluster:
-        cluster.set_bucket_profile(ignored_if_match_probability=1)
-        command = [EXECUTABLE, "check-store", "--bucket", cluster.bucket["uri"], "--endpoint", cluster.bucket_url]
-        environment = {f"AWS_{key.upper()}": cluster.bucket[key] for key in ("access_key_id", "secret_access_key")}
-        reader, writer = os.pipe()
-        os.close(reader)
-        with open(writer) as output:
-            result = subprocess.run(command, env=environment, stdout=output, stderr=subprocess.PIPE, text=True)
-        assert (result.returncode, "failed a check" in result.stderr) == (1, True), result
+class UnconditionalStore(http.server.BaseHTTPRequestHandler):
+    """Accepts every write, whatever its condition, and refuses every read."""
+
+    def do_PUT(self):
+        keys = re.findall(rb"<Key>.*?</Key>", self.rfile.read(int(self.headers.get("Content-Length", 0))))
+        deletions = b"<DeleteResult>%b</DeleteResult>" % b"".join(b"<Deleted>%b</Deleted>" % key for key in keys)
+        status, body = (403, b"") if self.command == "GET" else (200, deletions if keys else b"")
+        self.send_response(status)
+        self.send_header("ETag", '"1"')
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    do_GET = do_POST = do_PUT
+
+
+def test_failed_store_check_fails_although_its_standard_output_is_closed():
+    reader, writer = os.pipe()
+    os.close(reader)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), UnconditionalStore) as server, open(writer) as output:
+        # The default backlog of 5 is less than the number of racing writers.
+        server.socket.listen(1024)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        command = [EXECUTABLE, "check-store", "--bucket=s3://test", f"--endpoint=http://127.0.0.1:{server.server_port}"]
+        command.append("--samples=20")
+        environment = {"AWS_ACCESS_KEY_ID": "dummy", "AWS_SECRET_ACCESS_KEY": "dummy"}
+        result = subprocess.run(command, env=environment, stdout=output, stderr=subprocess.PIPE, text=True)
+        server.shutdown()
+    assert (result.returncode, "failed a check" in result.stderr) == (1, True), result
 
 
 def test_pages_and_tables_show_a_stale_reply(tmp_path):
