@@ -16,6 +16,7 @@ import numpy as np
 import pytest
 
 from lantern_client import AbortedError, Client, RefusedError, Transaction, UnknownOutcomeError
+from lantern_client._sessions import TenantSession
 from local_cluster import TIMEOUT_SECONDS, start_cluster
 
 
@@ -440,3 +441,20 @@ def test_unpin_keeps_the_renewed_pin_of_another_caller(other, method_name):
         other.unpin_snapshot(first_pin["position"])
     other.unpin_snapshot(first_pin["id"])
     assert other.list_snapshots()["snapshots"] == [renewed_pin]
+
+
+def test_unpin_ignores_a_pin_that_expired_before_the_next_one(other):
+    expired_pin = other.pin_snapshot(1)
+    while other.list_snapshots()["snapshots"]:
+        time.sleep(0.1)
+    assert other.pin_snapshot(3600)["position"] == expired_pin["position"]
+    other.unpin_snapshot(expired_pin["position"])
+    assert other.list_snapshots()["snapshots"] == []
+
+
+def test_unpin_accepts_pins_with_one_ttl_that_start_minutes_apart():
+    session = TenantSession("/tenant")
+    for pin_id, expires_at in [("first", 1000), ("second", 1300)]:
+        session.add_snapshot_pin({"id": pin_id, "position": 7, "expires_at": expires_at}, 600)
+    session.record_pin_renewal({"id": "first", "position": 7, "expires_at": 1500}, 600)
+    assert [session.take_snapshot_pin(7).id for _ in range(2)] == ["second", "first"]

@@ -5,8 +5,8 @@ import type { Pin } from "./types.js";
 export const MAX_PENDING_REQUEST_COUNT = 100_000;
 const MAX_CLOCK_SAMPLE_COUNT = 32;
 const MAX_PINNED_POSITION_COUNT = 1024;
-/** Pins of one position that expire within this time of each other are interchangeable. */
-export const MAX_PIN_EXPIRY_DIFFERENCE_SECONDS = 60;
+/** Pins of one position are interchangeable if they have one TTL, or expire within this time of each other. */
+const MAX_PIN_EXPIRY_DIFFERENCE_SECONDS = 60;
 
 /** The request ids that are in flight or have an unknown outcome, each with the incarnation that it was sent to. */
 export type PendingRequests = Map<string, number>;
@@ -45,6 +45,8 @@ export interface TenantSession {
 interface SnapshotPin {
   id: string;
   expiresAt: number;
+  /** The TTL of the call that set `expiresAt`. */
+  ttlSeconds: number;
 }
 
 /** Sets `key`, and removes the oldest entry if `map` then has more than `maxSize`. */
@@ -61,13 +63,30 @@ export function addCopyTarget(session: TenantSession, requestId: string, target:
   insertBounded((session.copyTargets ??= new Map<string, string>()), requestId, target, MAX_PENDING_REQUEST_COUNT);
 }
 
-export function addSnapshotPin(session: TenantSession, position: number, pin: SnapshotPin): void {
+/** Adds `pin`, and removes those of its position that had expired before its creation. */
+export function addSnapshotPin(session: TenantSession, pin: Pin, ttlSeconds: number): void {
+  const [position, expiresAt] = [pin.position, Number(pin.expires_at)];
   const pins = (session.snapshotPinIds ??= new Map<number, SnapshotPin[]>());
   const pinIds = pins.get(position) ?? [];
-  pinIds.push(pin);
+  const unexpiredPins = pinIds.filter((other) => other.expiresAt + ttlSeconds >= expiresAt);
+  pinIds.splice(0, pinIds.length, ...unexpiredPins, { id: pin.id, expiresAt, ttlSeconds });
   const unpinnedEntry = pins.size >= MAX_PINNED_POSITION_COUNT && [...pins].find(([, ids]) => ids.length === 0);
   if (unpinnedEntry) pins.delete(unpinnedEntry[0]);
   insertBounded(pins, position, pinIds, MAX_PINNED_POSITION_COUNT);
+}
+
+/** Removes and returns the pin at `position` that expires first, if any. It throws if the choice matters. */
+export function takeSnapshotPin(session: TenantSession, position: number): SnapshotPin | undefined {
+  const pins = session.snapshotPinIds?.get(position);
+  if (!pins) throw new RangeError(`this client has not pinned position ${position}; pass the pin's id to deletePin`);
+  const [firstPin] = pins.sort((left, right) => left.expiresAt - right.expiresAt);
+  if (!firstPin) return undefined;
+  const isDistinct = ({ expiresAt, ttlSeconds }: SnapshotPin): boolean =>
+    ttlSeconds !== firstPin.ttlSeconds && expiresAt - firstPin.expiresAt > MAX_PIN_EXPIRY_DIFFERENCE_SECONDS;
+  if (pins.some(isDistinct)) {
+    throw new RangeError(`this client's pins at position ${position} expire at different times; pass a pin's id`);
+  }
+  return pins.shift();
 }
 
 export function removeSnapshotPin(session: TenantSession, pinId: string): void {
@@ -78,9 +97,10 @@ export function removeSnapshotPin(session: TenantSession, pinId: string): void {
 }
 
 /** Updates the expiry of `renewedPin`, if that is a remaining pin of `pinSnapshot`. Returns `renewedPin`. */
-export function recordPinRenewal(session: TenantSession, renewedPin: Pin): Pin {
+export function recordPinRenewal(session: TenantSession, renewedPin: Pin, ttlSeconds: number): Pin {
   const pin = session.snapshotPinIds?.get(renewedPin.position)?.find(({ id }) => id === renewedPin.id);
-  if (pin) pin.expiresAt = Math.max(pin.expiresAt, Number(renewedPin.expires_at));
+  const expiresAt = Number(renewedPin.expires_at);
+  if (pin && pin.expiresAt < expiresAt) Object.assign(pin, { expiresAt, ttlSeconds });
   return renewedPin;
 }
 

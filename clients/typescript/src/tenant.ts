@@ -9,13 +9,7 @@ import { runLoad, startSource } from "./loading.js";
 import type { LoadEdgesOptions, LoadOptions, LoadProgress, Records } from "./loading.js";
 import { checkOptions, checkOptionsObject, type OptionTypes } from "./options.js";
 import { type Call, type Router } from "./routing.js";
-import {
-  addCopyTarget,
-  addSnapshotPin,
-  MAX_PIN_EXPIRY_DIFFERENCE_SECONDS,
-  recordPinRenewal,
-  removeSnapshotPin,
-} from "./sessions.js";
+import { addCopyTarget, addSnapshotPin, recordPinRenewal, removeSnapshotPin, takeSnapshotPin } from "./sessions.js";
 import type { PendingRequests, TenantGeneration, TenantSession } from "./sessions.js";
 import { generateRequestId, Transaction } from "./transaction.js";
 import type * as api from "./types.js";
@@ -274,13 +268,15 @@ export class Tenant {
   async #putPin(path: string, ttlSeconds: number, needsPinUuid: boolean): Promise<api.Pin> {
     const body = encodeJson({ ttl_seconds: ttlSeconds });
     const timeoutMs = this.#client.maintenanceTimeoutMs;
-    return recordPinRenewal(this.#session, await this.#sendChange("PUT", path, { body, timeoutMs, needsPinUuid }));
+    const pin = await this.#sendChange<api.Pin>("PUT", path, { body, timeoutMs, needsPinUuid });
+    return recordPinRenewal(this.#session, pin, ttlSeconds);
   }
 
   /** Makes a pin last at least `ttlSeconds` from now. Fails with `snapshot_expired` if it is gone. */
   async renewPin(pinId: string, ttlSeconds = 3600): Promise<api.Pin> {
     const body = encodeJson({ ttl_seconds: ttlSeconds });
-    return recordPinRenewal(this.#session, await this.#sendChange("POST", `${formatPinPath(pinId)}/renew`, { body }));
+    const pin = await this.#sendChange<api.Pin>("POST", `${formatPinPath(pinId)}/renew`, { body });
+    return recordPinRenewal(this.#session, pin, ttlSeconds);
   }
 
   /** Removes a pin, if it exists. */
@@ -293,7 +289,7 @@ export class Tenant {
   /** Like `createPin` with a new id. Pass the `id` of the result to `unpinSnapshot`. */
   async pinSnapshot(ttlSeconds = 3600): Promise<api.Pin> {
     const pin = await this.#putPin("/pins/_snapshot_", ttlSeconds, true);
-    addSnapshotPin(this.#session, pin.position, { id: pin.id, expiresAt: Number(pin.expires_at) });
+    addSnapshotPin(this.#session, pin, ttlSeconds);
     return pin;
   }
 
@@ -304,20 +300,17 @@ export class Tenant {
 
   /** Removes the pin `pinId`. Only an id tells apart two pins at one position. */
   unpinSnapshot(pinId: string): Promise<{ id: string }>;
-  /** Undoes this client's earliest-expiring `pinSnapshot` at `position`, and fails if another there lasts over a minute longer. */
+  /**
+   * Undoes this client's earliest-expiring `pinSnapshot` at `position`. It fails if another pin there has a different
+   * TTL and lasts over a minute longer.
+   */
   unpinSnapshot(position: number): Promise<api.PositionResponse>;
   async unpinSnapshot(position: string | number): Promise<{ id: string } | api.PositionResponse> {
     if (typeof position === "string") return this.deletePin(position);
-    const pinIds = this.#session.snapshotPinIds?.get(position);
-    if (!pinIds) throw new RangeError(`this client has not pinned position ${position}; pass the pin's id to deletePin`);
-    const [pin] = pinIds.sort((left, right) => left.expiresAt - right.expiresAt);
+    const pin = takeSnapshotPin(this.#session, position);
     if (pin === undefined) return { position };
-    if (pinIds.some(({ expiresAt }) => expiresAt - pin.expiresAt > MAX_PIN_EXPIRY_DIFFERENCE_SECONDS)) {
-      throw new RangeError(`this client's pins at position ${position} expire at different times; pass a pin's id`);
-    }
-    pinIds.shift();
     await this.deletePin(pin.id).catch((error: unknown) => {
-      pinIds.unshift(pin);
+      this.#session.snapshotPinIds?.get(position)?.unshift(pin);
       throw error;
     });
     return { position };

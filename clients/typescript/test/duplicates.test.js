@@ -10,6 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client, RefusedError, Transaction, UnknownOutcomeError } from "lantern-client";
 
+import { addSnapshotPin, recordPinRenewal, takeSnapshotPin } from "../dist/sessions.js";
 import { startCluster, timeoutMs } from "./cluster.js";
 
 const cluster = await startCluster(2);
@@ -383,3 +384,20 @@ for (const methodName of ["renewPin", "createPin"]) {
     assert.deepEqual((await other.listSnapshots()).snapshots, [renewedPin]);
   });
 }
+
+test("an unpin ignores a pin that expired before the next one", async (context) => {
+  const { other } = await createHandles(context);
+  const { position } = await other.pinSnapshot(1);
+  while ((await other.listSnapshots()).snapshots.length > 0) await sleep(100);
+  assert.equal((await other.pinSnapshot(3600)).position, position);
+  await other.unpinSnapshot(position);
+  assert.deepEqual((await other.listSnapshots()).snapshots, []);
+});
+
+test("an unpin accepts pins with one TTL that start minutes apart", () => {
+  const session = {};
+  addSnapshotPin(session, { id: "first", position: 7, expires_at: 1000 }, 600);
+  addSnapshotPin(session, { id: "second", position: 7, expires_at: 1300 }, 600);
+  recordPinRenewal(session, { id: "first", position: 7, expires_at: 1500 }, 600);
+  assert.deepEqual([takeSnapshotPin(session, 7).id, takeSnapshotPin(session, 7).id], ["second", "first"]);
+});

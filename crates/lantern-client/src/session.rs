@@ -11,7 +11,7 @@ use crate::Error;
 
 const MAX_PENDING_REQUEST_COUNT: usize = 100_000;
 const MAX_PINNED_POSITION_COUNT: usize = 1024;
-/// Pins of one position that expire within this time of each other are interchangeable.
+/// Pins of one position are interchangeable if they have one TTL, or expire within this time of each other.
 const MAX_PIN_EXPIRY_DIFFERENCE_SECONDS: u64 = 60;
 const MAX_CLOCK_SAMPLE_COUNT: usize = 32;
 
@@ -20,6 +20,14 @@ const MAX_CLOCK_SAMPLE_COUNT: usize = 32;
 pub(crate) struct FollowedOwner {
     pub(crate) url: Url,
     pub(crate) database_id: String,
+}
+
+/// A pin of `pin_snapshot`, with the TTL of the call that set its expiry.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SnapshotPin {
+    pub(crate) expires_at: u64,
+    pub(crate) id: String,
+    pub(crate) ttl_seconds: u64,
 }
 
 /// What the client has learned about one tenant.
@@ -36,13 +44,16 @@ pub(crate) struct TenantSession {
     pub(crate) pending_requests: BTreeMap<String, Epoch>,
     /// The targets of this tenant's copies, by request id.
     pub(crate) copy_targets: BTreeMap<String, TenantName>,
-    /// `expires_at` and id of each remaining pin of `pin_snapshot`. An empty set stays.
-    pub(crate) snapshot_pin_ids: BTreeMap<Position, BTreeSet<(u64, String)>>,
+    /// The remaining pins of `pin_snapshot`. An empty set stays.
+    pub(crate) snapshot_pin_ids: BTreeMap<Position, BTreeSet<SnapshotPin>>,
 }
 
 impl TenantSession {
-    pub(crate) fn add_snapshot_pin(&mut self, position: Position, pin: (u64, String)) {
-        self.snapshot_pin_ids.entry(position).or_default().insert(pin);
+    /// Adds `pin`, and removes those of `position` that had expired before its creation.
+    pub(crate) fn add_snapshot_pin(&mut self, position: Position, pin: SnapshotPin) {
+        let pins = self.snapshot_pin_ids.entry(position).or_default();
+        pins.retain(|other| other.expires_at >= pin.expires_at.saturating_sub(pin.ttl_seconds));
+        pins.insert(pin);
         if self.snapshot_pin_ids.len() > MAX_PINNED_POSITION_COUNT {
             let entry = self.snapshot_pin_ids.iter().min_by_key(|(_, ids)| !ids.is_empty());
             let evicted_position = *entry.expect("the map is not empty").0;
@@ -51,16 +62,22 @@ impl TenantSession {
     }
 
     pub(crate) fn remove_snapshot_pin(&mut self, pin_id: &str) {
-        self.snapshot_pin_ids.values_mut().for_each(|pins| pins.retain(|(_, id)| id != pin_id));
+        self.snapshot_pin_ids.values_mut().for_each(|pins| pins.retain(|pin| pin.id != pin_id));
     }
 
     /// Updates `expires_at` of `pin_id`, if that is a remaining pin of `pin_snapshot`.
-    pub(crate) fn record_pin_renewal(&mut self, pin_id: &str, reply: &PinnedSnapshot) {
+    pub(crate) fn record_pin_renewal(
+        &mut self,
+        pin_id: &str,
+        reply: &PinnedSnapshot,
+        ttl_seconds: u64,
+    ) {
         if let Some(pins) = self.snapshot_pin_ids.get_mut(&reply.position)
-            && let Some(pin) = pins.iter().find(|(_, id)| id == pin_id).cloned()
+            && let Some(pin) = pins.iter().find(|pin| pin.id == pin_id).cloned()
+            && pin.expires_at < reply.expires_at
         {
             pins.remove(&pin);
-            pins.insert((pin.0.max(reply.expires_at), pin.1));
+            pins.insert(SnapshotPin { expires_at: reply.expires_at, id: pin.id, ttl_seconds });
         }
     }
 
@@ -85,7 +102,7 @@ impl TenantSession {
 pub enum PinSelector<'a> {
     Id(&'a str),
     /// The earliest-expiring pin that this client's `pin_snapshot` has created at this position.
-    /// It is an error if another one there lasts over a minute longer.
+    /// It is an error if another one there has a different TTL and lasts over a minute longer.
     Position(Position),
 }
 
@@ -111,7 +128,7 @@ impl<'a> From<&'a PinnedSnapshot> for PinSelector<'a> {
 pub(crate) struct PinRemoval<'a> {
     session: &'a Mutex<TenantSession>,
     position: Position,
-    pub(crate) pin: Option<(u64, String)>,
+    pub(crate) pin: Option<SnapshotPin>,
 }
 
 impl<'a> PinRemoval<'a> {
@@ -125,8 +142,11 @@ impl<'a> PinRemoval<'a> {
                 "this client has not pinned position {position}; pass the pin's id to delete_pin"
             ))
         })?;
-        if let Some((first, last)) = ids.first().zip(ids.last())
-            && last.0 - first.0 > MAX_PIN_EXPIRY_DIFFERENCE_SECONDS
+        if let Some(first) = ids.first()
+            && ids.iter().any(|pin| {
+                pin.ttl_seconds != first.ttl_seconds
+                    && pin.expires_at - first.expires_at > MAX_PIN_EXPIRY_DIFFERENCE_SECONDS
+            })
         {
             return Err(Error::Configuration(format!(
                 "this client's pins at position {position} expire at different times; pass a pin's id"

@@ -22,7 +22,7 @@ use crate::{
     changes::CallKind,
     client::Call,
     generate_request_id,
-    session::{PinRemoval, TenantSession},
+    session::{PinRemoval, SnapshotPin, TenantSession},
 };
 
 /// A query's own `timeout_ms` must expire before the call does, so that the error names it.
@@ -291,7 +291,12 @@ impl TenantClient {
         ttl_seconds: u64,
     ) -> Result<PinnedSnapshot, Error> {
         check_path_segment("pin_id", pin_id)?;
-        self.send_pin_call(pin_id, self.create_pin_call(&["pins", pin_id], ttl_seconds)).await
+        self.send_pin_call(
+            pin_id,
+            self.create_pin_call(&["pins", pin_id], ttl_seconds),
+            ttl_seconds,
+        )
+        .await
     }
 
     /// Like [`Self::create_pin`], with a new id that starts with `prefix`. Returns that id too.
@@ -318,12 +323,17 @@ impl TenantClient {
         check_path_segment("pin_id", pin_id)?;
         let call = self.create_call(Method::POST, &["pins", pin_id, "renew"]);
         let body = encode_body(&PinRequest { ttl_seconds });
-        self.send_pin_call(pin_id, Call { body, ..call }).await
+        self.send_pin_call(pin_id, Call { body, ..call }, ttl_seconds).await
     }
 
-    async fn send_pin_call(&self, pin_id: &str, call: Call<'_>) -> Result<PinnedSnapshot, Error> {
+    async fn send_pin_call(
+        &self,
+        pin_id: &str,
+        call: Call<'_>,
+        ttl_seconds: u64,
+    ) -> Result<PinnedSnapshot, Error> {
         let pin = self.client.send(call).await?;
-        self.session.lock().record_pin_renewal(pin_id, &pin);
+        self.session.lock().record_pin_renewal(pin_id, &pin, ttl_seconds);
         Ok(pin)
     }
 
@@ -338,7 +348,8 @@ impl TenantClient {
     /// Like [`Self::create_pin`] with a new id. Pass the result to [`Self::unpin_snapshot`].
     pub async fn pin_snapshot(&self, ttl_seconds: u64) -> Result<PinnedSnapshot, Error> {
         let (pin_id, pin) = self.create_single_use_pin(SNAPSHOT_PIN_PREFIX, ttl_seconds).await?;
-        self.session.lock().add_snapshot_pin(pin.position, (pin.expires_at, pin_id));
+        let snapshot_pin = SnapshotPin { expires_at: pin.expires_at, id: pin_id, ttl_seconds };
+        self.session.lock().add_snapshot_pin(pin.position, snapshot_pin);
         Ok(pin)
     }
 
@@ -354,8 +365,8 @@ impl TenantClient {
             PinSelector::Position(position) => position,
         };
         let mut removal = PinRemoval::take_earliest_expiring_pin(&self.session, position)?;
-        if let Some((_, pin_id)) = &removal.pin {
-            self.delete_pin(pin_id).await?;
+        if let Some(pin) = &removal.pin {
+            self.delete_pin(&pin.id).await?;
         }
         removal.pin = None;
         Ok(())

@@ -435,6 +435,24 @@ async fn unpin_keeps_the_pin_that_expires_last_and_refuses_a_difference_of_over_
 }
 
 #[tokio::test]
+async fn unpin_ignores_an_expired_pin_and_accepts_one_ttl_that_starts_minutes_apart() {
+    let lookup = create_json_reply(json!({"incarnation": 1, "drop_generation": 0}));
+    let replies = [10, 1000, 1300, 0, 0].map(|expires_at| {
+        let pin = json!({"id": "", "position": 7, "expires_at": expires_at});
+        [lookup.clone(), create_json_reply(pin)]
+    });
+    let (tenant, requests) = start_recording_server(replies.concat()).await;
+    for ttl_seconds in [2, 600, 600] {
+        tenant.pin_snapshot(ttl_seconds).await.unwrap();
+    }
+    for _ in 0..2 {
+        tenant.unpin_snapshot(lantern_api::Position(7)).await.unwrap();
+    }
+    let requests = requests.lock();
+    assert_eq!([&requests[7], &requests[9]], [&requests[3], &requests[5]]);
+}
+
+#[tokio::test]
 async fn pin_id_has_the_time_of_the_lookup_and_selects_its_own_pin() {
     let lookup = json!({"incarnation": 1, "drop_generation": 0, "time_ms": 0x0123_4567_89ab_u64});
     let replies = [60, 3600, 0, 0].map(|expires_at| {
