@@ -186,11 +186,13 @@ impl Cursors {
         Ok(())
     }
 
-    /// Returns the view at `position`, and restarts its retention period.
+    /// Returns the view at `position`, and restarts its retention period unless [`View::is_past`] holds.
     pub fn renew_view(&self, position: Position) -> Option<View> {
         let mut state = self.state.lock();
         let snapshot = state.snapshots.get_mut(&(position, 0))?;
-        snapshot.last_use_time = self.scope.get_runtime().now();
+        if !snapshot.view.is_past() {
+            snapshot.last_use_time = self.scope.get_runtime().now();
+        }
         Some(snapshot.view.clone())
     }
 

@@ -173,6 +173,14 @@ impl Reads {
         let response = self.replica.execute_query(&view, request).await?;
         let has_cursor = response.results.iter().any(|result| result.next_cursor.is_some());
         if has_cursor && !request.has_fixed_position() {
+            if let Some(view) = self.find_renewable_view(&view).await {
+                self.cursors.retain_view(view, self.log.get_checkpoint_position());
+            }
+        } else if has_cursor
+            && self.cursors.has_position(view.get_position())
+            && let Some(view) = self.find_present_view(view.get_position())
+        {
+            // The next page may omit the position, and would then renew older runs.
             self.cursors.retain_view(view, self.log.get_checkpoint_position());
         }
         Ok(response)
@@ -220,10 +228,35 @@ impl Reads {
                 );
                 Err(ApiError::new(ErrorCode::PositionNotReached, message).into())
             }
-            _ => {
-                Ok(self.search_pages.select_view(request, view, self.log.get_checkpoint_position()))
-            }
+            _ => Ok(self.select_page_view(request, view).await),
         }
+    }
+
+    /// Returns the view on which `request` is ranked, and keeps it for the next page of a search.
+    async fn select_page_view(&self, request: &QueryRequest, mut view: View) -> View {
+        if request.has_paged_search() {
+            let Some(renewable_view) = self.find_renewable_view(&view).await else { return view };
+            view = renewable_view;
+        }
+        self.search_pages.select_view(request, view, self.log.get_checkpoint_position())
+    }
+
+    /// Returns the view to keep after a page on `view`. One from a pin or from the history may have
+    /// runs from before a compaction, so it is renewed only while its position is pinned or retained.
+    async fn find_renewable_view(&self, view: &View) -> Option<View> {
+        let position = view.get_position();
+        if !view.is_past() || self.pins.get_pinned_view(position).is_ok() {
+            return Some(view.clone());
+        }
+        if let Some(present_view) = self.find_present_view(position) {
+            return Some(present_view);
+        }
+        self.retention.has_position(position).await.then(|| view.clone())
+    }
+
+    /// Returns the replica's view, which has the newest runs, if it is at `position`.
+    fn find_present_view(&self, position: Position) -> Option<View> {
+        Some(self.replica.get_view()).filter(|view| view.get_position() == position)
     }
 
     /// Returns the view at `position`, which must be pinned or within the retention.

@@ -103,12 +103,20 @@ impl Retention {
             .await
     }
 
+    /// Returns whether `position` is known to be within the retention.
+    #[lantern_runtime::boxed_future]
+    pub async fn has_position(&self, position: Position) -> bool {
+        let check = async { self.get_timeline().await?.check_position(position).await };
+        self.detect_expiry(check).await.is_ok()
+    }
+
     /// Returns the view at `position`, and keeps it like that of a cursor for the next read.
+    /// Later reads do not renew it, because the history may replace the root whose runs it has.
     pub async fn read_view(&self, position: Position) -> Result<View> {
         self.detect_expiry(async {
             let timeline = self.get_timeline().await?;
             timeline.check_position(position).await?;
-            if let Some(view) = self.cursors.renew_view(position) {
+            if let Some(view) = self.cursors.find_view((position, 0)) {
                 return Ok(view);
             }
             let view = timeline.load_view(position).await?;

@@ -49,6 +49,11 @@ impl View {
         }
     }
 
+    /// Returns whether this view is from a pin or from the history. The replica's start at revision 1.
+    pub fn is_past(&self) -> bool {
+        self.revision == 0
+    }
+
     pub fn get_position(&self) -> Position {
         self.snapshot.get_position()
     }

@@ -1,9 +1,11 @@
 //! The operations of a [`Tenant`] that create, renew, list and remove its pins.
 
-use lantern_api::{DeletedPin, PinRequest, PinnedSnapshot, Position, SnapshotList};
+use lantern_api::{
+    COPY_PIN_PREFIX, DeletedPin, PinRequest, PinnedSnapshot, Position, SnapshotList,
+};
 
 use super::Tenant;
-use crate::{error::Result, pins::PinCall};
+use crate::{checkpoint::find_position, error::Result, pins::PinCall};
 
 impl Tenant {
     /// Checkpoints and pins the present state, with the pin that has no id.
@@ -17,6 +19,7 @@ impl Tenant {
         request: PinRequest,
         key: Option<&str>,
     ) -> Result<PinnedSnapshot> {
+        self.finish_pending_compaction().await?;
         let call = PinCall::new(key, "pin_snapshot", "");
         self.engine
             .run_change(|engine| async move {
@@ -32,12 +35,31 @@ impl Tenant {
         request: PinRequest,
         key: Option<&str>,
     ) -> Result<PinnedSnapshot> {
+        // A copy removes its pin when it ends, and an existing pin keeps its runs.
+        if !id.starts_with(COPY_PIN_PREFIX)
+            && find_position(&self.engine.checkpointer.get_unexpired_pins(), &id).is_none()
+        {
+            self.finish_pending_compaction().await?;
+        }
         let call = PinCall::new(key, "create_pin", &id);
         self.engine
             .run_change(|engine| async move {
                 engine.pins.create_pin(Some(id), request.ttl_seconds, call).await
             })
             .await
+    }
+
+    /// Repeats a compaction that a restore has undone, since a new pin would keep its inputs.
+    /// Damaged runs cannot be compacted, and do not prevent a pin.
+    #[lantern_runtime::boxed_future]
+    async fn finish_pending_compaction(&self) -> Result<()> {
+        if self.engine.checkpointer.needs_compaction()
+            && let Err(error) = self.compact().await
+            && error.get_unreadable_data_error().is_none()
+        {
+            return Err(error);
+        }
+        Ok(())
     }
 
     /// Extends the lifetime of the pin `id`, which must exist.

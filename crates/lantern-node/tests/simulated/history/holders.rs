@@ -116,3 +116,72 @@ async fn compaction_lists_the_holders_that_start_while_it_runs() {
         assert_eq!(Value::from_iter(holders), json!([[expected_type, position]]));
     }
 }
+
+#[lantern_virtual_time::test]
+async fn past_reads_after_a_compaction_keep_no_replaced_run() {
+    let [scan, search] = list_first_pages();
+    let get = json!({"queries": [{"type": "get", "ids": ["100"]}]});
+    for mut request in [get, scan, search] {
+        let tenant = create_tenant_with_dead_row().await;
+        tenant.call_operation(PutSettings, json!({"retention_seconds": 20})).await;
+        tenant.upsert_row("later", "text").await;
+        request["at_position"] = tenant.call_operation(Compact, json!({})).await["position"].take();
+        let expected_page = tenant.call_operation(Query, request.clone()).await;
+        assert!(tenant.is_stored(SECRET_ID));
+        for _ in 0..9 {
+            sleep_seconds(100).await;
+            let page = tenant.call_operation(Query, request.clone()).await;
+            assert_eq!(page, expected_page);
+            if let Some(cursor) = page["results"][0]["next_cursor"].as_str() {
+                let query = json!({"type": "scan", "limit": 1, "cursor": cursor});
+                tenant.call_operation(Query, json!({"queries": [query]})).await;
+            }
+        }
+        assert!(!tenant.is_stored(SECRET_ID), "{request}");
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn pages_of_a_pin_keep_no_replaced_run_after_the_unpin() {
+    let cases = [false, true].map(|flag| list_first_pages().map(|request| (flag, request)));
+    for (has_later_write, mut request) in cases.concat() {
+        let tenant = create_tenant_with_dead_row().await;
+        let mut pin = tenant.call_operation(CreatePin { id: "pin".into() }, json!({})).await;
+        request["at_position"] = pin["position"].take();
+        tenant.call_operation(Compact, json!({})).await;
+        if has_later_write {
+            tenant.upsert_row("later", "text").await;
+        }
+        let first_page = tenant.call_operation(Query, request.clone()).await;
+        if let Some(cursor) = first_page["results"][0]["next_cursor"].as_str() {
+            request = json!({"queries": [{"type": "scan", "limit": 1, "cursor": cursor}]});
+        }
+        let expected_page = tenant.call_operation(Query, request.clone()).await;
+        tenant.call_operation(DeletePin { id: "pin".into() }, json!({})).await;
+        for page_index in 0..9 {
+            sleep_seconds(100).await;
+            let page = tenant.send_request(Query, request.clone()).await;
+            if has_later_write && page_index >= 5 && page != expected_page {
+                assert_eq!(page["error"]["code"], "snapshot_expired");
+            } else {
+                assert_eq!(page, expected_page);
+            }
+        }
+        assert!(!tenant.is_stored(SECRET_ID), "later write: {has_later_write}, {request}");
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn pin_after_a_restore_keeps_no_replaced_run() {
+    let tenant = create_tenant_with_dead_row().await;
+    let old_pin = tenant.call_operation(CreatePin { id: "old".into() }, json!({})).await;
+    let expected_rows = tenant.scan_rows(json!({})).await;
+    tenant.call_operation(Compact, json!({})).await;
+    tenant.upsert_row("later", "text").await;
+    tenant.restore_position(old_pin["position"].as_u64().unwrap()).await;
+    tenant.call_operation(DeletePin { id: "old".into() }, json!({})).await;
+    let new_pin = tenant.call_operation(CreatePin { id: "new".into() }, json!({})).await;
+    sleep_seconds(900).await;
+    assert!(!tenant.is_stored(SECRET_ID));
+    assert_eq!(tenant.scan_rows(json!({"at_position": new_pin["position"]})).await, expected_rows);
+}
