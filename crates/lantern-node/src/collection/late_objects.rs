@@ -17,6 +17,9 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(24 * 3600);
 /// missing, as after an upgrade, or damaged, a sweep is due at once.
 const SWEPT_DAY_KEY: &str = "cluster/swept-day";
 
+/// The delay after an incomplete sweep doubles this often, so a lasting failure costs a few sweeps a day.
+const MAX_BACKOFF_EXPONENT: u32 = 8;
+
 /// Shorter than [`SWEEP_DELAY`], for which the member list names a former member or its stream.
 const DEPARTURE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const CHECKS_PER_BLOB_SWEEP: u64 = 3;
@@ -51,6 +54,7 @@ impl Collector {
     pub(super) async fn run_daily_sweeps(self: Arc<Self>) {
         // Both only save requests, and are valid while this node keeps the role.
         let (mut swept_day, mut progress) = (None, None);
+        let mut backoff_exponent = 0;
         loop {
             tokio::time::sleep(SWEEP_DELAY).await;
             let day = self.context.runtime.get_unix_time().as_secs() / SWEEP_PERIOD.as_secs();
@@ -58,7 +62,12 @@ impl Collector {
                 (swept_day, progress) = (None, None);
             } else if swept_day != Some(day) {
                 match Box::pin(self.run_due_sweep(day, &mut progress)).await {
-                    Ok(new_day) => (swept_day, progress) = (new_day, None),
+                    Ok(None) => {
+                        (swept_day, progress) = (None, None);
+                        tokio::time::sleep(SWEEP_DELAY * ((1 << backoff_exponent) - 1)).await;
+                        backoff_exponent = MAX_BACKOFF_EXPONENT.min(backoff_exponent + 1);
+                    }
+                    Ok(new_day) => (swept_day, progress, backoff_exponent) = (new_day, None, 0),
                     Err(error) => {
                         tracing::warn!(%error, "cannot sweep the objects that landed late")
                     }
@@ -68,7 +77,7 @@ impl Collector {
     }
 
     /// Finishes the sweep at `progress` or at the stored progress, or else that of `day` if it is due.
-    /// Returns the day on which the last finished sweep started, if that is known.
+    /// Returns the day on which the last finished sweep started, or `None` if another sweep may be due.
     async fn run_due_sweep(
         &self,
         day: u64,
@@ -82,7 +91,12 @@ impl Collector {
             None if self.read_swept_day().await? == Some(day) => return Ok(Some(day)),
             None => progress.insert(self.start_daily_sweep(day).await?),
         };
-        self.sweep_all_tenants(SweepKind::Daily, progress).await?;
+        if !self.sweep_all_tenants(SweepKind::Daily, progress).await? {
+            tracing::warn!(
+                "the daily sweep could not visit every tenant and stream, and will be repeated"
+            );
+            return Ok(None);
+        }
         if let Some(day) = progress.day {
             self.store_json(SWEPT_DAY_KEY, &day).await.map_err(create_retryable_error)?;
         }

@@ -155,6 +155,25 @@ async fn daily_sweep_follows_a_midnight_without_nodes_and_a_crash_during_its_fir
 }
 
 #[lantern_virtual_time::test]
+async fn daily_sweep_is_repeated_after_an_unreadable_manifest() {
+    const ORPHAN_KEY: &str = "runs/tenant/1-late";
+    let tenant = TestTenant::start(0).await;
+    let (cluster, store) = (&tenant.cluster, &tenant.cluster.store);
+    sleep_seconds(300).await;
+    cluster.drain_and_stop_node(0).await;
+    store.overwrite_object(ORPHAN_KEY, Some("late".into()));
+    store.overwrite_object(SWEPT_DAY_KEY, None);
+    store.set_read_filter(|key| key != "tenants/tenant/manifest");
+    cluster.start_nodes([0]).await;
+    sleep_seconds(180).await;
+    assert_eq!(store.inspect_object(SWEPT_DAY_KEY), None);
+    store.set_read_filter(|_| true);
+    sleep_seconds(ERASURE_SECONDS).await;
+    assert_eq!(store.inspect_object(ORPHAN_KEY), None);
+    assert!(store.inspect_object(SWEPT_DAY_KEY).is_some());
+}
+
+#[lantern_virtual_time::test]
 async fn restart_does_not_delay_the_erasure_from_a_cache_and_keeps_live_objects() {
     const KEPT_ID: &str = "h3Nc8Yp1Ws6Dj5Ke";
     let directory = tempfile::tempdir().unwrap();
