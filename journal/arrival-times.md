@@ -28,7 +28,7 @@ in both directions. It [missed](bugs/expired-writes-in-the-kernel.md) every wait
 
 A change without conditional headers can undo later changes long before its deadline, so it is refused if its sender may have abandoned it. A wait of 1 s in the kernel was meant to be the only test.
 `test_deletes_in_a_socket_buffer_and_in_the_accept_queue_do_nothing` then failed: its deletion arrives in the last moments of a pause. And a request that has been read may legitimately wait seconds for a takeover.
-So the node still counts its pauses, and knows when the last one ended. It no longer guesses which requests waited through one.
+So the node still counts its pauses, and knows when the last one ended. For 3 s after that, it [refuses such changes](bugs/retransmitted-change-looked-new.md) on new connections too.
 
 A resumed owner used to look up the tenant before each commit without an incarnation for 3 s. It now does so while its membership lease has lapsed.
 
@@ -36,3 +36,4 @@ A resumed owner used to look up the tenant before each commit without an incarna
 
 The simulated network and clients now pass the time at which a message reached the process. Two tests sent a request *after* a pause and expected the treatment of one that had waited, which was the defect.
 `buffered_commit_expires_only_after_its_timeout` and `resumed_owner_refuses_an_unconditional_commit_only_after_a_recreation` now send it during the pause.
+`commit_that_is_read_after_consecutive_pauses_is_as_old_as_its_socket_shows` has the cases with several pauses and with an arrival just after one.

@@ -14,4 +14,4 @@ The manual had also lost its exception for a pause that stops both clocks, and h
 **Cost.** After a pause, a connection that stayed open refuses changes for 3 s, and commits too if the pause took 17 s or more.
 
 **Limit.** A client that was still *connecting* to a paused host sends its request on a new connection, which looks new. Release 0.4.0 refused it during the first 3 s, together with all new requests.
-No node can tell those two apart, so this is now a delay before the first byte, like that in a proxy.
+That protection is [restored for changes](retransmitted-change-looked-new.md), and still missing for commits.

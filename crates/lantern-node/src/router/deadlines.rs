@@ -24,6 +24,10 @@ use lantern_runtime::Timestamp;
 use super::{Router, pauses::PauseHistory};
 use crate::{NodeRequest, message::RoutingContext, operation::classify_operation};
 
+/// A paused host acknowledges no packets, so its clients retransmit them after it has resumed, and even
+/// a new socket can carry an old request. This time covers the first retransmissions.
+const RETRANSMISSION_DURATION: Duration = Duration::from_secs(3);
+
 /// When a request reached this node.
 #[derive(Clone, Copy)]
 pub(super) struct Arrival {
@@ -33,6 +37,9 @@ pub(super) struct Arrival {
     pub read_time: Duration,
     /// The number of pauses before `read_time`, or `None` if it may have been abandoned by then.
     pause_count: Option<u64>,
+    /// Whether `read_time` is within [`RETRANSMISSION_DURATION`] after a pause. The process cannot
+    /// tell whether its host was paused too.
+    pub may_be_retransmitted: bool,
 }
 
 impl Router {
@@ -43,7 +50,10 @@ impl Router {
         let is_prompt = wait < self.context.options.min_pause
             && last_resume_time.is_none_or(|time| wait <= now.measure_time_since(time));
         let pause_count = is_prompt.then_some(pause_count);
-        Arrival { earliest_time, read_time: now.monotonic_time, pause_count }
+        let read_time = now.monotonic_time;
+        let may_be_retransmitted = last_resume_time
+            .is_some_and(|time| read_time < time.monotonic_time + RETRANSMISSION_DURATION);
+        Arrival { earliest_time, read_time, pause_count, may_be_retransmitted }
     }
 
     /// Returns whether a request has waited for `min_pause` in the kernel, or during any part of a

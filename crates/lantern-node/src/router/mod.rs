@@ -85,8 +85,8 @@ impl Router {
             }
             Effect::Change { .. } | Effect::Pin { .. } => true,
         };
-        if is_harmful && self.may_be_abandoned(arrival) {
-            let message = "the request has waited in a paused or overloaded node, and its sender may have abandoned it";
+        if is_harmful && (arrival.may_be_retransmitted || self.may_be_abandoned(arrival)) {
+            let message = "the request may have waited for a paused or overloaded node, and its sender may have abandoned it";
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
         Ok(())

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use lantern_api::{Epoch, RequestConditions, TenantOperation::*};
 use lantern_bucket::Connectivity;
-use lantern_node::Layout;
+use lantern_node::{Layout, NodeRequest};
+use lantern_runtime::SimulatedProcess;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -25,12 +26,35 @@ async fn start_cluster(node_count: usize) -> (TestCluster, usize, usize) {
     (cluster, owner, other)
 }
 
-/// Sends the incarnation as the SDKs do, so that only its deadline can stop the commit.
-async fn write_value(cluster: &TestCluster, index: usize, value: &str) -> Reply {
+/// Has the incarnation as in the SDKs, so that only its deadline can stop the commit.
+fn create_write(value: &str) -> NodeRequest {
     let upsert = json!({"op": "upsert", "id": "row", "fields": {"value": value}});
-    let commit = json!({"request_id": value, "operations": [upsert]});
+    let body = json!({"request_id": value, "operations": [upsert]}).to_string().into();
     let conditions = RequestConditions { incarnation: Some(Epoch(1)), ..Default::default() };
-    cluster.send_conditional_request(index, TENANT, Commit, &commit, conditions).await.unwrap()
+    NodeRequest {
+        tenant: TENANT.parse().unwrap(),
+        operation: Commit,
+        body,
+        conditions,
+        trace_id: 0,
+    }
+}
+
+async fn write_value(cluster: &TestCluster, index: usize, value: &str) -> Reply {
+    let arrival_time = cluster.get_node(index).process.get_runtime().read_timestamp();
+    cluster.send_request_since(index, create_write(value), arrival_time).await.unwrap()
+}
+
+/// Pauses `process` `pause_count` times for 8 s, and lets it run for `running_seconds` in between.
+async fn repeat_pauses(process: &SimulatedProcess, pause_count: u32, running_seconds: u64) {
+    for index in 0..pause_count {
+        if index > 0 {
+            sleep_seconds(running_seconds).await;
+        }
+        process.pause();
+        sleep_seconds(8).await;
+        process.resume();
+    }
 }
 
 async fn count_rows(cluster: &TestCluster, index: usize, value: &str) -> Value {
@@ -124,6 +148,55 @@ async fn buffered_commit_expires_only_after_its_timeout() {
         assert_eq!(count_rows(&cluster, owner, "old").await, u64::from(reply.status == 200));
         assert_eq!(write_value(&cluster, owner, "old").await.status, 200, "the retry");
     }
+}
+
+#[lantern_virtual_time::test]
+async fn commit_that_is_read_after_consecutive_pauses_is_as_old_as_its_socket_shows() {
+    // A buffered commit has arrived before the first pause, and any other just after the last one.
+    for (pause_count, running_seconds, is_buffered, expected_status) in
+        [(2, 1, true, 200), (3, 1, true, 503), (1, 1, false, 200), (3, 4, false, 200)]
+    {
+        let (cluster, owner, _) = start_cluster(1).await;
+        let process = cluster.get_node(owner).process;
+        let start_time = process.get_runtime().read_timestamp();
+        repeat_pauses(&process, pause_count, running_seconds).await;
+        let arrival_time =
+            if is_buffered { start_time } else { process.get_runtime().read_timestamp() };
+        let reply =
+            cluster.send_request_since(owner, create_write("old"), arrival_time).await.unwrap();
+        assert_eq!(reply.status, expected_status, "{pause_count} pauses: {reply:?}");
+        sleep_seconds(4).await;
+        assert_eq!(count_rows(&cluster, owner, "old").await, u64::from(reply.status == 200));
+        assert_eq!(write_value(&cluster, owner, "old").await.status, 200, "the retry");
+    }
+}
+
+/// Asserts that a commit has no effect if it was sent in the first of `pause_count` pauses of a host,
+/// and its retransmission arrives 1 s after the last one.
+async fn check_retransmitted_commit(pause_count: u32, running_seconds: u64) {
+    let (cluster, owner, other) = start_cluster(3).await;
+    let process = cluster.get_node(other).process;
+    tokio::join!(repeat_pauses(&process, pause_count, running_seconds), async {
+        sleep_seconds(21).await;
+        assert_eq!(write_value(&cluster, owner, "new").await.status, 200);
+    });
+    sleep_seconds(1).await;
+    let reply = write_value(&cluster, other, "old").await;
+    let row_count = count_rows(&cluster, owner, "old").await;
+    assert_eq!(row_count, u64::from(reply.status == 200), "{reply:?}");
+    assert_eq!(row_count, 0, "known issue: a retransmitted commit overwrote a newer one");
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: a retransmitted commit")]
+async fn commit_that_is_retransmitted_after_a_long_host_pause_expires() {
+    check_retransmitted_commit(3, 0).await;
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: a retransmitted commit")]
+async fn commit_that_is_retransmitted_after_consecutive_host_pauses_expires() {
+    check_retransmitted_commit(3, 1).await;
 }
 
 #[lantern_virtual_time::test]

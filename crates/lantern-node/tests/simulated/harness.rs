@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_api::{ClockSample, RequestConditions, TenantName, TenantOperation};
 use lantern_bucket::{FaultProfile, MemoryBucket};
-use lantern_cluster::MemoryNetwork;
+use lantern_cluster::{MemoryNetwork, PeerTransport};
 use lantern_node::{Layout, Node, NodeMetrics, NodeOptions, NodeRequest};
-use lantern_runtime::{Runtime, SimulatedProcess};
+use lantern_runtime::{Runtime, SimulatedProcess, Timestamp};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::{sync::oneshot, time::sleep};
@@ -39,6 +39,8 @@ pub struct TestCluster {
     pub options: NodeOptions,
     /// Whether those nodes get the store's time.
     pub has_date_header: bool,
+    /// Adds faults to the transports of those nodes.
+    pub wrap_transport: fn(Arc<dyn PeerTransport>) -> Arc<dyn PeerTransport>,
     nodes: Arc<Mutex<BTreeMap<usize, TestNode>>>,
 }
 
@@ -76,6 +78,7 @@ impl TestCluster {
             runtime: Runtime::new_simulated(seed + 2),
             options,
             has_date_header: true,
+            wrap_transport: |transport| transport,
             nodes: Arc::default(),
         };
         cluster.start_nodes(0..node_count).await;
@@ -111,7 +114,7 @@ impl TestCluster {
                 node.handle_peer_message_since(message, arrival_time).await
             }
         });
-        let transport = self.network.get_transport(&address);
+        let transport = (self.wrap_transport)(self.network.get_transport(&address));
         let options = NodeOptions {
             cache_directory: self.options.cache_directory.as_ref().map(|path| path.join(&address)),
             advertise_url: address,
@@ -180,11 +183,21 @@ impl TestCluster {
         body: &Value,
         conditions: RequestConditions,
     ) -> Option<Reply> {
-        let TestNode { node, process, .. } = self.get_node(index);
         let (tenant, body) = (TenantName::new(tenant).unwrap(), body.to_string().into());
         let request = NodeRequest { tenant, operation, body, conditions, trace_id: 0 };
+        let arrival_time = self.get_node(index).process.get_runtime().read_timestamp();
+        self.send_request_since(index, request, arrival_time).await
+    }
+
+    /// Passes on a `request` that has been in a socket of the node since `arrival_time`.
+    pub async fn send_request_since(
+        &self,
+        index: usize,
+        request: NodeRequest,
+        arrival_time: Timestamp,
+    ) -> Option<Reply> {
+        let TestNode { node, process, .. } = self.get_node(index);
         let (sender, receiver) = oneshot::channel();
-        let arrival_time = process.get_runtime().read_timestamp();
         let _task = process.get_runtime().spawn(async move {
             sender.send(match node.reserve_request(&request.tenant, request.body.len()) {
                 Ok(account) => {

@@ -287,15 +287,51 @@ async fn resumed_owner_refuses_an_unconditional_commit_only_after_a_recreation()
     }
 }
 
+/// A paused host acknowledges no packets, so the copy reaches a new socket only after the pause.
 #[lantern_virtual_time::test]
-async fn resumed_owner_accepts_a_new_commit_to_a_recreated_tenant() {
+async fn unconditional_change_that_is_retransmitted_after_a_pause_does_nothing() {
+    for (is_owner_paused, pause_count, delay_ms) in
+        [(true, 1, 1), (false, 1, 1), (true, 1, 2900), (false, 3, 1000)]
+    {
+        for change in list_changes() {
+            let (cluster, owner, other) = start_cluster().await;
+            let (paused, live) = if is_owner_paused { (owner, other) } else { (other, owner) };
+            let process = cluster.get_node(paused).process;
+            process.pause();
+            sleep_seconds(8).await;
+            let position = cluster.recreate_tenant(live).await;
+            for _ in 1..pause_count {
+                process.resume();
+                sleep_seconds(1).await;
+                process.pause();
+                sleep_seconds(8).await;
+            }
+            process.resume();
+            tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
+            let conditions = RequestConditions::default();
+            let reply = cluster.send_copy(paused, change.clone(), &conditions).await;
+            let error = &reply.body["error"];
+            let is_refused = error["outcome"] == "refused" && error["retryable"] == true;
+            assert!(is_refused, "{change:?} after {delay_ms} ms: {reply:?}");
+            sleep_seconds(3).await;
+            cluster.assert_unchanged(live, &position).await;
+            let reply = cluster.send_copy(paused, change, &conditions).await;
+            assert_eq!(reply.status, 200, "a new request: {reply:?}");
+            (0..3).for_each(|index| cluster.kill_node(index));
+        }
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn resumed_owner_accepts_a_new_conditional_commit_to_a_recreated_tenant() {
     let (cluster, owner, other) = start_cluster().await;
     let process = cluster.get_node(owner).process;
     process.pause();
     sleep_seconds(10).await;
     let position = cluster.recreate_tenant(other).await.as_u64().unwrap();
+    let conditions = cluster.look_up_generation(other).await;
     process.resume();
-    let reply = cluster.commit_row(owner, TENANT, "a").await;
+    let reply = cluster.send_copy(owner, (Commit, create_commit("a")), &conditions).await;
     assert_eq!(reply.body["position"], position + 1, "{reply:?}");
 }
 

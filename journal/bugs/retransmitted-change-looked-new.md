@@ -1,0 +1,15 @@
+# A deletion on a connection that opened just after a host's pause took effect
+
+**Found by** a model tester of [arrival times](../arrival-times.md), before their release. It was a regression from 0.4.0, and [its first fix](first-arrival-times-were-wrong-in-four-cases.md) covered only open connections.
+
+**Cause.** A paused host acknowledges no SYN. The client retransmits it after the pause, so the socket is new although the request is old.
+
+**Fix.** As in 0.4.0, a node refuses what could undo later changes for 3 s after a pause, on any connection: changes, pins, and commits without `Lantern-Incarnation` to a recreated tenant.
+
+**Test.** `unconditional_change_that_is_retransmitted_after_a_pause_does_nothing`. It replaces a test that required such a commit to be accepted; that one now sends the header.
+
+**Cost.** A process that was stopped on a running host refuses those requests for 3 s too, although its sockets show their true age. A node that never runs for 3 s between pauses refuses all of them, as 0.4.0 did.
+
+**Still open.** Other commits on a new connection count from their arrival, so one that was sent over 20 s earlier can overwrite a newer one. The same holds on an open connection after consecutive pauses,
+since its bound ends 3 s after the first of them. 0.4.0 refused both, along with every new commit. That made a node that keeps pausing refuse all commits, because a process cannot tell its own pause from its host's.
+A fix without that stall needs a time from the client. The expected failures are `commit_that_is_retransmitted_after_a_long_host_pause_expires` and `commit_that_is_retransmitted_after_consecutive_host_pauses_expires`.
