@@ -73,6 +73,24 @@ async fn restarted_owner_learns_of_lost_segments_although_the_bucket_is_faster_t
 }
 
 #[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: a paused peer gives no evidence")]
+async fn restarted_owner_learns_of_lost_segments_although_its_peers_are_paused() {
+    let (cluster, owner) = start_cluster(3).await;
+    lose_newest_segments(&cluster, owner);
+    cluster.store.set_profile(FaultProfile::NONE);
+    let peers = [1, 2].map(|offset| cluster.get_node((owner + offset) % 3).process);
+    peers.iter().for_each(|peer| peer.pause());
+    tokio::join!(cluster.start_nodes([owner]), async {
+        sleep_seconds(3).await;
+        peers.iter().for_each(|peer| peer.resume());
+    });
+    sleep_seconds(10).await;
+    let reply = cluster.call_operation(owner, TENANT, Describe).await;
+    assert_ne!(reply.body["position"], 7, "known issue: a paused peer gives no evidence");
+    assert_eq!(reply.body["error"]["code"], "corruption", "{reply:?}");
+}
+
+#[lantern_virtual_time::test]
 async fn successor_that_has_missed_the_reports_learns_of_lost_segments_from_any_member() {
     for informed_offset in 1..4 {
         let cluster = TestCluster::start(4, create_options(Layout::Shared)).await;

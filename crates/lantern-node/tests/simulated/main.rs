@@ -11,6 +11,7 @@ mod handovers;
 mod harness;
 mod held_requests;
 mod history;
+mod known_issues_routing;
 mod known_issues_saturation;
 mod known_issues_takeover;
 mod late_requests;

@@ -130,6 +130,28 @@ async fn tenant_whose_manifest_the_store_never_returns_reports_corruption() {
 }
 
 #[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: a creation does not wait for its version record")]
+async fn tenant_that_loses_its_manifest_in_its_first_second_reports_corruption() {
+    let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    cluster.create_tenant(0, "lab").await;
+    let record_key = "versions/lab/manifest";
+    let record = cluster.store.inspect_object(record_key);
+    cluster.kill_node(0);
+    // A write of the version record that is still in flight is lost with the host.
+    sleep_seconds(1).await;
+    cluster.store.overwrite_object(record_key, record);
+    cluster.store.overwrite_object(MANIFEST_KEY, None);
+    cluster.start_nodes([0]).await;
+    let reply = cluster.call_operation(0, "lab", Describe).await;
+    let code = &reply.body["error"]["code"];
+    assert_ne!(
+        code, "tenant_not_found",
+        "known issue: a creation does not wait for its version record"
+    );
+    assert_eq!(code, "corruption", "{reply:?}");
+}
+
+#[lantern_virtual_time::test]
 async fn stale_listing_of_an_emptied_prefix_is_no_damage() {
     let cluster = write_database(&["lab", "other"]).await;
     assert_eq!(verify_tenants(&cluster, &[]).await.tenant_count, 2);
