@@ -10,7 +10,7 @@ use lantern_api::{
 use lantern_index::text::{Analyzer, SpanCollector, SpanFinder, Term};
 use lantern_run::text::TextReader;
 use lantern_run::{Row, TenantSchema, TextField};
-use lantern_scheduler::yield_after_steps;
+use lantern_scheduler::{MemoryAccount, Reservation, yield_after_steps};
 
 use crate::budget::MemoryBudget;
 use crate::page::ItemSize;
@@ -20,9 +20,17 @@ use crate::snippets::create_snippet;
 
 /// The memory of a finder for each byte of its query, which has at most one term for each byte.
 const FINDER_MEMORY_FACTOR: usize = 2 * size_of::<Term>();
-/// The memory for each byte of a text: of its spans and code points if every word matches, or of
-/// its tokens if it is one run of CJK characters, which the analyzer cannot divide.
-pub(crate) const TOKEN_MEMORY_FACTOR: usize = 48;
+/// The memory for each byte of a text: of its copy, and of the forms of its longest word.
+const TEXT_MEMORY_FACTOR: usize = 4;
+/// The further memory for each byte of the text of a snippet, which is joined and split into code points.
+const SNIPPET_MEMORY_FACTOR: usize = 12;
+/// The memory of the tokens of a character of three or more bytes. The analyzer cannot divide a run of
+/// CJK characters, and so holds all its tokens at once.
+const WIDE_CHARACTER_BYTES: usize = 144;
+/// The memory of a span in two growing vectors.
+const SPAN_BYTES: usize = 6 * size_of::<[usize; 2]>();
+/// Spans are reserved in batches of this many.
+const SPAN_BATCH_LENGTH: usize = 1024;
 
 type FieldFinders = BTreeMap<String, (TextField, Arc<SpanFinder>)>;
 
@@ -62,11 +70,13 @@ impl Highlighter {
         result: &mut ResultRow,
         size: &mut ItemSize,
     ) -> Result<(), ApiError> {
-        let mut reservation = reserve_parsed_json(&row.fields)?;
-        reservation.grow(TOKEN_MEMORY_FACTOR * row.fields.len())?;
+        let _json_reservation = reserve_parsed_json(&row.fields)?;
+        let mut span_reservation = MemoryAccount::get_current().reserve_bytes(0)?;
         let mut reader = TextReader::new(row).ok();
         for (name, (field, finder)) in &self.highlight_finders {
-            let spans = find_joined_spans(finder, &copy_texts(reader.as_mut(), name, field)).await;
+            let texts = copy_texts(reader.as_mut(), name, field);
+            let _text_reservation = reserve_tokens(&texts)?;
+            let spans = find_joined_spans(finder, &texts, &mut span_reservation).await?;
             size.add_highlights(name, &spans);
             result.highlights.get_or_insert_default().insert(name.clone(), spans);
         }
@@ -74,7 +84,10 @@ impl Highlighter {
         let snippets = result.snippets.insert(BTreeMap::new());
         for (name, (field, finder)) in finders {
             let texts = copy_texts(reader.as_mut(), name, field);
-            let spans = find_joined_spans(finder, &texts).await;
+            let mut text_reservation = reserve_tokens(&texts)?;
+            text_reservation
+                .grow(SNIPPET_MEMORY_FACTOR * texts.iter().map(String::len).sum::<usize>())?;
+            let spans = find_joined_spans(finder, &texts, &mut text_reservation).await?;
             let snippet = create_snippet(&texts.join("\n"), &spans, *length).await;
             size.add_json(br#"{"text":"","highlights":[]}"#);
             size.add_text(&snippet.text);
@@ -126,12 +139,29 @@ pub(crate) fn copy_texts(
     reader.and_then(|reader| reader.map_texts(path, field, copy).ok()?).unwrap_or_default()
 }
 
+/// Reserves the memory of `texts` and of their tokenization.
+pub(crate) fn reserve_tokens(texts: &[String]) -> Result<Reservation, ApiError> {
+    let estimate_bytes = |text: &String| {
+        let wide_count = text.bytes().filter(|&byte| byte >= 0xe0).count();
+        size_of::<String>() + TEXT_MEMORY_FACTOR * text.len() + WIDE_CHARACTER_BYTES * wide_count
+    };
+    MemoryAccount::get_current().reserve_bytes(texts.iter().map(estimate_bytes).sum())
+}
+
 /// Tokenizes each of `texts` alone, as the index does. The spans count one separator after each.
-async fn find_joined_spans(finder: &SpanFinder, texts: &[String]) -> Vec<[usize; 2]> {
-    let (mut spans, mut text_offset) = (Vec::new(), 0);
+async fn find_joined_spans(
+    finder: &SpanFinder,
+    texts: &[String],
+    reservation: &mut Reservation,
+) -> Result<Vec<[usize; 2]>, ApiError> {
+    let (mut spans, mut text_offset, mut reserved_count) = (Vec::new(), 0, 0);
     for text in texts {
         let mut collector = SpanCollector::new(finder, text);
         while collector.read_token() {
+            if spans.len() + collector.count_spans() >= reserved_count + SPAN_BATCH_LENGTH {
+                reservation.grow(SPAN_BYTES * SPAN_BATCH_LENGTH)?;
+                reserved_count += SPAN_BATCH_LENGTH;
+            }
             yield_after_steps().await;
         }
         let text_spans = collector.into_spans();
@@ -139,5 +169,5 @@ async fn find_joined_spans(finder: &SpanFinder, texts: &[String]) -> Vec<[usize;
         text_offset += text.chars().count() + 1;
     }
     spans.shrink_to_fit();
-    spans
+    Ok(spans)
 }

@@ -86,6 +86,10 @@ impl<'a> SpanCollector<'a> {
         true
     }
 
+    pub fn count_spans(&self) -> usize {
+        self.byte_spans.len()
+    }
+
     /// Returns the start and end, in code points, of each match. They are in order, and matches that
     /// overlap are joined.
     pub fn into_spans(self) -> Vec<[usize; 2]> {

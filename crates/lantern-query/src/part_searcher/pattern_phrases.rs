@@ -16,7 +16,7 @@ use lantern_threshold::Threshold;
 
 use super::PartSearcher;
 use super::pattern_search::{FieldSearch, ScoredGroup, select_best_rows};
-use crate::highlights::{TOKEN_MEMORY_FACTOR, copy_texts};
+use crate::highlights::{copy_texts, reserve_tokens};
 use crate::hit::{Hit, compare_scores, convert_hits};
 use crate::projection::reserve_parsed_json;
 use crate::ranking::{get_next_depth, keep_first_by_id};
@@ -74,11 +74,12 @@ pub(super) async fn find_phrases(
 
 async fn has_phrase(row: &Row, fields: &[FieldSearch<'_>]) -> Result<bool, ApiError> {
     let _section = ExclusiveSection::enter_for_row(row.fields.len()).await;
-    let mut reservation = reserve_parsed_json(&row.fields)?;
-    reservation.grow(TOKEN_MEMORY_FACTOR * row.fields.len())?;
+    let _json_reservation = reserve_parsed_json(&row.fields)?;
     let mut reader = TextReader::new(row).ok();
     for FieldSearch { path, field, query, .. } in fields {
-        for text in copy_texts(reader.as_mut(), path, field) {
+        let texts = copy_texts(reader.as_mut(), path, field);
+        let _text_reservation = reserve_tokens(&texts)?;
+        for text in texts {
             let (mut matcher, mut result) = (PatternPhraseMatcher::new(query, &text), None);
             while result.is_none() {
                 yield_after_steps().await;

@@ -144,6 +144,20 @@ pub async fn check_cases(schema: Value, operations: Vec<Value>, cases: &[Case]) 
     assert!(violations.is_empty(), "\n{}", violations.join("\n"));
 }
 
+/// Commits `operations`, and runs the query of `case` under a ledger of `capacity` bytes.
+pub async fn run_with_capacity(
+    operations: Vec<Value>,
+    case: &Case,
+    capacity: u64,
+) -> Result<(), ApiError> {
+    let owner = Owner::create_with(TenantOptions::default()).await;
+    owner.commit(operations.into()).await;
+    let harness = Harness { owner, ledger: MemoryLedger::new(capacity), violations: Vec::new() };
+    let body = case.request.to_string();
+    let account = open_account(&harness.ledger, body.as_bytes())?;
+    account.attach_to(harness.send_request(Route::Query, body.as_bytes())).await
+}
+
 /// Commits `operations`, and describes each of `cases` that exceeds its slice or its reservation on the
 /// memtable, on a run or on shards.
 pub async fn find_violations(schema: Value, operations: Vec<Value>, cases: &[Case]) -> Vec<String> {

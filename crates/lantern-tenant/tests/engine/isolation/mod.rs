@@ -8,7 +8,7 @@ mod held_snapshots;
 
 use serde_json::{Value, json};
 
-use self::harness::{Case, check_cases, find_violations};
+use self::harness::{Case, check_cases, find_violations, run_with_capacity};
 use crate::support::{repeat_field, upsert};
 
 fn create_rows(row_count: usize, create_fields: impl Fn(usize) -> Value) -> Vec<Value> {
@@ -216,6 +216,38 @@ async fn searches_of_distinct_words_stay_within_their_budgets() {
         Case::for_query("$match", json!({"type": "count", "filter": {"$or": matches}})),
     ];
     check_cases(json!({}), create_rows(2, |_| json!({"body": body})), &cases).await;
+}
+
+#[lantern_virtual_time::test]
+async fn searches_of_texts_with_the_most_tokens_stay_within_their_budgets() {
+    let marks = json!({"highlight": ["body"], "snippets": {"fields": ["body"]}});
+    for (word, repeat_count) in [("b ", 500_000), ("灯台", 170_000)] {
+        let phrase = json!({"query": word.repeat(2), "match": "phrase", "prefix": true});
+        let cases = [
+            Case::for_query("marks", create_search(json!({"query": word}), marks.clone()))
+                .forbid_refusal(),
+            Case::for_query("phrase", create_search(phrase, json!({}))).forbid_refusal(),
+        ];
+        check_cases(
+            json!({}),
+            create_rows(1, |_| json!({"body": word.repeat(repeat_count)})),
+            &cases,
+        )
+        .await;
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn search_of_a_large_row_with_few_matches_reserves_little_memory() {
+    let rows = create_rows(1, |_| json!({"body": format!("seal logs {}", create_text(0..80_000))}));
+    for search in [
+        create_search(json!({}), json!({"highlight": ["body"]})),
+        create_search(json!({"query": "seal lo", "match": "phrase", "prefix": true}), json!({})),
+    ] {
+        run_with_capacity(rows.clone(), &Case::for_query("search", search), 48 << 20)
+            .await
+            .unwrap();
+    }
 }
 
 #[lantern_virtual_time::test]
