@@ -216,8 +216,9 @@ impl Service<Request<Incoming>> for RequestService {
         if request.uri().path() == PEER_PATH {
             self.is_peer.store(true, Relaxed);
         }
-        self.phase.finish_head();
         let phase = (request.version() < Version::HTTP_2).then(|| self.phase.clone());
+        phase.iter().for_each(|phase| phase.record_pipelined_head(&request));
+        self.phase.finish_head();
         phase.iter().for_each(|phase| phase.record_body_length(request.body().size_hint().exact()));
         if self.share == DescriptorShare::Refusal && request.uri().path().starts_with("/v1/") {
             return refuse_request(request).boxed();

@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use axum::http::{HeaderName, HeaderValue, Request};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -61,6 +62,19 @@ impl ConnectionPhase {
         self.0.surplus_bytes.store(surplus_bytes, Relaxed);
     }
 
+    /// Takes the head of an HTTP/1 `request` from the surplus, if no read has preceded it since the
+    /// last response. Hyper does not report the length, so this assumes one space after each colon.
+    pub(crate) fn record_pipelined_head<B>(&self, request: &Request<B>) {
+        if self.0.phase.load(Relaxed) == AWAITING_HEAD {
+            let measure_header = |(name, value): (&HeaderName, &HeaderValue)| {
+                name.as_str().len() + value.len() + ": \r\n".len()
+            };
+            let length = format!("{} {} HTTP/1.1\r\n\r\n", request.method(), request.uri()).len()
+                + request.headers().iter().map(measure_header).sum::<usize>();
+            self.0.surplus_bytes.fetch_sub(length as i64, Relaxed);
+        }
+    }
+
     fn record_read(&self, bytes: &[u8]) {
         let previous_length = self.0.matched_length.load(Relaxed);
         if self.0.phase.load(Relaxed) == SERVING {
@@ -84,7 +98,11 @@ impl ConnectionPhase {
         self.0.phase.load(Relaxed) == AWAITING_HEAD
             && match self.0.has_chunked_body.load(Relaxed) {
                 true => usize::from(self.0.matched_length.load(Relaxed)) < HEAD_END.len(),
-                false => self.0.surplus_bytes.load(Relaxed) > 0,
+                // Some clients send an empty line after a body, which starts no head.
+                false => {
+                    let ends_line = matches!(self.0.matched_length.load(Relaxed), 2 | 4);
+                    self.0.surplus_bytes.load(Relaxed) > 2 * i64::from(ends_line)
+                }
             }
     }
 
@@ -285,6 +303,25 @@ mod tests {
             assert_eq!(measure_failure_time(&mut server).await, None);
             server.get_phase().await_head();
             assert_eq!(measure_failure_time(&mut server).await, expected);
+        }
+    }
+
+    #[lantern_virtual_time::test]
+    async fn connection_is_idle_after_its_pipelined_requests() {
+        for (last_bytes, expected) in [("", None), ("\r\n", None), ("G", Some(TIMEOUT))] {
+            let (mut client, server) = duplex(256);
+            let mut server = HeadTimeoutStream::new(server, TIMEOUT, None);
+            let text = "PUT /a?b HTTP/1.1\r\nHost: node\r\n\r\nbody".repeat(2) + last_bytes;
+            client.write_all(text.as_bytes()).await.unwrap();
+            server.read_exact(&mut vec![0; text.len()]).await.unwrap();
+            let request = Request::put("/a?b").header("host", "node").body(()).unwrap();
+            for _ in 0..2 {
+                server.get_phase().record_pipelined_head(&request);
+                server.get_phase().finish_head();
+                server.get_phase().record_body_length(Some(4));
+                server.get_phase().await_head();
+            }
+            assert_eq!(measure_failure_time(&mut server).await, expected, "{last_bytes:?}");
         }
     }
 
