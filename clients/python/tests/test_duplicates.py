@@ -458,3 +458,14 @@ def test_unpin_accepts_pins_with_one_ttl_that_start_minutes_apart():
         session.add_snapshot_pin({"id": pin_id, "position": 7, "expires_at": expires_at}, 600)
     session.record_pin_renewal({"id": "first", "position": 7, "expires_at": 1500}, 600)
     assert [session.take_snapshot_pin(7).id for _ in range(2)] == ["second", "first"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a position does not identify the caller's pin")
+def test_late_unpin_keeps_the_pin_of_another_caller(other):
+    expired_pin = other.pin_snapshot(1)
+    while other.list_snapshots()["snapshots"]:
+        time.sleep(0.1)
+    time.sleep(1)
+    later_pin = other.pin_snapshot(3600)
+    other.unpin_snapshot(expired_pin["position"])
+    assert other.list_snapshots()["snapshots"] == [later_pin]

@@ -6,7 +6,7 @@ use futures::{
     FutureExt,
     future::{join_all, pending},
 };
-use lantern_api::TenantOperation::{PutSchema, Query};
+use lantern_api::TenantOperation::{GetChanges, PutSchema, Query};
 use lantern_node::{Layout, NodeOptions};
 use serde_json::json;
 use tokio::time::sleep;
@@ -88,6 +88,33 @@ async fn tenants_in_continuous_use_do_not_block_the_opening_of_others() {
     };
     join_all((0..TENANT_COUNT).map(&use_tenant)).await;
     assert_eq!(cluster.get_metrics(0).open_tenant_count, TENANT_COUNT);
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: change feeds")]
+async fn change_feeds_of_idle_tenants_do_not_block_the_opening_of_others() {
+    const MAX_OPEN_COUNT: u64 = 818;
+    let mut options = NodeOptions { memory_limit: 128 << 20, ..create_options(Layout::Shared) };
+    options.tenant.default_retention = Duration::from_secs(3600);
+    let cluster = TestCluster::start(1, options).await;
+    create_tenants(&cluster, MAX_OPEN_COUNT + 1).await;
+    sleep_seconds(400).await;
+    let end_time = cluster.runtime.now() + Duration::from_secs(60);
+    let poll_changes = async |index| {
+        let (name, mut after) = (format_name(index), 0);
+        while cluster.runtime.now() < end_time {
+            let request = json!({"after": after, "wait_ms": 30_000});
+            let reply = cluster.send_request(0, &name, GetChanges, &request).await.unwrap();
+            after = reply.body["changes"][0]["position"].as_u64().unwrap_or(after);
+            assert!(matches!(reply.status, 200 | 429 | 503), "{reply:?}");
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let (_, reply) = tokio::join!(join_all((0..MAX_OPEN_COUNT).map(&poll_changes)), async {
+        sleep_seconds(20).await;
+        count_rows(&cluster, &format_name(MAX_OPEN_COUNT), 10_000).await
+    });
+    assert_eq!(reply.status, 200, "known issue: change feeds keep a tenant closed: {reply:?}");
 }
 
 #[lantern_virtual_time::test]

@@ -1,0 +1,42 @@
+# Independent checks of the fixes in 0.4.1
+
+Nine model testers used the unchanged binary, and none had written the code. Three tested 0.4.0, and six tried to break the fixes. Each find has a file in [`bugs/`](bugs) or a row in the known issues.
+
+| Subject | Finds | What held |
+|---|---|---|
+| 0.4.0: the record of commits under faults | 4 | 24,758 commits under 54 faults. The checker detected 15 of 15 planted errors |
+| 0.4.0: clients | 7 | |
+| 0.4.0: an operator's tasks | 6 | |
+| Fixes in clients and import | 7 | 14,000 requests with unusual JSON showed no hidden row |
+| Fixes in backup and restore | 3 | 144 of 144 backups were complete |
+| Fixes in the log and in deadlines | 6 | Two records with nodes of both releases, with 13,088 commits under 33 faults |
+| Fixes in search | 2 | 479 of 483 random tenants were exact. 0.4.0 read, merged and verified the new runs |
+| Fixes in erasure | 4 | No needed object was deleted |
+| Fixes in isolation | 3 | 5,258 queries matched 0.4.0. Takeovers under a flood of missing names took at most 4.6 s |
+
+Every tester of a fix found a defect in it or beside it, and several were regressions. Most of the fixes for those finds have had no further tester.
+
+## Costs and leads
+
+- A wall-clock step of 30 s forward refuses about 100 commits on open connections, where 0.4.0 refused none. It is the price of counting a pause that stops the monotonic clock.
+- Of 3,000 concurrent creations, 852 get 429 from the gate `openings`. The SDKs retry them.
+- In one of two restarts under a flood of missing names, 199 tenants got one 429 each.
+- One tester saw one checksum mismatch in a disk cache, which has no explanation yet.
+- The simulation with `--history` fails at seed 910914. By reading, the fault is the checker's.
+
+## Second readings of changed tests
+
+| Test | Verdict |
+|---|---|
+| Those of partitions, lost segments, a resumed owner, replacements, Azure, `verify`, delimited text, LangChain's deletion and the swept day | As strict or stricter |
+| The import of an appended record, and `buffered_commit_expires_only_after_its_timeout` | Weaker at first, and restored. One case of the second is now an expected failure |
+| The rerun of a replacement that is advised only for the cleanup | Stricter on the data, and looser on the exit status |
+| `search_within_a_cluster_reads_few_lists` | **Looser**: under 100 blocks instead of 88, because a search now skips only what a proof excludes |
+| The pages of an approximate search | Its precondition is looser, and no test now covers a late row |
+| Python's and TypeScript's unpin by position | Slightly weaker; a case was added afterwards |
+| `check_protection` | As strict with the protection. Without it, one of eight seeds must fail, instead of a fixed one |
+| `start_with_idle_tenants` | As strict for its callers, but it no longer creates 5,000 tenants at once |
+| The longer `timeout_ms` of the model of several tenants, and `check_earliest_position` | As strict |
+| `resumed_owner_accepts_a_new_conditional_commit_to_a_recreated_tenant` | Its first version asserted a regression. It now sends the incarnation, and another test requires the refusal without it, as in 0.4.0 |
+
+Two statements in the manual are weaker. A larger `limit` can find a row that a vector search had missed, and then does not only append. A cold search can take more round trips.
