@@ -7,6 +7,8 @@ import os
 import signal
 import time
 
+import pytest
+
 from lantern_client import Client, Transaction
 from local_cluster import TIMEOUT_SECONDS
 
@@ -33,3 +35,34 @@ def test_deletes_in_a_socket_buffer_and_in_the_accept_queue_do_nothing(private_c
         errors = [json.load(connection.getresponse()).get("error", {}) for connection in connections]
         assert [(error.get("code"), error.get("outcome")) for error in errors] == [("unavailable", "refused")] * 2
         assert tenant.describe()["row_count"] == 1
+
+
+@pytest.mark.parametrize(("pause_seconds", "pause_count"), [(21, 1), (7, 3)])
+def test_commit_that_is_retransmitted_after_a_host_pause_does_nothing(private_cluster, pause_seconds, pause_count):
+    paused_url, *live_urls = private_cluster.urls
+    old_commit = json.dumps({"request_id": "old", "operations": [{"op": "upsert", "id": "a", "fields": {"age": 1}}]})
+    with (
+        Client(live_urls, timeout=TIMEOUT_SECONDS) as client,
+        contextlib.closing(http.client.HTTPConnection(paused_url.removeprefix("http://"))) as connection,
+    ):
+        tenant = client.get_tenant("notes")
+        tenant.put_schema()
+        connection.request("GET", "/v1/tenants/notes")
+        connection.getresponse().read()
+
+        for _ in range(pause_count):
+            time.sleep(0.3)
+            private_cluster.pause_node(paused_url)
+            time.sleep(pause_seconds)
+            os.kill(private_cluster.paused_pids.pop(), signal.SIGCONT)
+        position = tenant.commit(Transaction().upsert("a", {"age": 0}))["position"]
+        # The node cannot tell these bytes from ones that TCP has retransmitted since the start of the pause.
+        time.sleep(4)
+        with contextlib.suppress(ConnectionError):
+            connection.request("POST", "/v1/tenants/notes/commit", old_commit, {"Content-Type": "application/json"})
+            assert connection.getresponse().status == 503
+        assert tenant.describe()["position"] == position
+
+        connection.close()
+        connection.request("POST", "/v1/tenants/notes/commit", old_commit, {"Content-Type": "application/json"})
+        assert connection.getresponse().status == 200

@@ -10,9 +10,7 @@
 
 **Cost.** A process that was stopped on a running host refuses those requests for 3 s too, although its sockets show their true age. A node that never runs for 3 s between pauses refuses all of them, as 0.4.0 did.
 
-**Still open.** Other commits on a new connection count from their arrival, so one that was sent over 20 s earlier can overwrite a newer one. The same holds on an open connection after consecutive pauses,
-since its bound ends 3 s after the first of them. 0.4.0 refused both, along with every new commit. That made a node that keeps pausing refuse all commits, because a process cannot tell its own pause from its host's.
-A fix without that stall needs a time from the client. The expected failures are `commit_that_is_retransmitted_after_a_long_host_pause_expires` and `commit_that_is_retransmitted_after_consecutive_host_pauses_expires`.
-
 **A failed attempt.** For 3 s after a pause, every request counted from the start of that pause. The first of those two tests then passed, but eight others failed. Six were clock tests, since a forward step
 looks like a pause. The others require a node to accept commits right after a long pause, such as `paused_node_is_replaced_and_takes_nothing_back`. The change was reverted.
+
+Commits have [a fix of their own](retransmitted-commit-overwrote-a-newer-one.md).

@@ -76,6 +76,7 @@ where
     let (mut head, body) = request.into_parts();
     head.extensions.insert(arrival_time.clone());
     if head.uri.path() == crate::peer::PEER_PATH {
+        backlog.record_peer_request();
         head.extensions.insert(backlog.clone());
     }
     let body = TrackedBody { body, arrival_time, backlog: backlog.clone(), wait_start: None };

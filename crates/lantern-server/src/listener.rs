@@ -7,10 +7,8 @@ use std::{
     convert::Infallible,
     io,
     net::SocketAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -22,10 +20,7 @@ use futures::{FutureExt, future::BoxFuture};
 use hyper::{Request, Version, body::Incoming, service::Service};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
-    server::{
-        conn::auto::Builder,
-        graceful::{GracefulShutdown, Watcher},
-    },
+    server::conn::auto::Builder,
 };
 use lantern_api::{ApiError, ErrorCode};
 use lantern_runtime::{Pool, Runtime, Task};
@@ -33,7 +28,7 @@ use lantern_scheduler::{MemoryUse, TenantKey};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket},
-    sync::{Semaphore, oneshot},
+    sync::{Semaphore, oneshot, watch},
     time::{sleep, timeout},
 };
 use tokio_io_timeout::TimeoutWriter;
@@ -48,7 +43,6 @@ use crate::{
     arrival::{MonitoredSocket, SocketBacklog, SocketMonitor, track_request},
     body::{STALL_TIMEOUT, discard_body},
     connection::StreamExecutor,
-    peer::PEER_PATH,
     reply::convert_error,
     routes::dispatch_request,
     tls,
@@ -101,7 +95,7 @@ impl Listener {
     pub(crate) fn start(runtime: &Runtime, socket: TcpListener, state: Arc<ServerState>) -> Self {
         let (stop_sender, stop_receiver) = oneshot::channel();
         let accept_task = runtime.spawn_critical(Pool::Io, async move {
-            let shutdown = GracefulShutdown::new();
+            let shutdown = watch::Sender::new(false);
             let acceptor = tls::create_acceptor(&state.credentials);
             let monitor = Arc::new(SocketMonitor::new(&state.runtime));
             let task_monitor = monitor.clone();
@@ -113,7 +107,8 @@ impl Listener {
                 () = state.credentials.clone().reload_periodically() => {}
             }
             drop(socket);
-            if timeout(SHUTDOWN_TIMEOUT, shutdown.shutdown()).await.is_err() {
+            shutdown.send_replace(true);
+            if timeout(SHUTDOWN_TIMEOUT, shutdown.closed()).await.is_err() {
                 tracing::warn!("closing connections that are open after {SHUTDOWN_TIMEOUT:?}");
             }
         });
@@ -132,7 +127,7 @@ async fn accept_connections(
     state: &Arc<ServerState>,
     acceptor: Option<TlsAcceptor>,
     monitor: &SocketMonitor,
-    shutdown: &GracefulShutdown,
+    shutdown: &watch::Sender<bool>,
 ) {
     let head_permits = Arc::new(Semaphore::new(MAX_UNRESERVED_HEAD_COUNT));
     let connection_count = ConnectionCount::default();
@@ -142,7 +137,7 @@ async fn accept_connections(
         match result.and_then(|(stream, _)| monitor.add_socket(stream, acceptor.is_some())) {
             Ok(stream) => {
                 let (state, acceptor, watcher) =
-                    (state.clone(), acceptor.clone(), shutdown.watcher());
+                    (state.clone(), acceptor.clone(), shutdown.subscribe());
                 let (head_permits, permit) =
                     (head_permits.clone(), connection_count.add_connection());
                 state.runtime.clone().spawn(async move {
@@ -168,7 +163,7 @@ async fn serve_socket(
     socket: MonitoredSocket,
     acceptor: Option<TlsAcceptor>,
     state: Arc<ServerState>,
-    watcher: Watcher,
+    watcher: watch::Receiver<bool>,
     head_permits: Arc<Semaphore>,
     share: DescriptorShare,
 ) -> Result<(), axum::BoxError> {
@@ -193,8 +188,6 @@ async fn serve_socket(
 
 struct RequestService {
     state: Arc<ServerState>,
-    /// Whether the connection has carried a peer message.
-    is_peer: Arc<AtomicBool>,
     phase: ConnectionPhase,
     backlog: Arc<SocketBacklog>,
     share: DescriptorShare,
@@ -213,9 +206,6 @@ impl Service<Request<Incoming>> for RequestService {
     type Future = BoxFuture<'static, Result<Response, Infallible>>;
 
     fn call(&self, request: Request<Incoming>) -> Self::Future {
-        if request.uri().path() == PEER_PATH {
-            self.is_peer.store(true, Relaxed);
-        }
         let phase = (request.version() < Version::HTTP_2).then(|| self.phase.clone());
         phase.iter().for_each(|phase| phase.record_pipelined_head(&request));
         self.phase.finish_head();
@@ -238,7 +228,7 @@ async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     backlog: Arc<SocketBacklog>,
     state: Arc<ServerState>,
-    watcher: Watcher,
+    mut watcher: watch::Receiver<bool>,
     head_permits: Arc<Semaphore>,
     share: DescriptorShare,
 ) -> Result<(), axum::BoxError> {
@@ -273,29 +263,28 @@ async fn serve_connection(
     let phase = stream.get_phase();
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(STALL_TIMEOUT));
-    let is_peer = Arc::new(AtomicBool::new(false));
-    let service = RequestService {
-        state: state.clone(),
-        is_peer: is_peer.clone(),
-        phase,
-        backlog: backlog.clone(),
-        share,
-    };
-    let connection = builder.serve_connection(TokioIo::new(Box::pin(stream)), service);
-    let expiry = GracefulShutdown::new();
-    let watcher = if is_reserved { watcher } else { expiry.watcher() };
-    let expire_connection = async {
+    let service = RequestService { state: state.clone(), phase, backlog: backlog.clone(), share };
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(Box::pin(stream)), service));
+    let expiry = async {
+        if is_reserved {
+            backlog.wait_for_expiry().await;
+        }
+        // Requests that are already in the socket get a reply.
         sleep(UNRESERVED_CONNECTION_LIFETIME).await;
         // A peer could take a closed connection for a failure of this node.
-        while is_peer.load(Relaxed) && !state.is_stopping.load(Relaxed) {
+        while backlog.is_peer() && !state.is_stopping.load(Relaxed) {
             sleep(UNRESERVED_CONNECTION_LIFETIME).await;
         }
-        expiry.shutdown().await;
-        std::future::pending().await
     };
-    tokio::select! {
-        biased;
-        result = executor.run_connection(backlog.run_connection(watcher.watch(connection))) => result,
-        result = expire_connection, if !is_reserved => result,
-    }
+    let serving = async {
+        tokio::select! {
+            biased;
+            result = connection.as_mut() => return result,
+            _ = watcher.wait_for(|is_stopping| *is_stopping), if is_reserved => {}
+            () = expiry => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        connection.await
+    };
+    executor.run_connection(backlog.run_connection(serving)).await
 }

@@ -171,34 +171,6 @@ async fn commit_that_is_read_after_consecutive_pauses_is_as_old_as_its_socket_sh
     }
 }
 
-/// Asserts that a commit has no effect if it was sent in the first of `pause_count` pauses of a host,
-/// and its retransmission arrives 1 s after the last one.
-async fn check_retransmitted_commit(pause_count: u32, running_seconds: u64) {
-    let (cluster, owner, other) = start_cluster(3).await;
-    let process = cluster.get_node(other).process;
-    tokio::join!(repeat_pauses(&process, pause_count, running_seconds), async {
-        sleep_seconds(21).await;
-        assert_eq!(write_value(&cluster, owner, "new").await.status, 200);
-    });
-    sleep_seconds(1).await;
-    let reply = write_value(&cluster, other, "old").await;
-    let row_count = count_rows(&cluster, owner, "old").await;
-    assert_eq!(row_count, u64::from(reply.status == 200), "{reply:?}");
-    assert_eq!(row_count, 0, "known issue: a retransmitted commit overwrote a newer one");
-}
-
-#[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: a retransmitted commit")]
-async fn commit_that_is_retransmitted_after_a_long_host_pause_expires() {
-    check_retransmitted_commit(3, 0).await;
-}
-
-#[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: a retransmitted commit")]
-async fn commit_that_is_retransmitted_after_consecutive_host_pauses_expires() {
-    check_retransmitted_commit(3, 1).await;
-}
-
 #[lantern_virtual_time::test]
 async fn forwarded_commit_expires_in_the_network() {
     let (cluster, owner, other) = start_cluster(3).await;

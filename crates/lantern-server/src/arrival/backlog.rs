@@ -3,11 +3,17 @@
 //! A connection is *interrupted* if the node does not attend to its socket, or if its client stalls in
 //! the middle of a TLS record, an HTTP/2 frame or a request head. Whatever it delivers until
 //! [`DRAIN_DURATION`] after an interruption counts as having arrived before that.
+//!
+//! TCP doubles the time between retransmissions, so after a long pause of the host, no waiting time
+//! covers them. A client's connection therefore *expires* in a long interruption: it keeps its bound
+//! until the listener has closed it. A new connection needs no such rule, because a client sends its
+//! first byte only after the handshake, for which the host must be running.
 
 use std::{pin::pin, time::Duration};
 
 use lantern_runtime::Timestamp;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::MIN_STALL_DURATION;
 
@@ -18,13 +24,24 @@ const MIN_UNATTENDED_DURATION: Duration = Duration::from_secs(1);
 /// client. It gets this time to send or retransmit them.
 const DRAIN_DURATION: Duration = Duration::from_secs(3);
 
-pub(crate) struct SocketBacklog(Mutex<BacklogState>);
+/// A client's connection expires when unattended periods that are less than [`DRAIN_DURATION`] apart
+/// span this time. Its requests then have the other half of their deadline left.
+const EXPIRY_DURATION: Duration = Duration::from_secs(10);
+
+pub(crate) struct SocketBacklog {
+    state: Mutex<BacklogState>,
+    expiry: Notify,
+}
 
 struct BacklogState {
     /// When the socket was last seen empty.
     empty_time: Timestamp,
     /// The start of the latest interruption, and the monotonic time until which it is the bound.
     interruption: Option<(Timestamp, Duration)>,
+    /// Whether `interruption` lasts until the connection is closed.
+    is_expired: bool,
+    /// A peer's connection never expires, because its messages carry their own deadlines.
+    is_peer: bool,
     /// The bound of the oldest bytes that TLS or HTTP have read, and may not have passed to a request.
     buffered_bound: Option<Timestamp>,
     /// The bound of the bytes of the last read, which is `None` if that was pending.
@@ -45,58 +62,86 @@ impl BacklogState {
     }
 
     fn record_interruption(&mut self, start_time: Timestamp, end_time: Timestamp) {
-        self.interruption.get_or_insert((start_time, end_time.monotonic_time + DRAIN_DURATION));
+        self.interruption = Some((start_time, end_time.monotonic_time + DRAIN_DURATION));
     }
 }
 
 impl SocketBacklog {
     pub(super) fn new(connect_time: Timestamp) -> Self {
-        Self(Mutex::new(BacklogState {
+        let state = Mutex::new(BacklogState {
             empty_time: connect_time,
             interruption: None,
+            is_expired: false,
+            is_peer: false,
             buffered_bound: None,
             last_read_bound: None,
             last_input_time: connect_time,
             has_incomplete_input: false,
             silent_duration: Duration::ZERO,
             progress_duration: Duration::ZERO,
-        }))
+        });
+        Self { state, expiry: Notify::new() }
+    }
+
+    /// Records that the connection carries a peer's messages.
+    pub(super) fn record_peer_request(&self) {
+        let mut state = self.state.lock();
+        (state.is_peer, state.is_expired) = (true, false);
+    }
+
+    pub(crate) fn is_peer(&self) -> bool {
+        self.state.lock().is_peer
+    }
+
+    /// Waits until the connection has expired, so that it must be closed.
+    pub(crate) async fn wait_for_expiry(&self) {
+        self.expiry.notified().await
     }
 
     /// Returns a time before which no byte has arrived that has yet to be passed to a request.
     pub(super) fn get_earliest_arrival(&self) -> Timestamp {
-        let state = self.0.lock();
+        let state = self.state.lock();
         state.buffered_bound.unwrap_or(state.get_unread_bound())
     }
 
     /// Returns a time before which no byte has arrived that is still in the socket.
     pub(super) fn get_unread_bound(&self) -> Timestamp {
-        self.0.lock().get_unread_bound()
+        self.state.lock().get_unread_bound()
     }
 
     /// Returns the total time in which the node has waited for a client that went on sending.
     pub(super) fn get_progress_duration(&self) -> Duration {
-        self.0.lock().progress_duration
+        self.state.lock().progress_duration
     }
 
     /// Records that the socket was empty at `time` or later.
     pub(super) fn record_empty_socket(&self, time: Timestamp) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         let previous_time = state.empty_time;
         let Some(interval) = time.monotonic_time.checked_sub(previous_time.monotonic_time) else {
             return;
         };
-        state.interruption.take_if(|(_, end_time)| *end_time <= time.monotonic_time);
-        match time.measure_time_since(previous_time) < MIN_UNATTENDED_DURATION {
-            true => state.silent_duration += interval,
-            false => state.record_interruption(previous_time, time),
+        if time.measure_time_since(previous_time) < MIN_UNATTENDED_DURATION {
+            state.silent_duration += interval;
+            if !state.is_expired {
+                state.interruption.take_if(|(_, end_time)| *end_time <= time.monotonic_time);
+            }
+        } else if state.is_peer {
+            state.record_interruption(previous_time, time);
+        } else {
+            let start_time = state.get_unread_bound();
+            state.record_interruption(start_time, time);
+            if time.measure_time_since(start_time) >= EXPIRY_DURATION {
+                state.is_expired = true;
+                self.expiry.notify_one();
+            }
         }
         state.empty_time = time;
     }
 
     /// Records a read that has returned bytes. `bound` is [`Self::get_unread_bound`] before that read.
     pub(super) fn record_read(&self, mut bound: Timestamp) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         let silent_duration = std::mem::take(&mut state.silent_duration);
         if silent_duration < MIN_STALL_DURATION {
             state.progress_duration += silent_duration;
@@ -106,21 +151,22 @@ impl SocketBacklog {
         if std::mem::take(&mut state.has_incomplete_input)
             && end_time.measure_time_since(start_time) >= MIN_STALL_DURATION
         {
-            state.interruption = None;
-            state.record_interruption(start_time, end_time);
-            bound = start_time;
+            if start_time.monotonic_time < bound.monotonic_time {
+                bound = start_time;
+            }
+            state.record_interruption(bound, end_time);
         }
         state.last_read_bound = Some(bound);
         state.buffered_bound.get_or_insert(bound);
     }
 
     pub(super) fn record_pending_read(&self) {
-        self.0.lock().last_read_bound = None;
+        self.state.lock().last_read_bound = None;
     }
 
     /// Records that a read is pending in the middle of a record, a frame or a head.
     pub(crate) fn record_incomplete_input(&self) {
-        self.0.lock().has_incomplete_input = true;
+        self.state.lock().has_incomplete_input = true;
     }
 
     /// Runs the TLS handshake or the HTTP `connection` of this socket. Both read only when they have no
@@ -130,7 +176,7 @@ impl SocketBacklog {
         let mut connection = pin!(connection);
         std::future::poll_fn(|context| {
             let result = connection.as_mut().poll(context);
-            let mut state = self.0.lock();
+            let mut state = self.state.lock();
             state.buffered_bound = state.last_read_bound;
             result
         })

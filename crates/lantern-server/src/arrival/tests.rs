@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use http_body_util::BodyExt;
 use hyper::{Response, client::conn::http2, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -83,10 +83,31 @@ fn record_poll(backlog: &SocketBacklog, is_drained: bool) {
 fn bound_outlasts_an_unattended_period_by_3_seconds() {
     let backlog = SocketBacklog::new(create_timestamp(0));
     record_samples(&backlog, 0..=5000);
-    record_samples(&backlog, 30_000..=32_900);
+    record_samples(&backlog, 14_900..=17_800);
     assert_eq!(backlog.get_earliest_arrival(), create_timestamp(5000));
-    record_samples(&backlog, 33_000..=33_000);
-    assert_eq!(backlog.get_earliest_arrival(), create_timestamp(33_000));
+    record_samples(&backlog, 17_900..=17_900);
+    assert_eq!(backlog.get_earliest_arrival(), create_timestamp(17_900));
+    assert!(backlog.wait_for_expiry().now_or_never().is_none());
+}
+
+#[test]
+fn client_connection_keeps_its_bound_after_a_long_pause_or_consecutive_ones() {
+    // The host runs in each of these ranges. A retransmission can arrive at any time afterwards.
+    for ranges_ms in [
+        vec![30_000..=90_000],
+        vec![13_000..=14_000, 22_000..=23_000, 31_000..=90_000],
+        vec![7000..=9900, 11_000..=13_900, 15_000..=90_000],
+    ] {
+        for (is_peer, expected_ms) in [(false, 5000), (true, 90_000)] {
+            let backlog = SocketBacklog::new(create_timestamp(0));
+            is_peer.then(|| backlog.record_peer_request());
+            record_samples(&backlog, 0..=5000);
+            ranges_ms.iter().for_each(|range_ms| record_samples(&backlog, range_ms.clone()));
+            record_poll(&backlog, true);
+            assert_eq!(backlog.get_earliest_arrival(), create_timestamp(expected_ms));
+            assert_eq!(backlog.wait_for_expiry().now_or_never().is_none(), is_peer);
+        }
+    }
 }
 
 #[test]
