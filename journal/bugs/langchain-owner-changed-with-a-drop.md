@@ -6,6 +6,9 @@
 
 **Fix.** Each row [names its store](../store-ownership.md#two-langchain-stores).
 
-**Tests.** `test_langchain_store_keeps_its_documents_after_a_drop_of_its_vector_field` and `test_langchain_deletion_keeps_the_documents_of_another_store` failed before the fix. The second has an expected failure for rows of 0.4.0, in which nothing names the store after a drop.
+**Tests.** `test_langchain_store_keeps_its_documents_after_a_drop_of_its_vector_field` and `test_langchain_deletion_keeps_the_documents_of_another_store` failed before the fix.
+
+**Rows of 0.4.0.** Nothing in them names the store after a drop, and a deletion by filter still took them for its own. To keep them would undo [an earlier fix](langchain-delete-kept-rows-without-vector.md), so that deletion now raises `ValueError`
+and changes nothing. A tenant that has never dropped a field has no such row, and gets no error. The third case of the second test deleted the other store's document before this.
 
 **Cost.** Each row has one more field. A store with a new `vector_field` cannot replace the documents of the old one by id, even after a drop.

@@ -1,7 +1,6 @@
 """The LlamaIndex stores, through LlamaIndex's indexes and against its in-memory stores."""
 
 import asyncio
-import contextlib
 import itertools
 
 import pytest
@@ -245,14 +244,20 @@ def test_deletion_checks_each_match_for_a_list(tenant):
     assert len(store.get_nodes()) == 21
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only ten matches of a key are checked for a list")
-def test_inequality_omits_no_node_with_a_list_among_scalars(tenant):
+@pytest.mark.parametrize("is_from_old_release", [False, True])
+@pytest.mark.parametrize("tags", [["a"], ["a", "b"]])
+def test_inequality_omits_no_node_with_a_list_among_scalars(tenant, tags, is_from_old_release):
     store = LanternVectorStore(tenant)
-    nodes = [TextNode(id_=f"{index:02}", metadata={"tags": "a"}) for index in range(20)]
-    store.add([*nodes, TextNode(id_="list", metadata={"tags": ["a", "b"]})])
-    with contextlib.suppress(ValueError):
-        if not store.get_nodes(filters=create_filters("tags", "!=", "a")):
-            pytest.fail("the node with a list was omitted without an error")
+    nodes = [TextNode(id_=f"{index:03}", metadata={"tags": "a"}) for index in range(200)]
+    store.add([*nodes, TextNode(id_="list", metadata={"tags": tags}), TextNode(id_="other", metadata={"tags": ["c"]})])
+    if is_from_old_release:
+        tenant.commit(Transaction().patch_where({"text": {"$exists": True}}, unset=["_list_keys"]))
+    negation = MetadataFilters(filters=create_filters("tags", "==", "a").filters, condition="not")
+    for filters in [create_filters("tags", "!=", "a"), create_filters("tags", "nin", ["a"]), negation]:
+        with pytest.raises(ValueError, match="'tags' is one in the node 'list'"):
+            store.get_nodes(filters=filters)
+    store.delete_nodes(["list"])
+    assert [node.node_id for node in store.get_nodes(filters=negation)] == ["other"]
 
 
 def test_dates_need_no_further_conditions_unless_a_result_has_another_spelling(tenant, monkeypatch):

@@ -87,7 +87,9 @@ def test_stores_update_every_row_and_edge_in_place(tenant, old_content):
         edges=[edge | {"properties": {"is_outdated": True}} for edge in old_content["edges"]],
     )
     write_content(tenant)
-    assert read_content(tenant) == old_content
+    content = read_content(tenant)
+    assert all(isinstance(row.pop("_list_keys"), list) for row in content["rows"])
+    assert content == old_content
 
 
 def test_stores_delete_every_row_and_edge(tenant, old_content):

@@ -197,15 +197,7 @@ def test_langchain_store_keeps_its_documents_after_a_drop_of_its_vector_field(te
     assert {row_id: fields["text"] for row_id, fields in read_fields(tenant).items()} == {"b": "new"}
 
 
-OLD_ROW_HAS_NO_OWNER = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="after a drop, nothing in a row of 0.4.0 names its store"
-)
-
-
-@pytest.mark.parametrize(
-    ("is_from_old_release", "is_dropped"),
-    [(False, True), (True, False), pytest.param(True, True, marks=OLD_ROW_HAS_NO_OWNER)],
-)
+@pytest.mark.parametrize(("is_from_old_release", "is_dropped"), [(False, True), (True, False), (True, True)])
 def test_langchain_deletion_keeps_the_documents_of_another_store(tenant, is_from_old_release, is_dropped):
     first_store, second_store = (langchain.LanternVectorStore(tenant, EMBEDDINGS, vector_field=name) for name in "ab")
     first_store.add_texts(["log"], ids=["first"])
@@ -214,9 +206,13 @@ def test_langchain_deletion_keeps_the_documents_of_another_store(tenant, is_from
         tenant.load([{"id": "second", "text": "log", "b": [1, 0]}])
     if is_dropped:
         tenant.drop_field("b")
-    first_store.delete(filter={"text": "log"})
-    if "second" not in read_fields(tenant):
-        pytest.fail("the first store deleted the document of the second")
+    if is_from_old_release and is_dropped:
+        with pytest.raises(ValueError, match="filter matches the row 'second'"):
+            first_store.delete(filter={"text": "log"})
+        assert list(read_fields(tenant)) == ["first", "second"]
+        first_store.delete(["first"], filter={"text": "log"})
+    else:
+        first_store.delete(filter={"text": "log"})
     assert list(read_fields(tenant)) == ["second"]
 
 

@@ -26,6 +26,7 @@ from ._store_rows import (
     has_llama_index_fields,
     read_rows,
     reject_arguments,
+    sample_rows,
 )
 from ._store_schema import StoreSchema
 from ._transaction import generate_request_id
@@ -221,8 +222,8 @@ class LanternVectorStore(VectorStore):
         writer = StoreWriter(self._tenant)
         selection = self._owner_filter if delete_all or filter is None else {"$and": [self._owner_filter, filter]}
         if ids is None:
-            selection = {"$and": [selection, self._exclude_unmarked_rows(delete_all)]}
             writer.commit_barrier(selection)
+            selection = self._exclude_unmarked_rows(selection, delete_all, writer.commits.generation.generation)
             ids = [row["id"] for row in read_rows(self._tenant, selection, None, [])]
         self._check_filter_paths(filter or {})
         writer.delete_rows(selection, ids)
@@ -349,17 +350,24 @@ class LanternVectorStore(VectorStore):
         if self._vector_field not in vector_fields:
             raise ValueError(f"vector_field is {self._vector_field!r}, expected one of {sorted(vector_fields)}")
 
-    def _exclude_unmarked_rows(self, delete_all: bool) -> Filter:
+    def _exclude_unmarked_rows(self, selection: Filter, delete_all: bool, drop_generation: int | None) -> Filter:
         """Restricts a deletion without ids among the rows that have neither `OWNER_FIELD` nor this store's vector.
 
         Such a row may be unrelated to any store, so `delete_all` keeps it. If it has another vector, it may be a
-        document that another store wrote up to release 0.4.0, so a filter keeps it too.
+        document that another store wrote up to release 0.4.0, so a filter keeps it too. If it has none and a field
+        was dropped, it can be a document of either store, and this raises `ValueError`.
         """
         alternatives: list[Filter] = [{name: {"$exists": True}} for name in (OWNER_FIELD, self._vector_field)]
         if not delete_all:
             absent_names = [OWNER_FIELD, *self._schema.read_vector_fields()]
-            alternatives.append({name: {"$exists": False} for name in absent_names})
-        return {"$or": alternatives}
+            has_no_owner: Filter = {name: {"$exists": False} for name in absent_names}
+            if drop_generation and (rows := sample_rows(self._tenant, {"$and": [selection, has_no_owner]}, 1)):
+                raise ValueError(
+                    f"filter matches the row {rows[0]['id']!r}, which has no vector and may have been another store's "
+                    "before a field was dropped; pass the ids to delete, or add this store's documents again"
+                )
+            alternatives.append(has_no_owner)
+        return {"$and": [selection, {"$or": alternatives}]}
 
     def _check_filter_paths(self, filter: Filter) -> None:
         """Raises an error if `filter` names part of a document by a wrong path, under which `$ne` matches every row."""

@@ -30,6 +30,8 @@ TIMESTAMP_CONTINUATIONS = "Tt :.,0ZzU+-"
 DATE_CONTINUATIONS = "Tt "
 # LlamaIndex's value for the document id of a node without a source, for which a row has null.
 MISSING_DOCUMENT_ID = "None"
+# No index tells a list from a scalar, so a row has the metadata keys whose values are lists in this field.
+LIST_KEYS_FIELD = "_list_keys"
 
 
 class FilterConversion:
@@ -45,18 +47,15 @@ class FilterConversion:
         self._field = field
         self._implied_paths = implied_paths
         self._filters = filters or MetadataFilters(filters=[])
-        self._scalar_conditions = [
-            condition for condition in _iterate_conditions(self._filters) if condition.operator in SCALAR_OPERATORS
-        ]
+        conditions = [pair for pair in _iterate_conditions(self._filters) if pair[0].operator in SCALAR_OPERATORS]
+        self._scalar_conditions = [condition for condition, _ in conditions]
+        # The paths that `check_rows` reads.
+        self.checked_paths = list({f"{field}.{condition.key}": None for condition, _ in conditions})
+        # These match the rows in which a scalar operator would match an element of a list.
+        self.list_filters = [self._create_list_filter(condition, is_negated) for condition, is_negated in conditions]
         # The key and the timestamps of each condition that `candidate_filter` compares by instant.
         self._timestamp_operands: list[tuple[str, set[str]]] = []
         self.candidate_filter = self._convert_filters(self._filters, is_exact=False)
-        # By path, the filters that a list there matches if a scalar operator would test its elements.
-        self.element_filters: dict[str, list[Filter]] = {}
-        for condition in self._scalar_conditions:
-            path = f"{field}.{condition.key}"
-            filter = _create_positive_filter(path, condition.operator, _get_values(condition), is_exact=False)
-            self.element_filters.setdefault(path, []).append(filter)
 
     @functools.cached_property
     def filter(self) -> Filter:
@@ -82,6 +81,18 @@ class FilterConversion:
                         f"the filter operator {condition.operator.value!r} does not test the elements of a list, but "
                         f"{condition.key!r} is one in the node {row['id']!r}; use contains, any or all"
                     )
+
+    def _create_list_filter(self, condition: MetadataFilter, is_negated: bool) -> Filter:
+        """Rows of release 0.4.0 have no `LIST_KEYS_FIELD`, and `$elemMatch` must read each that matches `condition`.
+
+        Only a negated condition needs that, because the rows that it excludes are in no result for `check_rows`.
+        """
+        path = f"{self._field}.{condition.key}"
+        matches = _create_positive_filter(path, condition.operator, _get_values(condition), is_exact=False)
+        alternatives: list[Filter] = [{LIST_KEYS_FIELD: condition.key}]
+        if is_negated:
+            alternatives.append({LIST_KEYS_FIELD: {"$exists": False}, path: {"$elemMatch": {"$exists": True}}})
+        return {"$or": [{"$and": [matches, alternative]} for alternative in alternatives]}
 
     def _convert_filters(self, filters: MetadataFilters | MetadataFilter, *, is_exact: bool) -> Filter:
         """An empty list of filters matches every row."""
@@ -142,9 +153,14 @@ def create_property_filter(path: str, value: Any) -> Filter:
     return {**create_equality_filter(path, [value]), "$not": {path: {"$elemMatch": {"$in": _list_equal_values(value)}}}}
 
 
-def _iterate_conditions(filters: MetadataFilters) -> Iterator[MetadataFilter]:
+def _iterate_conditions(filters: MetadataFilters, *, is_negated: bool = False) -> Iterator[tuple[MetadataFilter, bool]]:
+    """Yields each condition, and whether a match of its positive form excludes a row."""
+    is_negated ^= filters.condition == FilterCondition.NOT
     for member in filters.filters:
-        yield from [member] if isinstance(member, MetadataFilter) else _iterate_conditions(member)
+        if isinstance(member, MetadataFilter):
+            yield member, is_negated ^ (member.operator in NEGATED_OPERATORS)
+        else:
+            yield from _iterate_conditions(member, is_negated=is_negated)
 
 
 def _iterate_timestamps(value: Any) -> Iterator[str]:

@@ -34,7 +34,7 @@ class LanternPropertyGraphStore(PropertyGraphStore):
 
     def __init__(self, tenant: Tenant, *, language: str = "english") -> None:
         """`language` is that of the text field, if the tenant does not declare one yet."""
-        self._rows = RowStore(tenant, GRAPH_NODE_ROWS, language)
+        self._rows = RowStore(tenant, GRAPH_NODE_ROWS, "properties", language)
 
     @property
     def client(self) -> Tenant:
@@ -121,7 +121,7 @@ class LanternPropertyGraphStore(PropertyGraphStore):
         reject_arguments(kwargs)
         if query.doc_ids is not None:
             raise ValueError("doc_ids is not supported, because an entity has no document; use filters")
-        conversion = self._rows.convert_filters(query.filters, "properties", {})
+        conversion = self._rows.convert_filters(query.filters, {})
         filters: list[Filter] = [{"node_type": "entity"}]
         if query.node_ids is not None:
             filters.append({"$id": {"$in": query.node_ids}})

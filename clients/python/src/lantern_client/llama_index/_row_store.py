@@ -10,11 +10,11 @@ from .._blocking import Tenant
 from .._encoding import describe_operation, encode_json, encode_vector
 from .._load_commits import is_generation_error
 from .._loading import LoadError, LoadProgress
-from .._store_rows import MAX_UPSERT_COUNT, StoreWriter, count_rows, read_rows, sample_rows
+from .._store_rows import MAX_UPSERT_COUNT, StoreWriter, count_rows, read_rows
 from .._store_schema import StoreSchema
 from ..errors import LanternError
-from ..types import Filter, Metric, Row, SearchQuery
-from ._filters import FilterConversion
+from ..types import Filter, Metric, Row, ScanQuery, SearchQuery
+from ._filters import LIST_KEYS_FIELD, FilterConversion
 
 TEXT_FIELD = "text"
 VECTOR_FIELD = "embedding"
@@ -23,8 +23,6 @@ TEXT_MODES = (VectorStoreQueryMode.SPARSE, VectorStoreQueryMode.TEXT_SEARCH)
 BATCH_BYTES = 4 << 20
 # The base64 of an f32 value has 5.3 bytes.
 ENCODED_BYTES_PER_DIMENSION = 6
-# No index tells a list from a scalar, so a filter is checked on this many matches of each key, and on its results.
-SAMPLE_ROW_COUNT = 10
 
 NewRow: TypeAlias = tuple[str, dict[str, Any]]
 
@@ -32,8 +30,9 @@ NewRow: TypeAlias = tuple[str, dict[str, Any]]
 class RowStore:
     """The rows that match `owner_filter`. It declares missing fields, which needs the `admin` scope."""
 
-    def __init__(self, tenant: Tenant, owner_filter: Filter, language: str) -> None:
+    def __init__(self, tenant: Tenant, owner_filter: Filter, metadata_field: str, language: str) -> None:
         self.tenant = tenant
+        self._metadata_field = metadata_field
         self._owner_filter = owner_filter
         self._language = language
         self._schema = StoreSchema(tenant, TEXT_FIELD, VECTOR_FIELD)
@@ -41,7 +40,7 @@ class RowStore:
 
     def upsert_rows(self, rows: Sequence[NewRow]) -> None:
         """The first row with a vector decides the dimensions of a new vector field."""
-        batches = list(_create_batches(rows))
+        batches = list(_create_batches((row_id, self._add_list_keys(fields)) for row_id, fields in rows))
         writer = StoreWriter(self.tenant)
         vector = next((fields[VECTOR_FIELD] for _, fields in rows if fields[VECTOR_FIELD] is not None), None)
         if vector is not None and VECTOR_FIELD not in writer.commits.generation.names:
@@ -60,14 +59,14 @@ class RowStore:
         """Returns the filter of this store's rows that match all `filters`."""
         return {"$and": [self._owner_filter, *(filter for filter in filters if filter)]}
 
-    def convert_filters(
-        self, filters: MetadataFilters | None, field: str, implied_paths: Mapping[str, str]
-    ) -> FilterConversion:
+    def convert_filters(self, filters: MetadataFilters | None, implied_paths: Mapping[str, str]) -> FilterConversion:
         """Also checks rows that `filters` exclude, which the caller's check of its results cannot see."""
-        conversion = FilterConversion(filters, field, implied_paths)
-        for path, element_filters in conversion.element_filters.items():
-            filter = self.create_filter({"$or": element_filters})
-            conversion.check_rows(sample_rows(self.tenant, filter, SAMPLE_ROW_COUNT, [path]))
+        conversion = FilterConversion(filters, self._metadata_field, implied_paths)
+        if conversion.list_filters:
+            filter = self.create_filter({"$or": conversion.list_filters})
+            scan: ScanQuery = {"type": "scan", "filter": filter, "select": conversion.checked_paths}
+            for page in self.tenant.query_pages(scan):
+                conversion.check_rows(page["rows"])
         return conversion
 
     def read_rows(self, filter: Filter, ids: Iterable[str] | None, select: Sequence[str] = ("*",)) -> list[Row]:
@@ -89,6 +88,11 @@ class RowStore:
             rows, similarities = self._run_search(query, [conversion.filter, *filters])
         conversion.check_rows(rows)
         return rows, similarities
+
+    def _add_list_keys(self, fields: dict[str, Any]) -> dict[str, Any]:
+        metadata = fields[self._metadata_field]
+        list_keys = [key for key, value in metadata.items() if isinstance(value, list | tuple | np.ndarray)]
+        return {**fields, LIST_KEYS_FIELD: list_keys}
 
     def _run_search(self, query: VectorStoreQuery, filters: list[Filter]) -> tuple[list[Row], list[float]]:
         if query.mode not in (VectorStoreQueryMode.DEFAULT, VectorStoreQueryMode.HYBRID, *TEXT_MODES):

@@ -45,7 +45,7 @@ class LanternVectorStore(BasePydanticVectorStore):
     def __init__(self, tenant: Tenant, *, language: str = "english") -> None:
         """`language` is that of the text field, if the tenant does not declare one yet."""
         super().__init__(stores_text=True)
-        self._rows = RowStore(tenant, VECTOR_NODE_ROWS, language)
+        self._rows = RowStore(tenant, VECTOR_NODE_ROWS, "metadata", language)
 
     @classmethod
     def class_name(cls) -> str:
@@ -107,13 +107,13 @@ class LanternVectorStore(BasePydanticVectorStore):
         return await asyncio.to_thread(self.query, query, **kwargs)
 
     def _convert_filters(self, filters: MetadataFilters | None) -> FilterConversion:
-        return self._rows.convert_filters(filters, "metadata", IMPLIED_PATHS)
+        return self._rows.convert_filters(filters, IMPLIED_PATHS)
 
     def _delete_nodes(
         self, filter: Filter, node_ids: list[str] | None, conversion: FilterConversion | None = None
     ) -> None:
         writer = self._rows.start_deletion(filter)
-        rows = self._rows.read_rows(filter, node_ids, select=list(conversion.element_filters) if conversion else [])
+        rows = self._rows.read_rows(filter, node_ids, select=conversion.checked_paths if conversion else [])
         if conversion:
             conversion.check_rows(rows)
         writer.delete_rows(self._rows.create_filter(filter), [row["id"] for row in rows])
