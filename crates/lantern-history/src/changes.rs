@@ -4,7 +4,7 @@ mod diff;
 mod page;
 mod undo;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use lantern_api::{ChangesRequest, SchemaOperation, is_path_in_field, limits::MAX_PAGE_BYTES};
@@ -24,10 +24,9 @@ use crate::Result;
 /// A page ends with the record that reaches this size.
 const MAX_PAGE_RECORD_BYTES: Threshold = Threshold::new(4 << 20, 256..=4096);
 
-/// Returns the JSON of a page of the change feed, after waiting up to `wait_ms` for a record.
+/// Returns the JSON of a page of the change feed. The caller waits for `wait_ms`.
 #[lantern_runtime::boxed_future]
 pub async fn read_changes(tenant: &Tenant, request: ChangesRequest) -> Result<Bytes> {
-    tenant.wait_for_record_after(request.after, Duration::from_millis(request.wait_ms)).await;
     tenant.read_history(request.after, |history| Box::pin(read_page(history, request))).await
 }
 

@@ -1,6 +1,6 @@
 //! Executes the requests that end an epoch with a manifest write: a restore and a deletion.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{
@@ -8,7 +8,7 @@ use lantern_api::{
 };
 use lantern_history::read_changes;
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, WorkContext};
-use lantern_tenant::{ErasureScope, RestorePlan, Tenant, TenantError};
+use lantern_tenant::{ErasureScope, RestorePlan, TenantError};
 
 use super::Executor;
 use crate::{NodeRequest, ownership::OpenTenant};
@@ -32,10 +32,14 @@ impl Executor {
     /// without a check instead, alone in its page and one at a time on this node.
     pub(super) async fn read_changes(
         &self,
-        tenant: &Tenant,
+        open: &OpenTenant,
         request: ChangesRequest,
     ) -> Result<Bytes, TenantError> {
+        let tenant = &open.tenant;
         tenant.charge_rate_quota(Class::Query)?;
+        let suspension = open.suspend_request();
+        tenant.wait_for_record_after(request.after, Duration::from_millis(request.wait_ms)).await;
+        drop(suspension);
         match read_changes(tenant, request.clone()).await {
             Err(TenantError::Api(error)) if error.code == ErrorCode::LimitExceeded => {
                 let _guard = (self.oversized_change_lock.try_lock())

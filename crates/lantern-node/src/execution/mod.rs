@@ -305,7 +305,7 @@ impl Executor {
             }
             TenantOperation::GetChanges => {
                 let (changes, _reservation) = self.admission.parse_body(request)?;
-                self.read_changes(tenant, changes).await
+                self.read_changes(open, changes).await
             }
             TenantOperation::GetHistory => encode_response(&tenant.read_history_range().await?),
             TenantOperation::DescribeAt { position } => {

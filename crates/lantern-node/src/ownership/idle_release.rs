@@ -5,8 +5,8 @@
 //!
 //! | Open tenants | A tenant is released once it has been idle for | Unless it has |
 //! |---|---|---|
-//! | Any number | `idle_timeout` | Cursors, pins or background work |
-//! | Near the limit | [`MIN_IDLE_TIME`] | Cursors or a merge |
+//! | Any number | `idle_timeout` | Cursors, a waiting change feed, pins or background work |
+//! | Near the limit | [`MIN_IDLE_TIME`] | Cursors, a waiting change feed or a merge |
 //! | Over twice what the memory limit allows | [`MIN_IDLE_TIME`] | A merge |
 //!
 //! The limit is the lowest of `max_open_tenant_count` and the counts that the tenants' own memory and
@@ -88,7 +88,7 @@ impl Ownership {
         if tenants.len() < MAX_TIMED_RELEASES_PER_SAMPLE {
             let (now, timeout) = (self.context.runtime.now(), self.context.options.idle_timeout);
             let expired_tenants = active_tenants.into_iter().filter(|open| {
-                open.get_idle_time(now) >= timeout && {
+                open.get_idle_time(now) >= timeout && !open.use_tracker.has_suspended_request() && {
                     let statistics = open.tenant.get_statistics();
                     !statistics.is_busy && statistics.failure.is_none()
                 }
@@ -139,7 +139,8 @@ impl Ownership {
             let is_steady = open.activity.lock().recent_query_count >= MIN_STEADY_QUERY_COUNT;
             (is_steady, open.use_tracker.get_state())
         });
-        let (mut selected_tenants, mut cursor_tenants) = (Vec::new(), Vec::new());
+        let (mut selected_tenants, mut feed_tenants, mut cursor_tenants) =
+            (Vec::new(), Vec::new(), Vec::new());
         for open in tenants {
             if selected_tenants.len() >= excess_count.min(MAX_EARLY_RELEASES_PER_SAMPLE) {
                 break;
@@ -151,13 +152,17 @@ impl Ownership {
             }
             match statistics.has_cursors || statistics.has_search_pages {
                 true => cursor_tenants.push(open),
+                false if open.use_tracker.has_suspended_request() => feed_tenants.push(open),
                 false => selected_tenants.push(open),
             }
         }
-        slots.set_capacity(limits.get_slot_count(retained_count + cursor_tenants.len()));
+        retained_count += feed_tenants.len() + cursor_tenants.len();
+        slots.set_capacity(limits.get_slot_count(retained_count));
         let remaining_count =
             forced_count.min(MAX_EARLY_RELEASES_PER_SAMPLE).saturating_sub(selected_tenants.len());
-        selected_tenants.extend(cursor_tenants.into_iter().take(remaining_count));
+        // A waiting change feed opens its tenant again in its turn, whereas a cursor ends.
+        selected_tenants
+            .extend(feed_tenants.into_iter().chain(cursor_tenants).take(remaining_count));
         selected_tenants
     }
 }

@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     activity::Activity,
     permit_queue::Permit,
-    use_state::{RunningRequest, UseState, UseTracker},
+    use_state::{RunningRequest, SuspendedRequest, UseState, UseTracker},
 };
 
 /// A tenant that this node serves.
@@ -42,6 +42,11 @@ pub(crate) struct OpenTenant {
 impl OpenTenant {
     pub fn begin_request(&self) -> RunningRequest<'_> {
         self.use_tracker.begin_request()
+    }
+
+    /// Lets the tenant be idle while the caller's running request only waits for a change.
+    pub fn suspend_request(&self) -> SuspendedRequest<'_> {
+        self.use_tracker.suspend_request()
     }
 
     /// Returns for how long no request has been running, to within two samples.

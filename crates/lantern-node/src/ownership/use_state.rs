@@ -23,6 +23,7 @@ pub(crate) enum UseState {
 pub(super) struct UseTracker {
     started_count: AtomicU64,
     finished_count: AtomicU64,
+    suspended_count: AtomicU64,
     /// The state and `finished_count` at the last sample.
     sample: Mutex<(UseState, u64)>,
     /// Is notified by a request that finds no other one running.
@@ -38,12 +39,36 @@ impl Drop for RunningRequest<'_> {
     }
 }
 
+/// A running request that counts as finished until this is dropped.
+pub(crate) struct SuspendedRequest<'a>(&'a UseTracker);
+
+impl Drop for SuspendedRequest<'_> {
+    fn drop(&mut self) {
+        self.0.record_start();
+        self.0.suspended_count.fetch_sub(1, Relaxed);
+    }
+}
+
 impl UseTracker {
     pub fn begin_request(&self) -> RunningRequest<'_> {
+        self.record_start();
+        RunningRequest(self)
+    }
+
+    pub fn suspend_request(&self) -> SuspendedRequest<'_> {
+        self.suspended_count.fetch_add(1, Relaxed);
+        self.finished_count.fetch_add(1, Relaxed);
+        SuspendedRequest(self)
+    }
+
+    pub fn has_suspended_request(&self) -> bool {
+        self.suspended_count.load(Relaxed) > 0
+    }
+
+    fn record_start(&self) {
         if self.started_count.fetch_add(1, Relaxed) <= self.finished_count.load(Relaxed) {
             self.request_event.notify_one();
         }
-        RunningRequest(self)
     }
 
     /// Returns whether a request has been running since the last sample.

@@ -91,7 +91,6 @@ async fn tenants_in_continuous_use_do_not_block_the_opening_of_others() {
 }
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: change feeds")]
 async fn change_feeds_of_idle_tenants_do_not_block_the_opening_of_others() {
     const MAX_OPEN_COUNT: u64 = 818;
     let mut options = NodeOptions { memory_limit: 128 << 20, ..create_options(Layout::Shared) };
@@ -110,11 +109,15 @@ async fn change_feeds_of_idle_tenants_do_not_block_the_opening_of_others() {
             sleep(Duration::from_millis(100)).await;
         }
     };
-    let (_, reply) = tokio::join!(join_all((0..MAX_OPEN_COUNT).map(&poll_changes)), async {
+    tokio::join!(join_all((0..MAX_OPEN_COUNT).map(&poll_changes)), async {
+        let initial_count = cluster.get_metrics(0).idle_releases_total;
         sleep_seconds(20).await;
-        count_rows(&cluster, &format_name(MAX_OPEN_COUNT), 10_000).await
+        let reply = count_rows(&cluster, &format_name(MAX_OPEN_COUNT), 10_000).await;
+        assert_eq!(reply.status, 200, "change feeds keep a tenant closed: {reply:?}");
+        sleep(end_time - cluster.runtime.now()).await;
+        let release_count = cluster.get_metrics(0).idle_releases_total - initial_count;
+        assert!(release_count < 10, "{release_count} releases for one tenant above the limit");
     });
-    assert_eq!(reply.status, 200, "known issue: change feeds keep a tenant closed: {reply:?}");
 }
 
 #[lantern_virtual_time::test]
