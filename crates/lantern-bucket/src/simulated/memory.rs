@@ -39,6 +39,7 @@ pub struct MemoryBucket {
     listing_fault: Arc<Mutex<ListingFault>>,
     deletion_filter: Arc<Mutex<KeyFilter>>,
     read_filter: Arc<Mutex<KeyFilter>>,
+    write_filter: Arc<Mutex<KeyFilter>>,
     /// The runtime whose wall clock is the store's, and the client's estimate of that.
     clocks: Option<(Runtime, Arc<StoreClock>)>,
     /// Modification times count from this instant.
@@ -62,6 +63,7 @@ impl MemoryBucket {
             listing_fault: Arc::new(Mutex::new(|_, _| {})),
             deletion_filter: Arc::new(Mutex::new(|_| true)),
             read_filter: Arc::new(Mutex::new(|_| true)),
+            write_filter: Arc::new(Mutex::new(|_| true)),
             clocks: None,
             start_time: Instant::now(),
         }
@@ -107,6 +109,11 @@ impl MemoryBucket {
     /// does that for an object whose own checksum fails.
     pub fn set_read_filter(&self, filter: KeyFilter) {
         *self.read_filter.lock() = filter;
+    }
+
+    /// Answers the PUT of each key with 503 unless `filter` accepts it, for all clients.
+    pub fn set_write_filter(&self, filter: KeyFilter) {
+        *self.write_filter.lock() = filter;
     }
 
     /// Partitions this client from the store, or heals its partition.
@@ -165,6 +172,9 @@ impl Backend for MemoryBucket {
         condition: Condition,
     ) -> Result<Etag, BackendError> {
         let request = self.admit(RequestKind::Put, payload.get_size()).await?;
+        if !self.write_filter.lock()(key) {
+            return Err(self.store.fail_request(request, StoreError::Throttled).await.into());
+        }
         let object = self.create_object(payload.to_bytes());
         let etag = object.etag.clone();
         self.store.put(request, key.to_owned(), object, condition).await?;

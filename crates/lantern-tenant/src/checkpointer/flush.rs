@@ -113,12 +113,16 @@ impl Checkpointer {
         // The searches of a bulk load need the idle cores (journal/overlapped-checkpoints.md).
         let may_overlap = may_overlap && !self.scope.is_recently_searched();
         let mut builds = pin!(builds);
+        let start_next_flush = async {
+            self.full_memtable.notified().await;
+            Box::pin(self.start_overlapped_flush(checkpoint)).await
+        };
+        // The next flush waits for the newest record, which must not delay this one. So its start is
+        // cancelled when `builds` has finished.
         let (merges, next_flush) = tokio::select! {
             biased;
             merges = &mut builds => (merges, Ok(None)),
-            () = self.full_memtable.notified(), if may_overlap => {
-                futures::join!(builds, Box::pin(self.start_overlapped_flush(checkpoint)))
-            }
+            next_flush = start_next_flush, if may_overlap => (builds.await, next_flush),
         };
         // The next flush repeats the failed step, and reports the error.
         checkpoint.overlapped_flush = next_flush.unwrap_or_default();
@@ -132,6 +136,7 @@ impl Checkpointer {
     }
 
     /// Starts the builds of the memory parts that the running flush has not reserved, unless they are small.
+    /// It reserves nothing before its last await, so it can be cancelled.
     async fn start_overlapped_flush(
         self: &Arc<Self>,
         checkpoint: &mut Checkpoint,

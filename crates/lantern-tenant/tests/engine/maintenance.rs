@@ -161,6 +161,35 @@ async fn bulk_load_builds_the_next_runs_while_a_checkpoint_uploads() {
 }
 
 #[lantern_virtual_time::test]
+async fn finished_checkpoint_is_published_while_a_later_record_is_unconfirmed() {
+    let owner = Owner::create_with(create_bulk_options()).await;
+    owner.client.set_write_filter(|key| !key.starts_with("runs/") && !key.starts_with("blobs/"));
+    let position = owner.write_rows(150, 1).await;
+    let write_unconfirmed_blob = async {
+        sleep_seconds(1).await;
+        owner.write_rows(600, 2).await
+    };
+    let wait_for_memtable_space = async {
+        sleep_seconds(2).await;
+        owner.write_rows(100, 3).await
+    };
+    let finish_uploads = async {
+        sleep_seconds(3).await;
+        assert_eq!(owner.context.get_metrics().checkpoint_count, 0);
+        owner.client.set_write_filter(|key| !key.starts_with("blobs/"));
+        sleep_seconds(2).await;
+    };
+    tokio::select! {
+        biased;
+        _ = write_unconfirmed_blob => panic!("the blob was stored"),
+        _ = wait_for_memtable_space => panic!("a commit overtook the blob"),
+        () = finish_uploads => {}
+    }
+    assert_eq!(owner.tenant.get_log().get_confirmed_position(), position);
+    assert_eq!(owner.context.get_metrics().checkpoint_count, 1);
+}
+
+#[lantern_virtual_time::test]
 async fn bulk_load_stays_exact_beside_merges_checkpoints_and_compactions() {
     let owner = Owner::create_with(create_bulk_options()).await;
     let maintain = async {
