@@ -21,6 +21,9 @@
 //! acknowledged commits that the operator has not asked to discard. So step 2 purges only the
 //! incarnation that existed when the replacement began, and step 3 is a compare-and-swap on the
 //! tombstone. If either finds another tenant, the command fails and leaves both tenants as they are.
+//!
+//! A process can stall anywhere, and continue after another has superseded it. So each of its changes
+//! is conditional on a version, and it checks that the entry is its own *after* it has read that version.
 
 mod applied;
 
@@ -38,7 +41,7 @@ use crate::{
     Database, RestoreOptions,
     claim::format_hash,
     selection::Selection,
-    tenant_restore::{NameState, copy_tenant, get_restored_epoch, restore_tenant},
+    tenant_restore::{NameState, copy_tenant, get_restored_epoch},
 };
 
 /// Step 3 starts again if the staging tenant's owner has merged runs, or a node has rewritten the tombstone.
@@ -96,6 +99,9 @@ pub(crate) struct PendingReplacement {
     position: Option<Position>,
     /// The `position` of a superseded command, whose step 3 may still take effect.
     old_position: Option<Position>,
+    /// The `new_incarnation` that belongs to `old_position`.
+    #[serde(default)]
+    old_incarnation: Option<Epoch>,
     /// The incarnation that step 3 creates at `position`. Release 0.4.0 does not store it.
     #[serde(default)]
     new_incarnation: Option<Epoch>,
@@ -172,12 +178,12 @@ pub async fn replace_tenant(
             }
         }
     }
-    let applied_replacements = target.read_applied_replacements().await?;
-    if let Some(applied) =
-        applied_replacements.iter().find(|old| old.name == *name && is_same_request(&old.entry))
-    {
-        applied.confirm_result(backup, target, options).await?;
-        return Ok(applied.entry.create_outcome(true));
+    let find_applied = async || {
+        let mut replacements = target.read_applied_replacements().await?.into_iter();
+        anyhow::Ok(replacements.find(|old| old.name == *name && is_same_request(&old.entry)))
+    };
+    if let Some(applied) = find_applied().await? {
+        return applied.confirm_result(backup, target, options).await;
     }
 
     let mut incarnation = match target.read_name_state(name).await? {
@@ -195,8 +201,14 @@ pub async fn replace_tenant(
     let selection = Selection::read_backup(backup, target, options).await?;
     let source = selection.manifests.decode_manifest(source_name)?;
     target.check_write_version(&source).await?;
+    let superseded_entry = interrupted.as_ref().filter(|old| !old.is_applied).map(|old| &old.entry);
+    let (old_position, old_incarnation) = match superseded_entry {
+        Some(old) if old.position.is_some() => (old.position, old.new_incarnation),
+        Some(old) => (old.old_position, old.old_incarnation),
+        None => (None, None),
+    };
     let entry = PendingReplacement {
-        command_hash,
+        command_hash: command_hash.clone(),
         start_time_ms: target.get_unix_time_ms(),
         source_position: source.checkpoint_position,
         source_hash: Some(hash_copy(&source)),
@@ -204,22 +216,26 @@ pub async fn replace_tenant(
         staging_name: create_staging_name(target, name)?,
         old_staging_names: interrupted.iter().flat_map(Replacement::list_staging_names).collect(),
         position: None,
-        old_position: interrupted
-            .as_ref()
-            .filter(|old| !old.is_applied)
-            .and_then(|old| old.entry.position.or(old.entry.old_position)),
+        old_position,
+        old_incarnation,
         new_incarnation: None,
         is_purging_staging_tenant: false,
     };
     let mut replacement = Replacement { target, cluster, name, entry, is_applied: false };
     let old_entry = interrupted.map(|old| old.entry);
     replacement.write_entry(old_entry.as_ref(), Some(&replacement.entry)).await?;
+    // Another run of this command may have begun and ended since the first check.
+    if let Some(applied) = find_applied().await? {
+        replacement.write_entry(Some(&replacement.entry), old_entry.as_ref()).await?;
+        return applied.confirm_result(backup, target, options).await;
+    }
     let origin = selection.compute_origin(target, &source);
-    restore_tenant(backup, target, source, &replacement.entry.staging_name, origin, None)
-        .await
-        .with_context(|| {
-            format!("tenant {name} is unchanged, because its copy was not restored")
-        })?;
+    if let Err(error) = replacement.restore_staging_tenant(backup, source, origin).await {
+        replacement.verify_entry().await?;
+        return Err(
+            error.context(format!("tenant {name} is unchanged, because its copy was not restored"))
+        );
+    }
     replacement.finish_steps().await?;
     Ok(replacement.entry.create_outcome(false))
 }
@@ -252,6 +268,19 @@ impl<'a, C: ClusterConnection> Replacement<'a, C> {
         Ok(replacement)
     }
 
+    /// Step 1.
+    async fn restore_staging_tenant(
+        &self,
+        backup: &Database,
+        source: Manifest,
+        (position, epoch): (Position, Epoch),
+    ) -> Result<()> {
+        let tombstone =
+            self.target.log.reserve_name(&self.entry.staging_name, None, position, epoch).await?;
+        self.verify_entry().await?;
+        copy_tenant(backup, self.target, source, &tombstone, BTreeSet::new()).await
+    }
+
     /// Runs those of steps 2 to 4 that are unfinished.
     async fn finish_steps(&mut self) -> Result<()> {
         let (name, staging_name) = (self.name, self.entry.staging_name.clone());
@@ -261,28 +290,48 @@ impl<'a, C: ClusterConnection> Replacement<'a, C> {
                 self.copy_staging_tenant().await?;
                 self.mark_applied().await
             };
-            swap.await.map_err(|error| {
-                anyhow!("{error:#}\nthe backup's copy is in tenant {staging_name}; repeat this command to continue, or purge that tenant to abandon the replacement")
-            })?;
+            if let Err(error) = swap.await {
+                self.verify_entry().await?;
+                bail!(
+                    "{error:#}\nthe backup's copy is in tenant {staging_name}; repeat this command to continue, or purge that tenant to abandon the replacement"
+                );
+            }
         }
         let cleanup = async {
             if self.read_staging_manifest().await?.is_some() {
                 self.update_entry(|entry| entry.is_purging_staging_tenant = true).await?;
             }
             for staging_name in self.list_staging_names() {
-                if !matches!(
-                    self.target.read_name_state(&staging_name).await?,
-                    NameState::Unused(_)
-                ) {
-                    let incarnation = self.get_staging_incarnation(&staging_name).await?;
-                    self.cluster.purge_tenant(&staging_name, incarnation).await?;
-                }
+                self.purge_staging_tenant(&staging_name).await?;
             }
             self.write_entry(Some(&self.entry), None).await
         };
         cleanup.await.map_err(|error| {
             anyhow!("{error:#}\ntenant {name} is replaced; repeat this command to purge tenant {staging_name}")
         })
+    }
+
+    /// Step 4. Step 1 of a superseded command may still be running, so its tombstone is rewritten.
+    async fn purge_staging_tenant(&self, staging_name: &TenantName) -> Result<()> {
+        let mut result = Ok(());
+        for _ in 0..MAX_COPY_ATTEMPT_COUNT {
+            let NameState::Unused(tombstone) = self.target.read_name_state(staging_name).await?
+            else {
+                let incarnation = self.get_staging_incarnation(staging_name).await?;
+                return self.cluster.purge_tenant(staging_name, incarnation).await;
+            };
+            let Some(tombstone) = tombstone.filter(|_| *staging_name != self.entry.staging_name)
+            else {
+                return Ok(());
+            };
+            let reservation =
+                self.target.log.reserve_name(staging_name, Some(&tombstone), Position(0), Epoch(0));
+            result = reservation.await.map(drop);
+            if result.is_ok() {
+                break;
+            }
+        }
+        Ok(result?)
     }
 
     /// Step 2.
@@ -296,7 +345,8 @@ impl<'a, C: ClusterConnection> Replacement<'a, C> {
         ensure!(
             Some(incarnation) == self.entry.incarnation
                 || is_damaged
-                || self.has_superseded_copy().await?,
+                || (Some(incarnation) == self.entry.old_incarnation
+                    && self.has_superseded_copy().await?),
             self.format_recreation()
         );
         let PendingReplacement { start_time_ms, staging_name, .. } = &self.entry;
@@ -306,6 +356,7 @@ impl<'a, C: ClusterConnection> Replacement<'a, C> {
             format_time_ms(*start_time_ms),
             name = self.name
         );
+        self.verify_entry().await?;
         self.cluster.purge_tenant(self.name, incarnation).await
     }
 
@@ -373,7 +424,7 @@ impl<'a, C: ClusterConnection> Replacement<'a, C> {
         self.target.get_unix_time_ms() < self.entry.start_time_ms + MAX_SELECTION_AGE_MS
     }
 
-    /// Returns whether step 3 of a superseded command has created the name's tenant.
+    /// Returns whether a restore has created the name's tenant, as step 3 of a superseded command does.
     async fn has_superseded_copy(&self) -> Result<bool> {
         let Some(position) = self.entry.old_position else { return Ok(false) };
         let state = self.target.read_name_state(self.name).await?;
@@ -441,10 +492,18 @@ impl<'a, C: ClusterConnection> Replacement<'a, C> {
         update.await
     }
 
+    /// Fails if another process has finished or superseded this replacement.
+    async fn verify_entry(&self) -> Result<()> {
+        let stored = self.target.read_pending_restores().await?.replacements.remove(self.name);
+        self.check_entry(
+            stored.is_some_and(|stored| stored.staging_name == self.entry.staging_name),
+        )
+    }
+
     fn check_entry(&self, is_expected: bool) -> Result<()> {
         ensure!(
             is_expected,
-            "another `lantern restore --replace` of tenant {} is running",
+            "another `lantern restore --replace` of tenant {} is running, or has ended meanwhile",
             self.name
         );
         Ok(())

@@ -5,7 +5,7 @@ use lantern_api::{TenantName, format_time_ms};
 use lantern_log::{Manifest, ManifestState};
 use serde::{Deserialize, Serialize};
 
-use super::PendingReplacement;
+use super::{PendingReplacement, ReplacementOutcome};
 use crate::{
     Database, RestoreOptions, checked_json::decode_object, selection::Selection, tail::read_tails,
 };
@@ -70,7 +70,7 @@ impl AppliedReplacement {
         backup: &Database,
         target: &Database,
         options: &RestoreOptions,
-    ) -> Result<()> {
+    ) -> Result<ReplacementOutcome> {
         self.compare_tenant(backup, target, options).await.map_err(|error| {
             anyhow!(
                 "{error:#}\nthe same command has already replaced tenant {} at {}, so this one has left it unchanged; to replace it again and discard its later commits, add --supersede {}",
@@ -78,7 +78,8 @@ impl AppliedReplacement {
                 format_time_ms(self.entry.start_time_ms),
                 self.entry.get_id()
             )
-        })
+        })?;
+        Ok(self.entry.create_outcome(true))
     }
 
     async fn compare_tenant(

@@ -53,6 +53,17 @@ impl TestTenant {
         request_count: usize,
         command: impl AsyncFnOnce(&Database, &Database) -> anyhow::Result<T>,
     ) -> bool {
+        self.run_until_stalled(backup, request_count, command, async || false).await
+    }
+
+    /// Like [`Self::run_until_killed`], but the command continues afterwards if `on_stall` returns true.
+    async fn run_until_stalled<T>(
+        &self,
+        backup: &MemoryBucket,
+        request_count: usize,
+        command: impl AsyncFnOnce(&Database, &Database) -> anyhow::Result<T>,
+        on_stall: impl AsyncFnOnce() -> bool,
+    ) -> bool {
         let (kill_signal, executed_count) = (Arc::new(Notify::new()), AtomicUsize::new(0));
         let sender = kill_signal.clone();
         let observer = Arc::new(move || {
@@ -62,11 +73,18 @@ impl TestTenant {
         });
         let [database, backup] = [&self.cluster.store, backup]
             .map(|store| self.open_with_fault(store, ReadFault::Observe(observer.clone())));
+        let mut command = Box::pin(command(&database, &backup));
         let has_ended = tokio::select! {
             biased;
             () = kill_signal.notified() => false,
-            result = Box::pin(command(&database, &backup)) => result.map(|_| true).unwrap(),
+            result = &mut command => result.map(|_| true).unwrap(),
         };
+        if !has_ended && on_stall().await {
+            let message = command.await.err().map(|error| format!("{error:#}")).unwrap_or_default();
+            assert!(!message.contains("purge=true"), "request_count {request_count}: {message}");
+        } else {
+            drop(command);
+        }
         // The requests in flight take effect.
         sleep_seconds(5).await;
         has_ended
@@ -168,6 +186,47 @@ async fn rerun_of_a_replacement_keeps_every_commit_of_the_replaced_tenant() {
         outcomes.is_superset(&[(false, ""), (true, ""), (true, "--supersede")].into()),
         "{outcomes:?}"
     );
+}
+
+#[lantern_virtual_time::test]
+async fn stalled_replacement_changes_nothing_after_its_rerun() {
+    // An earlier command with another backup location may have been killed within step 3.
+    let mut kill_count = 0;
+    loop {
+        let (tenant, backup, _) = create_changed_tenant().await;
+        kill_count += 1;
+        assert!(!tenant.kill_replacement(&backup, kill_count).await);
+        let entry = tenant.cluster.store.inspect_object(PENDING_RESTORES_KEY).unwrap_or_default();
+        if String::from_utf8_lossy(&entry).contains("\"position\":1") {
+            break;
+        }
+    }
+    for kill_count in [None, Some(kill_count)] {
+        for request_count in 1.. {
+            let (tenant, backup, _) = create_changed_tenant().await;
+            if let Some(kill_count) = kill_count {
+                tenant.kill_replacement(&backup, kill_count).await;
+            }
+            let connection = NodeConnection { cluster: &tenant.cluster, stops_after_purge: false };
+            let options = create_options(None, None);
+            let command = async |database: &Database, backup: &Database| {
+                Box::pin(replace_tenant(backup, "other", database, &connection, &options)).await
+            };
+            let rerun = async || {
+                let [database, backup] = tenant.open_databases(&backup);
+                command(&database, &backup).await.unwrap();
+                tenant.upsert_row("later", "x").await;
+                true
+            };
+            if Box::pin(tenant.run_until_stalled(&backup, request_count, &command, rerun)).await {
+                break;
+            }
+            let case = format!("kill_count {kill_count:?}, request_count {request_count}");
+            assert_eq!(tenant.list_ids(json!({})).await, json!(["a", "later"]), "{case}");
+            assert!(tenant.list_staging_tenants().await.is_empty(), "{case}");
+            tenant.cluster.kill_node(0);
+        }
+    }
 }
 
 #[lantern_virtual_time::test]
