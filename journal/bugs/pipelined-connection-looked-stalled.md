@@ -8,4 +8,4 @@
 
 **Test.** `connection_is_idle_after_its_pipelined_requests`. The tester's script was the failing test; this one was written with the fix.
 
-**Limit.** The computed length is too short if a pipelined head has optional whitespace. Such a client can still get that retryable refusal.
+This fix failed too, and [was replaced](pipelined-write-had-no-deadline.md) together with its test.

@@ -67,12 +67,16 @@ pub(crate) fn get_arrival_time(request: &Parts) -> Timestamp {
     arrival_time.expect("the listener adds it to every request").get_value()
 }
 
-/// Adds an [`ArrivalTime`] to a `request` whose head has just been read from the socket of `backlog`.
-pub(crate) fn track_request<B>(request: Request<B>, backlog: &Arc<SocketBacklog>) -> Request<Body>
+/// Adds an [`ArrivalTime`] to a `request` whose head reached the socket of `backlog` after `earliest_time`.
+pub(crate) fn track_request<B>(
+    request: Request<B>,
+    earliest_time: Timestamp,
+    backlog: &Arc<SocketBacklog>,
+) -> Request<Body>
 where
     B: HttpBody<Data = Bytes, Error: Into<axum::BoxError>> + Send + Unpin + 'static,
 {
-    let arrival_time = ArrivalTime(Arc::new(backlog.get_earliest_arrival().into()));
+    let arrival_time = ArrivalTime(Arc::new(earliest_time.into()));
     let (mut head, body) = request.into_parts();
     head.extensions.insert(arrival_time.clone());
     if head.uri.path() == crate::peer::PEER_PATH {

@@ -1,6 +1,7 @@
 //! The accept loop, for HTTP/1.1 and HTTP/2 with or without TLS.
 
 mod descriptor_share;
+mod head_splitter;
 mod head_timeout;
 
 use std::{
@@ -12,10 +13,7 @@ use std::{
     time::Duration,
 };
 
-use axum::{
-    body::{Body, HttpBody},
-    response::Response,
-};
+use axum::{body::Body, response::Response};
 use futures::{FutureExt, future::BoxFuture};
 use hyper::{Request, Version, body::Incoming, service::Service};
 use hyper_util::{
@@ -207,14 +205,13 @@ impl Service<Request<Incoming>> for RequestService {
 
     fn call(&self, request: Request<Incoming>) -> Self::Future {
         let phase = (request.version() < Version::HTTP_2).then(|| self.phase.clone());
-        phase.iter().for_each(|phase| phase.record_pipelined_head(&request));
-        self.phase.finish_head();
-        phase.iter().for_each(|phase| phase.record_body_length(request.body().size_hint().exact()));
+        let arrival_time =
+            self.phase.finish_head(&request).unwrap_or_else(|| self.backlog.get_earliest_arrival());
         if self.share == DescriptorShare::Refusal && request.uri().path().starts_with("/v1/") {
             return refuse_request(request).boxed();
         }
         let database_id = self.state.database_id.clone();
-        dispatch_request(self.state.clone(), track_request(request, &self.backlog))
+        dispatch_request(self.state.clone(), track_request(request, arrival_time, &self.backlog))
             .map(move |mut response| {
                 phase.iter().for_each(ConnectionPhase::await_head);
                 response.headers_mut().insert(lantern_api::DATABASE_HEADER, database_id);
@@ -255,11 +252,11 @@ async fn serve_connection(
         .max_frame_size(256 << 10)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-    let stream = match is_reserved {
-        true => HeadTimeoutStream::new(stream, STALL_TIMEOUT, None),
-        false => HeadTimeoutStream::new(stream, UNRESERVED_CONNECTION_LIFETIME, Some(head_permits)),
+    let (head_timeout, head_permits) = match is_reserved {
+        true => (STALL_TIMEOUT, None),
+        false => (UNRESERVED_CONNECTION_LIFETIME, Some(head_permits)),
     };
-    let stream = stream.with_backlog(backlog.clone());
+    let stream = HeadTimeoutStream::new(stream, backlog.clone(), head_timeout, head_permits);
     let phase = stream.get_phase();
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(STALL_TIMEOUT));

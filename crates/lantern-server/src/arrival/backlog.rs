@@ -1,7 +1,7 @@
 //! Derives the earliest arrival of a connection's next request from the times when its socket was empty.
 //!
 //! A connection is *interrupted* if the node does not attend to its socket, or if its client stalls in
-//! the middle of a TLS record, an HTTP/2 frame or a request head. Whatever it delivers until
+//! the middle of a TLS record or an HTTP/2 frame. Whatever it delivers until
 //! [`DRAIN_DURATION`] after an interruption counts as having arrived before that.
 //!
 //! TCP doubles the time between retransmissions, so after a long pause of the host, no waiting time
@@ -44,11 +44,11 @@ struct BacklogState {
     is_peer: bool,
     /// The bound of the oldest bytes that TLS or HTTP have read, and may not have passed to a request.
     buffered_bound: Option<Timestamp>,
-    /// The bound of the bytes of the last read, which is `None` if that was pending.
+    /// The bound of the bytes of the last read, which is `None` once HTTP has read them all.
     last_read_bound: Option<Timestamp>,
     /// `empty_time` when the last bytes were read.
     last_input_time: Timestamp,
-    /// Whether the last bytes have ended inside a record, a frame or a head.
+    /// Whether the last bytes have ended inside a record or a frame.
     has_incomplete_input: bool,
     /// The time since the last bytes in which the node has attended to the socket.
     silent_duration: Duration,
@@ -67,7 +67,7 @@ impl BacklogState {
 }
 
 impl SocketBacklog {
-    pub(super) fn new(connect_time: Timestamp) -> Self {
+    pub(crate) fn new(connect_time: Timestamp) -> Self {
         let state = Mutex::new(BacklogState {
             empty_time: connect_time,
             interruption: None,
@@ -99,7 +99,7 @@ impl SocketBacklog {
     }
 
     /// Returns a time before which no byte has arrived that has yet to be passed to a request.
-    pub(super) fn get_earliest_arrival(&self) -> Timestamp {
+    pub(crate) fn get_earliest_arrival(&self) -> Timestamp {
         let state = self.state.lock();
         state.buffered_bound.unwrap_or(state.get_unread_bound())
     }
@@ -115,7 +115,7 @@ impl SocketBacklog {
     }
 
     /// Records that the socket was empty at `time` or later.
-    pub(super) fn record_empty_socket(&self, time: Timestamp) {
+    pub(crate) fn record_empty_socket(&self, time: Timestamp) {
         let mut state = self.state.lock();
         let previous_time = state.empty_time;
         let Some(interval) = time.monotonic_time.checked_sub(previous_time.monotonic_time) else {
@@ -160,11 +160,12 @@ impl SocketBacklog {
         state.buffered_bound.get_or_insert(bound);
     }
 
-    pub(super) fn record_pending_read(&self) {
+    /// Records that HTTP has read all bytes, also those that TLS has decrypted.
+    pub(crate) fn record_pending_read(&self) {
         self.state.lock().last_read_bound = None;
     }
 
-    /// Records that a read is pending in the middle of a record, a frame or a head.
+    /// Records that a read is pending in the middle of a record or a frame.
     pub(crate) fn record_incomplete_input(&self) {
         self.state.lock().has_incomplete_input = true;
     }

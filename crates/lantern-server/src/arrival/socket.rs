@@ -118,7 +118,6 @@ impl AsyncRead for MonitoredSocket {
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
         if result.is_pending() {
             // This does not prove an empty socket, because Tokio answers it without a system call.
-            self.backlog.record_pending_read();
             if self.tls_records.as_ref().is_some_and(FrameTracker::is_inside_frame) {
                 self.backlog.record_incomplete_input();
             }

@@ -50,7 +50,9 @@ async fn every_http2_request_of_a_backlog_is_as_old_as_the_backlog() {
     let (arrival_sender, mut arrival_times) = mpsc::unbounded_channel();
     let (backlog, service_backlog) = (socket.backlog.clone(), socket.backlog.clone());
     let service = service_fn(move |request| {
-        let (head, body) = track_request(request, &service_backlog).into_parts();
+        let (head, body) =
+            track_request(request, service_backlog.get_earliest_arrival(), &service_backlog)
+                .into_parts();
         let arrival_sender = arrival_sender.clone();
         async move {
             body.collect().await.unwrap();
@@ -170,7 +172,8 @@ async fn only_an_upload_that_makes_progress_postpones_its_arrival() {
     ] {
         let backlog = Arc::new(SocketBacklog::new(create_timestamp(0)));
         let (sender, chunks) = futures::channel::mpsc::unbounded::<Result<Bytes, Infallible>>();
-        let request = track_request(Request::new(Body::from_stream(chunks)), &backlog);
+        let request =
+            track_request(Request::new(Body::from_stream(chunks)), create_timestamp(0), &backlog);
         let (head, mut body) = request.into_parts();
         assert!(futures::poll!(body.frame()).is_pending());
         for end_ms in (1..=30_000 / interval_ms).map(|index| index * interval_ms) {
@@ -189,7 +192,7 @@ async fn chunk_of_a_message_stream_has_the_bound_from_before_it_was_buffered() {
     let backlog = Arc::new(SocketBacklog::new(create_timestamp(0)));
     let (sender, chunks) = futures::channel::mpsc::unbounded::<Result<Bytes, Infallible>>();
     let request = Request::post(crate::peer::PEER_PATH).body(Body::from_stream(chunks)).unwrap();
-    let (head, body) = track_request(request, &backlog).into_parts();
+    let (head, body) = track_request(request, create_timestamp(0), &backlog).into_parts();
     let (mut body, arrival_time) = track_message_stream(&head, body);
     let (frame, ()) = tokio::join!(body.frame(), async {
         record_samples(&backlog, 0..=5000);
