@@ -23,8 +23,8 @@ def test_commit_behind_a_long_poll_expires_under_tls(tmp_path):
         tenant.put_schema()
         position = tenant.describe()["position"]
         body = json.dumps({"request_id": "old", "operations": [{"op": "upsert", "id": "a", "fields": {}}]})
-        requests = f"GET /v1/tenants/notes/changes?after={position}&wait_ms=21000 HTTP/1.1\r\nHost: node\r\n\r\n"
-        requests += "POST /v1/tenants/notes/commit HTTP/1.1\r\nHost: node\r\nContent-Type: application/json\r\n"
+        requests = f"GET /v1/tenants/notes/changes?after={position}&wait_ms=21000 HTTP/1.1\r\nHost: localhost\r\n\r\n"
+        requests += "POST /v1/tenants/notes/commit HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
         requests += f"Connection: close\r\nContent-Length: {len(body)}\r\n\r\n{body}"
         context = ssl.create_default_context(cafile=tmp_path / "cert.pem")
         address = "127.0.0.1", int(cluster.urls[0].rsplit(":", 1)[1])
