@@ -10,3 +10,7 @@ a residual is mostly the rounding error of the centroid. The rotation maps some 
 **Test.** `recall::searches_and_pages_are_exact_in_clusters_that_are_far_apart_along_an_axis`.
 
 **Cost.** For a query within about a fifth of its norm from a centroid, sign codes reject few rows of that list, so its fine codes are read. That was not timed.
+
+**A gap in that fix.** A second model tester found a recall@10 of 0.47 for queries 7% short of the distant cluster, where the variances have just passed that ratio and the correlation remains.
+The correlated term is the product of two rounding errors, so it has a bound for each list that depends on neither the row nor the distance: the dimension count times the two half steps. Every bound now allows it.
+For ordinary embeddings, whose residuals are about as long as their centroids, that is by arithmetic about half a deviation of the query's rounding. The test now also has 30 queries on the way to the cluster, and failed without this.

@@ -192,7 +192,12 @@ impl<'a> RunQuery<'a> {
         let length = self.centred.len();
         let dot_weight = get_dot_weight(self.quantizer.get_metric());
         let error = ROUNDING_ERROR * geometry.constant.abs() + UNDERFLOW_ERROR;
-        let constant = geometry.constant - 4.0 * error;
+        // A residual contains the rounding error of its centroid, which can follow that of the query at any
+        // distance. Each is at most half a step in each dimension, so this bounds their product.
+        let centroid = self.quantizer.centroids.find_centroid(geometry.list_index as usize);
+        let step_product = centroid.map_or(0.0, |(_, step)| step * self.sign_step);
+        let constant =
+            geometry.constant - 4.0 * error - dot_weight * length as f32 * step_product / 4.0;
         [get_head_length(length), length].map(|bit_count| BoundFormula {
             constant,
             factor,

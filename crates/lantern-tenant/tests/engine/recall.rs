@@ -503,7 +503,13 @@ async fn searches_and_pages_are_exact_in_clusters_that_are_far_apart_along_an_ax
         vectors.iter_mut().step_by(2).for_each(|vector| vector[axis] += 1e5);
         let (queries, rows) = vectors.split_at(20);
         let owner = create_compacted_owner(metric, rows).await;
-        for query in queries {
+        // Further queries lie on the way to the distant cluster.
+        let shortened_queries = (70..100).map(|percent| {
+            let mut query = queries[0].clone();
+            query[axis] *= percent as f32 / 100.0;
+            query
+        });
+        for query in &Vec::from_iter(queries.iter().cloned().chain(shortened_queries)) {
             let mut search = create_vector_search(query, 10);
             let ids = find_ids(&owner, &search).await;
             search["offset"] = 0.into();
