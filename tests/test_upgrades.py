@@ -24,6 +24,8 @@ from local_cluster import EXECUTABLE, TIMEOUT_SECONDS
 
 RELEASES = ["c840d98", "f51facf", "4e462dd", "2b5c4e4"]
 OLDER_RELEASES = RELEASES[:-1]
+# Unlike `RELEASES`, it has write version 5. CI builds it.
+PREVIOUS_RELEASE = "fd9235be"
 ENVIRONMENT = {"AWS_ACCESS_KEY_ID": "lantern", "AWS_SECRET_ACCESS_KEY": "lantern-secret", "AWS_REGION": "us-east-1"}
 TENANTS = [f"tenant-{index}" for index in range(6)]
 SCHEMA = {"vectors": {"point": {"dimensions": 2, "metric": "euclidean"}}, "text": {"body": {"language": "english"}}}
@@ -160,7 +162,7 @@ def list_row_ids(node: Server, tenant: str) -> set[str]:
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", [*RELEASES, PREVIOUS_RELEASE])
 def test_bucket_of_a_stopped_release_opens_whole(deployment: Deployment, release: str, signal_number: int) -> None:
     old_node = deployment.start_node(release)
     create_tenants(old_node)
@@ -171,9 +173,9 @@ def test_bucket_of_a_stopped_release_opens_whole(deployment: Deployment, release
     # The request id is known, so this commit takes no position.
     commit_rows(node, "second")
     assert query_tenants(node) == expected
-    assert node.call_route("GET", "cluster")["write_version"] == 4
+    assert node.call_route("GET", "cluster")["write_version"] == (5 if release == PREVIOUS_RELEASE else 4)
 
-    for older_release in OLDER_RELEASES:
+    for older_release in [] if release == PREVIOUS_RELEASE else OLDER_RELEASES:
         assert deployment.start_node(older_release).read_exit_message()
     assert query_tenants(node) == expected
 
@@ -207,7 +209,7 @@ def test_node_evicts_no_running_cluster_below_write_version_4(deployment: Deploy
     assert deployment.start_node(release).is_ready()
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", [*RELEASES, PREVIOUS_RELEASE])
 def test_paused_node_that_resumes_after_the_upgrade_harms_nothing(deployment: Deployment, release: str) -> None:
     old_node = deployment.start_node(release)
     create_tenants(old_node)
@@ -233,11 +235,12 @@ def test_paused_node_that_resumes_after_the_upgrade_harms_nothing(deployment: De
         assert list_row_ids(node, tenant) == expected[tenant] | {"last"}
 
 
-def test_rolling_upgrade_and_rollback_keep_every_commit(deployment: Deployment) -> None:
-    nodes = [deployment.start_node("2b5c4e4") for _ in range(2)]
+@pytest.mark.parametrize("old_release", ["2b5c4e4", PREVIOUS_RELEASE])
+def test_rolling_upgrade_and_rollback_keep_every_commit(deployment: Deployment, old_release: str) -> None:
+    nodes = [deployment.start_node(old_release) for _ in range(2)]
     create_tenants(nodes[0])
     expected = {"first", "second"}
-    for step, release in enumerate([None, None, "2b5c4e4", "2b5c4e4", None, None]):
+    for step, release in enumerate([None, None, old_release, old_release, None, None]):
         nodes[step % 2].stop_process(signal.SIGKILL if step % 3 else signal.SIGTERM)
         nodes[step % 2] = deployment.start_node(release)
         for index, node in enumerate(nodes):

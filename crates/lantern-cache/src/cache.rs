@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use crate::{
     BlockRange, CacheError, CacheHomes, ObjectHandle, StoredObject,
     disk::{DiskTier, FreeBytesReader, PAGE_SIZE, WriteSource, read_free_bytes},
-    disk_queue::{DiskQueue, ThreadUse},
+    disk_queue::{DiskQueue, OPERATION_TIMEOUT, ThreadUse},
     fetch::{Downloads, MAX_COALESCED_SIZE, MAX_WHOLE_OBJECT_SIZE},
     memory::MemoryTier,
     writeback::{WRITEBACK_DELAY, Writeback, write_dirty_pages},
@@ -108,7 +108,7 @@ pub(crate) struct CacheState {
 }
 
 impl Cache {
-    /// Creates a cache. If the directory is unusable, it counts an error, and works without it until
+    /// Creates a cache. If the directory is unusable or hangs, it counts an error, and works without it until
     /// a write succeeds.
     pub fn new(bucket: Bucket, runtime: Runtime, options: CacheOptions) -> Self {
         // A simulation must not depend on the free space of its machine.
@@ -117,20 +117,12 @@ impl Cache {
         let disk = options.directory.as_ref().map(|directory| {
             DiskTier::new(directory.join("objects"), options.disk_limit, read_free_bytes)
         });
-        let start_error = disk.as_ref().and_then(|disk| match disk.recover_directory() {
-            Ok(()) if disk.has_pending_removals() => Some("a file cannot be removed".to_owned()),
-            result => result.err().map(|error| error.to_string()),
-        });
-        if let Some(error) = &start_error {
-            tracing::warn!(directory = ?options.directory, error, "the disk cache is unusable");
-        }
-        let error_count = u64::from(start_error.is_some());
         let writeback = disk.as_ref().filter(|_| !runtime.is_simulated()).and_then(|_| {
             Writeback::start(&runtime, WRITEBACK_DELAY, write_dirty_pages)
                 .inspect_err(|error| tracing::warn!(%error, "the writeback thread did not start"))
                 .ok()
         });
-        Self(Arc::new(CacheState {
+        let cache = Self(Arc::new(CacheState {
             writeback,
             bucket,
             disk_reads: DiskQueue::new(&runtime),
@@ -147,9 +139,36 @@ impl Cache {
             served_block_count: AtomicU64::new(0),
             disk_hit_count: AtomicU64::new(0),
             miss_count: AtomicU64::new(0),
-            disk_error_count: AtomicU64::new(error_count),
-            failed_write_count: AtomicU64::new(error_count * MAX_FAILED_WRITE_COUNT),
-        }))
+            disk_error_count: AtomicU64::new(0),
+            failed_write_count: AtomicU64::new(0),
+        }));
+        if let Err(error) = cache.adopt_directory() {
+            tracing::warn!(directory = ?options.directory, %error, "the disk cache is unusable");
+            cache.0.disk_error_count.store(1, Relaxed);
+            cache.0.failed_write_count.store(MAX_FAILED_WRITE_COUNT, Relaxed);
+        }
+        cache
+    }
+
+    /// Adopts the files of earlier processes. It blocks for up to [`OPERATION_TIMEOUT`], after which the
+    /// adoption continues in the background.
+    fn adopt_directory(&self) -> io::Result<()> {
+        if self.0.disk.is_none() {
+            return Ok(());
+        }
+        let (cache, (sender, receiver)) = (self.clone(), std::sync::mpsc::channel());
+        drop(self.0.disk_writes.start_operation(ThreadUse::Exclusive, move || {
+            _ = sender.send(cache.0.disk.iter().try_for_each(|disk| {
+                disk.recover_directory()?;
+                match disk.has_pending_removals() {
+                    true => Err(io::Error::other("a file cannot be removed")),
+                    false => Ok(()),
+                }
+            }));
+        }));
+        receiver
+            .recv_timeout(OPERATION_TIMEOUT)
+            .map_err(|error| io::Error::new(io::ErrorKind::TimedOut, error))?
     }
 
     /// Returns the bucket behind the cache.

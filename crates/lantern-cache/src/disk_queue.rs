@@ -13,7 +13,7 @@ use tokio::{sync::Semaphore, task::coop::unconstrained};
 
 use crate::blocking_batch::BlockingBatches;
 
-const OPERATION_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const OPERATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The two queues of a cache leave a quarter of Tokio's 512 blocking threads, which DNS lookups need.
 const MAX_THREAD_COUNT: usize = 192;

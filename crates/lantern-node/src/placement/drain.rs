@@ -16,6 +16,9 @@ const DRAIN_CONCURRENCY: usize = 64;
 /// Targets may warm their caches for this part of the drain. Later, tenants move warm or not.
 const DRAIN_WARMING_TIME: Duration = Duration::from_secs(12);
 
+/// The last node serves all tenants for up to this part of the drain, while their checkpoints run.
+const LAST_NODE_PREPARATION_TIME: Duration = Duration::from_secs(16);
+
 /// A drain only releases a tenant that has been idle for this long, without opening it elsewhere.
 const DRAIN_IDLE_TIME: Duration = Duration::from_secs(10);
 
@@ -25,6 +28,7 @@ impl Placement {
         let warming_deadline = self.context.runtime.now() + DRAIN_WARMING_TIME;
         let mut has_pins = false;
         let hand_over_all = async {
+            self.prepare_last_node().await;
             while !self.ownership.is_empty() {
                 has_pins |= self
                     .ownership
@@ -49,6 +53,19 @@ impl Placement {
         );
         let has_left = matches!(has_left, Ok(Ok(())));
         tracing::info!(is_complete, has_left, "the drain has ended");
+    }
+
+    /// Without a successor, a released tenant is unavailable until this node has restarted. So the last
+    /// node releases none before all are ready for it.
+    async fn prepare_last_node(&self) {
+        if self.context.cluster.get_view().iterate_available().next().is_none() {
+            let tenants = self.ownership.list_open();
+            let preparations = tenants.iter().map(|open| open.tenant.prepare_release());
+            let preparations =
+                stream::iter(Vec::from_iter(preparations)).buffer_unordered(DRAIN_CONCURRENCY);
+            // The release reports an error.
+            let _ = timeout(LAST_NODE_PREPARATION_TIME, preparations.count()).await;
+        }
     }
 
     /// Returns whether one host would own every planned tenant if this node's went to their standbys.

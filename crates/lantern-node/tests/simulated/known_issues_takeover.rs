@@ -21,7 +21,6 @@ async fn restore_under_steady_writes_fails_no_commit() {
 }
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: the only node refuses a tenant that it has released")]
 async fn only_node_serves_a_small_tenant_while_its_drain_checkpoints_another() {
     let cluster = TestCluster::start(1, create_options(Layout::Dedicated)).await;
     for tenant in ["small", "large"] {
@@ -52,6 +51,6 @@ async fn only_node_serves_a_small_tenant_while_its_drain_checkpoints_another() {
     let outage = exit_time - last_commit_time;
     assert!(
         outage < Duration::from_secs(10),
-        "known issue: the only node refuses a tenant that it has released, for {outage:?}"
+        "the only node refuses a tenant that it has released, for {outage:?}"
     );
 }
