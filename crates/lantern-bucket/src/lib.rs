@@ -22,6 +22,7 @@ mod listing_probe;
 mod monitor;
 mod permit;
 mod priority;
+mod queued_attempt;
 mod remote;
 mod request_limit;
 mod retry;

@@ -4,10 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use lantern_runtime::Runtime;
 use lantern_scheduler::{Class, TenantKey};
-use tokio::{
-    sync::oneshot,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     BackendError, Bucket, ErrorKind, Priority, RequestKind,
@@ -77,14 +74,6 @@ impl Bucket {
         Some(self.create_permit(grant))
     }
 
-    pub(crate) async fn acquire_permit(&self, demand: Demand) -> Permit {
-        let ((sender, receiver), now) = (oneshot::channel(), self.0.runtime.now());
-        self.update_scheduler(demand.kind, |scheduler| {
-            scheduler.get_channel(demand.kind).add_waiter(demand, sender, now);
-        });
-        receiver.await.expect("a waiter is dropped only after its receiver")
-    }
-
     fn create_permit(&self, grant: Grant) -> Permit {
         Permit {
             bucket: self.clone(),
@@ -119,6 +108,10 @@ pub struct Permit {
 }
 
 impl Permit {
+    pub(crate) fn get_priority(&self) -> Priority {
+        self.grant.demand.priority
+    }
+
     /// Returns the time after which the attempt is presumed lost, and may be repeated.
     pub fn get_overdue_delay(&self) -> Duration {
         self.grant.overdue_delay

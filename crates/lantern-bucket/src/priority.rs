@@ -49,7 +49,18 @@ pub(crate) struct Policy {
 impl Priority {
     pub(crate) const COUNT: usize = Self::Background as usize + 1;
 
-    pub(crate) fn get_class(self) -> Class {
+    /// Returns the priority of the reads that `class` waits for.
+    pub fn from_class(class: Class) -> Self {
+        match class {
+            Class::Log | Class::Commit => Self::Blob,
+            Class::Query => Self::Query,
+            Class::Checkpoint => Self::Checkpoint,
+            Class::Warming => Self::Warming,
+            Class::Merge => Self::Background,
+        }
+    }
+
+    pub fn get_class(self) -> Class {
         match self {
             Self::Log | Self::Segment => Class::Log,
             Self::Blob => Class::Commit,

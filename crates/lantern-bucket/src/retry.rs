@@ -2,6 +2,7 @@
 
 use std::{pin::pin, time::Duration};
 
+use lantern_scheduler::{Class, InheritedClasses};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -215,7 +216,9 @@ impl Bucket {
 
     /// Sleeps for a randomized, exponentially growing time after `failure_count` earlier failures.
     pub async fn back_off(&self, priority: Priority, failure_count: u32) {
-        let policy = priority.get_policy();
+        let waiters = InheritedClasses::get_current();
+        let class = Class::ALL.into_iter().find(|class| waiters.contains(*class));
+        let policy = class.map_or(priority, Priority::from_class).min(priority).get_policy();
         let limit = (policy.min_backoff * (1 << failure_count.min(10))).min(policy.max_backoff);
         sleep(limit.mul_f64(0.5 + self.0.runtime.random_fraction() / 2.0)).await;
     }

@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use lantern_scheduler::{Backlog, Class, Eligibility, FairQueue, TenantKey, WorkContext};
+use lantern_scheduler::{Backlog, Class, Eligibility, FairQueue, QueueKey, TenantKey, WorkContext};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -24,6 +24,7 @@ use crate::{
     congestion::{
         CongestionWindow, RoundTrip, TransferSample, compute_overdue_delay, get_charged_bytes,
     },
+    queued_attempt::PermitSender,
     request_limit::RequestLimit,
 };
 
@@ -108,7 +109,7 @@ pub(crate) struct Grant {
 
 struct Waiter {
     demand: Demand,
-    sender: oneshot::Sender<Permit>,
+    sender: PermitSender,
 }
 
 /// The limits of one channel, and their use by the attempts that are in flight and not overdue.
@@ -126,6 +127,8 @@ pub(crate) struct Budget {
     /// See [`crate::takeover_reads`]. Nothing of `deferred_priority` or below is sent.
     pub(crate) takeover_end_time: Option<Duration>,
     pub(crate) deferred_priority: Option<Priority>,
+    /// See [`crate::Bucket::stall_reads`].
+    pub(crate) stalled_classes: &'static [Class],
     /// The throttled attempts of [`Priority::Blob`] and above, since the start of the process.
     pub(crate) urgent_throttle_count: u64,
     request_counts: [usize; Priority::COUNT],
@@ -180,6 +183,7 @@ impl Budget {
         let competing_bytes = match priority {
             Priority::Log => return own_count < policy.max_concurrency,
             Priority::Segment | Priority::Blob => self.sum_charged_bytes(priority),
+            _ if self.stalled_classes.contains(&priority.get_class()) => return false,
             _ if self.deferred_priority.is_some_and(|deferred| priority >= deferred) => {
                 return false;
             }
@@ -266,13 +270,15 @@ pub(crate) struct Channel {
 }
 
 impl Channel {
-    /// Queues an attempt for the tenant of the calling task, earliest deadline first.
+    /// Queues an attempt for the tenant of the calling task, earliest deadline first. Without a deadline,
+    /// it precedes the others, unless its priority `is_inherited`.
     pub(crate) fn add_waiter(
         &mut self,
         demand: Demand,
-        sender: oneshot::Sender<Permit>,
+        is_inherited: bool,
+        sender: PermitSender,
         now: Duration,
-    ) {
+    ) -> QueueKey {
         let WorkContext { tenant, deadline, .. } = WorkContext::get_current();
         let (tenant, deadline) = match demand.priority {
             Priority::Log => (TenantKey::NODE, None),
@@ -284,13 +290,21 @@ impl Channel {
             let entry = self.query_backlogs.entry(tenant);
             entry.or_insert_with(|| Backlog::new(QUERY_TARGET_DELAY)).add_waiter(now);
         }
-        let rank = deadline.map_or(0, |deadline| deadline.as_micros() as u64);
+        let default_rank = if is_inherited { u64::MAX } else { 0 };
+        let rank = deadline.map_or(default_rank, |deadline| deadline.as_micros() as u64);
         self.waiters.push_ranked(
             demand.priority.get_class(),
             tenant,
             rank,
             Waiter { demand, sender },
-        );
+        )
+    }
+
+    /// Removes an entry, unless it has been popped.
+    pub(crate) fn remove_waiter(&mut self, key: QueueKey, now: Duration) {
+        if self.waiters.remove(key).is_some() && key.class == Class::Query {
+            self.remove_query_waiter(key.tenant, false, now);
+        }
     }
 
     pub(crate) fn admit_query(&mut self, tenant: TenantKey, now: Duration) -> bool {
@@ -342,7 +356,7 @@ impl Channel {
         let mut grants = Vec::new();
         while let Some((key, waiter)) = self.waiters.pop_eligible(|key, waiter| {
             match (
-                waiter.sender.is_closed() || self.budget.can_admit(waiter.demand, now),
+                waiter.sender.lock().is_none() || self.budget.can_admit(waiter.demand, now),
                 key.class,
             ) {
                 (true, _) => Eligibility::Ready,
@@ -350,16 +364,16 @@ impl Channel {
                 (false, _) => Eligibility::SkipClass,
             }
         }) {
-            let is_sent = !waiter.sender.is_closed();
+            let sender = waiter.sender.lock().take();
             if key.class == Class::Query {
-                self.remove_query_waiter(key.tenant, is_sent, now);
+                self.remove_query_waiter(key.tenant, sender.is_some(), now);
             }
-            if is_sent {
+            if let Some(sender) = sender {
                 let grant = self.budget.admit(waiter.demand, now);
                 let (request_count, byte_count) = &mut self.totals[key.class as usize];
                 (*request_count, *byte_count) = (*request_count + 1, *byte_count + grant.size);
                 self.waiters.charge(key.class, key.tenant, REQUEST_COST_BYTES + grant.size);
-                grants.push((waiter.sender, grant));
+                grants.push((sender, grant));
             }
         }
         grants

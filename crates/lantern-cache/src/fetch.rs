@@ -1,12 +1,16 @@
 //! Downloads: ranges are widened and coalesced, and concurrent misses share one GET.
+//!
+//! A download is queued in the classes of those who wait for it, and in none once they have all gone.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::Shared};
 use lantern_bucket::{ErrorKind, Priority};
-use lantern_runtime::Pool;
-use lantern_scheduler::{Class, Counter, WorkContext};
+use lantern_runtime::{Donation, Pool};
+use lantern_scheduler::{
+    Class, Counter, InheritedClasses, SharedWork, WorkContext, get_waiting_class,
+};
 use lantern_threshold::Threshold;
 use tokio::sync::oneshot;
 
@@ -37,8 +41,8 @@ const MAX_SPECULATIVE_BYTES: Threshold = Threshold::new(32 << 20, 1..=1024);
 /// Coalescing stops at this size, since parallel GETs transfer faster than one.
 pub(crate) const MAX_COALESCED_SIZE: u64 = 4 << 20;
 
-/// A download that nobody waits for after this long is cancelled. Otherwise queries that have timed
-/// out would keep the queue of downloads ahead of the queries that can still be answered.
+/// A download that nobody waits for after this long is cancelled. Until then, a GET that is in flight
+/// may still fill the cache.
 const ABANDONMENT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The offset and the bytes that a GET returned.
@@ -46,12 +50,20 @@ type DownloadResult = Result<(u64, Bytes), CacheError>;
 
 /// A handle to the result of a GET.
 #[derive(Clone)]
-pub(crate) struct Download(Shared<oneshot::Receiver<DownloadResult>>);
+struct Download(Shared<oneshot::Receiver<DownloadResult>>);
+
+/// A reader's handle to a download, which keeps the GET queued in the reader's classes.
+pub(crate) struct DownloadWaiter {
+    download: Download,
+    _donation: Donation,
+}
 
 /// A GET that is about to be sent, is in flight, or whose result is being written to the disk tier.
 pub(crate) struct DownloadEntry {
     download: Download,
+    work: SharedWork,
     range: Range<u64>,
+    /// The priority for which `range` was widened.
     priority: Priority,
     /// Until the GET is sent, `range` may grow.
     is_sent: bool,
@@ -60,18 +72,22 @@ pub(crate) struct DownloadEntry {
 /// The downloads of each object, by object id.
 pub(crate) type Downloads = BTreeMap<u128, Vec<DownloadEntry>>;
 
-impl Download {
+impl DownloadWaiter {
     /// Waits for the download and returns `range` of the object, which it must cover.
     pub(crate) async fn read(&self, range: Range<u64>) -> Result<Bytes, CacheError> {
         // The sender is dropped without a result only when the process is terminating.
-        let Ok(result) = self.0.clone().await else { return std::future::pending().await };
+        let Ok(result) = self.download.0.clone().await else { return std::future::pending().await };
         let (offset, bytes) = result?;
         Ok(bytes.slice((range.start - offset) as usize..(range.end - offset) as usize))
     }
 }
 
 impl DownloadEntry {
-    /// A request never waits for a download of lower priority, which throttling may delay.
+    fn add_waiter(&self, class: Class) -> DownloadWaiter {
+        DownloadWaiter { download: self.download.clone(), _donation: self.work.add_waiter(class) }
+    }
+
+    /// A read never joins a download of lower priority, which may be far wider and already on a slow link.
     fn can_serve(&self, range: &Range<u64>, priority: Priority) -> bool {
         self.priority <= priority && self.range.start <= range.start && range.end <= self.range.end
     }
@@ -89,6 +105,11 @@ impl DownloadEntry {
         }
         can_extend
     }
+}
+
+/// All classes use the readers of queries, so [`Priority::Query`] stands for the class of the caller.
+pub(crate) fn resolve_priority(priority: Priority) -> Priority {
+    if priority == Priority::Query { Priority::from_class(get_waiting_class()) } else { priority }
 }
 
 impl Cache {
@@ -109,38 +130,37 @@ impl Cache {
         object: &ObjectHandle,
         ranges: &[Range<u64>],
         priority: Priority,
-    ) -> Vec<Download> {
-        // Commits and applies use the same readers as queries, but must not queue behind them.
-        let priority = match (priority, WorkContext::get_current().class) {
-            (Priority::Query, Class::Commit) => Priority::Blob,
-            _ => priority,
-        };
+    ) -> Vec<DownloadWaiter> {
+        let own_priority = resolve_priority(priority);
+        let class = own_priority.get_class();
+        // A commit or a checkpoint needs only the blocks of the work that it waits for, and no wider range.
+        let has_writer = InheritedClasses::get_current().has_writer();
+        let priority = if has_writer { Priority::Blob } else { own_priority };
         let mut all_downloads = self.0.downloads.lock();
         let entries = all_downloads.entry(object.id).or_default();
         let mut start_download = |range: &Range<u64>| {
             if let Some(entry) = entries.iter().rfind(|entry| entry.can_serve(range, priority)) {
-                return entry.download.clone();
+                return entry.add_waiter(class);
             }
             let range = self.widen_range(object, range, priority);
             for entry in entries.iter_mut().rev() {
                 if entry.try_extend(&range, priority) {
-                    return entry.download.clone();
+                    return entry.add_waiter(class);
                 }
             }
             Counter::BucketReads.add_count(1);
             let (sender, receiver) = oneshot::channel();
             let download = Download(receiver.shared());
-            entries.push(DownloadEntry {
-                download: download.clone(),
-                range,
-                priority,
-                is_sent: false,
-            });
+            let work = SharedWork::new_ownerless();
             // The task outlives a caller that is dropped, since others may be waiting for it.
             let task =
                 self.clone().run_download(object.clone(), download.clone(), priority, sender);
-            self.0.runtime.spawn_critical(Pool::Io, WorkContext::get_current().attach_to(task));
-            download
+            let task = WorkContext::get_current().attach_to(work.attach_to(task));
+            let entry = DownloadEntry { download, work, range, priority, is_sent: false };
+            let waiter = entry.add_waiter(class);
+            entries.push(entry);
+            self.0.runtime.spawn_critical(Pool::Io, task);
+            waiter
         };
         ranges.iter().map(&mut start_download).collect()
     }
@@ -203,7 +223,7 @@ impl Cache {
                 all_downloads.remove(&object.id);
             }
         };
-        if priority <= Priority::Query {
+        if priority <= Priority::Checkpoint {
             tokio::time::sleep(COALESCING_DELAY).await;
         }
         let (range, start_time) = (self.mark_sent(&object, &download), self.0.runtime.now());

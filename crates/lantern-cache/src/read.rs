@@ -9,7 +9,7 @@ use lantern_threshold::Threshold;
 
 use crate::{
     BLOCK_TRAILER_SIZE, BlockRange, Cache, CacheError, ObjectHandle, ReadOptions,
-    disk_queue::ThreadUse,
+    disk_queue::ThreadUse, fetch::resolve_priority,
 };
 
 /// Blocks at most this far apart share one disk read. Copying the gap costs less than a system call.
@@ -102,6 +102,7 @@ impl Cache {
     ) -> Result<Vec<Bytes>, CacheError> {
         self.0.miss_count.fetch_add(ranges.len() as u64, Relaxed);
         Counter::CacheMisses.add_count(ranges.len());
+        let priority = resolve_priority(priority);
         let byte_ranges: Vec<_> = ranges.iter().map(|range| range.to_byte_range()).collect();
         let downloads = self.start_downloads(object, &byte_ranges, priority);
         let mut payloads = Vec::with_capacity(ranges.len());

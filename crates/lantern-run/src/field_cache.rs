@@ -10,7 +10,7 @@ use crate::FieldId;
 pub(crate) struct FieldCache<T> {
     values: Mutex<Vec<(FieldId, Arc<T>)>>,
     /// Keeps concurrent queries from each building a large value, which no reservation covers.
-    pub build_lock: futures::lock::Mutex<()>,
+    pub build_lock: lantern_scheduler::PriorityMutex<()>,
 }
 
 impl<T> Default for FieldCache<T> {

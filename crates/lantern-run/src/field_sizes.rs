@@ -167,7 +167,7 @@ fn decode_bitmap(reader: &mut Reader) -> Result<RoaringBitmap, DecodeError> {
 #[derive(Default)]
 pub struct FieldSizeCache {
     /// Held while rows are read, so that concurrent measurements read each row once.
-    pub(crate) read_lock: tokio::sync::Mutex<()>,
+    pub(crate) read_lock: lantern_scheduler::PriorityMutex<()>,
     measured: Mutex<Arc<FieldSizes>>,
     /// What a checkpoint stores.
     stored: Mutex<Arc<FieldSizes>>,

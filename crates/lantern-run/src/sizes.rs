@@ -14,7 +14,7 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use lantern_cache::ReadOptions;
 use lantern_index::codec::{DecodeError, Reader};
-use lantern_scheduler::{CriticalSection, yield_if_due};
+use lantern_scheduler::{PriorityMutex, yield_if_due};
 use lantern_threshold::Threshold;
 use roaring::RoaringBitmap;
 
@@ -51,7 +51,7 @@ struct EntrySizes {
     /// Of the rows and then the edges; empty if the run lacks the section.
     sizes: Vec<u32>,
     /// If the run lacks the section, the size of each dead row that has been read, and otherwise 0.
-    measurements: tokio::sync::Mutex<Vec<u32>>,
+    measurements: PriorityMutex<Vec<u32>>,
     measurement_bytes: AtomicUsize,
 }
 
@@ -190,7 +190,6 @@ impl Run {
             let sizes = dead_rows.ones().filter_map(|ordinal| section.sizes.get(ordinal));
             return Ok(sizes.copied().map(u64::from).sum());
         }
-        let _section = CriticalSection::enter();
         let sizes = &mut *section.measurements.lock().await;
         sizes.resize(dead_rows.len(), 0);
         section.measurement_bytes.store(size_of_val(&**sizes), Relaxed);
@@ -233,7 +232,7 @@ impl Run {
             return Ok(sizes.compute_growth(&patched));
         }
 
-        let _guard = (CriticalSection::enter(), cache.read_lock.lock().await);
+        let _guard = cache.read_lock.lock().await;
         let mut sizes = FieldSizes::clone(&cache.get_measured());
         sizes.add_names(&patched);
         let (max_growth, unmeasured) =

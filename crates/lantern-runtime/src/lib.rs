@@ -9,6 +9,7 @@
 
 mod cpu_pool;
 mod critical;
+mod inheritance;
 mod io_pool;
 mod real;
 mod simulated;
@@ -26,6 +27,7 @@ use std::{future::Future, time::Duration};
 pub use async_recursion::async_recursion as boxed_future;
 pub use cpu_pool::hand_over_thread;
 use futures::future::BoxFuture;
+pub use inheritance::{Donation, Inheritor, PriorityMask};
 pub use real::ThreadPools;
 pub use simulated::SimulatedProcess;
 pub use task::{AbortOnDrop, Task, yield_to_woken_task};
@@ -182,7 +184,9 @@ impl Runtime {
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
-        self.spawn_boxed(pool, Box::pin(future))
+        let inheritor = Inheritor::default();
+        self.spawn_boxed(pool, Box::pin(inheritor.clone().attach_to(future)))
+            .with_inheritor(inheritor)
     }
 
     /// Takes a boxed future, so that the executors' task code is compiled once for each output type `T`.

@@ -3,7 +3,7 @@
 use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use lantern_api::{ApiError, Gate};
-use lantern_runtime::{Runtime, Task, hand_over_thread, yield_to_woken_task};
+use lantern_runtime::{Inheritor, Runtime, Task, hand_over_thread, yield_to_woken_task};
 
 use crate::{
     Class, WorkContext,
@@ -101,6 +101,7 @@ impl CpuScheduler {
         let runtime = self.runtime.clone();
         async move {
             let mut future = pin!(context.attach_to(future));
+            let _donation = registration.task.inheritor.add_donor(Inheritor::get_current(), 0);
             loop {
                 registration.acquire_thread().await;
                 let start_time = runtime.now();

@@ -4,6 +4,7 @@
 //! in that resource's [`FairQueue`], and afterwards it is charged what it measurably used.
 //! [`CpuScheduler`] does that for CPU time, and `lantern-bucket` for requests and bytes.
 //! Memory is held and not consumed, so it is reserved in the [`MemoryLedger`] instead.
+//! Work that others wait for is [`SharedWork`], and also runs in their classes.
 
 mod backlog;
 mod context;
@@ -13,6 +14,7 @@ mod joined_futures;
 mod memory;
 mod profile;
 mod queue;
+mod shared_work;
 mod threads;
 mod time_slice;
 
@@ -27,4 +29,8 @@ pub use memory::{
 };
 pub use profile::{Counter, Profile, StageTimer};
 pub use queue::{ClassWeights, DEFAULT_WEIGHTS, Eligibility, FairQueue, QueueKey};
+pub use shared_work::{
+    InheritedClasses, PriorityCell, PriorityGuard, PriorityMutex, SharedWork, WorkerGuard,
+    get_waiting_class, run_in_class,
+};
 pub use time_slice::{CriticalSection, yield_after_steps, yield_if_due};

@@ -7,7 +7,8 @@
 //!   A request never waits while it holds memory, so requests cannot deadlock. One large request of
 //!   each tenant has priority and needs less to stay free, so they do not all refuse each other.
 //! - A build calls [`MemoryLedger::reserve_build`] once, and may wait. One checkpoint and one merge
-//!   may exceed the capacity, so the work that frees memory is never starved.
+//!   may exceed the capacity, so the work that frees memory is never starved. A merge that a
+//!   checkpoint waits for counts as a checkpoint.
 //! - Confirmed data cannot be refused. [`Reservation::set_bytes`] records it, which leaves less for
 //!   the other two.
 //!
@@ -31,7 +32,7 @@ pub use buffer::{ReservedBuffer, attach_guard};
 pub use memtable_budget::{MEMTABLE_MEMORY_FACTOR, MemtableBudget};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::TenantKey;
+use crate::{InheritedClasses, TenantKey};
 
 /// Tenants' totals are in an array indexed by their keys, so they need no lock and no allocation.
 /// One node in 40 has a neighbour that shares the index of its busiest tenant.
@@ -132,11 +133,16 @@ impl MemoryLedger {
     /// All builds together count as one tenant, so they leave memory for requests.
     pub async fn reserve_build(&self, memory_use: MemoryUse, byte_count: u64) -> BuildReservation {
         let mut reservation = self.open_account(TenantKey::NODE, memory_use).record_bytes(0);
-        let overcommit = match memory_use {
-            MemoryUse::Checkpoint => &self.0.checkpoint_overcommit,
-            _ => &self.0.merge_overcommit,
-        };
-        let mut acquisition = pin!(overcommit.clone().acquire_owned());
+        let mut acquisition = pin!(async {
+            if memory_use != MemoryUse::Checkpoint {
+                tokio::select! {
+                    biased;
+                    permit = self.0.merge_overcommit.clone().acquire_owned() => return permit,
+                    () = InheritedClasses::get_current().wait_for_writer() => {}
+                }
+            }
+            self.0.checkpoint_overcommit.clone().acquire_owned().await
+        });
         while reservation.grow(byte_count as usize).is_err() {
             if let Ok(permit) = tokio::time::timeout(BUILD_POLL_INTERVAL, &mut acquisition).await {
                 self.0.overcommitted_bytes.fetch_add(byte_count, Relaxed);

@@ -21,12 +21,12 @@ use std::{
 };
 
 use futures::task::AtomicWaker;
-use lantern_runtime::{Pool, Runtime};
+use lantern_runtime::{Inheritor, Pool, Runtime};
 use parking_lot::Mutex;
 
 use crate::{
-    Backlog, Class, ClassWeights, CpuTimes, CpuUsage, Eligibility, FairQueue, QueueKey, TaskSize,
-    TenantKey, WorkContext, cpu_times::CpuMeter,
+    Backlog, Class, ClassWeights, CpuTimes, CpuUsage, Eligibility, FairQueue, InheritedClasses,
+    QueueKey, TaskSize, TenantKey, WorkContext, cpu_times::CpuMeter,
 };
 
 /// Commits and queries are equal, so that one tenant's commits leave half of the pool to the queries
@@ -54,6 +54,9 @@ const MAX_QUERY_DEBT: Duration = Duration::from_millis(20);
 /// The end of such a backlog is no event of this queue, so a query that it defers is checked this often.
 const DEFERRED_QUERY_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
+/// Within its tenant's queue, a task that others wait for follows only the short tasks, whose rank is 0.
+const AWAITED_TASK_RANK: u64 = 1;
+
 /// The tasks that share a backlog and a limit on their threads.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct GroupKey {
@@ -74,6 +77,16 @@ impl GroupKey {
             }
             _ => Pool::Write,
         }
+    }
+
+    /// Returns the class in which a task is queued while `waiters` wait for it. Commits and checkpoints
+    /// keep theirs, since neither is ever deferred for another class.
+    fn select_queue_class(self, waiters: &InheritedClasses) -> Class {
+        [Class::Commit, Class::Checkpoint, Class::Query]
+            .into_iter()
+            .find(|class| waiters.contains(*class))
+            .filter(|_| matches!(self.class, Class::Query | Class::Warming | Class::Merge))
+            .unwrap_or(self.class)
     }
 
     fn is_small_commit(self) -> bool {
@@ -103,6 +116,10 @@ pub(crate) struct TaskState {
     /// Changed only under the pool's lock.
     has_thread: AtomicBool,
     waker: AtomicWaker,
+    /// Inherits from all that waits for any future of the task.
+    pub inheritor: Inheritor,
+    /// The class whose share pays for the present poll.
+    queue_class: Mutex<Class>,
     pub critical_section_count: AtomicU32,
     pub queue_time: Mutex<Duration>,
     pub joined_futures: crate::joined_futures::JoinedFutures,
@@ -162,7 +179,7 @@ impl PoolState {
             self.long_poll_count -= usize::from(task.group.has_long_polls());
             self.running_class_counts[task.group.class as usize] -= 1;
             self.get_group(task).running_count -= 1;
-            self.charge_cpu_time(task.group.tenant, task.group.class, cpu_time);
+            self.charge_cpu_time(task.group.tenant, *task.queue_class.lock(), cpu_time);
         }
     }
 
@@ -183,7 +200,15 @@ impl PoolState {
             return None;
         }
         self.get_group(task).backlog.add_waiter(now);
-        Some(self.queue.push_ranked(task.group.class, task.group.tenant, rank, task.clone()))
+        Some(self.push_task(task, rank))
+    }
+
+    fn push_task(&mut self, task: &Arc<TaskState>, rank: u64) -> QueueKey {
+        let waiters = InheritedClasses::new(Some(task.inheritor.clone()));
+        let class = task.group.select_queue_class(&waiters);
+        let rank = if waiters.is_empty() { rank } else { rank.min(AWAITED_TASK_RANK) };
+        *task.queue_class.lock() = class;
+        self.queue.push_ranked(class, task.group.tenant, rank, task.clone())
     }
 }
 
@@ -303,9 +328,9 @@ impl PoolThreads {
         let prefers_checkpoint = state.are_checkpoints_urgent
             && get_running_count(Class::Checkpoint)
                 < self.core_count - self.core_count / RESERVED_CORE_DIVISOR;
-        let get_eligibility = |task: &TaskState| {
-            if (task.group.class == Class::Merge && !admits_merge)
-                || (task.group.class == Class::Query && !admits_query)
+        let get_eligibility = |key: QueueKey, task: &Arc<TaskState>| {
+            if (key.class == Class::Merge && !admits_merge)
+                || (key.class == Class::Query && !admits_query)
             {
                 return Eligibility::SkipClass;
             }
@@ -318,12 +343,11 @@ impl PoolThreads {
         };
         let checkpoint = prefers_checkpoint.then(|| {
             queue.pop_eligible(|key, task| match key.class {
-                Class::Checkpoint => get_eligibility(task),
+                Class::Checkpoint => get_eligibility(key, task),
                 _ => Eligibility::SkipClass,
             })
         });
-        let (_, task) =
-            checkpoint.flatten().or_else(|| queue.pop_eligible(|_, task| get_eligibility(task)))?;
+        let (_, task) = checkpoint.flatten().or_else(|| queue.pop_eligible(get_eligibility))?;
         Some(task)
     }
 }
@@ -336,6 +360,8 @@ pub(crate) struct Registration {
     rank: u64,
     is_thread_requested: bool,
     queue_key: Option<QueueKey>,
+    /// The inherited classes for which `queue_key` was last checked.
+    waiters: InheritedClasses,
     /// The CPU time of the last poll, until it has been charged.
     poll_cpu_time: Option<Duration>,
 }
@@ -347,6 +373,8 @@ impl Registration {
             group,
             has_thread: false.into(),
             waker: AtomicWaker::new(),
+            inheritor: Inheritor::default(),
+            queue_class: group.class.into(),
             queue_time: Mutex::default(),
             joined_futures: Default::default(),
             critical_section_count: u32::from(group.class == Class::Log).into(),
@@ -357,7 +385,16 @@ impl Registration {
             let rank = if group.size == TaskSize::Short { 0 } else { state.spawned_count };
             (rank, state.request_thread(&task, rank, now))
         });
-        Self { pool, task, rank, is_thread_requested: true, queue_key, poll_cpu_time: None }
+        let waiters = InheritedClasses::new(Some(task.inheritor.clone()));
+        Self {
+            pool,
+            task,
+            waiters,
+            rank,
+            is_thread_requested: true,
+            queue_key,
+            poll_cpu_time: None,
+        }
     }
 
     pub async fn acquire_thread(&mut self) {
@@ -368,14 +405,24 @@ impl Registration {
         }
         let has_thread = || self.task.has_thread.load(Relaxed);
         let start_time = (!has_thread()).then(|| self.pool.runtime.now());
-        poll_fn(|context| {
+        let mut grant = poll_fn(|context| {
             // A waker that stays registered would cause a needless poll at the next grant.
             if !has_thread() {
                 self.task.waker.register(context.waker());
             }
             if has_thread() { Poll::Ready(()) } else { Poll::Pending }
-        })
-        .await;
+        });
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut grant => break,
+                () = self.waiters.wait_for_change() => {}
+            }
+            self.queue_key = self.pool.update_state(|state, _| {
+                let task = state.queue.remove(self.queue_key?)?;
+                Some(state.push_task(&task, self.rank))
+            });
+        }
         if let Some(start_time) = start_time {
             *self.task.queue_time.lock() += self.pool.runtime.now().saturating_sub(start_time);
         }

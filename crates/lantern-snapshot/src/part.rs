@@ -4,12 +4,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use fixedbitset::FixedBitSet;
-use lantern_bucket::Priority;
 use lantern_run::{
     BuildInput, CompactString, DeadEdges, EdgePattern, FieldSizeCache, FilterUse, IdBatch,
     OverlaySize, PartData, PartSummary, QUERY_READ_OPTIONS, ReadOptions, RunError,
 };
-use lantern_scheduler::CriticalSection;
+use lantern_scheduler::PriorityMutex;
 
 use crate::edge_marks::{EdgeMarks, MarkChain};
 use crate::provisional::SupersededIds;
@@ -71,7 +70,7 @@ pub(crate) struct SharedPartState {
     /// Where the cache keeps the neighbor hints of each direction.
     pub hint_namespaces: [OnceLock<u64>; 2],
     /// Lets concurrent readers wait for one resolution of edge deletions instead of repeating it.
-    resolution_lock: tokio::sync::Mutex<()>,
+    resolution_lock: PriorityMutex<()>,
 }
 
 #[derive(Clone)]
@@ -206,9 +205,13 @@ impl Part {
         &self,
         options: ReadOptions,
     ) -> Result<Arc<DeadEdges>, RunError> {
-        match self.edge_marks.get_resolved() {
-            Some(dead_edges) => Ok(dead_edges),
-            None => Box::pin(self.resolve_edge_deletions(options)).await,
+        if let Some(dead_edges) = self.edge_marks.get_resolved() {
+            return Ok(dead_edges);
+        }
+        let resolution = Box::pin(self.resolve_edge_deletions(options));
+        match self.get_kind() {
+            PartKind::Stored => self.shared.resolution_lock.run_locked(resolution).await,
+            _ => resolution.await,
         }
     }
 
@@ -216,12 +219,6 @@ impl Part {
         &self,
         options: ReadOptions,
     ) -> Result<Arc<DeadEdges>, RunError> {
-        let _guard = match self.get_kind() {
-            PartKind::Stored => {
-                Some((CriticalSection::enter(), self.shared.resolution_lock.lock().await))
-            }
-            _ => None,
-        };
         let chain = self.edge_marks.get_chain();
         if chain.resolved.outgoing.len() == u64::from(self.data.get_summary().edge_count) {
             self.edge_marks.set_resolved(chain.resolved.clone());
@@ -229,8 +226,6 @@ impl Part {
         }
         let patterns: Vec<&EdgePattern> =
             chain.batches.iter().flat_map(|batch| batch.list_patterns()).collect();
-        // A checkpoint may wait for the lock, so its holder must not queue behind queries or merges.
-        let options = ReadOptions { priority: Priority::Checkpoint, ..options };
         let found = self.data.find_edges(&patterns, options).await?;
         let mut dead_edges = chain.resolved;
         if !found.outgoing.is_subset(&dead_edges.outgoing) {

@@ -13,8 +13,7 @@ use lantern_run::{
     Direction, OverlaySize, PartData, PartSummary, QUERY_READ_OPTIONS, RequestKey, RequestRecord,
     Row, Run, RunError, RunStore, TenantSchema,
 };
-use lantern_scheduler::CriticalSection;
-use tokio::sync::OnceCell;
+use lantern_scheduler::PriorityCell;
 
 use crate::part::SharedPartState;
 use crate::stored_marks::MarksSource;
@@ -33,13 +32,14 @@ pub(crate) struct PartList {
 /// Marks in objects of their own, which are read on first use.
 struct StoredMarks {
     source: MarksSource,
-    marked_parts: OnceCell<Vec<Part>>,
+    marked_parts: PriorityCell<Vec<Part>>,
 }
 
 impl PartList {
     /// `marks_source` holds the marks of `parts`; with `None`, they have their marks already.
     pub fn new(parts: Vec<Part>, marks_source: Option<MarksSource>) -> Self {
-        let create_marks = |source| Arc::new(StoredMarks { source, marked_parts: OnceCell::new() });
+        let create_marks =
+            |source| Arc::new(StoredMarks { source, marked_parts: PriorityCell::default() });
         Self { parts, stored_marks: marks_source.map(create_marks) }
     }
 
@@ -50,7 +50,6 @@ impl PartList {
             // Whoever needs the marks needs the headers next, and reports a failure to read them.
             futures::join!(marks.source.load_marks(store, &self.parts), self.prefetch_headers()).0
         };
-        let _section = CriticalSection::enter();
         Box::pin(marks.marked_parts.get_or_try_init(load)).await.map(Vec::as_slice)
     }
 

@@ -16,9 +16,11 @@ use lantern_api::{ApiError, Position, SettingKey};
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
 use lantern_run::Destination;
+use lantern_runtime::Donation;
+use lantern_scheduler::{Class, PriorityGuard, PriorityMutex};
 use lantern_snapshot::{MergeOutput, PartId};
 use parking_lot::Mutex;
-use tokio::sync::{MutexGuard, Notify};
+use tokio::sync::Notify;
 
 use crate::{
     build::merge_parts,
@@ -76,7 +78,9 @@ pub(crate) struct Checkpointer {
     start_time: Duration,
     start_age: Duration,
     /// Held while a checkpoint is built or the manifest is written. It precedes the replica's locks.
-    checkpoint: tokio::sync::Mutex<Checkpoint>,
+    checkpoint: PriorityMutex<Checkpoint>,
+    /// Is set while commits are about to wait for the holder of `checkpoint`.
+    lag_donation: Mutex<Option<Donation>>,
     progress: Mutex<Progress>,
     /// Is notified while commits wait for space in the memtable.
     full_memtable: Notify,
@@ -130,7 +134,8 @@ impl Checkpointer {
             failure: None,
             memtable_start_time: scope.get_runtime().now(),
         });
-        let (orphan_job, checkpoint) = (Job::new("OrphanCollection", &scope), checkpoint.into());
+        let (orphan_job, checkpoint) =
+            (Job::new("OrphanCollection", &scope), PriorityMutex::new(checkpoint));
         let (start_time, start_age) =
             (scope.get_runtime().now(), Duration::from_millis(trailer.age_ms));
         Arc::new(Self {
@@ -142,6 +147,7 @@ impl Checkpointer {
             start_time,
             start_age,
             checkpoint,
+            lag_donation: Mutex::default(),
             progress,
             full_memtable: Notify::new(),
         })
@@ -152,8 +158,15 @@ impl Checkpointer {
         self.start_age + self.scope.get_runtime().now().saturating_sub(self.start_time)
     }
 
-    pub async fn lock_checkpoint(&self) -> MutexGuard<'_, Checkpoint> {
+    pub async fn lock_checkpoint(&self) -> PriorityGuard<Checkpoint> {
         self.checkpoint.lock().await
+    }
+
+    /// Lets the present or the next checkpoint read in the class of commits, because they are refused
+    /// unless it finishes soon.
+    pub fn donate_commit_class(&self) {
+        let work = self.checkpoint.get_work();
+        self.lag_donation.lock().get_or_insert_with(|| work.donate_class(Class::Commit));
     }
 
     pub fn get_published_checkpoint(&self) -> (FeedCheckpoint, ObjectSet) {
@@ -296,7 +309,7 @@ impl Checkpointer {
     /// Closes admission, and returns the state after the last record without publishing it.
     pub async fn close_log(
         self: &Arc<Self>,
-    ) -> Result<(MutexGuard<'_, Checkpoint>, CheckpointState)> {
+    ) -> Result<(PriorityGuard<Checkpoint>, CheckpointState)> {
         let position = self.log.close_admission();
         self.log.wait_confirmed(position).await?;
         let mut checkpoint = self.checkpoint.lock().await;
@@ -389,6 +402,7 @@ impl Checkpointer {
         progress.objects = objects;
         drop(progress);
         self.head.lock_state().record_checkpoint(position);
+        *self.lag_donation.lock() = None;
     }
 
     /// Deletes the tenant's present orphans after a delay. A pass that is running may list too

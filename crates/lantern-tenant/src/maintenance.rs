@@ -19,10 +19,9 @@ use lantern_api::{ApiError, Gate, Position, RELEASE_0_4_WRITE_VERSION, SettingKe
 use lantern_bucket::Priority;
 use lantern_log::TenantLog;
 use lantern_run::needs_request_run;
-use lantern_scheduler::Class;
+use lantern_scheduler::{Class, PriorityGuard};
 use lantern_snapshot::{KeyLookups, PartId, ReplayKind};
 use parking_lot::Mutex;
-use tokio::sync::MutexGuard;
 
 use crate::{
     TenantError,
@@ -112,6 +111,9 @@ impl Maintenance {
     /// Fails if checkpoints lag too far to accept another record.
     pub fn check_backlog(self: &Arc<Self>, memtable_bytes: u64) -> Result<()> {
         let options = self.scope.get_options();
+        if memtable_bytes > options.max_memtable_bytes / 2 {
+            self.checkpointer.donate_commit_class();
+        }
         let error = match self.checkpointer.get_run_count() {
             Err(failure) => failure,
             Ok(run_count)
@@ -176,6 +178,7 @@ impl Maintenance {
     /// Like [`Self::start_checkpoint`], for a commit that waits for space in the memtable.
     pub fn report_full_memtable(self: &Arc<Self>) {
         self.start_checkpoint();
+        self.checkpointer.donate_commit_class();
         self.checkpointer.report_full_memtable();
     }
 
@@ -222,7 +225,7 @@ impl Maintenance {
     async fn advance_checkpoint(
         self: &Arc<Self>,
         may_overlap: bool,
-    ) -> Result<MutexGuard<'_, Checkpoint>> {
+    ) -> Result<PriorityGuard<Checkpoint>> {
         let mut step_start_time = self.scope.get_runtime().now();
         let mut finish_step = || {
             let start_time =

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use lantern_scheduler::{InheritedClasses, SharedWork, WorkerGuard};
 use lantern_snapshot::PartId;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
@@ -46,6 +47,8 @@ impl MergeSize {
 
 #[derive(Default)]
 struct MergeCounts {
+    /// What a checkpoint waits for in [`PendingMerges::wait_for_short_merge`].
+    short_merges: SharedWork,
     pending_count: usize,
     started_short_count: u64,
     finished_short_count: u64,
@@ -81,19 +84,35 @@ impl PendingMerges {
     /// Waits until one short merge has ended, if any is pending.
     pub async fn wait_for_short_merge(&self) {
         let mut receiver = self.0.subscribe();
-        let min_count = {
+        let (min_count, work) = {
             let counts = receiver.borrow();
-            counts.started_short_count.min(counts.finished_short_count + 1)
+            let min_count = counts.started_short_count.min(counts.finished_short_count + 1);
+            (min_count, counts.short_merges.clone())
         };
-        drop(receiver.wait_for(|counts| counts.finished_short_count >= min_count).await);
+        let end = receiver.wait_for(|counts| counts.finished_short_count >= min_count);
+        drop(work.wait_for(end).await);
     }
 }
 
 impl PendingMerge {
-    pub async fn acquire_permit(&self) -> SemaphorePermit<'_> {
-        let downloads = &self.scope.get_context().tail_downloads;
-        let _ = tokio::time::timeout(TAIL_DOWNLOAD_TIMEOUT, downloads.closed()).await;
-        self.size.get_permits(&self.scope).acquire().await.expect("the semaphore is never closed")
+    /// Makes the calling task, which runs this merge, inherit from a checkpoint that waits for it.
+    pub fn add_worker(&self) -> Option<WorkerGuard> {
+        self.size.is_short.then(|| self.merges.0.borrow().short_merges.add_worker())
+    }
+
+    /// Waits until the merge may run. One that a checkpoint waits for needs no permit, since the merges
+    /// of other tenants may hold all of them for long.
+    pub async fn acquire_permit(&self) -> (Option<SemaphorePermit<'_>>, Option<WorkerGuard>) {
+        let (worker, downloads) = (self.add_worker(), &self.scope.get_context().tail_downloads);
+        let acquisition = async {
+            let _ = tokio::time::timeout(TAIL_DOWNLOAD_TIMEOUT, downloads.closed()).await;
+            self.size.get_permits(&self.scope).acquire().await.ok()
+        };
+        tokio::select! {
+            biased;
+            permit = acquisition => (permit, worker),
+            () = InheritedClasses::get_current().wait_for_writer() => (None, worker),
+        }
     }
 }
 

@@ -163,6 +163,7 @@ async fn replay_records(
     records: Vec<(Position, Bytes)>,
 ) -> Result<View> {
     // Commits use a provisional view meanwhile, and their reads must not queue behind the key tables.
+    // A checkpoint or a commit that does wait for the replay donates its class through the view lock.
     let context = WorkContext::new(Class::Query, WorkContext::get_current().tenant);
     let view = context.attach_to(view.apply_records(&records)).await?;
     start_row_analysis(&cpu, &view.snapshot).await?;

@@ -13,11 +13,11 @@ use lantern_query::{DEFAULT_MEMORY_LIMIT, QueryContext, execute_request};
 use lantern_run::{Destination, PartData};
 use lantern_runtime::{AbortOnDrop, yield_to_woken_task};
 use lantern_scheduler::{
-    Class, CriticalSection, MemoryUse, Reservation, StageTimer, TaskSize, WorkContext, yield_if_due,
+    Class, CriticalSection, MemoryUse, PriorityGuard, PriorityMutex, Reservation, StageTimer,
+    TaskSize, WorkContext, yield_if_due,
 };
 use lantern_snapshot::{Change, MergeOutput, PartId, PartKind};
 use parking_lot::Mutex;
-use tokio::sync::MutexGuard;
 
 use crate::{
     build::merge_parts, error::Result, job::Job, memory::open_reservation, scope::TenantScope,
@@ -62,13 +62,13 @@ struct AppliedState {
     /// The memory of the decoded run headers and dead marks.
     indexes: Reservation,
     /// Is set while the replay after a recovery runs. It starts as `view`.
-    provisional_view: Option<Arc<tokio::sync::Mutex<View>>>,
+    provisional_view: Option<Arc<PriorityMutex<View>>>,
 }
 
 /// Keeps the view from being replaced, and its memory parts from being reserved.
-pub(crate) struct MemtableGuard<'a> {
-    _view_guard: MutexGuard<'a, ()>,
-    _freeze_guard: MutexGuard<'a, ()>,
+pub(crate) struct MemtableGuard {
+    _view_guard: PriorityGuard<()>,
+    _freeze_guard: PriorityGuard<()>,
 }
 
 pub(crate) struct Replica {
@@ -78,9 +78,9 @@ pub(crate) struct Replica {
     edge_deletion_job: Job,
     preparation_job: Job,
     /// Held while memory parts are being frozen, because a checkpoint needs all of them.
-    freeze_lock: tokio::sync::Mutex<()>,
+    freeze_lock: PriorityMutex<()>,
     /// Held from reading the view until replacing it.
-    view_lock: Arc<tokio::sync::Mutex<()>>,
+    view_lock: PriorityMutex<()>,
     state: Mutex<AppliedState>,
 }
 
@@ -101,12 +101,13 @@ impl Replica {
 
     /// Makes the readers of a new replica wait for `replay`, which yields its next view.
     pub fn adopt_replay(self: &Arc<Self>, replay: AbortOnDrop<Result<View>>) {
-        let guard = self.view_lock.clone().try_lock_owned().expect("the replica is new");
+        let mut guard = self.view_lock.try_lock().expect("the replica is new");
         let view = self.get_view();
-        self.state.lock().provisional_view = Some(Arc::new(view.into()));
+        self.state.lock().provisional_view = Some(Arc::new(PriorityMutex::new(view)));
         let replica = self.clone();
         self.scope.spawn_task(Class::Log, async move {
-            let (_guard, result) = (guard, replay.await);
+            guard.transfer_to_current_task();
+            let result = replay.await;
             // This precedes the new view, which frees the records that the provisional one may lack.
             let _provisional_view = replica.state.lock().provisional_view.take();
             // After an error, the next reader applies the records and reports its own.
@@ -149,7 +150,7 @@ impl Replica {
         drop(guard);
         // Unlocking passes the lock to the next waiter, which cannot run before this task yields.
         // Without the yield, queries that once queue here go on running one at a time.
-        if self.view_lock.try_lock().is_err() {
+        if self.view_lock.try_lock().is_none() {
             yield_to_woken_task().await;
         }
         drop(section);
@@ -158,13 +159,13 @@ impl Replica {
     }
 
     /// Like [`Self::apply_confirmed`], but also waits until no memory part is reserved.
-    pub async fn lock_memtable(&self) -> Result<(MemtableGuard<'_>, View)> {
+    pub async fn lock_memtable(&self) -> Result<(MemtableGuard, View)> {
         let freeze_guard = self.freeze_lock.lock().await;
         let (view_guard, view) = self.lock_confirmed_view().await?;
         Ok((MemtableGuard { _view_guard: view_guard, _freeze_guard: freeze_guard }, view))
     }
 
-    async fn lock_confirmed_view(&self) -> Result<(MutexGuard<'_, ()>, View)> {
+    async fn lock_confirmed_view(&self) -> Result<(PriorityGuard<()>, View)> {
         let required_position = self.source.get_confirmed_position();
         let guard = self.view_lock.lock().await;
         let view = self.get_view();
@@ -175,7 +176,7 @@ impl Replica {
         let apply = view.apply_records_with(&records, |position, record| {
             self.source.decode_record(position, record)
         });
-        // Checkpoints wait for this also if a query runs it, and commits wait for them.
+        // An apply needs a few blocks of each key table, which is how the class of commits downloads.
         let view =
             WorkContext::new(Class::Commit, self.scope.get_tenant_key()).attach_to(apply).await?;
         self.replace_view(view.clone());

@@ -13,7 +13,7 @@ use std::{sync::Arc, time::Duration};
 
 use lantern_api::ApiError;
 use lantern_log::TenantLog;
-use lantern_scheduler::{Class, TaskSize, WorkContext};
+use lantern_scheduler::{Class, TaskSize, WorkContext, run_in_class};
 use tokio_util::sync::DropGuard;
 
 pub use self::statistics::TenantStatistics;
@@ -142,14 +142,14 @@ impl Tenant {
         verify_corruption(&self.engine.log, result).await
     }
 
-    /// Runs `operation` in a task that nothing cancels, and then stops the tenant.
+    /// Runs `operation` in a task that nothing cancels, and then stops the tenant. Its commits wait meanwhile.
     async fn end_epoch<T: Send + 'static>(
         &self,
         operation: impl Future<Output = T> + Send + 'static,
     ) -> T {
         let engine = self.engine.clone();
         let run = Box::pin(async move {
-            let result = operation.await;
+            let result = run_in_class(Class::Commit, Box::pin(operation)).await;
             engine.stop();
             result
         });

@@ -16,3 +16,13 @@ pub use injector::StoreError;
 pub use memory::MemoryBucket;
 pub use profile::{Connectivity, FaultProfile, Latency};
 pub use store::{ALL_CLIENTS, Persistence, Request, SimulatedStore, StoreStatistics};
+
+impl crate::Bucket {
+    /// Leaves every read of `classes` in its queue, as the worst overload would, until the next call.
+    /// It has no effect on the classes of the log and of commits.
+    pub fn stall_reads(&self, classes: &'static [lantern_scheduler::Class]) {
+        self.update_scheduler(crate::RequestKind::Get, |scheduler| {
+            scheduler.get_budget(crate::RequestKind::Get).stalled_classes = classes;
+        });
+    }
+}

@@ -152,7 +152,7 @@ impl Ownership {
     }
 
     async fn has_objects(&self, tenant: &TenantName) -> Result<bool, ApiError> {
-        let lookup = has_tenant_objects(self.context.cache.get_bucket(), tenant, Priority::Query);
+        let lookup = has_tenant_objects(self.context.cache.get_bucket(), tenant, Priority::Blob);
         lookup.await.map_err(|error| convert_log_error(error.into()))
     }
 
@@ -166,7 +166,7 @@ impl Ownership {
         let listing_time = self.unused_names.find_value(tenant);
         if listing_time.is_some_and(|time| now < time + EMPTY_LISTING_VALIDITY) {
             let lookup =
-                has_version_record(self.context.cache.get_bucket(), tenant, Priority::Query);
+                has_version_record(self.context.cache.get_bucket(), tenant, Priority::Blob);
             if !lookup.await.map_err(|error| convert_log_error(error.into()))? {
                 return Ok(Acquisition::Absent(None));
             }
@@ -191,7 +191,7 @@ impl Ownership {
         if self.is_unrestored_database.load(Relaxed) {
             return Ok(false);
         }
-        let Some(marker) = bucket.get(Log::RESTORED_KEY, Priority::Query).await? else {
+        let Some(marker) = bucket.get(Log::RESTORED_KEY, Priority::Blob).await? else {
             self.is_unrestored_database.store(true, Relaxed);
             return Ok(false);
         };

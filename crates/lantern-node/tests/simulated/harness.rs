@@ -7,6 +7,7 @@ use lantern_bucket::{FaultProfile, MemoryBucket};
 use lantern_cluster::{MemoryNetwork, PeerTransport};
 use lantern_node::{Layout, Node, NodeMetrics, NodeOptions, NodeRequest};
 use lantern_runtime::{Runtime, SimulatedProcess, Timestamp};
+use lantern_scheduler::Class;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::{sync::oneshot, time::sleep};
@@ -39,6 +40,8 @@ pub struct TestCluster {
     pub options: NodeOptions,
     /// Whether those nodes get the store's time.
     pub has_date_header: bool,
+    /// The classes whose reads those nodes never send.
+    pub stalled_read_classes: &'static [Class],
     /// Adds faults to the transports of those nodes.
     pub wrap_transport: fn(Arc<dyn PeerTransport>) -> Arc<dyn PeerTransport>,
     nodes: Arc<Mutex<BTreeMap<usize, TestNode>>>,
@@ -78,6 +81,7 @@ impl TestCluster {
             runtime: Runtime::new_simulated(seed + 2),
             options,
             has_date_header: true,
+            stalled_read_classes: &[],
             wrap_transport: |transport| transport,
             nodes: Arc::default(),
         };
@@ -120,7 +124,9 @@ impl TestCluster {
             advertise_url: address,
             ..self.options.clone()
         };
-        let start = Node::start(options, runtime.clone(), store.open_bucket(&runtime), transport);
+        let bucket = store.open_bucket(&runtime);
+        bucket.stall_reads(self.stalled_read_classes);
+        let start = Node::start(options, runtime.clone(), bucket, transport);
         let node = runtime.spawn(start).await.unwrap();
         sender.send_replace(Some(node.clone()));
         self.nodes.lock().insert(index, TestNode { node, process, store });

@@ -14,9 +14,8 @@ use fixedbitset::FixedBitSet;
 use lantern_api::{Fields, VERSION_FIELD, estimate_parsed_bytes, parse_json};
 use lantern_index::attribute::{BlockWriter, Condition, KeyRange, encode_path};
 use lantern_index::codec::DecodeError;
-use lantern_scheduler::{CriticalSection, yield_after_steps, yield_if_due};
+use lantern_scheduler::{PriorityCell, yield_after_steps, yield_if_due};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 use super::PathIndex;
 use super::find::matches_fields;
@@ -26,7 +25,7 @@ use crate::{OverlayEntry, PartData, PatchOverlay, Row, RowPatch, RowVectors, Run
 
 /// The merged dictionaries of one overlay, by dotted path.
 #[derive(Default)]
-pub(crate) struct PatchedPaths(Mutex<BTreeMap<String, Arc<OnceCell<PathDictionary>>>>);
+pub(crate) struct PatchedPaths(Mutex<BTreeMap<String, Arc<PriorityCell<PathDictionary>>>>);
 
 impl PatchedPaths {
     /// Returns the dictionaries that remain valid after `patch`.
@@ -110,8 +109,6 @@ impl PatchOverlay {
             }
             paths.entry(path.to_owned()).or_default().clone()
         };
-        // A commit that holds the append gate may wait for this task's merge.
-        let _section = CriticalSection::enter();
         cell.get_or_try_init(|| self.merge_dictionary(path, index)).await.cloned()
     }
 

@@ -7,15 +7,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lantern_index::attribute::{DictionaryBuilder, KeyRange, convert_version_1_timestamp};
+use lantern_scheduler::PriorityCell;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 use super::PathIndex;
 use super::memory::PathDictionary;
 use crate::RunError;
 
 /// Holds `None` for a path without timestamps.
-type Conversion = Arc<OnceCell<Option<PathDictionary>>>;
+type Conversion = Arc<PriorityCell<Option<PathDictionary>>>;
 
 /// The converted dictionaries of one run, by encoded path.
 #[derive(Default)]

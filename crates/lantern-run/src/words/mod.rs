@@ -21,10 +21,9 @@ use lantern_index::codec::{DecodeError, Reader};
 use lantern_index::text::{
     WordCounts, WordPattern, WordSegment, WordSegmentBuilder, find_word_lists,
 };
-use lantern_scheduler::{MemoryAccount, yield_if_due};
+use lantern_scheduler::{MemoryAccount, PriorityCell, yield_if_due};
 use lantern_threshold::Threshold;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 pub(crate) use build::SectionBuilder;
 pub use build::estimate_word_buffer_bytes;
@@ -47,7 +46,7 @@ struct StoredSegment {
 #[derive(Default)]
 pub(crate) struct DerivedSegments(Mutex<BTreeMap<(FieldId, u32), SegmentCell>>);
 
-type SegmentCell = Arc<OnceCell<WordSegment>>;
+type SegmentCell = Arc<PriorityCell<WordSegment>>;
 
 #[derive(Default)]
 struct WordSection {
@@ -131,7 +130,7 @@ impl PartWords<'_> {
         for start in (0..row_count).step_by(step) {
             let cell = segments.0.lock().entry((self.field.id, start)).or_default().clone();
             let ordinals = start..row_count.min(start + step as u32);
-            let segment = cell.get_or_try_init(|| Box::pin(self.derive_segment(ordinals))).await?;
+            let segment = cell.get_or_try_init(|| self.derive_segment(ordinals)).await?;
             (find_word_lists(&segment.vocabulary, pattern).into_iter().flatten())
                 .try_for_each(|(index, offset)| counts.add_list(&segment.blocks[index], offset))
                 .map_err(RunError::from_memory_corruption)?;

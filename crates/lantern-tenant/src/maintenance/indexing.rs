@@ -155,6 +155,7 @@ impl Maintenance {
         };
         let reservation = view.reserve_parts(&part_ids)?;
         let merge = self.pending_merges.add_merge(&self.scope, size);
+        let _worker = merge.add_worker();
         let max_dead_file_fraction =
             Some(self.checkpointer.get_max_dead_file_fraction(&mut checkpoint));
         drop(checkpoint);

@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use lantern_api::{ErrorCode, Position};
+use lantern_scheduler::PriorityGuard;
 use lantern_snapshot::Effect;
-use tokio::sync::MutexGuard;
 
 use crate::{
     TenantError, checkpoint::Checkpoint, checkpoint_state::CheckpointState, engine::Engine,
@@ -61,7 +61,7 @@ impl Engine {
     /// snapshot and history end before it, so only a restored state may be published.
     pub(super) async fn close_log_for_restore(
         &self,
-    ) -> Result<(MutexGuard<'_, Checkpoint>, CheckpointState, Option<UnappliedTail>)> {
+    ) -> Result<(PriorityGuard<Checkpoint>, CheckpointState, Option<UnappliedTail>)> {
         let error = match self.checkpointer.close_log().await {
             Ok((checkpoint, state)) => return Ok((checkpoint, state, None)),
             Err(error) => error,

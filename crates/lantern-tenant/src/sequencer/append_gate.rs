@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lantern_api::{ApiError, Gate};
 use lantern_runtime::Runtime;
-use lantern_scheduler::{Backlog, CriticalSection};
+use lantern_scheduler::{Backlog, CriticalSection, SharedWork, WorkerGuard};
 use tokio::sync::{Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 /// The wait for exclusive access under overload. The burst that this allows outlasts the cold reads
@@ -20,11 +20,13 @@ pub(super) struct AppendGate {
     /// `lock` is fair. Only the holder of this mutex waits there for exclusive access, so a shared
     /// access waits for one transaction at most.
     exclusive_queue: Mutex<()>,
+    /// The work of the exclusive holder.
+    work: SharedWork,
     backlog: parking_lot::Mutex<Backlog>,
 }
 
 pub(super) struct ExclusiveGuard<'a> {
-    _guards: (RwLockWriteGuard<'a, ()>, MutexGuard<'a, ()>, CriticalSection),
+    _guards: (WorkerGuard, RwLockWriteGuard<'a, ()>, MutexGuard<'a, ()>, CriticalSection),
 }
 
 /// Counts in the backlog until it is dropped, also by a cancellation.
@@ -39,7 +41,8 @@ impl Drop for Waiter<'_> {
 impl AppendGate {
     pub fn new(runtime: Runtime) -> Self {
         let backlog = Backlog::new(TARGET_DELAY).into();
-        Self { runtime, lock: RwLock::default(), exclusive_queue: Mutex::default(), backlog }
+        let (lock, exclusive_queue, work) = Default::default();
+        Self { runtime, lock, exclusive_queue, work, backlog }
     }
 
     /// Fails with `overloaded` if the queue for exclusive access has a persistent backlog.
@@ -56,7 +59,11 @@ impl AppendGate {
     }
 
     pub async fn lock_shared(&self) -> (CriticalSection, RwLockReadGuard<'_, ()>) {
-        (CriticalSection::enter(), self.lock.read().await)
+        let section = CriticalSection::enter();
+        match self.try_lock_shared() {
+            Some(guard) => (section, guard),
+            None => (section, Box::pin(self.work.wait_for(self.lock.read())).await),
+        }
     }
 
     /// The caller must drop the guard before its next await, since it includes no critical section.
@@ -67,9 +74,11 @@ impl AppendGate {
     pub async fn lock_exclusive(&self) -> ExclusiveGuard<'_> {
         self.backlog.lock().add_waiter(self.runtime.now());
         let (_waiter, section) = (Waiter(self), CriticalSection::enter());
-        let queue_guard = self.exclusive_queue.lock().await;
+        let queue_guard = self.work.wait_for(self.exclusive_queue.lock()).await;
         self.backlog.lock().record_completion(self.runtime.now());
-        ExclusiveGuard { _guards: (self.lock.write().await, queue_guard, section) }
+        ExclusiveGuard {
+            _guards: (self.work.add_worker(), self.lock.write().await, queue_guard, section),
+        }
     }
 }
 

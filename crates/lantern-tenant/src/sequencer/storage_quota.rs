@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use lantern_api::{ApiError, CommitRequest, Operation, SettingKey};
 use lantern_run::SizePrecision;
-use lantern_scheduler::{Class, TaskSize};
+use lantern_scheduler::{Class, TaskSize, run_in_class};
 
 use super::Sequencer;
 use crate::{
@@ -165,7 +165,11 @@ impl Sequencer {
             let usage = view.snapshot.measure_usage_with(SizePrecision::Exact).await?;
             Ok(Some(Growth { record_bytes, old_bytes, new_bytes: usage.logical_bytes }))
         };
-        self.scope.spawn_request_task(class, TaskSize::Unbounded, measure).await
+        run_in_class(
+            Class::Commit,
+            self.scope.spawn_request_task(class, TaskSize::Unbounded, measure),
+        )
+        .await
     }
 
     /// If only a measurement admits the bulk patch in `record`, makes it and stores its result. That

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use lantern_api::{CommitRequest, Outcome, SettingKey};
 use lantern_run::RequestKey;
-use lantern_scheduler::Class;
+use lantern_scheduler::{Class, run_in_class};
 
 use super::{
     Decision, Sequencer,
@@ -201,7 +201,7 @@ impl Sequencer {
         self.log.wait_confirmed(self.log.get_last_position()).await?;
         let maintenance = self.maintenance.clone();
         let checkpoint = async move { maintenance.write_checkpoint().await.map(drop) };
-        self.scope.spawn_task(Class::Log, checkpoint).await
+        run_in_class(Class::Commit, self.scope.spawn_task(Class::Log, checkpoint)).await
     }
 
     /// Returns `None` if `request` has to be evaluated again after a checkpoint.

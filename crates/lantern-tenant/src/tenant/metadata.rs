@@ -4,6 +4,7 @@ use lantern_api::{
     GenerationLookup, Position, Schema, SettingsUpdate, TenantDescription, TenantGeneration,
     TenantIncarnation, TenantSettings, TenantUsage, check_limit, limits::MAX_ID_BYTES,
 };
+use lantern_scheduler::{Class, run_in_class};
 
 use super::Tenant;
 use crate::error::Result;
@@ -49,7 +50,8 @@ impl Tenant {
     ) -> Result<Position> {
         self.engine
             .run_change(|engine| async move {
-                engine.sequencer.update_schema(&additions, drop_generation).await
+                let update = Box::pin(engine.sequencer.update_schema(&additions, drop_generation));
+                run_in_class(Class::Commit, update).await
             })
             .await
     }
