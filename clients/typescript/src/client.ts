@@ -2,7 +2,7 @@
 
 import { ConnectionPool } from "./connections.js";
 import { encodeJson, encodeQueryVector, rejectMissingRestrictions } from "./encoding.js";
-import { checkOptions, checkOptionsObject, type OptionTypes } from "./options.js";
+import { checkOptions, checkOptionsObject, limitArgumentCounts, type OptionTypes } from "./options.js";
 import { Router } from "./routing.js";
 import type { TenantSession } from "./sessions.js";
 import { QUERY_TIMEOUT_MARGIN_MS, Tenant } from "./tenant.js";
@@ -74,7 +74,7 @@ export class Client {
     searches: Searches,
     queryOptions: MultiTenantOptions = {},
   ): Promise<MultiTenantResponse<Searches>> {
-    checkOptionsObject(queryOptions);
+    [queryOptions, ...tenants.filter((entry) => typeof entry !== "string")].forEach(checkOptionsObject);
     const { linearizable, ...options } = queryOptions;
     const entries = tenants.map((entry): SearchedTenant => (typeof entry === "string" ? { name: entry } : { ...entry }));
     [{ ...options, queries: searches }, ...entries].forEach(rejectMissingRestrictions);
@@ -103,3 +103,6 @@ export class Client {
     this.#router.pool.close();
   }
 }
+
+// `close` can be the listener of any event.
+limitArgumentCounts(Client.prototype, { setToken: 1, getTenant: 1, listTenants: 1, queryTenants: 3, getClusterStatus: 0, close: Infinity });

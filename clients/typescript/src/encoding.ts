@@ -3,6 +3,8 @@
 import { randomUUID } from "node:crypto";
 import { endianness } from "node:os";
 
+import { checkOptionsObject, rejectHiddenProperties, rejectInheritedProperties } from "./options.js";
+
 const IS_BIG_ENDIAN = endianness() === "BE";
 /** Every unsafe integer has at least 16 digits. A match inside a string only selects the slower parser. */
 const LONG_INTEGER_PATTERN = /[:,[]\s*-?\d{16,}\s*[,\]}]/;
@@ -30,6 +32,9 @@ export function isFloatArray(value: unknown): value is FloatArray {
 /** The paths of the options of a request, an operation or a query, whose integers cannot have an exponent. */
 const OPTION_PATH_PATTERN = /^(quotas\.|queries\.)?\w+$/;
 
+/** The paths of the values that an operation stores. A library may keep its own state in their hidden properties. */
+const STORED_VALUE_PATH_PATTERN = /^(fields|set|add|remove)(\.|$)/;
+
 /** An array that `encodeJson` writes as base64, and not as a list. */
 export class Base64Vector {
   constructor(readonly values: FloatArray) {}
@@ -38,7 +43,9 @@ export class Base64Vector {
 /** Returns `query` with a typed array in `vector.value` as base64. */
 export function encodeQueryVector(query: object): object {
   const { vector } = query as { vector?: { value?: unknown } };
-  return isFloatArray(vector?.value) ? { ...query, vector: { ...vector, value: new Base64Vector(vector.value) } } : query;
+  if (!isFloatArray(vector?.value)) return query;
+  [query, vector].forEach(checkOptionsObject);
+  return { ...query, vector: { ...vector, value: new Base64Vector(vector.value) } };
 }
 
 /** Returns a vector field of a reply, in either `vector_encoding`, as a typed array. */
@@ -109,7 +116,7 @@ export function encodeJson(value: unknown, isInFilter = false, path = ""): strin
   if ("toJSON" in value && typeof value.toJSON === "function") return encodeJson(value.toJSON(), isInFilter, path);
   const tag = Object.prototype.toString.call(value);
   if (tag !== "[object Object]") throw createError(path, `JSON cannot represent ${tag}`);
-  rejectGetters(value, path);
+  (STORED_VALUE_PATH_PATTERN.test(path) ? rejectInheritedProperties : rejectHiddenProperties)(value, path);
   let members = "";
   for (const key of Object.keys(value)) {
     const member = (value as Record<string, unknown>)[key];
@@ -119,17 +126,6 @@ export function encodeJson(value: unknown, isInFilter = false, path = ""): strin
     members += `${members && ","}${encodeJson(key, false, path)}:${encoded}`;
   }
   return `{${members}}`;
-}
-
-/** Throws if a prototype of `value` has a getter outside `allowedNames`, whose value an encoding would omit. */
-export function rejectGetters(value: object, path: string, allowedNames: readonly string[] = []): void {
-  let prototype = Object.getPrototypeOf(value) as object | null;
-  for (; prototype && prototype !== Object.prototype; prototype = Object.getPrototypeOf(prototype) as object | null) {
-    for (const [name, descriptor] of Object.entries(Object.getOwnPropertyDescriptors(prototype))) {
-      if (!descriptor.get || name === "__proto__" || allowedNames.includes(name) || Object.hasOwn(value, name)) continue;
-      throw createError(path, `"${name}" is a getter, and not an own property; pass a plain object, or add a toJSON method`);
-    }
-  }
 }
 
 function createError(path: string, message: string): TypeError {

@@ -2,9 +2,9 @@
 
 import { setImmediate } from "node:timers/promises";
 
-import { rejectGetters } from "./encoding.js";
 import { LanternError } from "./errors.js";
 import type { LoadCommits } from "./load-commits.js";
+import { rejectInheritedProperties } from "./options.js";
 import { Transaction } from "./transaction.js";
 import type { Fields } from "./types.js";
 
@@ -140,7 +140,7 @@ async function* iterateBatches(
         // The model of an ORM has no own properties for its fields.
         const { toJSON } = record as { toJSON?: unknown };
         const fields = typeof toJSON === "function" ? (toJSON.call(record) as Fields) : record;
-        rejectGetters(fields, "", kind === "row" ? [idField] : ["source", "label", "target"]);
+        rejectInheritedProperties(fields, "", kind === "row" ? [idField] : ["source", "label", "target"]);
         if (kind === "row") batch.addRow({ [idField]: record[idField], ...fields }, idField, vectorFields);
         else batch.addEdge(fields);
       } catch (cause) {

@@ -7,7 +7,7 @@ import { LanternError } from "./errors.js";
 import { LoadCommits } from "./load-commits.js";
 import { runLoad, startSource } from "./loading.js";
 import type { LoadEdgesOptions, LoadOptions, LoadProgress, Records } from "./loading.js";
-import { checkOptions, checkOptionsObject, type OptionTypes } from "./options.js";
+import { checkOptions, checkOptionsObject, limitArgumentCounts, type OptionTypes } from "./options.js";
 import { type Call, type Router } from "./routing.js";
 import { addCopyTarget, addSnapshotPin, recordPinRenewal, removeSnapshotPin, takeSnapshotPin } from "./sessions.js";
 import type { PendingRequests, TenantGeneration, TenantSession } from "./sessions.js";
@@ -160,10 +160,7 @@ export class Tenant {
   }
 
   /** Commits `transaction`. After an `UnknownOutcomeError`, commit it again or call `resolve`. */
-  commit(transaction: Transaction): Promise<api.CommitResponse>;
-  async commit(transaction: Transaction, extraArgument?: unknown): Promise<api.CommitResponse> {
-    // `Array.prototype.map` passes an index here, so only a transaction is an error.
-    if (extraArgument instanceof Transaction) throw new TypeError("commit takes one transaction; call it once for each");
+  async commit(transaction: Transaction): Promise<api.CommitResponse> {
     const records = transactionRecords.get(transaction) ?? new Map<string, PendingRequests>();
     const pendingRequests = records.get(this.name) ?? this.#session.pendingRequests;
     transactionRecords.set(transaction, records.set(this.name, pendingRequests));
@@ -230,6 +227,7 @@ export class Tenant {
     query: Q,
     options: api.QueryOptions = {},
   ): AsyncGenerator<api.QueryResult<Q> & { stale?: boolean }, void> {
+    checkOptionsObject(query);
     let cursor = query.cursor;
     do {
       const { results, stale } = await this.query<[Q]>([{ ...query, cursor }], options);
@@ -362,3 +360,10 @@ export class Tenant {
     return { method, path: this.#path + path, timeoutMs, session: this.#session, ...overrides };
   }
 }
+
+limitArgumentCounts(Tenant.prototype, {
+  ...{ observePosition: 1, putSchema: 1, describe: 0, delete: 1, restore: 1, copy: 2, getChanges: 2, getHistory: 0 },
+  ...{ describeAt: 1, dropField: 1, getSettings: 0, putSettings: 1, getUsage: 0, commit: 1, load: 2, loadEdges: 2 },
+  ...{ resolve: 1, getRequestStatus: 1, query: 2, queryPages: 2, checkpoint: 0, compact: 1, warm: 0 },
+  ...{ createPin: 2, renewPin: 2, deletePin: 1, pinSnapshot: 1, listSnapshots: 0, unpinSnapshot: 1 },
+});

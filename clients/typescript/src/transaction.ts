@@ -9,10 +9,9 @@ import {
   encodeJson,
   type FloatArray,
   isFloatArray,
-  rejectGetters,
   rejectMissingRestrictions,
 } from "./encoding.js";
-import { checkOptionNames } from "./options.js";
+import { checkOptionNames, limitArgumentCounts, rejectInheritedProperties } from "./options.js";
 import type { TenantGeneration } from "./sessions.js";
 import type { EdgeDeletion, Fields, Filter } from "./types.js";
 
@@ -169,7 +168,7 @@ export class Transaction {
     const record = (operation[key] ?? {}) as { toJSON?: () => unknown };
     const fields = (typeof record.toJSON === "function" ? record.toJSON() : record) as Record<string, unknown>;
     const arrays = Object.entries(fields).filter((entry): entry is [string, FloatArray] => isFloatArray(entry[1]));
-    if (arrays.length > 0) rejectGetters(fields, key);
+    if (arrays.length > 0) rejectInheritedProperties(fields, key);
     const vectors = Object.fromEntries(arrays.map(([name, array]) => [name, new Base64Vector(array)]));
     this.#setOperation(index, arrays.length > 0 ? { ...operation, [key]: { ...fields, ...vectors } } : operation);
     for (const [name, array] of arrays) {
@@ -186,3 +185,8 @@ export class Transaction {
     return this;
   }
 }
+
+limitArgumentCounts(Transaction.prototype, {
+  ...{ requireVersion: 2, requirePosition: 1, upsert: 2, patch: 3, delete: 2, patchWhere: 3, deleteWhere: 2 },
+  ...{ upsertEdge: 4, deleteEdges: 1, listArrayFields: 0, encode: 1 },
+});
