@@ -68,17 +68,21 @@ pub fn select_sharded_runs<'a>(
     if index_bytes as f64 * margin <= limit as f64 {
         return BTreeMap::new();
     }
-    let sum_by_key = |select_key: &dyn Fn(&'a str) -> &'a str| {
-        let mut sums = BTreeMap::<String, u64>::new();
-        for (key, byte_count) in objects.clone() {
-            *sums.entry(select_key(key).to_owned()).or_default() += byte_count;
+    let mut run_sizes = BTreeMap::<&str, u64>::new();
+    for (key, byte_count) in objects.clone() {
+        *run_sizes.entry(parse_run_key(key)).or_default() += byte_count;
+    }
+    let mut runs = BTreeMap::<String, u64>::new();
+    for (key, byte_count) in objects {
+        let run_key = parse_run_key(key);
+        if run_sizes[run_key] >= limit / MIN_RUN_DIVISOR {
+            // The holders of the first object search the run, also if that object has only payload.
+            runs.entry(run_key.to_owned()).or_default();
+            let is_divided = run_sizes[run_key] > limit / MAX_RUN_DIVISOR;
+            *runs.entry(if is_divided { key } else { run_key }.to_owned()).or_default() +=
+                byte_count;
         }
-        sums
-    };
-    let run_sizes = sum_by_key(&parse_run_key);
-    let is_divided = |key| run_sizes[parse_run_key(key)] > limit / MAX_RUN_DIVISOR;
-    let mut runs = sum_by_key(&|key| if is_divided(key) { key } else { parse_run_key(key) });
-    runs.retain(|_, byte_count| *byte_count >= limit / MIN_RUN_DIVISOR);
+    }
     runs
 }
 

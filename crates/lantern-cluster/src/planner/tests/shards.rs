@@ -76,6 +76,20 @@ fn run_that_exceeds_a_shard_is_divided_by_object() {
 }
 
 #[test]
+fn large_run_of_small_objects_is_spread_over_the_shards() {
+    // An object has at most 16 MiB, and the first one of this run has no index.
+    let keys = Vec::from_iter((1..=1280).map(|index| format!("huge.{index}")));
+    let objects = keys.iter().map(|key| (key.as_str(), 16 << 20));
+    let mut cluster = ModelCluster::with_corpus(12, 0);
+    cluster.tenants[0].0.sharded_runs = select_sharded_runs(20 * GIB, CACHE_BYTES, false, objects);
+    assert_eq!(cluster.tenants[0].0.sharded_runs.values().sum::<u64>(), 20 * GIB);
+    cluster.run_rounds(1);
+    let shards = cluster.list_shards();
+    assert_eq!(Vec::from_iter(shards.iter().map(|shard| shard.run_keys.len() / 2)), [160; 4]);
+    assert!(shards.iter().any(|shard| shard.run_keys.contains("huge")));
+}
+
+#[test]
 fn nodes_hold_at_most_one_shard_each_or_else_two_each() {
     for (run_count, expected_count) in [(18, 4), (50, 6), (80, 12)] {
         let mut cluster =
