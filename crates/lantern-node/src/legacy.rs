@@ -46,6 +46,8 @@ pub(crate) fn encode_request(envelope: Envelope, message: &Message, body: &[u8])
         Message::GetMergeOutputs { .. }
         | Message::SearchShard(_)
         | Message::GetMissingIndexBytes { .. }
+        | Message::GetSessionCpuTime { .. }
+        | Message::CloseSession { .. }
         | Message::SealStream(_) => envelope.encode_message(&u8::MAX, body),
     }
 }

@@ -13,7 +13,12 @@ use lantern_runtime::Timestamp;
 use lantern_tenant::{FeedUpdate, ReadPosition};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeReply, homes::BlockRequest, legacy, shards::ShardRequest};
+use crate::{
+    NodeReply,
+    homes::BlockRequest,
+    legacy,
+    shards::{SessionId, ShardRequest},
+};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -47,11 +52,15 @@ pub(crate) enum Message {
     SealStream(SealRequest),
     /// The reply lists the objects that the tenant's running merges have uploaded.
     GetMergeOutputs { tenant: TenantName },
-    /// Run the phase of a search in the body. The reply is `Ok(())` and the phase's reply, or a
+    /// Run the phase of a search in the body. The reply is a [`ShardReply`](crate::shards::ShardReply) or a
     /// [`ShardRefusal`](crate::shards::ShardRefusal).
     SearchShard(ShardRequest),
     /// The reply has, for each run in the receiver's shards, the bytes of its index that are not cached.
     GetMissingIndexBytes { tenant: TenantName },
+    /// The reply is the time for which the phases of the session have computed.
+    GetSessionCpuTime { tenant: TenantName, session_id: SessionId },
+    /// The query of the session has ended.
+    CloseSession { tenant: TenantName, session_id: SessionId },
 }
 
 impl PeerMessage for Message {

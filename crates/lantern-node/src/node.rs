@@ -312,10 +312,16 @@ impl Node {
             }
             Message::SearchShard(request) => {
                 let result = self.0.shard_client.server.clone().answer_request(request, body).await;
-                envelope.encode_message(
-                    &result.as_ref().map(|_| ()),
-                    result.as_deref().unwrap_or_default(),
-                )
+                let body = result.as_ref().map_or(&[][..], |(_, body)| body);
+                envelope.encode_message(&result.as_ref().map(|(session_id, _)| session_id), body)
+            }
+            Message::GetSessionCpuTime { tenant, session_id } => {
+                let server = &self.0.shard_client.server;
+                envelope.encode_message(&server.get_session_cpu_time(&tenant, session_id), &[])
+            }
+            Message::CloseSession { tenant, session_id } => {
+                self.0.shard_client.server.close_session(&tenant, session_id);
+                envelope.encode_message(&(), &[])
             }
             Message::GetMissingIndexBytes { tenant } => {
                 self.call_placement(envelope, move |placement| {

@@ -4,7 +4,7 @@
 //! result. With shards, their requests are sent first, so that they work while this node does.
 
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::Ordering;
 
 use futures::future::{try_join, try_join_all};
 use lantern_api::{ApiError, Filter};
@@ -18,7 +18,7 @@ use crate::part_searcher::{
     PartSearcher, PrepareReply, PrepareRequest, RowCondition, RowSelection, ScoreReply,
     ScoreRequest, SearchCache, SearchDefinition, TextScoring, TextStatistics,
 };
-use crate::shards::Shard;
+use crate::shards::{RemoteSearch, Shard};
 
 pub(crate) struct Coordinator<'a> {
     pub execution: &'a Execution<'a>,
@@ -28,7 +28,8 @@ pub(crate) struct Coordinator<'a> {
     cache: SearchCache<'a>,
     /// The summed statistics and the `exact_bonus` of the text side, which no selection changes.
     text_inputs: OnceCell<(TextStatistics, f64)>,
-    next_condition_id: AtomicU32,
+    /// See [`RemoteSearch::index`].
+    search_index: usize,
     /// The results of [`Self::compute_vector_keys`] for the rows that are likely to be returned.
     exact_keys: Mutex<Vec<(RowLocation, f64)>>,
 }
@@ -41,7 +42,7 @@ impl<'a> Coordinator<'a> {
             searcher: execution.get_phase_searcher(),
             cache: SearchCache::new(definition),
             text_inputs: OnceCell::new(),
-            next_condition_id: AtomicU32::new(0),
+            search_index: execution.search_count.fetch_add(1, Ordering::Relaxed),
             exact_keys: Mutex::default(),
         }
     }
@@ -52,7 +53,11 @@ impl<'a> Coordinator<'a> {
     }
 
     pub fn create_condition_id(&self) -> u32 {
-        self.next_condition_id.fetch_add(1, Ordering::Relaxed)
+        self.execution.condition_count.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn describe_search(&self) -> RemoteSearch<'a> {
+        RemoteSearch { index: self.search_index, definition: self.definition }
     }
 
     /// See [`PartSearcher::prefetch_indexes`].
@@ -149,7 +154,7 @@ impl<'a> Coordinator<'a> {
         };
         let compute_shard_keys = |shard: &'a Shard, rows: Vec<_>| async move {
             let request = ScoreRequest { vector_rows: &rows, caches_fields, text: None };
-            Ok(shard.score(self.definition, request).await?.vector_keys)
+            Ok(shard.score(self.describe_search(), request).await?.vector_keys)
         };
         self.execution.read_from_searchers(locations, compute_local_keys, compute_shard_keys).await
     }
@@ -172,7 +177,7 @@ impl<'a> Coordinator<'a> {
     ) -> Result<PrepareReply, ApiError> {
         let mut requests = Vec::new();
         for shard in self.execution.shards {
-            requests.push(shard.prepare(self.definition, selection, request));
+            requests.push(shard.prepare(self.describe_search(), selection, request));
         }
         let local_request = async {
             match self.execution.tenants {
@@ -207,7 +212,7 @@ impl<'a> Coordinator<'a> {
     ) -> Result<ScoreReply, ApiError> {
         let mut requests = Vec::new();
         for shard in self.execution.shards {
-            requests.push(shard.score(self.definition, request));
+            requests.push(shard.score(self.describe_search(), request));
         }
         let local_request = async {
             match self.execution.tenants {

@@ -4,6 +4,7 @@
 //! [`PartSearcher`]s. The other operators still read the indexes of the whole snapshot.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use fixedbitset::FixedBitSet;
 use futures::future::{try_join, try_join_all};
@@ -50,6 +51,9 @@ pub(crate) struct Execution<'a> {
     pub tenants: Option<&'a TenantSet>,
     /// Covers the parts that are in none of `shards`. It is `None` if there is no shard.
     unsharded_searcher: Option<PartSearcher<'a>>,
+    /// These two number the searches and the conditions of the request, for the sessions of `shards`.
+    pub search_count: AtomicUsize,
+    pub condition_count: AtomicU32,
     /// The row ids of each query's result, for later queries that start from it.
     result_ids: Vec<SetOnce<Vec<String>>>,
 }
@@ -97,6 +101,8 @@ impl<'a> Execution<'a> {
             shards: &[],
             tenants: None,
             unsharded_searcher: None,
+            search_count: 0.into(),
+            condition_count: 0.into(),
             result_ids: Vec::new(),
         })
     }

@@ -51,7 +51,7 @@ use lantern_snapshot::Snapshot;
 
 pub use cursor::get_cursor_position;
 pub use multi_tenant::{HeldSnapshot, TenantConnector, search_tenants};
-pub use shards::{RemoteSearcher, Shard, answer_phase};
+pub use shards::{PhaseForm, PhaseMessage, PhaseQueue, PhaseSession, RemoteSearcher, Shard};
 
 use crate::budget::MemoryBudget;
 use crate::execution::{Execution, prepare_snapshot};

@@ -1,58 +1,109 @@
 //! Runs the phases of a search on parts that another node reads.
 //!
 //! A [`Shard`] is a set of parts with a [`RemoteSearcher`] that reaches them. Each phase is one
-//! encoded request, which the other node passes to [`answer_phase`] with a snapshot of exactly those
-//! parts. That node keeps nothing between the phases. So a request may be repeated, or sent to
+//! encoded request, which the other node passes to a [`PhaseSession`] on a snapshot of exactly those
+//! parts. The complete form of a request depends on no earlier one. So it may be repeated, or sent to
 //! another node, at any point of a search.
 //!
 //! In a message, a part has its index within the shard. This module translates those indexes.
 
+mod session;
 mod wire;
 
 use std::borrow::Cow;
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use lantern_api::{ApiError, ErrorCode};
-use lantern_run::VectorField;
 use lantern_scheduler::{MemoryAccount, Reservation, attach_guard, yield_after_steps};
-use lantern_snapshot::{Encoding, RowLocation, Snapshot};
+use lantern_snapshot::{Encoding, RowLocation};
 use lantern_threshold::record_steps;
 use serde::de::DeserializeOwned;
 
+pub use self::session::{PhaseQueue, PhaseSession};
 use self::wire::{
-    Phase, PhaseRequest, WireFetchReply, WireFilter, WirePrepareReply, WireScoreReply,
-    WireSelection, WireTextScoring, decode_locations,
+    PERMISSION_FILTER_ID, Phase, PhaseRequest, WireFetchReply, WireFilter, WirePrepareReply,
+    WireScoreReply, WireSelection, WireTextScoring,
 };
-use crate::budget::MemoryBudget;
 use crate::part_searcher::{
-    FetchReply, FetchedColumns, PartSearcher, PrepareReply, PrepareRequest, RowSelection,
-    ScoreReply, ScoreRequest, SearchCache, SearchDefinition, TextScoring,
+    FetchReply, FetchedColumns, PrepareReply, PrepareRequest, RowSelection, ScoreReply,
+    ScoreRequest, SearchDefinition,
 };
 
 /// The memory of a fetched row beyond its bytes in the reply.
 const FETCHED_ROW_BYTES: usize = size_of::<lantern_run::Row>() + 128;
 
-/// Carries the phases of a search to the parts of one [`Shard`].
+/// Carries the phases of one client request to the parts of one [`Shard`].
 pub trait RemoteSearcher: Send + Sync {
-    /// Returns the result of [`answer_phase`] for `request`, on a snapshot that has the shard's parts
-    /// with the dead marks, the overlays and the schema of the coordinator's snapshot.
-    fn send_phase(&self, request: Bytes) -> BoxFuture<'_, Result<Bytes, ApiError>>;
+    /// Returns the result of [`PhaseSession::answer_phase`] for `message`, on a snapshot that has the
+    /// shard's parts with the dead marks, the overlays and the schema of the coordinator's snapshot.
+    fn send_phase<'a>(
+        &'a self,
+        message: PhaseMessage<'a>,
+    ) -> BoxFuture<'a, Result<Bytes, ApiError>>;
 }
 
-/// Parts of a snapshot that the coordinator does not search itself.
+/// What the encoding of a phase contains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PhaseForm {
+    Complete,
+    /// It omits the filters of the phases that the shard has answered. Release 0.4.0 cannot decode it.
+    Abbreviated,
+}
+
+/// One phase, which is encoded in the form that its receiver needs.
+#[derive(Clone, Copy)]
+pub struct PhaseMessage<'a> {
+    search: Option<RemoteSearch<'a>>,
+    create_phase: &'a (dyn Fn(PhaseForm) -> Phase + Sync),
+}
+
+impl PhaseMessage<'_> {
+    pub async fn encode_request(self, form: PhaseForm) -> Result<Bytes, ApiError> {
+        let definition = self.search.map(|search| search.definition).unwrap_or_default();
+        let request = PhaseRequest {
+            vector: definition.vector.map(|(query, mode)| (Cow::Borrowed(query), mode)),
+            text: definition.text.map(Cow::Borrowed),
+            phase: (self.create_phase)(form),
+            search_index: self.search.map(|search| search.index),
+        };
+        let message = encode_reserved_message(&request, 0)?;
+        drop(request);
+        record_steps(message.len() / 4);
+        yield_after_steps().await;
+        Ok(message)
+    }
+}
+
+/// One search of a client request, as its shards know it.
+#[derive(Clone, Copy)]
+pub(crate) struct RemoteSearch<'a> {
+    /// It is unique within the request.
+    pub index: usize,
+    pub definition: SearchDefinition<'a>,
+}
+
+/// Parts of a snapshot that the coordinator of one client request does not search itself.
 pub struct Shard {
-    /// Ascending indexes into [`Snapshot::load_parts`]. No other shard has one of them.
-    pub part_indexes: Vec<usize>,
-    pub searcher: Box<dyn RemoteSearcher>,
+    /// Ascending indexes into the parts of the snapshot. No other shard has one of them.
+    part_indexes: Vec<usize>,
+    searcher: Box<dyn RemoteSearcher>,
+    /// The ids of the filters that [`PhaseForm::Abbreviated`] omits.
+    sent_filter_ids: Mutex<BTreeSet<u32>>,
 }
 
 impl Shard {
-    /// See [`PartSearcher::prepare`].
+    /// `part_indexes` are ascending indexes into [`Snapshot::load_parts`](lantern_snapshot::Snapshot::load_parts).
+    pub fn new(part_indexes: Vec<usize>, searcher: impl RemoteSearcher + 'static) -> Self {
+        Self { part_indexes, searcher: Box::new(searcher), sent_filter_ids: Mutex::default() }
+    }
+
+    /// See [`PartSearcher::prepare`](crate::part_searcher::PartSearcher::prepare).
     pub(crate) async fn prepare(
         &self,
-        definition: SearchDefinition<'_>,
+        search: RemoteSearch<'_>,
         selection: &RowSelection<'_>,
         request: PrepareRequest<'_>,
     ) -> Result<PrepareReply, ApiError> {
@@ -64,43 +115,39 @@ impl Shard {
             return Ok(PrepareReply::default());
         }
         let encode_match = |&(path, filter): &(&str, _)| (path.into(), WireFilter::new(filter));
-        let phase = Phase::Prepare {
-            selection: WireSelection::new(self, selection),
+        let create_phase = |form| Phase::Prepare {
+            selection: WireSelection::new(self, selection, form),
             counts_rows,
-            tested_rows,
+            tested_rows: tested_rows.clone(),
             element_matches: request.element_matches.iter().map(encode_match).collect(),
             computes_text_statistics,
             vector_limit,
         };
-        let definition = SearchDefinition {
-            vector: definition.vector.filter(|_| vector_limit.is_some()),
-            text: definition.text.filter(|_| computes_text_statistics),
-        };
-        self.send_phase::<WirePrepareReply>(definition, phase).await?.0.decode(self)
+        let (reply, _) = self.send_phase::<WirePrepareReply>(Some(search), &create_phase).await?;
+        self.record_sent_filters(selection);
+        reply.decode(self)
     }
 
-    /// See [`PartSearcher::score`].
+    /// See [`PartSearcher::score`](crate::part_searcher::PartSearcher::score).
     pub(crate) async fn score(
         &self,
-        definition: SearchDefinition<'_>,
+        search: RemoteSearch<'_>,
         request: ScoreRequest<'_>,
     ) -> Result<ScoreReply, ApiError> {
-        let definition = SearchDefinition {
-            vector: definition.vector.filter(|_| !request.vector_rows.is_empty()),
-            text: definition.text.filter(|_| request.text.is_some()),
-        };
-        if definition.vector.is_none() && definition.text.is_none() {
+        if request.vector_rows.is_empty() && request.text.is_none() {
             return Ok(ScoreReply::default());
         }
-        let phase = Phase::Score {
-            text: request.text.map(|scoring| WireTextScoring::new(self, scoring)),
+        let create_phase = |form| Phase::Score {
+            text: request.text.map(|scoring| WireTextScoring::new(self, scoring, form)),
             vector_rows: self.encode_locations(request.vector_rows),
             caches_fields: request.caches_fields,
         };
-        self.send_phase::<WireScoreReply>(definition, phase).await?.0.decode(self)
+        let (reply, _) = self.send_phase::<WireScoreReply>(Some(search), &create_phase).await?;
+        request.text.inspect(|scoring| self.record_sent_filters(scoring.selection));
+        reply.decode(self)
     }
 
-    /// See [`PartSearcher::fetch`].
+    /// See [`PartSearcher::fetch`](crate::part_searcher::PartSearcher::fetch).
     pub(crate) async fn fetch(
         &self,
         locations: &[RowLocation],
@@ -113,9 +160,12 @@ impl Shard {
             FetchedColumns::Ids => None,
             FetchedColumns::Rows(vector_fields) => Some(vector_fields.to_vec()),
         };
-        let phase = Phase::Fetch { rows: self.encode_locations(locations), vector_fields };
+        let create_phase = |_| Phase::Fetch {
+            rows: self.encode_locations(locations),
+            vector_fields: vector_fields.clone(),
+        };
         let (reply, mut reservation) =
-            self.send_phase::<WireFetchReply>(SearchDefinition::default(), phase).await?;
+            self.send_phase::<WireFetchReply>(None, &create_phase).await?;
         reservation.grow(locations.len() * FETCHED_ROW_BYTES)?;
         Ok(reply.decode(&Arc::new(reservation)))
     }
@@ -123,23 +173,25 @@ impl Shard {
     /// Returns the reply, and the reservation of the bytes that its decoding has copied.
     async fn send_phase<T: DeserializeOwned>(
         &self,
-        definition: SearchDefinition<'_>,
-        phase: Phase,
+        search: Option<RemoteSearch<'_>>,
+        create_phase: &(dyn Fn(PhaseForm) -> Phase + Sync),
     ) -> Result<(T, Reservation), ApiError> {
-        let request = PhaseRequest {
-            vector: definition.vector.map(|(query, mode)| (Cow::Borrowed(query), mode)),
-            text: definition.text.map(Cow::Borrowed),
-            phase,
-        };
-        let message = encode_reserved_message(&request, 0)?;
-        drop(request);
-        record_steps(message.len() / 4);
-        yield_after_steps().await;
-        let reply = self.searcher.send_phase(message).await?;
+        let reply = self.searcher.send_phase(PhaseMessage { search, create_phase }).await?;
         record_steps(reply.len() / 32);
         yield_after_steps().await;
         let reservation = MemoryAccount::get_current().reserve_bytes(reply.len())?;
         Ok((decode_message(&reply)?, reservation))
+    }
+
+    fn record_sent_filters(&self, selection: &RowSelection) {
+        let mut ids = self.sent_filter_ids.lock().expect("no holder of the lock panics");
+        ids.extend(selection.permission_filter.map(|_| PERMISSION_FILTER_ID));
+        ids.extend(selection.conditions.iter().map(|(id, _)| *id));
+    }
+
+    fn is_filter_omitted(&self, id: u32, form: PhaseForm) -> bool {
+        form == PhaseForm::Abbreviated
+            && self.sent_filter_ids.lock().expect("no holder of the lock panics").contains(&id)
     }
 
     /// Returns the index of the snapshot's part `part_index` within this shard, if it has that part.
@@ -157,89 +209,6 @@ impl Shard {
     fn decode_part_index(&self, index: usize) -> Result<usize, ApiError> {
         let part_index = self.part_indexes.get(index).copied();
         part_index.ok_or_else(|| report_malformed_message("a part index exceeds the part count"))
-    }
-}
-
-/// Runs one phase on all parts of `snapshot`, and returns the reply for [`RemoteSearcher::send_phase`].
-///
-/// A phase that needs more than `memory_limit` bytes fails with `limit_exceeded`.
-#[lantern_runtime::boxed_future]
-pub async fn answer_phase(
-    snapshot: &Snapshot,
-    request: &[u8],
-    memory_limit: usize,
-) -> Result<Bytes, ApiError> {
-    snapshot.prefetch_headers().await?;
-    let budget = MemoryBudget::new(memory_limit);
-    run_phase(&PartSearcher::open(snapshot, &budget).await?, request, &|field| Some(*field)).await
-}
-
-/// `find_own_field` maps a vector field of the coordinator's schema to that of `searcher`, if it has one.
-pub(crate) async fn run_phase(
-    searcher: &PartSearcher<'_>,
-    request: &[u8],
-    find_own_field: &(dyn Fn(&VectorField) -> Option<VectorField> + Sync),
-) -> Result<Bytes, ApiError> {
-    let PhaseRequest { vector, text, phase } = decode_message(request)?;
-    let _reservation = MemoryAccount::get_current()
-        .reserve_bytes(request.len() + phase.estimate_filter_bytes())?;
-    record_steps(request.len() / 4);
-    yield_after_steps().await;
-    let vector = vector.as_ref().map(|(query, mode)| (&**query, *mode));
-    let cache = SearchCache::new(SearchDefinition { vector, text: text.as_deref() });
-    match phase {
-        Phase::Prepare {
-            selection,
-            counts_rows,
-            tested_rows,
-            element_matches,
-            computes_text_statistics,
-            vector_limit,
-        } => {
-            let decode_match = |(path, filter): (String, WireFilter)| Ok((path, filter.decode()?));
-            let matches: Result<Vec<_>, ApiError> =
-                element_matches.into_iter().map(decode_match).collect();
-            let (matches, selection) = (matches?, selection.decode()?);
-            let request = PrepareRequest {
-                counts_rows,
-                tested_rows: &decode_locations(tested_rows),
-                element_matches: &Vec::from_iter(
-                    matches.iter().map(|(path, filter)| (path.as_str(), filter)),
-                ),
-                computes_text_statistics,
-                vector_limit,
-            };
-            let reply = searcher.prepare(&cache, &selection.as_selection(), request).await?;
-            encode_reserved_message(&WirePrepareReply::new(reply), 0)
-        }
-        Phase::Score { text, vector_rows, caches_fields } => {
-            let mut request = ScoreRequest {
-                text: None,
-                vector_rows: &decode_locations(vector_rows),
-                caches_fields,
-            };
-            let (statistics, owned_selection, selection);
-            if let Some(scoring) = text {
-                let WireTextScoring { limit, exact_bonus, .. } = scoring;
-                statistics = scoring.statistics.decode();
-                owned_selection = scoring.selection.decode()?;
-                selection = owned_selection.as_selection();
-                let (statistics, selection) = (&statistics, &selection);
-                request.text = Some(TextScoring { statistics, selection, limit, exact_bonus });
-            }
-            encode_reserved_message(&WireScoreReply::new(searcher.score(&cache, request).await?), 0)
-        }
-        Phase::Fetch { rows, vector_fields } => {
-            let pair_field = |field: &VectorField| Some((field.id, find_own_field(field)?));
-            let (ids, own_fields): (Vec<_>, Vec<_>) =
-                vector_fields.iter().flatten().filter_map(pair_field).unzip();
-            let columns =
-                vector_fields.map_or(FetchedColumns::Ids, |_| FetchedColumns::Rows(&own_fields));
-            let reply = searcher.fetch(&decode_locations(rows), columns).await?;
-            yield_after_steps().await;
-            let byte_count = reply.rows.iter().map(|row| row.get_byte_count()).sum();
-            encode_reserved_message(&WireFetchReply::new(reply, &own_fields, &ids), byte_count)
-        }
     }
 }
 

@@ -35,6 +35,10 @@ use crate::{Part, PartId, Snapshot};
 /// A holder keeps this many versions of a value, since concurrent queries have different positions.
 const MAX_VERSION_COUNT: Threshold = Threshold::new(8, 1..=2);
 
+/// The dead rows of a large run change with almost every query. A difference refers to the version of
+/// the last answered query, so a holder needs as many as it gets queries during one phase.
+const MAX_DEAD_ROW_VERSION_COUNT: Threshold = Threshold::new(32, 1..=2);
+
 type ContentHash = u128;
 
 /// What a holder needs to open the snapshot of one request.
@@ -43,6 +47,22 @@ pub struct ShardState {
     position: Position,
     schema: Content,
     runs: Vec<RunState>,
+}
+
+impl ShardState {
+    /// Returns this state for a holder that has all of its values.
+    #[must_use]
+    pub fn omit_values(&self) -> Self {
+        let omit_run_values = |run: &RunState| RunState {
+            reference: Content(run.reference.0, None),
+            overlay: Content(run.overlay.0, None),
+            dead_rows: run.dead_rows,
+            base_rows: Some(run.dead_rows),
+            toggled_rows: Bytes::new(),
+        };
+        let runs = self.runs.iter().map(omit_run_values).collect();
+        Self { position: self.position, schema: Content(self.schema.0, None), runs }
+    }
 }
 
 /// The hash of a value's tagged encoding, and that encoding unless the holder has acknowledged it.
@@ -107,7 +127,7 @@ struct SentRun {
 }
 
 /// The values that a holder has, once it has answered a request.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct SentValues {
     schema: Option<(Arc<TenantSchema>, ContentHash)>,
     /// By the key of the run.
@@ -225,15 +245,13 @@ fn decode_overlay(content: &Content, row_count: u32) -> Option<Arc<PatchOverlay>
 }
 
 /// The most recently used versions of one value, with the most recent last.
-struct Versions<T>(Mutex<Vec<(ContentHash, T)>>);
-
-impl<T> Default for Versions<T> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
-}
+struct Versions<T>(Mutex<Vec<(ContentHash, T)>>, Threshold);
 
 impl<T: Clone> Versions<T> {
+    fn new(max_count: Threshold) -> Self {
+        Self(Mutex::default(), max_count)
+    }
+
     fn find_value(&self, hash: ContentHash) -> Option<T> {
         let mut entries = self.0.lock();
         let index = entries.iter().rposition(|entry| entry.0 == hash)?;
@@ -244,7 +262,7 @@ impl<T: Clone> Versions<T> {
     fn find_or_insert(&self, hash: ContentHash, decode: impl FnOnce() -> Option<T>) -> Option<T> {
         self.find_value(hash).or_else(|| {
             let (value, mut entries) = (decode()?, self.0.lock());
-            if MAX_VERSION_COUNT.is_reached_by(entries.len()) {
+            if self.1.is_reached_by(entries.len()) {
                 entries.remove(0);
             }
             entries.push((hash, value.clone()));
@@ -302,7 +320,7 @@ pub struct ShardCache {
 
 impl ShardCache {
     pub fn new(store: RunStore) -> Self {
-        Self { store, schemas: Versions::default(), runs: Mutex::default() }
+        Self { store, schemas: Versions::new(MAX_VERSION_COUNT), runs: Mutex::default() }
     }
 
     /// Returns the snapshot that `state` describes, or `None` if a value is neither in `state` nor
@@ -321,7 +339,11 @@ impl ShardCache {
             return Some(run.clone());
         }
         let part = Part::new(PartId(0), PartData::Run(Run::open(&self.store, reference.decode()?)));
-        let run = CachedRun { part, overlays: Versions::default(), dead_rows: Versions::default() };
+        let run = CachedRun {
+            part,
+            overlays: Versions::new(MAX_VERSION_COUNT),
+            dead_rows: Versions::new(MAX_DEAD_ROW_VERSION_COUNT),
+        };
         Some(self.runs.lock().entry(reference.0).or_insert(run.into()).clone())
     }
 

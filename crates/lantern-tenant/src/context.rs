@@ -15,7 +15,7 @@ use lantern_log::SharedListing;
 use lantern_query::{Shard, TenantConnector};
 use lantern_run::RunStore;
 use lantern_runtime::{Pool, Runtime};
-use lantern_scheduler::{CpuScheduler, MemoryLedger, MemoryUse, WorkContext};
+use lantern_scheduler::{CpuScheduler, MemoryLedger, MemoryUse, TaskSize, WorkContext};
 use lantern_snapshot::{Part, ShardCache, Snapshot, get_state_encoding};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
@@ -62,12 +62,13 @@ pub trait ShardRouter: Send + Sync {
     }
 
     /// Returns the shards for one query on `snapshot`, which has `parts`. They have no part without
-    /// a live row, since such a run may be damaged.
+    /// a live row, since such a run may be damaged. `size` is that of the query's own task.
     fn divide_snapshot(
         &self,
         tenant: &TenantName,
         snapshot: &Snapshot,
         parts: &[Part],
+        size: TaskSize,
     ) -> Vec<Shard>;
 }
 

@@ -9,12 +9,14 @@ use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, QueryRequest};
 use lantern_query::HeldSnapshot;
 use lantern_runtime::AbortOnDrop;
+use lantern_scheduler::{Class, TaskSize};
 use parking_lot::Mutex;
 
-use crate::{scope::TenantScope, view::View};
+use crate::{TenantError, scope::TenantScope, view::View};
 
 struct Entry {
     snapshot: Arc<HeldSnapshot>,
+    _session_task: AbortOnDrop<Result<(), TenantError>>,
     _view: View,
     _expiry: AbortOnDrop<()>,
 }
@@ -68,7 +70,11 @@ impl HeldSnapshots {
         request: &QueryRequest,
     ) -> Result<(), ApiError> {
         self.scope.record_search();
-        let snapshot = Arc::new(HeldSnapshot::new(id, &view.snapshot, request).await?);
+        let (snapshot, serve_phases) = HeldSnapshot::new(id, &view.snapshot, request).await?;
+        let serve_phases = async move { Ok(serve_phases.await?) };
+        let _session_task =
+            self.scope.spawn_request_task(Class::Query, TaskSize::Unbounded, serve_phases);
+        let snapshot = Arc::new(snapshot);
         let (timeout, snapshots) = (request.get_timeout(), Arc::downgrade(self));
         let expire = async move {
             tokio::time::sleep(timeout).await;
@@ -77,7 +83,7 @@ impl HeldSnapshots {
         // The task starts under the lock, so that it cannot miss the entry.
         if let Some(entry) = self.entries.lock().get_mut(&id) {
             let expiry = self.scope.get_runtime().spawn(expire).abort_on_drop();
-            *entry = Some(Entry { snapshot, _view: view, _expiry: expiry });
+            *entry = Some(Entry { snapshot, _session_task, _view: view, _expiry: expiry });
         }
         Ok(())
     }

@@ -229,7 +229,8 @@ impl Replica {
         let tenant = self.scope.get_tenant();
         let shards = match self.scope.get_context().shard_router.get() {
             Some(router) if router.is_sharded(tenant) => {
-                router.divide_snapshot(tenant, &view.snapshot, view.snapshot.load_parts().await?)
+                let parts = view.snapshot.load_parts().await?;
+                router.divide_snapshot(tenant, &view.snapshot, parts, classify_query(request))
             }
             _ => Vec::new(),
         };

@@ -13,12 +13,11 @@ use bytes::Bytes;
 use lantern_api::TenantName;
 use lantern_cluster::{HostId, Peer};
 use lantern_runtime::Pool;
-use lantern_scheduler::WorkContext;
-use lantern_snapshot::{ShardEncoder, Snapshot};
+use lantern_snapshot::ShardEncoder;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::{ShardRefusal, ShardRequest, ShardServer};
+use super::{SessionId, ShardRefusal, ShardReply, ShardRequest, ShardServer};
 use crate::{context::NodeContext, message::Message};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -49,15 +48,17 @@ struct LinkState {
     use_time: Duration,
     suspension_end: Duration,
     mean_latency: Duration,
+    /// Whether the holder has ignored a session id, as release 0.4.0 does.
+    ignores_sessions: bool,
 }
 
 pub(super) struct HolderLink {
-    context: Arc<NodeContext>,
+    pub context: Arc<NodeContext>,
     /// Answers the phases if this node is the holder.
     local_server: Arc<ShardServer>,
-    tenant: TenantName,
+    pub tenant: TenantName,
     peer: Peer,
-    encoder: ShardEncoder,
+    pub encoder: ShardEncoder,
     state: Mutex<LinkState>,
     pending_request_count: AtomicUsize,
 }
@@ -130,57 +131,75 @@ impl HolderLink {
         }
     }
 
-    /// Returns the holder's reply to the phase `body` on `snapshot`, which has the shard's parts.
-    pub async fn send_phase(
+    pub fn has_sessions(&self) -> bool {
+        !self.state.lock().ignores_sessions
+    }
+
+    /// Returns the holder's reply to the phase `body`.
+    pub async fn send_request(
         self: &Arc<Self>,
-        snapshot: &Snapshot,
-        body: &Bytes,
-        is_admitted: bool,
+        request: ShardRequest,
+        body: Bytes,
     ) -> Result<Bytes, ShardRefusal> {
         self.pending_request_count.fetch_add(1, Relaxed);
         scopeguard::defer! { self.pending_request_count.fetch_sub(1, Relaxed); }
         let runtime = &self.context.runtime;
-        let (start_time, deadline) = (runtime.now(), WorkContext::get_current().deadline);
-        for is_complete in [false, true] {
-            let description = self.encoder.describe_snapshot(snapshot, is_complete).await;
-            let Ok((state, values)) = description else { break };
-            let timeout = deadline.unwrap_or(Duration::MAX).saturating_sub(runtime.now());
-            let request = ShardRequest { tenant: self.tenant.clone(), state, timeout, is_admitted };
-            // The threads of queries have no sockets.
-            let call = runtime.spawn_on(Pool::Io, self.clone().call_holder(request, body.clone()));
-            match call.abort_on_drop().await {
-                Ok(reply) => {
-                    self.encoder.record_acknowledgement(values);
-                    let (now, mut state) = (runtime.now(), self.state.lock());
-                    state.reply_time = now;
-                    state.mean_latency = (state.mean_latency * (LATENCY_SAMPLE_COUNT - 1)
-                        + now.saturating_sub(start_time))
-                        / LATENCY_SAMPLE_COUNT;
-                    return Ok(reply);
-                }
-                Err(ShardRefusal::IncompleteState) => {}
-                Err(ShardRefusal::Failed) => break,
-                Err(refusal) => return Err(refusal),
-            }
+        let (start_time, has_session_id) = (runtime.now(), request.session_id.is_some());
+        // The threads of queries have no sockets.
+        let call = runtime.spawn_on(Pool::Io, self.clone().call_holder(request, body));
+        let (session_id, reply) = call.abort_on_drop().await?;
+        let (now, mut state) = (runtime.now(), self.state.lock());
+        state.ignores_sessions |= has_session_id && session_id.is_none();
+        state.reply_time = now;
+        state.mean_latency = (state.mean_latency * (LATENCY_SAMPLE_COUNT - 1)
+            + now.saturating_sub(start_time))
+            / LATENCY_SAMPLE_COUNT;
+        Ok(reply)
+    }
+
+    /// Returns `None` if the holder does not answer.
+    pub async fn fetch_session_cpu_time(
+        self: &Arc<Self>,
+        session_id: SessionId,
+    ) -> Option<Duration> {
+        if self.peer == *self.context.get_local() {
+            return Some(self.local_server.get_session_cpu_time(&self.tenant, session_id));
         }
-        self.suspend_requests();
-        Err(ShardRefusal::Failed)
+        let link = self.clone();
+        let message = Message::GetSessionCpuTime { tenant: self.tenant.clone(), session_id };
+        let call =
+            async move { Some(link.context.call_peer(&link.peer, &message, &[]).await.ok()?.0) };
+        self.context.runtime.spawn_on(Pool::Io, call).abort_on_drop().await
+    }
+
+    /// Does not wait for the holder, which expires the session if the message is lost.
+    pub fn close_session(self: &Arc<Self>, session_id: SessionId) {
+        if self.peer == *self.context.get_local() {
+            return self.local_server.close_session(&self.tenant, session_id);
+        }
+        let link = self.clone();
+        let message = Message::CloseSession { tenant: self.tenant.clone(), session_id };
+        self.context.runtime.spawn_on(Pool::Io, async move {
+            drop(
+                timeout(MAX_SILENCE, link.context.call_peer::<()>(&link.peer, &message, &[])).await,
+            );
+        });
     }
 
     async fn call_holder(
         self: Arc<Self>,
         request: ShardRequest,
         body: Bytes,
-    ) -> Result<Bytes, ShardRefusal> {
+    ) -> Result<ShardReply, ShardRefusal> {
         if self.peer == *self.context.get_local() {
             return self.local_server.clone().answer_request(request, body).await;
         }
         let message = Message::SearchShard(request);
         tokio::select! {
             biased;
-            reply = self.context.call_peer::<Result<(), _>>(&self.peer, &message, &body) => {
+            reply = self.context.call_peer::<Result<_, _>>(&self.peer, &message, &body) => {
                 let (result, reply) = reply.map_err(|_| ShardRefusal::Failed)?;
-                result.map(|()| reply)
+                result.map(|session_id| (session_id, reply))
             }
             () = self.wait_until_silent() => Err(ShardRefusal::Failed),
         }

@@ -3,24 +3,27 @@
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        Arc, OnceLock, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use lantern_api::{ApiError, RELEASE_0_4_WRITE_VERSION, TenantName};
+use lantern_api::{ApiError, ErrorCode, RELEASE_0_4_WRITE_VERSION, TenantName};
 use lantern_cluster::{Cluster, NodeId, Peer};
-use lantern_query::{DEFAULT_MEMORY_LIMIT, RemoteSearcher, Shard, answer_phase};
+use lantern_query::{PhaseForm, PhaseMessage, RemoteSearcher, Shard};
 use lantern_run::RunReference;
 use lantern_runtime::Pool;
+use lantern_scheduler::{MemoryAccount, TaskSize, WorkContext};
 use lantern_snapshot::{Part, Snapshot};
 use lantern_tenant::ShardRouter;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::sync::OnceCell;
 
-use super::{ShardRefusal, ShardServer, link::HolderLink};
+use super::{
+    ShardRefusal, ShardServer, link::HolderLink, server::SessionTask, session::HolderSession,
+};
 use crate::context::NodeContext;
 
 /// A node is cold if it lacks more than the bytes of an index divided by this number.
@@ -57,9 +60,10 @@ impl ShardRouter for PlanRouter {
         tenant: &TenantName,
         snapshot: &Snapshot,
         parts: &[Part],
+        size: TaskSize,
     ) -> Vec<Shard> {
         let client = self.client.upgrade();
-        client.map_or(Vec::new(), |client| client.divide_snapshot(tenant, snapshot, parts))
+        client.map_or(Vec::new(), |client| client.divide_snapshot(tenant, snapshot, parts, size))
     }
 }
 
@@ -79,6 +83,7 @@ impl ShardClient {
         tenant: &TenantName,
         snapshot: &Snapshot,
         parts: &[Part],
+        size: TaskSize,
     ) -> Vec<Shard> {
         let (view, rotation) =
             (self.context.cluster.get_view(), self.query_count.fetch_add(1, Relaxed));
@@ -111,10 +116,13 @@ impl ShardClient {
                 context: self.context.clone(),
                 snapshot: snapshot.clone(),
                 part_indexes: part_indexes.clone(),
-                links,
-                is_admitted: false.into(),
+                shard_snapshot: OnceCell::new(),
+                size,
+                sessions: links.into_iter().map(|link| HolderSession::new(link, size)).collect(),
+                answering_index: Mutex::default(),
+                local_session: OnceLock::new(),
             };
-            shards.push(Shard { part_indexes, searcher: Box::new(searcher) });
+            shards.push(Shard::new(part_indexes, searcher));
         }
         shards
     }
@@ -157,61 +165,92 @@ struct ShardSearcher {
     context: Arc<NodeContext>,
     snapshot: Snapshot,
     part_indexes: Vec<usize>,
-    /// The healthy holders, with the preferred one first.
-    links: Vec<Arc<HolderLink>>,
-    /// See [`super::ShardRequest::is_admitted`].
-    is_admitted: AtomicBool,
+    /// The parts `part_indexes` of `snapshot`.
+    shard_snapshot: OnceCell<Snapshot>,
+    size: TaskSize,
+    /// One for each healthy holder, with the preferred one first.
+    sessions: Vec<HolderSession>,
+    /// The index of the session that has answered last. It has the results of the query's filters.
+    answering_index: Mutex<Option<usize>>,
+    /// It exists once no holder could answer a phase, and then answers all later ones.
+    local_session: OnceLock<SessionTask>,
 }
 
 impl RemoteSearcher for ShardSearcher {
-    fn send_phase(&self, request: Bytes) -> BoxFuture<'_, Result<Bytes, ApiError>> {
-        self.run_attempts(request).boxed()
+    fn send_phase<'a>(
+        &'a self,
+        message: PhaseMessage<'a>,
+    ) -> BoxFuture<'a, Result<Bytes, ApiError>> {
+        self.run_phase(message).boxed()
     }
 }
 
 impl ShardSearcher {
-    async fn run_attempts(&self, request: Bytes) -> Result<Bytes, ApiError> {
-        let (snapshot, request) =
-            (&self.snapshot.select_parts(&self.part_indexes).await?, &request);
-        let mut links = Vec::from_iter(&self.links);
-        links.sort_by_cached_key(|link| link.is_suspended());
+    async fn run_phase(&self, message: PhaseMessage<'_>) -> Result<Bytes, ApiError> {
+        let select_parts = || self.snapshot.select_parts(&self.part_indexes);
+        let snapshot = self.shard_snapshot.get_or_try_init(select_parts).await?;
+        if self.local_session.get().is_none()
+            && let Some(reply) = self.run_attempts(snapshot, message).await?
+        {
+            return Ok(reply);
+        }
+        self.context.counters.shard_fallbacks.increment();
+        let session = self.local_session.get_or_init(|| {
+            let (task, account) =
+                ((WorkContext::get_current(), self.size), MemoryAccount::get_current());
+            SessionTask::start(&self.context, task, account, snapshot.clone())
+        });
+        session.phases.answer_phase(message.encode_request(PhaseForm::Complete).await?).await
+    }
+
+    /// Returns `None` if the owner has to run the phase.
+    async fn run_attempts(
+        &self,
+        snapshot: &Snapshot,
+        message: PhaseMessage<'_>,
+    ) -> Result<Option<Bytes>, ApiError> {
+        let answering_index = *self.answering_index.lock();
+        let mut sessions = Vec::from_iter(self.sessions.iter().enumerate());
+        sessions.sort_by_cached_key(|(index, session)| {
+            (Some(*index) != answering_index, session.link.is_suspended())
+        });
+        let (first_index, first_session) = sessions[0];
         let (mut attempts, mut overload) = (FuturesUnordered::new(), None);
-        let mut untried_links = links.iter().copied().enumerate();
+        let mut untried_sessions = sessions.into_iter();
         let mut is_first_running = true;
         loop {
-            if let Some((rank, link)) = untried_links.next() {
-                let attempt = link.send_phase(snapshot, request, self.is_admitted.load(Relaxed));
-                attempts.push(attempt.map(move |result| (rank, result)));
-                if rank > 0 {
+            if let Some((index, session)) = untried_sessions.next() {
+                let attempt = session.send_phase(snapshot, message, answering_index.is_some());
+                attempts.push(attempt.map(move |result| (index, result)));
+                if index != first_index {
                     self.context.counters.shard_retries.increment();
                 }
             }
-            let can_hedge = untried_links.len() > 0;
+            let can_hedge = untried_sessions.len() > 0;
             let attempt = tokio::select! {
                 biased;
                 attempt = attempts.next() => attempt,
-                () = sleep(links[0].get_hedge_delay()), if can_hedge => continue,
+                () = first_session.wait_until_stalled(), if can_hedge => continue,
             };
-            let Some((rank, result)) = attempt else { break };
-            is_first_running &= rank > 0;
+            let Some((index, result)) = attempt else { break };
+            is_first_running &= index != first_index;
             match result {
                 Ok(reply) => {
                     if is_first_running {
-                        links[0].suspend_requests();
+                        first_session.link.suspend_requests();
                     }
-                    self.is_admitted.store(true, Relaxed);
-                    return Ok(reply);
+                    *self.answering_index.lock() = Some(index);
+                    return Ok(Some(reply));
                 }
+                // The limit on the memory of a request depends on the node, and the owner's decides.
+                Err(ShardRefusal::InvalidQuery(error))
+                    if error.code == ErrorCode::LimitExceeded => {}
                 Err(ShardRefusal::InvalidQuery(error)) => return Err(error),
                 Err(ShardRefusal::Overloaded(error)) => overload = Some(error),
                 Err(ShardRefusal::IncompleteState | ShardRefusal::Failed) => {}
             }
         }
         // The owner would read the index from the overloaded holder, which costs both more.
-        if let Some(error) = overload {
-            return Err(error);
-        }
-        self.context.counters.shard_fallbacks.increment();
-        answer_phase(snapshot, request, DEFAULT_MEMORY_LIMIT).await
+        overload.map_or(Ok(None), Err)
     }
 }

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use lantern_api::{ApiError, Position, QueryRequest};
-use lantern_run::{FieldId, TextField, VectorField};
-use lantern_scheduler::{MemoryAccount, Reservation};
+use lantern_run::{TextField, VectorField};
+use lantern_scheduler::MemoryAccount;
 use lantern_snapshot::Snapshot;
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +16,8 @@ use super::schema::{FieldIdPairs, list_searched_fields};
 use crate::DEFAULT_MEMORY_LIMIT;
 use crate::budget::MemoryBudget;
 use crate::execution::{Execution, prepare_snapshot};
-use crate::part_searcher::{PartSearcher, get_text_field};
-use crate::shards::{decode_message, encode_message, run_phase};
+use crate::part_searcher::get_text_field;
+use crate::shards::{PhaseSession, decode_message, encode_message};
 use crate::vector_search::get_vector_field;
 
 /// An estimate for a held snapshot's own state, with its description and its timer.
@@ -35,6 +37,9 @@ pub(super) struct SnapshotDescription {
     pub vectors: BTreeMap<String, VectorField>,
     /// The text fields that the request uses.
     pub text: BTreeMap<String, TextField>,
+    /// Whether the owner keeps the filters of earlier phases, which release 0.4.0 does not.
+    #[serde(default)]
+    pub has_session: bool,
 }
 
 /// The body of `SearchSnapshot`.
@@ -47,20 +52,19 @@ pub(super) struct TenantPhase {
 
 /// A snapshot with the result of a permission filter, which applies to every phase on it.
 pub struct HeldSnapshot {
-    snapshot: Snapshot,
-    visible_rows: Option<Vec<FixedBitSet>>,
+    session: PhaseSession,
     description: Bytes,
-    _reservation: Reservation,
 }
 
 impl HeldSnapshot {
-    /// Evaluates the top-level filter of `request`, and checks that its fields are declared.
+    /// Evaluates the top-level filter of `request`, and checks that its fields are declared. The caller
+    /// must run the returned future, which answers the phases, in a task of its own.
     #[lantern_runtime::boxed_future]
     pub async fn new(
         id: u128,
         snapshot: &Snapshot,
         request: &QueryRequest,
-    ) -> Result<Self, ApiError> {
+    ) -> Result<(Self, BoxFuture<'static, Result<(), ApiError>>), ApiError> {
         let snapshot = prepare_snapshot(snapshot).await?;
         let (schema, (vector_names, text_names)) =
             (snapshot.get_schema(), list_searched_fields(request));
@@ -87,14 +91,15 @@ impl HeldSnapshot {
             row_batch_size: execution.get_row_batch_size(),
             vectors: schema.vectors.clone(),
             text,
+            has_session: true,
         });
         let visible_rows = visible_rows.map(<[_]>::to_vec);
-        Ok(Self {
-            snapshot: snapshot.clone(),
-            visible_rows,
-            description,
-            _reservation: reservation,
-        })
+        let (snapshot, (session, queue)) = (snapshot.clone(), PhaseSession::open());
+        let serve_phases = async move {
+            let _reservation = reservation;
+            queue.serve_visible_rows(&snapshot, visible_rows.as_deref()).await
+        };
+        Ok((Self { session, description }, serve_phases.boxed()))
     }
 
     /// Returns the reply to `HoldSnapshot`.
@@ -106,13 +111,6 @@ impl HeldSnapshot {
     #[lantern_runtime::boxed_future]
     pub async fn answer_phase(&self, body: &[u8]) -> Result<Bytes, ApiError> {
         let TenantPhase { vector_field_ids, request } = decode_message(body)?;
-        let budget = MemoryBudget::new(DEFAULT_MEMORY_LIMIT);
-        let mut searcher = PartSearcher::open(&self.snapshot, &budget).await?;
-        searcher.fixed_visible_rows = self.visible_rows.as_deref();
-        let find_own_field = |field: &VectorField| {
-            let own_id: FieldId = vector_field_ids.iter().find(|ids| ids.0 == field.id)?.1;
-            self.snapshot.get_schema().vectors.values().find(|own| own.id == own_id).copied()
-        };
-        run_phase(&searcher, &request, &find_own_field).await
+        self.session.answer_mapped_phase(request, Some(vector_field_ids)).await
     }
 }

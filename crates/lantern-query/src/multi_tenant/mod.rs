@@ -30,11 +30,14 @@ use lantern_snapshot::{RowLocation, Snapshot};
 
 pub use self::held_snapshot::HeldSnapshot;
 use self::held_snapshot::{SnapshotDescription, TenantPhase};
-use self::schema::{FieldIdPairs, combine_schemas, pair_vector_fields};
+pub(crate) use self::schema::FieldIdPairs;
+use self::schema::{combine_schemas, pair_vector_fields};
 use crate::DEFAULT_MEMORY_LIMIT;
 use crate::budget::MemoryBudget;
 use crate::execution::Execution;
-use crate::shards::{RemoteSearcher, Shard, decode_message, encode_message};
+use crate::shards::{
+    PhaseForm, PhaseMessage, RemoteSearcher, Shard, decode_message, encode_message,
+};
 
 /// A request starts at most this often, since each restart follows a change of an owner.
 const MAX_ATTEMPT_COUNT: usize = 4;
@@ -83,14 +86,22 @@ struct TenantSearcher {
     /// It is false only if the hold was refused.
     needs_release: bool,
     vector_field_ids: FieldIdPairs,
+    phase_form: PhaseForm,
 }
 
 impl RemoteSearcher for TenantSearcher {
-    fn send_phase(&self, request: Bytes) -> BoxFuture<'_, Result<Bytes, ApiError>> {
-        let phase = TenantPhase { vector_field_ids: self.vector_field_ids.clone(), request };
-        let operation = TenantOperation::SearchSnapshot { id: self.snapshot_id };
-        let reply = self.connector.call_owner(&self.tenant, operation, encode_message(&phase));
-        Box::pin(async { reply.await.map_err(|error| name_tenant(error, &self.tenant)) })
+    fn send_phase<'a>(
+        &'a self,
+        message: PhaseMessage<'a>,
+    ) -> BoxFuture<'a, Result<Bytes, ApiError>> {
+        Box::pin(async move {
+            let request = message.encode_request(self.phase_form).await?;
+            let phase = TenantPhase { vector_field_ids: self.vector_field_ids.clone(), request };
+            let operation = TenantOperation::SearchSnapshot { id: self.snapshot_id };
+            let reply = self.connector.call_owner(&self.tenant, operation, encode_message(&phase));
+            drop(phase);
+            reply.await.map_err(|error| name_tenant(error, &self.tenant))
+        })
     }
 }
 
@@ -152,7 +163,7 @@ async fn run_attempt(
         tenants.row_batch_size = tenants.row_batch_size.min(description.row_batch_size);
         response.positions.insert(searcher.tenant.clone(), description.position);
         searcher.vector_field_ids = pair_vector_fields(&schema, description);
-        shards.push(Shard { part_indexes: (start..end).collect(), searcher: Box::new(searcher) });
+        shards.push(Shard::new((start..end).collect(), searcher));
     }
     let snapshot = &Snapshot::from_schema(store.clone(), schema);
     let budget = MemoryBudget::new(DEFAULT_MEMORY_LIMIT);
@@ -177,6 +188,7 @@ async fn hold_snapshot(
         snapshot_id: u128::from(id_prefix) << 64,
         needs_release: true,
         vector_field_ids: Vec::new(),
+        phase_form: PhaseForm::Complete,
     };
     let reply = connector.hold_snapshot(name, id_prefix, body).await;
     let is_refusal =
@@ -185,5 +197,8 @@ async fn hold_snapshot(
     let description: SnapshotDescription =
         decode_message(&reply.map_err(|error| name_tenant(error, name))?)?;
     searcher.snapshot_id = description.id;
+    if description.has_session {
+        searcher.phase_form = PhaseForm::Abbreviated;
+    }
     Ok((searcher, description))
 }

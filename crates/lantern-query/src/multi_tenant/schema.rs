@@ -9,7 +9,7 @@ use serde_json::json;
 use super::held_snapshot::SnapshotDescription;
 
 /// For each vector field of a tenant, its id in the combined schema and in the tenant's own.
-pub(super) type FieldIdPairs = Vec<(FieldId, FieldId)>;
+pub(crate) type FieldIdPairs = Vec<(FieldId, FieldId)>;
 
 /// Returns the names of the vector fields and of the text fields that rank or highlight rows.
 pub(super) fn list_searched_fields(request: &QueryRequest) -> (BTreeSet<&str>, BTreeSet<&str>) {

@@ -61,7 +61,7 @@ pub(crate) enum CappedGroups<'a> {
 pub(crate) struct RowSelection<'a> {
     /// The top-level filter, which is the same for all queries of a client's request.
     pub permission_filter: Option<ResolvedFilter<'a>>,
-    /// Each comes with an id that is unique within the search, under which its rows are cached.
+    /// Each comes with an id that is unique within the client request, under which its rows are cached.
     pub conditions: Vec<(u32, RowCondition<'a>)>,
     pub excluded_rows: Vec<RowLocation>,
 }

@@ -4,29 +4,33 @@
 //! long lists are tuples, so that they repeat no field names.
 
 use std::borrow::Cow;
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use lantern_api::{
-    ApiError, Comparison, Condition, Filter, NodeSet, Position, Reachable, TextQuery, VectorQuery,
-    estimate_parsed_bytes, parse_json,
+    ApiError, Comparison, Condition, ErrorCode, Filter, NodeSet, Position, Reachable, TextQuery,
+    VectorQuery, estimate_parsed_bytes, parse_json,
 };
 use lantern_index::text::FieldStatistics;
 use lantern_index::vector::Candidate;
 use lantern_run::{FieldId, Row, VectorField};
-use lantern_scheduler::{Reservation, attach_guard};
+use lantern_scheduler::{MemoryAccount, Reservation, attach_guard};
 use lantern_snapshot::RowLocation;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{Shard, report_malformed_message};
+use super::{PhaseForm, Shard, report_malformed_message};
 use crate::hit::Hit;
 use crate::part_searcher::{
     CappedGroups, FetchReply, PrepareReply, ReachableRows, ResolvedFilter, RowCondition,
     RowSelection, ScoreReply, TextScoring, TextStatistics,
 };
 use crate::vector_search::ScanMode;
+
+/// The id of the top-level filter, which no condition has.
+pub(super) const PERMISSION_FILTER_ID: u32 = u32::MAX;
 
 /// The index of a part within its shard, and an ordinal.
 type WireLocation = (usize, u32);
@@ -35,12 +39,15 @@ pub(super) fn decode_locations(locations: Vec<WireLocation>) -> Vec<RowLocation>
     locations.into_iter().map(|(part_index, ordinal)| RowLocation { part_index, ordinal }).collect()
 }
 
-/// It has only the sides of the search that its phase reads.
 #[derive(Serialize, Deserialize)]
 pub(super) struct PhaseRequest<'a> {
     pub vector: Option<(Cow<'a, VectorQuery>, ScanMode)>,
     pub text: Option<Cow<'a, TextQuery>>,
     pub phase: Phase,
+    /// The phases with one index have the same `vector` and `text`. It is `None` in a fetch, and in
+    /// the phases of release 0.4.0, which have only the sides that they read.
+    #[serde(default)]
+    pub search_index: Option<usize>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,7 +68,7 @@ pub(super) enum Phase {
 }
 
 impl Phase {
-    /// Returns the memory that the filters of this phase take once they are decoded.
+    /// Returns the memory that the decoded conditions of this phase take outside [`DecodedFilters`].
     pub fn estimate_filter_bytes(&self) -> usize {
         match self {
             Self::Prepare { selection, element_matches, .. } => {
@@ -218,6 +225,7 @@ impl WireFilter {
     }
 }
 
+/// It has no nodes if the phase omits it.
 #[derive(Serialize, Deserialize)]
 struct WireResolvedFilter {
     filter: WireFilter,
@@ -228,10 +236,37 @@ struct WireResolvedFilter {
 struct OwnedFilter {
     filter: Filter,
     reachable_rows: Vec<ReachableRows>,
+    _reservation: Reservation,
+}
+
+/// The filters that a session has received, by id.
+#[derive(Default)]
+pub(super) struct DecodedFilters(Mutex<BTreeMap<u32, Arc<OwnedFilter>>>);
+
+impl DecodedFilters {
+    fn find_or_decode(
+        &self,
+        id: u32,
+        wire: WireResolvedFilter,
+    ) -> Result<Arc<OwnedFilter>, ApiError> {
+        let lock_filters = || self.0.lock().expect("no holder of the lock panics");
+        if let Some(filter) = lock_filters().get(&id) {
+            return Ok(filter.clone());
+        } else if wire.filter.0.is_empty() {
+            let message = format!("the session of the search has not received filter {id}");
+            return Err(ApiError::new(ErrorCode::SnapshotExpired, message));
+        }
+        let filter = Arc::new(wire.decode()?);
+        lock_filters().insert(id, filter.clone());
+        Ok(filter)
+    }
 }
 
 impl WireResolvedFilter {
-    fn new(shard: &Shard, resolved: ResolvedFilter) -> Self {
+    fn new(shard: &Shard, id: u32, resolved: ResolvedFilter, form: PhaseForm) -> Self {
+        if shard.is_filter_omitted(id, form) {
+            return Self { filter: WireFilter(Vec::new()), reachable_rows: Vec::new() };
+        }
         let encode_rows = |rows: &ReachableRows| {
             let encode_part = |&part_index: &usize| {
                 let mut bytes = Vec::new();
@@ -245,10 +280,13 @@ impl WireResolvedFilter {
     }
 
     fn decode(self) -> Result<OwnedFilter, ApiError> {
+        let bitmap_bytes: usize = self.reachable_rows.iter().flatten().map(Bytes::len).sum();
+        let _reservation = MemoryAccount::get_current()
+            .reserve_bytes(self.filter.estimate_decoded_bytes() + bitmap_bytes)?;
         let decode_part = |bytes: &Bytes| RoaringBitmap::deserialize_from(&bytes[..]);
         let rows = self.reachable_rows.iter().map(|parts| parts.iter().map(decode_part).collect());
         let reachable_rows = rows.collect::<Result<_, _>>().map_err(report_malformed_message)?;
-        Ok(OwnedFilter { filter: self.filter.decode()?, reachable_rows })
+        Ok(OwnedFilter { filter: self.filter.decode()?, reachable_rows, _reservation })
     }
 }
 
@@ -266,7 +304,7 @@ enum WireRowCondition {
 }
 
 enum OwnedRowCondition {
-    Filter(OwnedFilter),
+    Filter(Arc<OwnedFilter>),
     OutsideScalars { path: String, values: Vec<Value> },
     OutsideScalarSets { path: String, sets: Vec<Vec<Vec<u8>>> },
 }
@@ -275,20 +313,23 @@ enum OwnedRowCondition {
 pub(super) struct WireSelection {
     permission_filter: Option<WireResolvedFilter>,
     conditions: Vec<WireRowCondition>,
+    /// The id of each of `conditions`. A phase has them if it has a `search_index`.
+    #[serde(default)]
+    condition_ids: Vec<u32>,
     excluded_rows: Vec<WireLocation>,
 }
 
 pub(super) struct OwnedSelection {
-    permission_filter: Option<OwnedFilter>,
-    conditions: Vec<OwnedRowCondition>,
+    permission_filter: Option<Arc<OwnedFilter>>,
+    conditions: Vec<(u32, OwnedRowCondition)>,
     excluded_rows: Vec<RowLocation>,
 }
 
 impl WireSelection {
-    pub fn new(shard: &Shard, selection: &RowSelection) -> Self {
-        let encode_filter = |filter| WireResolvedFilter::new(shard, filter);
-        let conditions = selection.conditions.iter().map(|(_, condition)| match *condition {
-            RowCondition::Filter(filter) => WireRowCondition::Filter(encode_filter(filter)),
+    pub fn new(shard: &Shard, selection: &RowSelection, form: PhaseForm) -> Self {
+        let encode_filter = |id, filter| WireResolvedFilter::new(shard, id, filter, form);
+        let conditions = selection.conditions.iter().map(|&(id, condition)| match condition {
+            RowCondition::Filter(filter) => WireRowCondition::Filter(encode_filter(id, filter)),
             RowCondition::OutsideGroups { path, groups: CappedGroups::Scalars(values) } => {
                 WireRowCondition::OutsideScalars {
                     path: path.into(),
@@ -301,39 +342,41 @@ impl WireSelection {
         });
         Self {
             conditions: conditions.collect(),
-            permission_filter: selection.permission_filter.map(encode_filter),
+            condition_ids: selection.conditions.iter().map(|(id, _)| *id).collect(),
+            permission_filter: (selection.permission_filter)
+                .map(|filter| encode_filter(PERMISSION_FILTER_ID, filter)),
             excluded_rows: shard.encode_locations(&selection.excluded_rows),
         }
     }
 
     fn estimate_decoded_bytes(&self) -> usize {
-        let estimate_filter = |resolved: &WireResolvedFilter| {
-            let bitmaps = resolved.reachable_rows.iter().flatten();
-            resolved.filter.estimate_decoded_bytes() + bitmaps.map(Bytes::len).sum::<usize>()
-        };
         let conditions = self.conditions.iter().map(|condition| match condition {
-            WireRowCondition::Filter(filter) => estimate_filter(filter),
             WireRowCondition::OutsideScalars { values, .. } => estimate_operand_bytes(values),
-            WireRowCondition::OutsideScalarSets { .. } => 0,
+            WireRowCondition::Filter(_) | WireRowCondition::OutsideScalarSets { .. } => 0,
         });
-        conditions.chain(self.permission_filter.iter().map(estimate_filter)).sum()
+        conditions.sum()
     }
 
-    pub fn decode(self) -> Result<OwnedSelection, ApiError> {
-        let conditions = self.conditions.into_iter().map(|condition| {
-            Ok(match condition {
-                WireRowCondition::Filter(filter) => OwnedRowCondition::Filter(filter.decode()?),
+    pub fn decode(self, filters: &DecodedFilters) -> Result<OwnedSelection, ApiError> {
+        let ids = self.condition_ids.into_iter().chain(0..);
+        let conditions = self.conditions.into_iter().zip(ids).map(|(condition, id)| {
+            let condition = match condition {
+                WireRowCondition::Filter(filter) => {
+                    OwnedRowCondition::Filter(filters.find_or_decode(id, filter)?)
+                }
                 WireRowCondition::OutsideScalars { path, values } => {
                     OwnedRowCondition::OutsideScalars { path, values: decode_values(values)? }
                 }
                 WireRowCondition::OutsideScalarSets { path, sets } => {
                     OwnedRowCondition::OutsideScalarSets { path, sets }
                 }
-            })
+            };
+            Ok((id, condition))
         });
+        let decode_permissions = |filter| filters.find_or_decode(PERMISSION_FILTER_ID, filter);
         Ok(OwnedSelection {
             conditions: conditions.collect::<Result<_, ApiError>>()?,
-            permission_filter: self.permission_filter.map(|filter| filter.decode()).transpose()?,
+            permission_filter: self.permission_filter.map(decode_permissions).transpose()?,
             excluded_rows: decode_locations(self.excluded_rows),
         })
     }
@@ -341,7 +384,7 @@ impl WireSelection {
 
 impl OwnedSelection {
     pub fn as_selection(&self) -> RowSelection<'_> {
-        let conditions = self.conditions.iter().map(|condition| match condition {
+        let conditions = self.conditions.iter().map(|(_, condition)| match condition {
             OwnedRowCondition::Filter(filter) => RowCondition::Filter(filter.as_resolved()),
             OwnedRowCondition::OutsideScalars { path, values } => {
                 RowCondition::OutsideGroups { path, groups: CappedGroups::Scalars(values) }
@@ -351,8 +394,8 @@ impl OwnedSelection {
             }
         });
         RowSelection {
-            permission_filter: self.permission_filter.as_ref().map(OwnedFilter::as_resolved),
-            conditions: (0..).zip(conditions).collect(),
+            permission_filter: self.permission_filter.as_deref().map(OwnedFilter::as_resolved),
+            conditions: self.conditions.iter().map(|(id, _)| *id).zip(conditions).collect(),
             excluded_rows: self.excluded_rows.clone(),
         }
     }
@@ -388,10 +431,10 @@ pub(super) struct WireTextScoring {
 }
 
 impl WireTextScoring {
-    pub fn new(shard: &Shard, scoring: TextScoring) -> Self {
+    pub fn new(shard: &Shard, scoring: TextScoring, form: PhaseForm) -> Self {
         Self {
             statistics: WireStatistics::new(scoring.statistics),
-            selection: WireSelection::new(shard, scoring.selection),
+            selection: WireSelection::new(shard, scoring.selection, form),
             limit: scoring.limit,
             exact_bonus: scoring.exact_bonus,
         }

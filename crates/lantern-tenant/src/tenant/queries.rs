@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lantern_api::{ApiError, QueryRequest, QueryResponse};
-use lantern_scheduler::{Class, TaskSize, WorkContext};
+use lantern_scheduler::{Class, WorkContext};
 
 use super::Tenant;
 use crate::{
@@ -46,13 +46,9 @@ impl Tenant {
     /// this needs no proof of ownership.
     #[lantern_runtime::boxed_future]
     pub async fn search_snapshot(&self, id: u128, body: Bytes) -> Result<Bytes> {
-        let (snapshot, log) =
-            (self.engine.reads.held_snapshots.find_snapshot(id)?, self.engine.log.clone());
-        let search = async move {
-            let result = snapshot.answer_phase(&body).await.map_err(Into::into);
-            crate::error::verify_corruption(&log, result).await
-        };
-        self.engine.scope.spawn_request_task(Class::Query, TaskSize::Unbounded, search).await
+        let snapshot = self.engine.reads.held_snapshots.find_snapshot(id)?;
+        let result = snapshot.answer_phase(&body).await.map_err(Into::into);
+        crate::error::verify_corruption(&self.engine.log, result).await
     }
 
     /// Releases the snapshots whose id has the same upper half as `id`.

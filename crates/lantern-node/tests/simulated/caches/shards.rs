@@ -1,5 +1,7 @@
 //! A tenant whose index is several times one node's cache answers like a copy on one large node.
 
+mod parity;
+
 use std::{cell::Cell, time::Duration};
 
 use lantern_api::TenantOperation::{
