@@ -11,4 +11,4 @@
 **Rows of 0.4.0.** Nothing in them names the store after a drop, and a deletion by filter still took them for its own. To keep them would undo [an earlier fix](langchain-delete-kept-rows-without-vector.md), so that deletion now raises `ValueError`
 and changes nothing. A tenant that has never dropped a field has no such row, and gets no error. The third case of the second test deleted the other store's document before this.
 
-**Cost.** Each row has one more field. A store with a new `vector_field` cannot replace the documents of the old one by id, even after a drop.
+**Cost.** Each row has one more field.

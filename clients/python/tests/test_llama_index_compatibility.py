@@ -89,6 +89,7 @@ def test_stores_update_every_row_and_edge_in_place(tenant, old_content):
     write_content(tenant)
     content = read_content(tenant)
     assert all(isinstance(row.pop("_list_keys"), list) for row in content["rows"])
+    assert [row["id"] for row in content["rows"] if row.pop("_omits_embedding", False)] == [LEASE.id]
     assert content == old_content
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 from langchain_core.embeddings import DeterministicFakeEmbedding
-from llama_index.core.graph_stores import EntityNode
+from llama_index.core.graph_stores import ChunkNode, EntityNode
 from llama_index.core.schema import TextNode
 from llama_index.core.vector_stores import VectorStoreQuery
 
@@ -221,3 +221,54 @@ def test_langchain_store_searches_the_documents_that_were_given_its_vector(tenan
     store = langchain.LanternVectorStore(tenant, EMBEDDINGS, vector_field="image")
     tenant.commit(Transaction().patch("a", {"image": [1, 0]}))
     assert [document.id for document in store.similarity_search("b", hybrid=True)] == ["a"]
+
+
+def test_langchain_store_with_a_new_vector_field_takes_over_documents_by_id(tenant):
+    LangChainStore(tenant).add_ids(["a", "b", "c"])
+    langchain.LanternVectorStore(tenant, EMBEDDINGS, vector_field="image").add_texts(["d"], ids=["d"])
+    tenant.commit(Transaction().patch("c", {"image": [1, 0]}))
+    tenant.drop_field("embedding")
+    store = langchain.LanternVectorStore(tenant, EMBEDDINGS, vector_field="embedding_2")
+    store.add_texts(["new"], ids=["a"])
+    store.delete(["b", "c", "d"])
+    for row_id in "cd":
+        with pytest.raises(ValueError, match="belongs to a row that is not this store's"):
+            store.add_texts(["new"], ids=[row_id])
+    texts = {row_id: fields["text"] for row_id, fields in read_fields(tenant).items()}
+    assert texts == {"a": "new", "c": "c", "d": "d"}
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+@pytest.mark.parametrize("is_negated", [False, True])
+def test_deletion_in_several_commits_does_not_change_its_own_traversal(tenant, monkeypatch, has_ids, is_negated):
+    monkeypatch.setattr("lantern_client._store_rows.MAX_ID_COUNT", 2)
+    ids, store = ["book", "chapter", "page:1", "page:2", "unrelated"], LangChainStore(tenant)
+    store.add_ids(ids)
+    edges = [("project", "book"), ("book", "chapter"), ("chapter", "page:1"), ("chapter", "page:2")]
+    tenant.load([{"id": "project"}], edges=[{"source": start, "label": "has", "target": end} for start, end in edges])
+    filter = {"$reachable": {"start": ["project"], "steps": [{"label": "has", "max_depth": 3}]}}
+    if is_negated:
+        filter = {"$or": [{"$id": "book"}, {"$not": filter}]}
+    store.store.delete(ids if has_ids else None, filter=filter)
+    expected_ids = ["chapter", "page:1", "page:2", "project"] if is_negated else ["project", "unrelated"]
+    assert list(read_fields(tenant)) == expected_ids
+
+
+def test_entity_search_fails_until_every_dropped_vector_is_replaced(tenant):
+    store, query = LanternPropertyGraphStore(tenant), VectorStoreQuery([1, 0, 0], 10)
+    store.upsert_nodes([EntityNode(name="old", embedding=[1, 0]), EntityNode(name="without a vector")])
+    tenant.drop_field("embedding")
+    store.upsert_nodes([EntityNode(name="new", embedding=[1, 1, 0])])
+    with pytest.raises(ValueError, match="the entity 'old' has no vector"):
+        store.vector_query(query)
+    store.upsert_nodes([EntityNode(name="old", embedding=[1, 0, 0])])
+    assert [node.id for node in store.vector_query(query)[0]] == ["old", "new"]
+
+
+def test_entity_search_fails_if_only_chunks_have_vectors(tenant):
+    store, query = LanternPropertyGraphStore(tenant), VectorStoreQuery([1, 0], 10)
+    store.upsert_nodes([ChunkNode(text="chunk", embedding=[1, 0])])
+    assert store.vector_query(query) == ([], [])
+    store.upsert_nodes([EntityNode(name="entity")])
+    with pytest.raises(ValueError, match="supports_vector_queries"):
+        store.vector_query(query)

@@ -6,7 +6,7 @@ neither replaces nor deletes another's row, even one that was written a moment e
 """
 
 import contextlib
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from ._blocking import Tenant
@@ -46,6 +46,19 @@ def exclude_other_stores(vector_field: str) -> Filter:
     return {
         "$not": LLAMA_INDEX_ROWS,
         "$or": [{OWNER_FIELD: vector_field}, {OWNER_FIELD: {"$exists": False}}, {vector_field: {"$exists": True}}],
+    }
+
+
+def match_orphaned_rows(vector_fields: Collection[str]) -> Filter:
+    """Returns the filter of the rows of LangChain stores whose vector field is no longer among `vector_fields`.
+
+    A store with another vector field may be their successor after a change of the model, or may be unrelated. So it
+    replaces and deletes such a row only if a call names its id.
+    """
+    return {
+        "$not": LLAMA_INDEX_ROWS,
+        OWNER_FIELD: {"$exists": True, "$nin": sorted(vector_fields)},
+        **{name: {"$exists": False} for name in vector_fields},
     }
 
 
@@ -125,8 +138,12 @@ class StoreWriter:
 
     def delete_rows(self, filter: Filter, ids: Iterable[str]) -> None:
         """Deletes the rows among `ids` that match `filter`, which includes the owner filter, with their edges."""
-        for batch in split_ids(ids):
-            self._commit_transaction(Transaction().delete_where(_restrict_filter(filter, batch), max_rows=len(batch)))
+        batches = list(split_ids(ids))
+        # A commit deletes edges, so it would change what a traversal in the filter of the next one reaches.
+        filters = [filter if len(batches) == 1 else self._resolve_traversals(filter, batch) for batch in batches]
+        for batch, batch_filter in zip(batches, filters, strict=True):
+            selection = _restrict_filter(batch_filter, batch)
+            self._commit_transaction(Transaction().delete_where(selection, max_rows=len(batch)))
 
     def delete_edges(self, keys: Sequence[tuple[str, str, str]]) -> None:
         """Each key has the source, the label and the target of one edge."""
@@ -135,6 +152,19 @@ class StoreWriter:
             for source, label, target in keys[start : start + MAX_ID_COUNT]:
                 transaction.delete_edges(source=source, label=label, target=target)
             self._commit_transaction(transaction)
+
+    def _resolve_traversals(self, filter: Filter, ids: list[str]) -> Filter:
+        """Replaces each `$reachable` in `filter` with those of `ids` that it matches now."""
+        resolved = dict(filter)
+        if "$not" in filter:
+            resolved["$not"] = self._resolve_traversals(filter["$not"], ids)
+        for key in filter.keys() & {"$and", "$or"}:
+            resolved[key] = [self._resolve_traversals(member, ids) for member in filter[key]]
+        if "$reachable" not in filter:
+            return resolved
+        rows = read_rows(self._tenant, {"$reachable": resolved.pop("$reachable")}, ids, [])
+        reached_ids = [row["id"] for row in rows]
+        return _restrict_filter(resolved, reached_ids) if resolved else {"$id": {"$in": reached_ids}}
 
     def _commit_transaction(self, transaction: Transaction) -> None:
         try:

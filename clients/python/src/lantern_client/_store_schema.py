@@ -7,6 +7,7 @@ declarations that change something, because a `PUT` replaces a pending declarati
 from typing import Any
 
 from ._blocking import Tenant
+from ._sessions import VectorFields
 from .errors import LanternError
 from .types import Schema, TenantDescription, VectorField
 
@@ -23,6 +24,10 @@ class StoreSchema:
         self._active_schema: Schema = {"vectors": {}, "text": {}}
         # The incarnation, the drop generation and the vector fields at a time before `_active_schema` was read.
         self._cached_generation: tuple[object, ...] = ()
+        # Whether the lookup of the last vector search showed a drop of a field, or a change of the tenant's settings.
+        self.has_dropped_field = False
+        # The active and pending vector fields, after the lookup that preceded their read.
+        self._cached_names: tuple[VectorFields, set[str]] | None = None
 
     def declare_fields(
         self, vector: VectorField | None, *, language: str | None = None, default_language: str = DEFAULT_LANGUAGE
@@ -57,9 +62,16 @@ class StoreSchema:
         """Returns the names of the tenant's active and pending vector fields."""
         return set(self._record_description(self._tenant.describe())["vectors"])
 
+    def load_vector_fields(self, lookup: VectorFields) -> set[str]:
+        """Like `read_vector_fields`, but cached until `lookup` changes, which a pending declaration causes too."""
+        if self._cached_names is None or self._cached_names[0] != lookup:
+            self._cached_names = lookup, self.read_vector_fields()
+        return self._cached_names[1]
+
     def load_active_schema(self) -> Schema:
         """Returns the present schema for a vector search. A lookup, which needs no bucket request, checks the cache."""
         lookup = self._tenant._look_up_incarnation()
+        self.has_dropped_field = bool(lookup.get("vector_fields_generation"))
         generation = tuple(lookup.get(key) for key in ("incarnation", "vector_fields_generation", "vector_fields"))
         if generation != self._cached_generation or self._vector_field not in self._active_schema["vectors"]:
             pending_names = self.read_vector_fields() - self._active_schema["vectors"].keys()

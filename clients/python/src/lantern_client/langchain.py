@@ -24,6 +24,7 @@ from ._store_rows import (
     count_rows,
     exclude_other_stores,
     has_llama_index_fields,
+    match_orphaned_rows,
     read_rows,
     reject_arguments,
     sample_rows,
@@ -171,7 +172,7 @@ class LanternVectorStore(VectorStore):
         documents = [(self._tenant.name, self._vector_field, fields) for fields in rows]
         # By document index, the generated ids in a commit with an unknown outcome, of this call or an earlier one.
         unconfirmed_ids: dict[int, UnconfirmedId] = {}
-        saved_count = 0
+        saved_count, id_filter = 0, self._create_id_filter(writer)
         try:
             may_have_committed = functools.cache(self._may_have_committed)
             for index, document in enumerate(documents):
@@ -189,7 +190,7 @@ class LanternVectorStore(VectorStore):
                 for index in new_indexes:
                     unconfirmed_ids[index] = UnconfirmedId(row_ids[index], request_id)
                 try:
-                    writer.upsert_rows(self._owner_filter, batch, request_id)
+                    writer.upsert_rows(id_filter, batch, request_id)
                 except LanternError as error:
                     error.details["ids"] = row_ids
                     if error.outcome == "unknown":
@@ -220,7 +221,8 @@ class LanternVectorStore(VectorStore):
             raise ValueError("delete() needs either delete_all=True, or else ids or a filter that is not empty")
         ids = None if ids is None else collect_ids(ids)
         writer = StoreWriter(self._tenant)
-        selection = self._owner_filter if delete_all or filter is None else {"$and": [self._owner_filter, filter]}
+        owner_filter = self._owner_filter if ids is None else self._create_id_filter(writer)
+        selection = owner_filter if delete_all or filter is None else {"$and": [owner_filter, filter]}
         if ids is None:
             writer.commit_barrier(selection)
             selection = self._exclude_unmarked_rows(selection, delete_all, writer.commits.generation.generation)
@@ -349,6 +351,19 @@ class LanternVectorStore(VectorStore):
     def _check_vector_field(self, vector_fields: Collection[str]) -> None:
         if self._vector_field not in vector_fields:
             raise ValueError(f"vector_field is {self._vector_field!r}, expected one of {sorted(vector_fields)}")
+
+    def _create_id_filter(self, writer: StoreWriter) -> Filter:
+        """Returns the filter of the rows that `writer` may replace or delete if the caller names their ids."""
+        if not writer.commits.generation.generation:
+            return self._owner_filter
+        try:
+            orphaned_rows = match_orphaned_rows(self._schema.load_vector_fields(writer.commits.generation))
+        except LanternError as error:
+            if error.code != "forbidden":
+                raise
+            # Without the `read` scope, a dropped field cannot be told from a pending one.
+            return self._owner_filter
+        return {"$or": [self._owner_filter, {"$and": [{self._text_field: {"$exists": True}}, orphaned_rows]}]}
 
     def _exclude_unmarked_rows(self, selection: Filter, delete_all: bool, drop_generation: int | None) -> Filter:
         """Restricts a deletion without ids among the rows that have neither `OWNER_FIELD` nor this store's vector.

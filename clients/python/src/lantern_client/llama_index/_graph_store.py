@@ -16,10 +16,21 @@ from llama_index.core.graph_stores.types import (
 from llama_index.core.vector_stores.types import VectorStoreQuery
 
 from .._blocking import Tenant
-from .._store_rows import GRAPH_NODE_ROWS, MAX_ID_COUNT, collect_ids, read_rows, reject_arguments, split_ids
+from .._store_rows import (
+    GRAPH_NODE_ROWS,
+    MAX_ID_COUNT,
+    collect_ids,
+    read_rows,
+    reject_arguments,
+    sample_rows,
+    split_ids,
+)
 from ..types import Edge, EdgesQuery, Filter, Row
 from ._filters import create_property_filter
-from ._row_store import TEXT_FIELD, VECTOR_FIELD, NewRow, RowStore
+from ._row_store import TEXT_FIELD, TEXT_MODES, VECTOR_FIELD, NewRow, RowStore
+
+# An entity that is written without a vector has this field, which tells it from one whose vector was dropped.
+OMITTED_VECTOR_FIELD = "_omits_embedding"
 
 
 class LanternPropertyGraphStore(PropertyGraphStore):
@@ -126,6 +137,8 @@ class LanternPropertyGraphStore(PropertyGraphStore):
         if query.node_ids is not None:
             filters.append({"$id": {"$in": query.node_ids}})
         rows, similarities = self._rows.search_rows(query, conversion, filters)
+        if query.mode not in TEXT_MODES:
+            self._check_entity_vectors([conversion.filter, *filters], has_results=bool(rows))
         return [_decode_node(row) for row in rows], similarities
 
     async def avector_query(self, query: VectorStoreQuery, **kwargs: Any) -> tuple[list[LabelledNode], list[float]]:
@@ -133,6 +146,29 @@ class LanternPropertyGraphStore(PropertyGraphStore):
 
     def structured_query(self, query: str, param_map: dict[str, Any] | None = None) -> Any:
         raise NotImplementedError("Lantern has no query language; send a traversal with client.query()")
+
+    def _check_entity_vectors(self, filters: list[Filter], has_results: bool) -> None:
+        """Raises an error if a vector search has skipped entities that match `filters`, and that should have a vector.
+
+        `PropertyGraphIndex` embeds no entity that the store already has, so it never replaces a dropped vector. With a
+        `vector_store` it writes every entity without a vector, but its retriever still searches this store.
+        """
+
+        def find_id(*members: Filter) -> str | None:
+            return next((row["id"] for row in sample_rows(self.client, self._rows.create_filter(*members), 1)), None)
+
+        lost_vector: Filter = {name: {"$exists": False} for name in (VECTOR_FIELD, OMITTED_VECTOR_FIELD)}
+        if self._rows.schema.has_dropped_field and (node_id := find_id(*filters, lost_vector)) is not None:
+            raise ValueError(
+                f"the entity {node_id!r} has no vector, which a drop of the field may have removed; pass the entities "
+                "with their embeddings to upsert_nodes(), or build the index in a new tenant"
+            )
+        has_vector: Filter = {"node_type": "entity", VECTOR_FIELD: {"$exists": True}}
+        if not has_results and find_id(*filters) is not None and find_id(has_vector) is None:
+            raise ValueError(
+                "no entity has a vector; if the index has a vector_store, set supports_vector_queries of this store "
+                "to False before you build it"
+            )
 
     def _select_edges(
         self,
@@ -267,6 +303,7 @@ def _encode_node(node: LabelledNode) -> NewRow:
         TEXT_FIELD: node.name if isinstance(node, EntityNode) else node.text,
         "properties": node.properties,
         VECTOR_FIELD: node.embedding,
+        **({OMITTED_VECTOR_FIELD: True} if isinstance(node, EntityNode) and node.embedding is None else {}),
     }
 
 

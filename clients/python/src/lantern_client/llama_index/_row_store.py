@@ -35,8 +35,8 @@ class RowStore:
         self._metadata_field = metadata_field
         self._owner_filter = owner_filter
         self._language = language
-        self._schema = StoreSchema(tenant, TEXT_FIELD, VECTOR_FIELD)
-        self._schema.declare_fields(None, default_language=language)
+        self.schema = StoreSchema(tenant, TEXT_FIELD, VECTOR_FIELD)
+        self.schema.declare_fields(None, default_language=language)
 
     def upsert_rows(self, rows: Sequence[NewRow]) -> None:
         """The first row with a vector decides the dimensions of a new vector field."""
@@ -44,7 +44,7 @@ class RowStore:
         writer = StoreWriter(self.tenant)
         vector = next((fields[VECTOR_FIELD] for _, fields in rows if fields[VECTOR_FIELD] is not None), None)
         if vector is not None and VECTOR_FIELD not in writer.commits.generation.names:
-            self._schema.declare_fields({"dimensions": len(vector)}, default_language=self._language)
+            self.schema.declare_fields({"dimensions": len(vector)}, default_language=self._language)
             writer = StoreWriter(self.tenant)
         saved_count = 0
         for batch in batches:
@@ -128,7 +128,7 @@ class RowStore:
 
     def _find_metric(self) -> Metric | None:
         """Returns `None` while no process has declared the vector field."""
-        declaration = self._schema.load_active_schema()["vectors"].get(VECTOR_FIELD)
+        declaration = self.schema.load_active_schema()["vectors"].get(VECTOR_FIELD)
         return None if declaration is None else declaration["metric"]
 
 
