@@ -91,6 +91,44 @@ def test_label_applies_to_the_edges_after_rows(import_text):
     assert import_text(text, "--label=cites", "--id-key=id") == {"1": {"source": "web"}, ("1", "2"): {}}
 
 
+@pytest.mark.parametrize("key", ["2026-03-04 05:06:07", "2026/03/04", "2301.1", "true"])
+def test_edge_keys_keep_their_text_beside_rows(import_text, key):
+    text = f"id,Source,Target,Label\n{key},,,3\n,{key},{key},next\n"
+    assert import_text(text, "--id-key=id") == {key: {"Label": 3}, (key, key): {}}
+
+
+@pytest.mark.parametrize("key", ["NA", "2.0"])
+def test_missing_or_formatted_key_of_an_edge_beside_rows_needs_a_column_type(import_text, run_command, key):
+    text = f"id,source,target,label\n1,,NA,\n,1,{key},next\n"
+    assert f'line 3: "{key}" in key column "target"' in get_error(import_text, text, "--id-key=id")
+    assert not read_records(run_command)
+
+
+def test_edge_whose_label_key_is_absent_does_not_replace_a_row(import_text, run_command):
+    rows = import_text("id,body\n1,paper\n")
+    text = '{"id": 1, "source": 1, "target": 2}\n{"id": 2, "source": 1, "target": 3, "label": "cites"}'
+    assert "--id-key none if it is an edge" in get_error(import_text, text, name="edges.jsonl")
+    assert read_records(run_command) == rows
+
+
+def test_misspelled_id_key_does_not_make_edges_of_rows(import_text, run_command):
+    text = "pair_id,source,target,label\n1,Haus,house,correct\n2,Haus,house,correct\n"
+    assert "all valid records are edges" in get_error(import_text, text, "--id-key=pairid")
+    assert not read_records(run_command)
+    assert import_text("source,target,label\n1,2,cites\n", "--id-key=pair_id") == {("1", "2"): {}}
+
+
+@pytest.mark.parametrize("key", ["Null", "NAN"])
+def test_repeated_missing_value_in_another_letter_case_merges_no_records(import_text, key):
+    assert f'line 4: "{key}" in key column "id"' in get_error(import_text, f"id,a\n{key},1\nb,2\n{key},3\n")
+
+
+def test_escaped_quote_does_not_make_unrelated_quotes_merge_records(import_text):
+    text = 'id\ttitle\n1\t""""\n2\t"We\n3\tplan\n4\t5"\n'
+    assert "a quote is ambiguous" in get_error(import_text, text, name="table.tsv")
+    assert import_text(text, "--quoting=none", name="table.tsv").keys() == set("1234")
+
+
 def test_edge_keys_keep_their_text_beside_a_skipped_id(import_text):
     text = "id,source,target\n1,2024/01/02,t\n"
     assert import_text(text, "--label=cites", "--column-type=id=skip") == {("2024/01/02", "t"): {}}

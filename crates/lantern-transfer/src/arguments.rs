@@ -83,6 +83,12 @@ impl ImportArguments {
         self.id_key.as_deref().unwrap_or("id")
     }
 
+    /// Returns the `--column-type` of the column `name`, in any letter case.
+    pub(crate) fn find_type_flag(&self, name: &str) -> Option<ColumnType> {
+        let mut flags = self.column_type.iter();
+        flags.find(|(other, _)| other.eq_ignore_ascii_case(name)).map(|(_, flag)| *flag)
+    }
+
     /// Returns whether `--text` or `--vector` declares the field `name`.
     pub(crate) fn has_field_flag(&self, name: &str) -> bool {
         self.text.iter().any(|(text_name, _)| text_name == name)

@@ -1,4 +1,5 @@
-//! The checks that the declared fields of an import occur in its rows, and that `--label` has an edge.
+//! The checks that the declared fields of an import occur in its rows, that `--label` has an edge,
+//! and that `--id-key` has a row.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +8,7 @@ use lantern_api::{Operation, Schema, abbreviate_text, visit_text_values};
 
 use crate::{
     batch::{ConvertedRecord, convert_record},
-    source::Dataset,
+    source::{Dataset, Record},
 };
 
 /// Bounds the keys that are collected for the error message.
@@ -101,6 +102,43 @@ pub(crate) fn check_label_flag(dataset: &Dataset) -> Result<()> {
         dataset.arguments.get_id_key(),
         describe_first_error(first_error)
     )
+}
+
+/// With an `--id-key` other than `none`, reads `dataset` until a valid row has been seen. Under a
+/// misspelled key, the rows of a table with a source, a target and a label would be merged as edges.
+pub(crate) fn check_id_key_flag(dataset: &Dataset) -> Result<()> {
+    let arguments = &dataset.arguments;
+    let Some(id_key) = arguments.id_key.as_ref().filter(|key| !key.eq_ignore_ascii_case("none"))
+    else {
+        return Ok(());
+    };
+    let (mut is_settled, mut field_name) = (arguments.label.is_some(), None);
+    // The import itself reports the errors of the reader and of records.
+    _ = dataset.read_chunks(|file, chunk| {
+        for (location, record) in (chunk.parse_records)() {
+            is_settled |= matches!(record, Ok(Record::Operation(_)));
+            let record = record.and_then(|record| convert_record(record, file, location, dataset));
+            match record.map(|record| record.operation) {
+                // An edge without fields has no column that could be the id. Its file may repeat the
+                // flags of the file of rows.
+                Ok(Operation::UpsertEdge(edge)) => {
+                    field_name = field_name.take().or_else(|| edge.fields.keys().next().cloned());
+                }
+                Ok(_) => is_settled = true,
+                Err(_) => {}
+            }
+            ensure!(!is_settled, "the check has passed");
+        }
+        Ok(())
+    });
+    match field_name.filter(|_| !is_settled) {
+        None => Ok(()),
+        Some(name) => bail!(
+            "--id-key is {id_key:?}, but all valid records are edges, with fields such as {:?}, so \
+             nothing was imported; correct --id-key if they are rows, or pass --id-key none",
+            abbreviate_text(&name)
+        ),
+    }
 }
 
 fn describe_first_error(first_error: Option<anyhow::Error>) -> String {

@@ -17,7 +17,7 @@ use crate::{
     ImportArguments,
     batch::{Batch, EncodedChunk, encode_chunk},
     commit_window::CommitWindow,
-    declarations::{check_declared_fields, check_label_flag},
+    declarations::{check_declared_fields, check_id_key_flag, check_label_flag},
     overload::OverloadRetries,
     resumption::{BatchRequest, ImportIdentity, RESTART_ADVICE},
     source::{Dataset, list_files, read_export_schema},
@@ -109,6 +109,7 @@ async fn prepare_import(
     let dataset = Arc::new(Dataset::scan_files(files, arguments, schema)?);
     check_declared_fields(&dataset, &declared_schema, &existing_schema)?;
     check_label_flag(&dataset)?;
+    check_id_key_flag(&dataset)?;
     let row_count = description.as_ref().map_or(0, |description| description.row_count);
     if row_count > 0 && dataset.arguments.generate_ids {
         check_legacy_types(tenant, dataset.clone(), row_count).await?;

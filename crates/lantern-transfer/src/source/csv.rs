@@ -10,6 +10,7 @@ use super::{
     Chunk, ChunkBuilder, ChunkSink, ColumnType, ColumnTypes, InputFile, LegacyReadings, Location,
     Record, decode_utf8,
     dialect::{Dialect, format_default_name},
+    edge_cells::EdgeCells,
     inference::TableInference,
     key_cells::KeyColumn,
     quoting::{DoubleQuoteEvidence, EscapeEvidence},
@@ -22,6 +23,7 @@ use crate::{ImportArguments, batch::EDGE_KEYS};
 pub(super) struct CsvTable {
     dialect: Dialect,
     pub(super) column_names: Vec<String>,
+    edge_cells: EdgeCells,
     /// With `--generate-ids`, the columns as this file alone gives them.
     id_columns: Vec<(String, ColumnType)>,
     /// With `--generate-ids`, the names that releases up to format 3 gave the columns.
@@ -47,21 +49,15 @@ impl CsvTable {
     ) -> Result<Option<Self>> {
         let Some(mut dialect) = Dialect::detect_in_file(file, arguments)? else { return Ok(None) };
         let has_column = |name| dialect.header.has_cell(name);
-        let find_type_flag = |name: &str| {
-            let mut flags = arguments.column_type.iter();
-            flags.find(|(other, _)| other.eq_ignore_ascii_case(name)).map(|(_, flag)| *flag)
-        };
         let id_key = arguments.get_id_key();
         // Generated ids depend on the key names, so no `--column-type` may change those.
-        let skips_id = find_type_flag(id_key) == Some(ColumnType::Skip) && !arguments.generate_ids;
+        let skips_id =
+            arguments.find_type_flag(id_key) == Some(ColumnType::Skip) && !arguments.generate_ids;
         let key_names = match has_column(id_key) && !skips_id {
             true => &[id_key][..],
             false if has_column("source") && has_column("target") => &EDGE_KEYS,
             false => &[],
         };
-        let has_only_generated_ids = arguments.generate_ids
-            && key_names == EDGE_KEYS
-            && !(has_column("label") || arguments.label.is_some());
         let (mut column_names, mut column_indexes) = (Vec::new(), Vec::new());
         let (mut legacy_names, mut legacy_indexes) = (Vec::new(), Vec::new());
         let mut id_inference =
@@ -86,12 +82,14 @@ impl CsvTable {
             bail!("the header row has the column {name:?} twice");
         }
 
-        let mut key_columns = Vec::from_iter(
-            (column_names.iter().enumerate())
-                .filter(|(_, name)| key_names.contains(&name.as_str()) && !has_only_generated_ids)
-                .filter(|(_, name)| find_type_flag(name).is_none())
-                .map(|(index, name)| KeyColumn::new(name, index, &dialect)),
-        );
+        let edge_cells = EdgeCells::new(&column_names, file, arguments);
+        let create_key_column =
+            |index: usize| KeyColumn::new(&column_names[index], index, &dialect);
+        let mut id_column = (column_names.iter().position(|name| name == id_key))
+            .filter(|_| arguments.find_type_flag(id_key).is_none())
+            .map(|index| create_key_column(index).mark_as_id());
+        let mut edge_columns =
+            Vec::from_iter(edge_cells.list_key_columns().iter().copied().map(create_key_column));
         let (mut quotes, mut escapes) = (DoubleQuoteEvidence::default(), EscapeEvidence::default());
         let initial_type = TypeChange { line: 0, column_type: ColumnType::String };
         let mut last_type_changes = Vec::from_iter(
@@ -102,12 +100,16 @@ impl CsvTable {
             quotes.observe_row(row, &dialect);
             escapes.observe_row(row);
             if dialect.is_valid_row(row) {
-                key_columns.iter_mut().for_each(|column| column.observe_row(row));
+                let edge_indexes = edge_cells.list_key_cells(row);
+                let edge_columns = edge_columns.iter_mut().filter(|_| !edge_indexes.is_empty());
+                id_column.iter_mut().chain(edge_columns).for_each(|column| column.observe_row(row));
                 for (index, cell) in legacy_indexes.iter().zip(row.iterate_cells()) {
                     legacy_inference.observe_cell(*index, cell, &file.name, row.line);
                 }
-                for (index, cell) in column_indexes.iter().zip(row.iterate_cells()) {
-                    inference.observe_cell(*index, cell, &file.name, row.line);
+                for (index, cell) in row.iterate_cells().enumerate() {
+                    if !edge_indexes.contains(&index) {
+                        inference.observe_cell(column_indexes[index], cell, &file.name, row.line);
+                    }
                 }
                 if let Some(id_inference) = &mut id_inference {
                     for (index, cell) in row.iterate_cells().enumerate() {
@@ -157,14 +159,21 @@ impl CsvTable {
             quotes.check_merged_rows()?;
             escapes.check_literal_backslashes()?;
         }
-        key_columns.iter().try_for_each(KeyColumn::check_cells)?;
+        id_column.iter().chain(&edge_columns).try_for_each(KeyColumn::check_cells)?;
         if let Some(row) = marked_header {
             for (index, cell) in legacy_indexes.iter().zip(row.iterate_cells()) {
                 legacy_inference.observe_cell(*index, cell, &file.name, row.line);
             }
         }
         let id_columns = id_inference.map(TableInference::resolve_id_types).unwrap_or_default();
-        Ok(Some(Self { dialect, column_names, id_columns, legacy_names, last_type_changes }))
+        Ok(Some(Self {
+            dialect,
+            column_names,
+            edge_cells,
+            id_columns,
+            legacy_names,
+            last_type_changes,
+        }))
     }
 
     fn create_parser(
@@ -178,7 +187,17 @@ impl CsvTable {
         let legacy_columns: Arc<[(String, ColumnType)]> =
             self.legacy_names.iter().map(|name| (name.clone(), legacy_types[name])).collect();
         let legacy_columns = (legacy_columns != columns).then_some(legacy_columns);
-        move |row| parse_row(&columns, &id_columns, legacy_columns.as_deref(), &row)
+        let edge_cells = Arc::new(self.edge_cells.clone());
+        let mut edge_columns = columns.to_vec();
+        for index in edge_cells.list_key_columns() {
+            edge_columns[*index].1 = ColumnType::String;
+        }
+        let edge_columns = Arc::<[_]>::from(edge_columns);
+        move |row| {
+            let is_edge = !edge_cells.list_key_cells(&row).is_empty();
+            let columns = if is_edge { &edge_columns } else { &columns };
+            parse_row(columns, &id_columns, legacy_columns.as_deref(), &row)
+        }
     }
 
     /// Passes each record to `visit` that has unsettled cells (see [`super::retyped_ids`]), as a

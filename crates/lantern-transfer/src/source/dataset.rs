@@ -83,7 +83,9 @@ impl Dataset {
         for file in &files {
             let mut parquet_names = BTreeSet::new();
             let table = match file.format {
-                Format::Jsonl => Ok(None),
+                Format::Jsonl => {
+                    jsonl::check_leading_keys(file, &schema, &arguments).map(|()| None)
+                }
                 Format::Csv => {
                     CsvTable::scan_file(file, &arguments, &mut inference, &mut legacy_inference)
                 }

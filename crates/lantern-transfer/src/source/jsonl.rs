@@ -14,7 +14,11 @@ use super::{
     ChunkBuilder, ChunkSink, InputFile, Location, Record, decode_utf8,
     json_text::{check_numbers, has_large_number, split_tokens},
 };
-use crate::export::{ExportHeader, ExportTrailer};
+use crate::{
+    ImportArguments,
+    batch::check_row_keys,
+    export::{ExportHeader, ExportTrailer},
+};
 
 /// Returns the first line of the file, if it is the header of an export.
 pub(super) fn read_export_header(file: &InputFile) -> Result<Option<ExportHeader>> {
@@ -29,6 +33,34 @@ pub(super) fn is_array(file: &InputFile) -> Result<bool> {
     let mut bytes = file.open_text()?.0.bytes();
     let first_byte = bytes.find(|byte| !byte.as_ref().is_ok_and(u8::is_ascii_whitespace));
     Ok(first_byte.transpose()? == Some(b'['))
+}
+
+/// Applies [`check_row_keys`] to the first records of `file`, before any of them is stored as a row. It
+/// stops at a record without a source or a target, since the file is then no edge list.
+pub(super) fn check_leading_keys(
+    file: &InputFile,
+    schema: &Schema,
+    arguments: &ImportArguments,
+) -> Result<()> {
+    if arguments.id_key.is_some() {
+        return Ok(());
+    }
+    let mut result = Ok(());
+    // The import itself reports an error of the reader, after the records that precede it.
+    _ = read_chunks(file, schema, &mut |chunk| {
+        for (location, record) in (chunk.parse_records)() {
+            let Ok(record) = record else { continue };
+            let Record::Flat(fields) = record else { bail!("the file is an export") };
+            let has_key = |key| fields.keys().any(|name| name.eq_ignore_ascii_case(key));
+            ensure!(has_key("source") && has_key("target"), "the file is no edge list");
+            let id = fields.iter().find(|(name, _)| name.eq_ignore_ascii_case("id"));
+            ensure!(id.is_some_and(|(_, id)| !id.is_null()), "the edges have no ids");
+            result = check_row_keys(fields.keys(), arguments).context(location);
+            ensure!(result.is_ok(), "the check has failed");
+        }
+        Ok(())
+    });
+    result
 }
 
 pub(super) fn read_chunks(file: &InputFile, schema: &Schema, sink: ChunkSink) -> Result<()> {

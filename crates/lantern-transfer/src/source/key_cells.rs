@@ -4,6 +4,8 @@
 //! records. pandas, R and spreadsheets write integers as `2.0`, `1e+05` and `1,234`, which would
 //! match no other spelling of that id.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail};
 use lantern_api::abbreviate_text;
 
@@ -29,6 +31,9 @@ pub(super) struct KeyColumn {
     /// Unless some cell of the file is unquoted, quotes do not mark a cell as text.
     has_unquoted_cell: bool,
     has_only_integers: bool,
+    /// In an id column, the cells so far that are a missing value in another letter case, such as
+    /// `Null`. Each is a key, unless it repeats and would so merge records.
+    marker_ids: Option<BTreeSet<String>>,
     all_cells: AmbiguousCells,
     /// The cells that are unquoted, or that need their quotes.
     unmarked_cells: AmbiguousCells,
@@ -42,15 +47,23 @@ impl KeyColumn {
             is_comma_separated: dialect.delimiter == b',',
             has_unquoted_cell: has_unquoted_cell(&dialect.header),
             has_only_integers: true,
+            marker_ids: None,
             all_cells: AmbiguousCells::default(),
             unmarked_cells: AmbiguousCells::default(),
         }
+    }
+
+    pub(super) fn mark_as_id(self) -> Self {
+        Self { marker_ids: Some(BTreeSet::new()), ..self }
     }
 
     pub(super) fn observe_row(&mut self, row: &Row) {
         self.has_unquoted_cell = self.has_unquoted_cell || has_unquoted_cell(row);
         let Some(cell) = row.iterate_cells().nth(self.index) else { return };
         let text = str::from_utf8(cell.bytes).unwrap_or_default();
+        if text.is_empty() {
+            return;
+        }
         let copy_cell = || (row.line, abbreviate_text(text));
         let is_integer = |number_type: ColumnType| {
             let number = number_type.parse_value(text).and_then(|value| value.as_f64());
@@ -58,7 +71,9 @@ impl KeyColumn {
         };
         let is_unmarked = !cell.is_quoted || text.contains([',', ' ']);
         let groups = [Some(&mut self.all_cells), is_unmarked.then_some(&mut self.unmarked_cells)];
-        if is_missing_key(text) {
+        let is_repeated_marker = (self.marker_ids.as_mut())
+            .is_some_and(|ids| is_missing_value(text) && !ids.insert(text.to_owned()));
+        if is_missing_key(text) || is_repeated_marker {
             for cells in groups.into_iter().flatten() {
                 cells.missing_cell.get_or_insert_with(copy_cell);
             }

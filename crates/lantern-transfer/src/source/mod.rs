@@ -10,6 +10,7 @@ mod csv;
 mod dataset;
 mod decoder;
 mod dialect;
+mod edge_cells;
 mod files;
 mod generated_ids;
 mod header;

@@ -158,7 +158,9 @@ pub(super) fn detect_quoting(
             result => result.is_ok() && quotes.first_misplaced_quote_line.is_none(),
         };
         let needs_quotes = quotes.has_required_quotes || !quotes.has_quoted_text;
-        if is_rfc_4180 && needs_quotes && (!has_escapes || plain.has_invalid_row) {
+        // A cell that needs its quotes does not prove that the lines of another are not records.
+        let has_second_reading = has_escapes || quotes.first_merged_row_line.is_some();
+        if is_rfc_4180 && needs_quotes && (!has_second_reading || plain.has_invalid_row) {
             return Ok(Quoting::Double);
         }
         let may_enclose_cells = is_rfc_4180
