@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import subprocess
 
 import pytest
 from mcp import ClientSession, StdioServerParameters
@@ -79,6 +80,42 @@ async def test_bad_call_is_a_tool_error_that_names_its_cause(cluster, tenant, na
         result = await session.call_tool(name, arguments)
         assert result.is_error
         assert cause in result.content[0].text
+
+
+async def test_search_takes_the_cursor_that_it_returns(cluster, tenant):
+    fill_tenant(tenant)
+    async with connect_session(cluster.urls[0], tenant.name) as session:
+        [tool] = [tool for tool in (await session.list_tools()).tools if tool.name == "search"]
+        assert "cursor" in tool.input_schema["properties"]
+        page = await call_tool(session, "search", select=[], limit=2)
+        assert await list_ids(session, "search", limit=2, cursor=page["next_cursor"]) == ["c"]
+
+
+async def test_describe_shortens_large_objects(cluster, tenant):
+    tenant.put_schema()
+    fields = {"counts": [{f"term{index}": index for index in range(4000)}], "year": 2024}
+    edges = [{"source": "0", "label": "cites", "target": "1", "k" * 110_000: 1}]
+    tenant.load(({"id": index, **fields} for index in range(3)), edges=edges)
+    async with connect_session(cluster.urls[0], tenant.name) as session:
+        samples = (await call_tool(session, "describe"))["samples"]
+    sample = samples["rows"][0]["fields"]
+    assert (sample["year"], sample["counts"][0]["term0"]) == (2024, 0)
+    assert (samples["edges"][0]["target"], samples["edges"][0]["fields"]) == ("1", {"…": "1 more keys"})
+
+
+@pytest.mark.parametrize("value", ['"\\ud83d"', "1e999", "[" * 200 + "]" * 200], ids=["surrogate", "range", "depth"])
+def test_request_that_cannot_be_parsed_gets_an_error(cluster, tenant, value):
+    parameters = {"protocolVersion": "2025-06-18", "capabilities": {}, "clientInfo": {"name": "test", "version": "1"}}
+    messages = [
+        {"id": 1, "method": "initialize", "params": parameters},
+        {"method": "notifications/initialized"},
+        {"id": 2, "method": "tools/call", "params": {"name": "search", "arguments": {"text": "VALUE"}}},
+    ]
+    text = "".join(json.dumps({"jsonrpc": "2.0", **message}) + "\n" for message in messages).replace('"VALUE"', value)
+    command = [EXECUTABLE, "mcp", "--url", cluster.urls[0], "--tenant", tenant.name]
+    output = subprocess.check_output(command, input=text, text=True, timeout=TIMEOUT_SECONDS)
+    errors = {reply["id"]: reply.get("error", {}).get("code") for reply in map(json.loads, output.splitlines())}
+    assert errors == {1: None, 2: -32700}
 
 
 async def test_token_limited_to_rows_confines_every_tool(tmp_path):

@@ -16,6 +16,7 @@ pub(crate) fn list_tools() -> Vec<Tool> {
         "text_fields": describe_strings("The text fields to search. The default is all."),
         "similar_to": {"type": "string", "description": "The id of a row, to rank the others by the similarity of their vectors."},
         "vector_field": {"type": "string", "description": "The vector field for similar_to, if there are several."},
+        "cursor": {"type": "string", "description": "The next_cursor of the same call, for its next rows. Only a call without text and similar_to has one."},
         "filter": filter, "select": select, "limit": limit,
     });
     let step = json!({"type": "object", "properties": {

@@ -1,6 +1,7 @@
 //! `lantern mcp`: serves one tenant to an agent, over the Model Context Protocol.
 
 mod definitions;
+mod input;
 mod tools;
 
 use anyhow::Result;
@@ -8,13 +9,18 @@ use lantern_client::TenantClient;
 use rmcp::{
     ErrorData, RoleServer, ServerHandler, ServiceExt,
     model::{
-        CallToolRequestParams, CallToolResponse, CallToolResult, ContentBlock, Implementation,
-        ListToolsResult, PaginatedRequestParams, ServerCapabilities, ServerConfig,
+        CallToolRequestParams, CallToolResponse, CallToolResult, ContentBlock, CustomRequest,
+        CustomResult, ErrorCode, Implementation, ListToolsResult, PaginatedRequestParams,
+        ServerCapabilities, ServerConfig,
     },
     service::RequestContext,
 };
 
-use crate::{definitions::list_tools, tools::Tools};
+use crate::{
+    definitions::list_tools,
+    input::{PARSE_ERROR_METHOD, open_input},
+    tools::Tools,
+};
 
 /// The flags of `lantern mcp`.
 #[derive(clap::Args)]
@@ -29,7 +35,7 @@ struct McpServer(Tools);
 /// Answers the messages on standard input until that ends.
 pub async fn serve_tenant(tenant: TenantClient, arguments: McpArguments) -> Result<()> {
     let server = McpServer(Tools { tenant, default_text_fields: arguments.text });
-    server.serve(rmcp::transport::stdio()).await?.waiting().await?;
+    server.serve((open_input(), tokio::io::stdout())).await?.waiting().await?;
     Ok(())
 }
 
@@ -46,6 +52,18 @@ impl ServerHandler for McpServer {
         _: RequestContext<RoleServer>,
     ) -> Result<ListToolsResult, ErrorData> {
         Ok(ListToolsResult::with_all_items(list_tools()))
+    }
+
+    async fn on_custom_request(
+        &self,
+        request: CustomRequest,
+        _: RequestContext<RoleServer>,
+    ) -> Result<CustomResult, ErrorData> {
+        let params = request.params.unwrap_or_default();
+        Err(match params["message"].as_str().filter(|_| request.method == PARSE_ERROR_METHOD) {
+            Some(message) => ErrorData::parse_error(message.to_owned(), None),
+            None => ErrorData::new(ErrorCode::METHOD_NOT_FOUND, request.method, None),
+        })
     }
 
     async fn call_tool(

@@ -11,6 +11,8 @@ const MAX_RESULT_BYTES: usize = 100_000;
 const DEFAULT_ROW_LIMIT: usize = 10;
 const DEFAULT_GROUP_LIMIT: usize = 100;
 const SAMPLE_COUNT: usize = 3;
+/// The fields of three rows and three edges then take less than half of a result.
+const MAX_SAMPLE_BYTES: usize = 8000;
 
 pub(crate) struct Tools {
     pub tenant: TenantClient,
@@ -71,6 +73,10 @@ impl Tools {
             "edges": self.run_query("edges", sample_query).await?.edges,
         });
         abbreviate_value(&mut samples);
+        for kind in ["rows", "edges"] {
+            let records = samples[kind].as_array_mut().into_iter().flatten();
+            records.filter_map(|record| record.get_mut("fields")).for_each(limit_sample_size);
+        }
         let schema = self.read_schema().await?;
         Ok(json!({
             "row_count": self.run_query("count", Fields::new()).await?.count,
@@ -124,5 +130,30 @@ fn abbreviate_value(value: &mut Value) {
         }
         Value::Object(members) => members.values_mut().for_each(abbreviate_value),
         _ => {}
+    }
+}
+
+/// Omits members of the largest objects in `fields`, until it has at most [`MAX_SAMPLE_BYTES`].
+fn limit_sample_size(fields: &mut Value) {
+    let (all_fields, mut max_member_count) = (fields.clone(), MAX_SAMPLE_BYTES);
+    while fields.to_string().len() > MAX_SAMPLE_BYTES {
+        max_member_count /= 2;
+        *fields = truncate_objects(&all_fields, max_member_count);
+    }
+}
+
+fn truncate_objects(value: &Value, max_member_count: usize) -> Value {
+    let truncate = |value| truncate_objects(value, max_member_count);
+    match value {
+        Value::Array(elements) => elements.iter().map(truncate).collect(),
+        Value::Object(members) => {
+            let omitted_count = members.len().saturating_sub(max_member_count);
+            let note = ("…", format!("{omitted_count} more keys").into());
+            (members.iter().take(max_member_count))
+                .map(|(key, value)| (key.as_str(), truncate(value)))
+                .chain((omitted_count > 0).then_some(note))
+                .collect()
+        }
+        _ => value.clone(),
     }
 }
