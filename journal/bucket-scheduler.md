@@ -21,6 +21,8 @@ Every attempt needs a permit from one fair queue, keyed by class and tenant. Rea
 | 503 | Requests in flight below the log | Each 503 removes one; each response adds the share that this limit tolerates |
 | Starved I/O threads | The byte rate of cache misses, warming and merges | The old pacer's rule, as an allowance without a queue or timers of its own |
 
+The overdue delays of this page were later replaced by [transfer progress](transfer-progress.md).
+
 A client cannot see how far a PUT has come, so a lost attempt and a slow one look alike. The first needs a prompt resend, and
 the second none. An overdue attempt therefore leaves the window, but three in a row stall the link, and each priority then
 sends one attempt at a time. Small requests tell the two cases apart: if they are answered, the link is slow, and the delays grow.
@@ -124,6 +126,5 @@ was about a fifth slower. So the fix is partial, and it delays the slowest first
 ## Still open
 
 - A successor that is short of CPU time still delays its own tenants more than 0.1 did.
-- While the store's latency stays above 2 s, every small attempt is overdue, so the link stalls repeatedly and carries little.
 - A node cannot tell other nodes' queue on a shared link from the store's own latency. Under lasting overload the target latency rises.
 - Nothing here has run on separate machines or against a cloud store.

@@ -17,11 +17,11 @@ use lantern_runtime::Runtime;
 use object_store::{
     RetryConfig,
     azure::{AzureConfigKey, MicrosoftAzure, MicrosoftAzureBuilder},
-    client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
+    client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse},
 };
 
 use crate::remote::{
-    Protocol, RefreshingProvider, RemoteBackend,
+    Protocol, RefreshingProvider, RemoteBackend, StoreClient,
     settings::{ConfigurationError, check_endpoint, merge_settings, parse_uri},
 };
 
@@ -104,7 +104,7 @@ impl Protocol for MicrosoftAzure {
 
     /// A gateway may answer any request with a page of its own, which has no Azure request id.
     async fn send_and_validate(
-        client: &reqwest::Client,
+        client: &StoreClient,
         request: HttpRequest,
     ) -> Result<HttpResponse, HttpError> {
         let is_put = request.method() == Method::PUT;

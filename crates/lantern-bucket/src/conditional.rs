@@ -39,7 +39,7 @@ impl Permit {
         key: &str,
         payload: Payload,
     ) -> Result<CreateOutcome, BucketError> {
-        let bucket = self.bucket.clone();
+        let bucket = self.monitor.bucket.clone();
         let attempt = pin!(bucket.send_create(key, &payload));
         let result = self.run_attempt(SINGLE_ATTEMPT_TIMEOUT, attempt).await;
         result.map_err(|cause| BucketError::new(RequestKind::Put, key, cause))

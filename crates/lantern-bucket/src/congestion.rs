@@ -1,9 +1,10 @@
 //! Estimates how many bytes one direction of the link to the store can have in flight.
 //!
 //! The bandwidth is unknown, so the window follows the latencies: it converges to the size at which
-//! transfers take their target latency. An attempt that takes much longer is *overdue* and presumed
-//! lost. Several in a row *stall* the link: each priority then sends one attempt at a time, and the
-//! window restarts from the first that succeeds. journal/bucket-scheduler.md has the alternatives.
+//! transfers take their target latency. An attempt whose bytes have stopped is
+//! [overdue](crate::overdue) and presumed lost. Several in a row *stall* the link: each priority then
+//! sends one attempt at a time, and the window restarts from the first that succeeds.
+//! journal/bucket-scheduler.md has the alternatives.
 
 use std::time::Duration;
 
@@ -12,10 +13,6 @@ use std::time::Duration;
 const INITIAL_WINDOW_BYTES: f64 = (4 << 20) as f64;
 const MIN_WINDOW_BYTES: f64 = (16 << 10) as f64;
 const MAX_WINDOW_BYTES: f64 = (512 << 20) as f64;
-
-/// The most that a completed transfer proves about the next one. An upload of 8 MiB is then overdue
-/// after 6 s at the latest.
-const MAX_PROVEN_BYTES: f64 = (512 << 10) as f64;
 
 /// The window grows to this multiple of the bytes in flight, so that a steady load never waits.
 const HEADROOM_FACTOR: f64 = 4.0;
@@ -44,10 +41,11 @@ const LATENCY_ALLOWANCE: Duration = Duration::from_millis(50);
 /// The rise of the idle latency with each sample: about 30 ms a minute on a busy node.
 const IDLE_LATENCY_DRIFT: Duration = Duration::from_micros(10);
 
-/// A target latency includes the transfer time at a third of what one S3 connection carries, and a
-/// timeout at a ninth.
+/// A target latency includes the transfer time at a third of what one S3 connection carries.
 const EXPECTED_BYTES_PER_SECOND: f64 = 30e6;
-const MIN_BYTES_PER_SECOND: f64 = 10e6;
+
+/// The store processes a body at this rate at least, during which no byte may move.
+const MIN_PROCESSED_BYTES_PER_SECOND: f64 = 10e6;
 
 /// This many overdue attempts, with no timely response between them, stall the link.
 const STALL_OVERDUE_COUNT: u32 = 3;
@@ -55,33 +53,28 @@ const STALL_OVERDUE_COUNT: u32 = 3;
 /// The shortest time between two attempts of one priority on a stalled link.
 const STALLED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A small attempt is overdue after this long, unless the store's own latency is over half of it.
-/// It bounds how long a request stays stuck after a fault has ended. A large one adds its transfer
-/// time on a very slow link.
-const MAX_OVERDUE_DELAY: Duration = Duration::from_secs(2);
+/// An attempt is overdue after being idle for this long, unless the store's own latency is over half
+/// of it. It bounds how long a request stays stuck after a fault has ended.
+pub(crate) const MAX_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub(crate) const SLOWEST_BYTES_PER_SECOND: f64 = 32e3;
-const MAX_SLOW_TRANSFER_TIME: Duration = Duration::from_secs(30);
 
-/// Returns the time that `size` bytes may take on a very slow link.
-pub(crate) fn compute_slow_transfer_time(size: u64) -> Duration {
-    Duration::from_secs_f64(size as f64 / SLOWEST_BYTES_PER_SECOND).min(MAX_SLOW_TRANSFER_TIME)
-}
+/// The longest time for which a proxy is assumed to hold a body, and the factor by which that time
+/// grows at most in one round trip. An outage looks like such a proxy for one round trip.
+const MAX_BUFFERING_TIME: Duration = Duration::from_secs(30);
+const MAX_BUFFERING_GROWTH: f64 = 8.0;
 
-/// Returns the overdue delay for `size` bytes if their expected latency is `latency`, and the
-/// store's own is `round_trip_time`.
-pub(crate) fn compute_overdue_delay(
-    size: u64,
-    latency: Duration,
-    round_trip_time: Duration,
-) -> Duration {
-    let max_delay = MAX_OVERDUE_DELAY.max(2 * round_trip_time);
-    (2 * latency).min(max_delay + compute_slow_transfer_time(size))
-        + Duration::from_secs_f64(size as f64 / MIN_BYTES_PER_SECOND)
-}
+/// The usual idle time is the lower quartile of this many responses, so requests that hang do not raise
+/// it. An attempt may be idle for the given multiple of it.
+const RECENT_SAMPLE_COUNT: usize = 16;
+const IDLE_TIME_FACTOR: u32 = 4;
 
-/// Returns the longest overdue delay for `size` bytes on a store whose own latency is below 1 s.
-pub(crate) fn compute_max_usual_overdue_delay(size: u64) -> Duration {
-    compute_overdue_delay(size, MAX_OVERDUE_DELAY + MAX_SLOW_TRANSFER_TIME, Duration::ZERO)
+/// After this many round trips without a timely response, the latest one counts as the store's own latency.
+const SLOW_STORE_ROUND_COUNT: u32 = 3;
+
+/// Returns the time that the store may need for a body of `size` bytes.
+pub(crate) fn compute_processing_time(size: u64) -> Duration {
+    Duration::from_secs_f64(size as f64 / MIN_PROCESSED_BYTES_PER_SECOND)
 }
 
 /// Returns how much of the window a transfer of `size` bytes occupies.
@@ -96,23 +89,13 @@ pub(crate) struct TransferSample {
     pub(crate) latency: Duration,
     /// The charged bytes in flight when it started, its own included.
     pub(crate) concurrent_bytes: u64,
-    /// It became overdue while no request was answered, so its latency may not be the store's.
-    pub(crate) spans_outage: bool,
-}
-
-/// A small request of any priority that the store has answered.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct RoundTrip {
-    pub(crate) start_time: Duration,
-    pub(crate) latency: Duration,
+    /// The longest time in which none of its bytes moved.
+    pub(crate) idle_time: Duration,
+    pub(crate) moved_bytes: u64,
 }
 
 pub(crate) struct CongestionWindow {
-    /// Tells a stalled link that is slow from one that is down.
-    newest_round_trip: RoundTrip,
     window_bytes: f64,
-    /// The bytes that the latest large transfer carried within its target latency.
-    proven_bytes: f64,
     /// The latency of a small request that waits behind none of this process's transfers.
     base_latency: Duration,
     /// A moving average over all transfers, which includes the queueing delay.
@@ -122,9 +105,17 @@ pub(crate) struct CongestionWindow {
     idle_latency: Duration,
     /// The start of the first transfer after the last response.
     unanswered_since: Option<Duration>,
-    /// The first response after an apparent outage, until a transfer shows none. One that starts
-    /// later and is as slow shows a slow store instead.
-    outage_end_time: Option<Duration>,
+    /// The latest values of [`TransferSample::idle_time`].
+    recent_idle_times: [Duration; RECENT_SAMPLE_COUNT],
+    /// The idle time that each byte of a large transfer adds. Only a proxy that buffers bodies causes any.
+    buffering_seconds_per_byte: f64,
+    /// The start time and the bytes a second of the timely transfer that started last.
+    newest_rate: (Duration, f64),
+    /// When a late response last raised an estimate. All requests that an outage has held are late, so
+    /// the next one counts only if it started after this time.
+    late_response_time: Duration,
+    /// The number of such responses since the last timely one.
+    late_round_count: u32,
     consecutive_overdue_count: u32,
 }
 
@@ -132,14 +123,16 @@ impl Default for CongestionWindow {
     fn default() -> Self {
         let latency = LATENCY_ALLOWANCE;
         Self {
-            newest_round_trip: RoundTrip::default(),
             window_bytes: INITIAL_WINDOW_BYTES,
-            proven_bytes: MAX_PROVEN_BYTES,
             base_latency: latency,
             mean_latency: latency,
             idle_latency: latency,
             unanswered_since: None,
-            outage_end_time: None,
+            recent_idle_times: [latency; RECENT_SAMPLE_COUNT],
+            buffering_seconds_per_byte: 0.0,
+            newest_rate: (Duration::ZERO, 0.0),
+            late_response_time: Duration::ZERO,
+            late_round_count: 0,
             consecutive_overdue_count: 0,
         }
     }
@@ -161,8 +154,7 @@ impl CongestionWindow {
     /// Returns whether the transfer exceeded the window, and was slower than any healthy connection.
     pub(crate) fn is_bandwidth_bound(&self, sample: &TransferSample) -> bool {
         sample.size as f64 > self.window_bytes
-            && sample.latency
-                > compute_overdue_delay(sample.size, self.get_target_latency(), self.base_latency)
+            && sample.latency > 2 * self.get_target_latency() + compute_processing_time(sample.size)
     }
 
     pub(crate) fn record_start(&mut self, now: Duration) {
@@ -182,58 +174,58 @@ impl CongestionWindow {
         2 * self.base_latency.max(LATENCY_ALLOWANCE) + LATENCY_ALLOWANCE
     }
 
-    /// Returns the time after which an attempt to transfer `size` bytes is presumed lost.
-    pub(crate) fn get_overdue_delay(&self, size: u64) -> Duration {
-        self.compute_delay_for_window(size, self.window_bytes)
+    /// Returns for how long an attempt may move no bytes before it is presumed lost.
+    pub(crate) fn get_idle_timeout(&self) -> Duration {
+        let min_timeout = if self.is_stalled() { STALLED_ATTEMPT_INTERVAL } else { Duration::ZERO };
+        (2 * self.get_target_latency())
+            .max(self.get_max_usual_idle_time())
+            .clamp(min_timeout, MAX_IDLE_TIMEOUT.max(2 * self.base_latency))
     }
 
-    /// Like [`Self::get_overdue_delay`], for an upload that blocks a tenant. A stall leaves the smallest
-    /// window, which assumes a very slow link, but only a large transfer is evidence of one.
-    pub(crate) fn get_urgent_overdue_delay(&self, size: u64) -> Duration {
-        self.compute_delay_for_window(size, self.window_bytes.max(self.proven_bytes))
+    /// Returns an idle time that few of the recent attempts have exceeded, unless they hung.
+    pub(crate) fn get_max_usual_idle_time(&self) -> Duration {
+        let mut idle_times = self.recent_idle_times;
+        IDLE_TIME_FACTOR * *idle_times.select_nth_unstable(RECENT_SAMPLE_COUNT / 4 - 1).1
     }
 
-    fn compute_delay_for_window(&self, size: u64, window_bytes: f64) -> Duration {
-        let window_count = (get_charged_bytes(size) as f64 / window_bytes).max(1.0);
-        let latency = self.get_target_latency().mul_f64(window_count).max(self.mean_latency);
-        let stalled_latency =
-            (2 * self.newest_round_trip.latency).max(STALLED_ATTEMPT_INTERVAL / 2);
-        compute_overdue_delay(
-            size,
-            if self.is_stalled() { latency.max(stalled_latency) } else { latency },
-            self.base_latency,
-        )
+    /// Returns twice the time for which a proxy has recently held a body of `size` bytes.
+    pub(crate) fn estimate_buffering_time(&self, size: u64) -> Duration {
+        let seconds = 2.0 * self.buffering_seconds_per_byte * get_charged_bytes(size) as f64;
+        Duration::from_secs_f64(seconds).min(MAX_BUFFERING_TIME)
     }
 
-    pub(crate) fn record_round_trip(&mut self, round_trip: RoundTrip) {
-        self.newest_round_trip = self.newest_round_trip.max(round_trip);
+    /// Returns the bytes a second of a timely transfer that started after `time`, or else 0.
+    pub(crate) fn get_rate_since(&self, time: Duration) -> f64 {
+        let (start_time, rate) = self.newest_rate;
+        if start_time > time { rate } else { 0.0 }
     }
 
-    pub(crate) fn has_round_trip_since(&self, time: Duration) -> bool {
-        self.newest_round_trip.start_time >= time
-    }
-
-    /// `is_store_responding` says whether a request that started after the attempt was answered.
-    pub(crate) fn record_overdue(
-        &mut self,
-        size: u64,
-        is_store_responding: bool,
-        is_duplicate: bool,
-    ) {
-        // On a link that is slow, and not down, longer overdue delays prevent further duplicates.
-        let charged_bytes = get_charged_bytes(size) as f64;
-        if is_store_responding && (self.is_stalled() || charged_bytes > self.window_bytes) {
-            self.window_bytes = (self.window_bytes.min(charged_bytes) / 4.0).max(MIN_WINDOW_BYTES);
+    /// An attempt is no sign of a stalled link if a later one has had a timely response.
+    pub(crate) fn record_overdue(&mut self, size: u64, start_time: Duration, is_duplicate: bool) {
+        if self.newest_rate.0 <= start_time && (!is_duplicate || size > SMALL_TRANSFER_BYTES) {
+            self.consecutive_overdue_count = self.consecutive_overdue_count.saturating_add(1);
         }
-        self.consecutive_overdue_count = self
-            .consecutive_overdue_count
-            .saturating_add(u32::from(!is_duplicate || size > SMALL_TRANSFER_BYTES));
     }
 
     pub(crate) fn record_transfer(&mut self, sample: &TransferSample) {
         let charged_bytes = get_charged_bytes(sample.size) as f64;
-        let is_timely = sample.latency <= self.get_overdue_delay(sample.size);
-        self.update_latencies(sample);
+        let is_timely = sample.idle_time
+            <= self.get_idle_timeout()
+                + compute_processing_time(sample.size)
+                + self.estimate_buffering_time(sample.size);
+        let is_independent = is_timely || sample.start_time >= self.late_response_time;
+        if is_timely {
+            self.late_round_count = 0;
+        } else if is_independent {
+            self.late_round_count += 1;
+            self.late_response_time = sample.start_time + sample.latency;
+        }
+        self.update_idle_times(sample, is_independent);
+        self.update_latencies(sample, is_independent);
+        if is_timely && sample.start_time >= self.newest_rate.0 && !sample.latency.is_zero() {
+            let rate = sample.moved_bytes as f64 / sample.latency.as_secs_f64();
+            self.newest_rate = (sample.start_time, rate);
+        }
         self.unanswered_since = None;
         if is_timely {
             if self.is_stalled() {
@@ -245,9 +237,6 @@ impl CongestionWindow {
             + sample.size as f64 / EXPECTED_BYTES_PER_SECOND;
         // A whole window of such samples multiplies the window by this ratio.
         let ratio = (target_seconds / sample.latency.as_secs_f64()).min(HEADROOM_FACTOR);
-        if sample.size > SMALL_TRANSFER_BYTES {
-            self.proven_bytes = MAX_PROVEN_BYTES.min(charged_bytes * ratio);
-        }
         let is_in_use = sample.concurrent_bytes as f64 * HEADROOM_FACTOR >= self.window_bytes;
         let gain = if ratio < 1.0 || is_in_use {
             ratio - 1.0
@@ -264,8 +253,21 @@ impl CongestionWindow {
             (self.window_bytes + gain * charged_bytes).clamp(lower_bound, MAX_WINDOW_BYTES);
     }
 
+    fn update_idle_times(&mut self, sample: &TransferSample, is_independent: bool) {
+        if sample.size > SMALL_TRANSFER_BYTES && is_independent {
+            let excess_time = (sample.idle_time)
+                .saturating_sub(self.get_target_latency() + compute_processing_time(sample.size));
+            let max_seconds = MAX_BUFFERING_GROWTH
+                * self.buffering_seconds_per_byte.max(1.0 / MIN_PROCESSED_BYTES_PER_SECOND);
+            self.buffering_seconds_per_byte =
+                max_seconds.min(excess_time.as_secs_f64() / get_charged_bytes(sample.size) as f64);
+        }
+        self.recent_idle_times.rotate_right(1);
+        self.recent_idle_times[0] = sample.idle_time;
+    }
+
     /// Samples are clamped, so that one request that hung moves the averages little.
-    fn update_latencies(&mut self, sample: &TransferSample) {
+    fn update_latencies(&mut self, sample: &TransferSample, is_independent: bool) {
         let charged_bytes = get_charged_bytes(sample.size);
         let latency = sample.latency.div_f64((sample.size as f64 / charged_bytes as f64).max(1.0));
         let max_latency = 2 * self.mean_latency.max(self.get_target_latency());
@@ -273,11 +275,11 @@ impl CongestionWindow {
         self.idle_latency = self.mean_latency.min(self.idle_latency + IDLE_LATENCY_DRIFT);
         let is_unqueued = self.is_stalled()
             || sample.concurrent_bytes <= charged_bytes.max(MIN_WINDOW_BYTES as u64);
-        let end_time = self.outage_end_time.unwrap_or(sample.start_time + sample.latency);
-        self.outage_end_time = sample.spans_outage.then_some(end_time);
-        let is_after_outage = self.outage_end_time.is_none_or(|time| sample.start_time >= time);
-        if sample.size <= SMALL_TRANSFER_BYTES && is_unqueued && is_after_outage {
-            self.base_latency = (self.base_latency * 3 + latency.min(max_latency)) / 4;
+        if sample.size <= SMALL_TRANSFER_BYTES && is_unqueued && is_independent {
+            self.base_latency = match self.late_round_count >= SLOW_STORE_ROUND_COUNT {
+                true => sample.idle_time,
+                false => (self.base_latency * 3 + latency.min(max_latency)) / 4,
+            };
         }
         self.base_latency = self.base_latency.min(2 * sample.latency);
     }

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::{
     ErrorKind, PendingTransfer, RequestKind,
     capacity::CapacityEstimate,
+    overdue::QueueingDelay,
     transfer_check::{MAX_CHECKED_BYTES, PendingTransfers},
 };
 
@@ -105,6 +107,10 @@ pub(crate) struct Monitor {
     pub(crate) uploads: PendingTransfers,
     pub(crate) downloads: PendingTransfers,
     pub(crate) upload_capacity: CapacityEstimate,
+    /// See [`Bucket::get_log_upload_idle_time`](crate::Bucket::get_log_upload_idle_time).
+    pub(crate) log_upload_move_time: Option<Instant>,
+    /// Indexed by [`RequestKind::is_write`].
+    pub(crate) queueing_delays: [QueueingDelay; 2],
     last_success_time: Duration,
     attempts_since_success: u64,
     /// Indexed by [`RequestKind::is_write`], because the store limits the two separately.
@@ -118,6 +124,8 @@ impl Monitor {
             uploads: PendingTransfers::default(),
             downloads: PendingTransfers::default(),
             upload_capacity: CapacityEstimate::default(),
+            log_upload_move_time: None,
+            queueing_delays: Default::default(),
             last_success_time: now,
             attempts_since_success: 0,
             throttle_ratios: Default::default(),

@@ -4,18 +4,12 @@ use std::{collections::BTreeSet, time::Duration};
 
 use lantern_runtime::Runtime;
 use lantern_scheduler::{Class, TenantKey};
-use tokio::time::{sleep, timeout};
 
 use crate::{
-    BackendError, Bucket, ErrorKind, Priority, RequestKind,
-    congestion::{
-        RoundTrip, SMALL_TRANSFER_BYTES, TransferSample, compute_max_usual_overdue_delay,
-    },
+    AttemptMonitor, BackendError, Bucket, ErrorKind, Priority, RequestKind, TransferProgress,
+    congestion::TransferSample,
     scheduler::{BucketUsage, Demand, Grant, Scheduler},
 };
-
-/// How often an overdue delay that assumes a slow store is compared with the current latencies.
-const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Bucket {
     /// Returns the runtime whose clock and executor the attempts use.
@@ -74,14 +68,10 @@ impl Bucket {
         Some(self.create_permit(grant))
     }
 
-    fn create_permit(&self, grant: Grant) -> Permit {
-        Permit {
-            bucket: self.clone(),
-            grant,
-            is_released: false,
-            is_duplicate: false,
-            spans_outage: false,
-        }
+    pub(crate) fn create_permit(&self, grant: Grant) -> Permit {
+        let (bucket, progress) = (self.clone(), TransferProgress::new());
+        let monitor = AttemptMonitor { bucket, grant, progress, repetition_count: 0 };
+        Permit { monitor, is_released: false }
     }
 
     /// Applies `update`, and then admits the waiters for `kind` that fit.
@@ -100,81 +90,47 @@ impl Bucket {
 
 /// The right to send one attempt now. Dropping it returns its share of the budget.
 pub struct Permit {
-    pub(crate) bucket: Bucket,
-    grant: Grant,
+    pub(crate) monitor: AttemptMonitor,
     is_released: bool,
-    is_duplicate: bool,
-    spans_outage: bool,
 }
 
 impl Permit {
     pub(crate) fn get_priority(&self) -> Priority {
-        self.grant.demand.priority
+        self.monitor.grant.demand.priority
     }
 
-    /// Returns the time after which the attempt is presumed lost, and may be repeated.
-    pub fn get_overdue_delay(&self) -> Duration {
-        self.grant.overdue_delay
+    /// Returns an observer of the attempt, which stays valid after the permit is spent.
+    pub fn get_monitor(&self) -> AttemptMonitor {
+        self.monitor.clone()
     }
 
-    /// Returns a future that ends after [`Self::get_overdue_delay`], or sooner if that delay assumes a
-    /// slow store and later responses show that the store is fast again. It returns the time that it took.
-    pub fn wait_until_overdue(&self) -> impl Future<Output = Duration> + use<> {
-        let (bucket, Grant { demand, size, overdue_delay, .. }) = (self.bucket.clone(), self.grant);
-        async move {
-            let usual_delay = demand.service_time + compute_max_usual_overdue_delay(size);
-            let mut elapsed_time = overdue_delay.min(usual_delay);
-            sleep(elapsed_time).await;
-            while elapsed_time < overdue_delay {
-                let current_delay = bucket
-                    .0
-                    .scheduler
-                    .lock()
-                    .get_budget(demand.kind)
-                    .get_overdue_delay(demand, size);
-                if elapsed_time >= demand.service_time + current_delay {
-                    break;
-                }
-                let interval = OVERDUE_CHECK_INTERVAL.min(overdue_delay - elapsed_time);
-                sleep(interval).await;
-                elapsed_time += interval;
-            }
-            elapsed_time
-        }
+    /// Says that the attempt repeats `count` others, so that one stuck key does not stall the whole link.
+    pub fn set_repetition_count(&mut self, count: u32) {
+        self.monitor.repetition_count = count;
     }
 
-    /// Returns whether [`Self::wait_until_overdue`] may end before [`Self::get_overdue_delay`].
-    pub fn assumes_slow_store(&self) -> bool {
-        let Grant { demand, size, overdue_delay, .. } = self.grant;
-        overdue_delay > demand.service_time + compute_max_usual_overdue_delay(size)
-    }
-
-    /// Says that the attempt repeats another, so that one stuck key does not stall the whole link.
-    pub fn mark_as_duplicate(&mut self) {
-        self.is_duplicate = true;
-    }
-
-    /// Runs `attempt` for at least `min_timeout`, and longer if it is large or the link is slow.
+    /// Runs `attempt` until none of its bytes have moved for `min_timeout`, or longer on a slow store.
     pub(crate) async fn run_attempt<T>(
         mut self,
         min_timeout: Duration,
-        mut attempt: impl Future<Output = Result<T, BackendError>> + Unpin,
+        attempt: impl Future<Output = Result<T, BackendError>> + Unpin,
     ) -> Result<T, BackendError> {
-        let result = 'attempt: {
-            let overdue_delay = tokio::select! {
-                biased;
-                result = &mut attempt => break 'attempt result,
-                delay = self.wait_until_overdue() => delay,
-            };
+        let Demand { kind, priority, .. } = self.monitor.grant.demand;
+        let attempt = self.monitor.progress.clone().attach_to(attempt);
+        let wait_for_timeout = async {
+            self.monitor.wait_until_overdue().await;
             self.record_overdue();
-            let remaining_time = min_timeout.saturating_sub(overdue_delay).max(overdue_delay);
-            timeout(remaining_time, attempt).await.unwrap_or_else(|_| {
-                let (kind, now) = (self.grant.demand.kind, self.bucket.0.runtime.now());
-                self.bucket.0.monitor.lock().record_end(kind, Some(ErrorKind::Timeout), now, now);
-                Err(ErrorKind::Timeout.into())
-            })
+            self.monitor.wait_for_timeout(min_timeout).await;
+            let bucket = &self.monitor.bucket.0;
+            let now = bucket.runtime.now();
+            bucket.monitor.lock().record_end(kind, Some(ErrorKind::Timeout), now, now);
         };
-        let Demand { kind, priority, .. } = self.grant.demand;
+        let result = tokio::select! {
+            biased;
+            result = attempt => result,
+            () = wait_for_timeout => Err(ErrorKind::Timeout.into()),
+        };
+        self.monitor.report_slow_transfer();
         match result.as_ref().err().map(|error| error.kind) {
             None | Some(ErrorKind::Conflict) => self.record_response(),
             Some(ErrorKind::Throttled) => self.release_with(|scheduler| {
@@ -188,38 +144,34 @@ impl Permit {
     }
 
     fn record_overdue(&mut self) {
-        let Grant { demand, size, start_time, .. } = self.grant;
-        let (is_duplicate, mut is_store_responding) = (self.is_duplicate, false);
+        let Grant { demand, size, start_time, .. } = self.monitor.grant;
+        let is_duplicate = self.monitor.repetition_count > 0;
         self.release_with(|scheduler| {
-            let window = &mut scheduler.get_budget(demand.kind).window;
-            is_store_responding = window.has_round_trip_since(start_time);
             if demand.priority != Priority::Log {
-                window.record_overdue(size, is_store_responding, is_duplicate);
+                scheduler.get_budget(demand.kind).window.record_overdue(
+                    size,
+                    start_time,
+                    is_duplicate,
+                );
             }
         });
-        self.spans_outage = !is_store_responding;
-        let metrics = &mut self.bucket.0.monitor.lock().metrics;
+        let metrics = &mut self.monitor.bucket.0.monitor.lock().metrics;
         metrics.overdue_put_count += u64::from(demand.kind == RequestKind::Put);
     }
 
     fn record_response(&mut self) {
-        let Grant { demand, size, start_time, concurrent_bytes, .. } = self.grant;
-        let now = self.bucket.0.runtime.now();
-        let is_timely_read = demand.kind == RequestKind::Get && !self.is_released;
+        let Grant { demand, size, start_time, concurrent_bytes, .. } = self.monitor.grant;
+        let (now, progress) =
+            (self.monitor.bucket.0.runtime.now(), self.monitor.progress.get_state());
         let sample = TransferSample {
             size,
             start_time,
             latency: now.saturating_sub(start_time),
             concurrent_bytes,
-            spans_outage: self.spans_outage,
+            idle_time: progress.get_max_idle_time(),
+            moved_bytes: progress.moved_bytes,
         };
         self.release_with(|scheduler| {
-            if size <= SMALL_TRANSFER_BYTES && demand.service_time.is_zero() {
-                scheduler.record_round_trip(
-                    RoundTrip { start_time, latency: sample.latency },
-                    is_timely_read,
-                );
-            }
             scheduler.get_budget(demand.kind).record_response(false);
             if demand.priority != Priority::Log && demand.service_time.is_zero() {
                 scheduler.get_budget(demand.kind).record_transfer(demand.priority, &sample, now);
@@ -229,8 +181,9 @@ impl Permit {
 
     /// Returns this permit's share of the budget, if it still holds it, and applies `update`.
     fn release_with(&mut self, update: impl FnOnce(&mut Scheduler)) {
-        let (grant, was_released) = (self.grant, std::mem::replace(&mut self.is_released, true));
-        self.bucket.update_scheduler(grant.demand.kind, |scheduler| {
+        let (grant, was_released) =
+            (self.monitor.grant, std::mem::replace(&mut self.is_released, true));
+        self.monitor.bucket.update_scheduler(grant.demand.kind, |scheduler| {
             if !was_released {
                 scheduler.get_budget(grant.demand.kind).release(&grant);
             }

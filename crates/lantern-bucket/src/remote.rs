@@ -4,12 +4,15 @@
 //! conflict, and it maps both 409 and 412 to one error. So errors are classified by HTTP status.
 //! What differs between the stores is in their implementations of [`Protocol`].
 
+mod client;
 mod connector;
 mod credentials;
 pub(crate) mod documents;
 mod errors;
 mod resolver;
 pub(crate) mod settings;
+mod socket;
+mod tls;
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
@@ -24,7 +27,9 @@ use object_store::{
 };
 use tokio::{sync::oneshot, time::sleep};
 
-pub(crate) use self::{connector::StoreConnector, credentials::RefreshingProvider};
+pub(crate) use self::{
+    client::StoreClient, connector::StoreConnector, credentials::RefreshingProvider,
+};
 use self::{
     documents::is_text_page,
     errors::{
@@ -33,7 +38,7 @@ use self::{
 };
 use crate::{
     Backend, BackendError, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
-    ObjectMetadata, Payload, RequestKind, StoreClock,
+    ObjectMetadata, Payload, RequestKind, StoreClock, TransferProgress,
 };
 
 /// An abandoned request may finish for this long. Cancelling it would close its HTTP/1
@@ -47,7 +52,7 @@ pub trait Protocol: ObjectStore + PaginatedListStore {
 
     /// Sends `request`, and fails if the response reports an outcome but is not the store's answer.
     fn send_and_validate(
-        client: &reqwest::Client,
+        client: &StoreClient,
         request: HttpRequest,
     ) -> impl Future<Output = Result<HttpResponse, HttpError>> + Send;
 
@@ -140,7 +145,8 @@ impl<P: Protocol> RemoteBackend<P> {
         start_request: impl FnOnce(Arc<P>) -> F,
     ) -> Result<T, BackendError> {
         let (mut sender, receiver) = oneshot::channel();
-        let request = Box::pin(start_request(self.store.clone()));
+        let request =
+            Box::pin(TransferProgress::get_current().attach_to(start_request(self.store.clone())));
         self.runtime.spawn(async move {
             let abandonment = async {
                 sender.closed().await;

@@ -12,7 +12,7 @@ use object_store::{
 };
 
 use crate::remote::{
-    Protocol, RefreshingProvider, RemoteBackend,
+    Protocol, RefreshingProvider, RemoteBackend, StoreClient,
     settings::{
         ConfigurationError, check_endpoint, merge_settings, parse_uri, read_store_variables,
     },
@@ -49,7 +49,7 @@ impl Protocol for AmazonS3 {
     const HAS_SYNCHRONOUS_COPY: bool = true;
 
     async fn send_and_validate(
-        client: &reqwest::Client,
+        client: &StoreClient,
         request: HttpRequest,
     ) -> Result<HttpResponse, HttpError> {
         validation::send_and_validate(client, request).await
@@ -134,6 +134,8 @@ fn has_explicit_credentials(builder: &AmazonS3Builder) -> bool {
         || (is_set(ContainerCredentialsFullUri) && is_set(ContainerAuthorizationTokenFile))
 }
 
+#[cfg(test)]
+mod connection_tests;
 #[cfg(test)]
 pub(crate) mod foreign_response_tests;
 #[cfg(test)]

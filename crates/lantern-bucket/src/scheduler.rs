@@ -21,19 +21,15 @@ use tokio::sync::oneshot;
 
 use crate::{
     Permit, Priority, RequestKind, SCAN_CONCURRENCY,
-    congestion::{
-        CongestionWindow, RoundTrip, TransferSample, compute_overdue_delay, get_charged_bytes,
-    },
+    congestion::{CongestionWindow, TransferSample, get_charged_bytes},
     queued_attempt::PermitSender,
     request_limit::RequestLimit,
+    resend::ResendBudget,
 };
 
 /// A request is charged like this many bytes. After a takeover, the bucket's read limit and the
 /// successors' links are equally scarce at about this ratio.
 const REQUEST_COST_BYTES: u64 = 128 << 10;
-
-/// The requests of fencing are small and urgent, so their hedges ignore the measured latencies.
-const FENCING_LATENCY: Duration = Duration::from_millis(150);
 
 /// No optional attempt is sent for this long after a checkpoint or a merge lacked bandwidth.
 const SHORTAGE_DURATION: Duration = Duration::from_secs(10);
@@ -103,7 +99,6 @@ pub(crate) struct Grant {
     pub(crate) demand: Demand,
     pub(crate) size: u64,
     pub(crate) start_time: Duration,
-    pub(crate) overdue_delay: Duration,
     pub(crate) concurrent_bytes: u64,
 }
 
@@ -117,6 +112,7 @@ struct Waiter {
 pub(crate) struct Budget {
     pub(crate) window: CongestionWindow,
     request_limit: RequestLimit,
+    pub(crate) resends: ResendBudget,
     /// Without it, `Policy::max_bytes_per_core` does not apply.
     pub(crate) core_count: Option<u64>,
     /// The bytes a second of segments and blobs that were uploaded until `log_upload_time`.
@@ -152,6 +148,7 @@ impl Budget {
         if priority >= Priority::Checkpoint && self.window.is_bandwidth_bound(sample) {
             self.shortage_end_time = self.shortage_end_time.max(now + SHORTAGE_DURATION);
         }
+        self.resends.record_response(sample.idle_time);
         self.window.record_transfer(sample);
     }
 
@@ -225,29 +222,16 @@ impl Budget {
                 || self.request_counts.iter().sum::<usize>() < self.request_limit.get_count())
     }
 
-    pub(crate) fn get_overdue_delay(&self, demand: Demand, size: u64) -> Duration {
-        match (demand.priority, demand.kind) {
-            (Priority::Blob, RequestKind::Put) => self.window.get_urgent_overdue_delay(size),
-            _ => self.window.get_overdue_delay(size),
-        }
-    }
-
-    fn admit(&mut self, demand: Demand, now: Duration) -> Grant {
+    pub(crate) fn admit(&mut self, demand: Demand, now: Duration) -> Grant {
         let size = self.estimate_size(demand);
         self.request_counts[demand.priority as usize] += 1;
         self.charged_bytes[demand.priority as usize] += get_charged_bytes(size);
-        let overdue_delay = demand.service_time
-            + if demand.priority == Priority::Log {
-                compute_overdue_delay(size, FENCING_LATENCY, FENCING_LATENCY)
-            } else {
-                // A request with a service time yields no sample, so its response would not count.
-                if demand.service_time.is_zero() {
-                    self.window.record_start(now);
-                }
-                self.get_overdue_delay(demand, size)
-            };
+        // A request with a service time yields no sample, so its response would not count.
+        if demand.priority != Priority::Log && demand.service_time.is_zero() {
+            self.window.record_start(now);
+        }
         let concurrent_bytes = self.sum_charged_bytes(Priority::Background);
-        Grant { demand, size, start_time: now, overdue_delay, concurrent_bytes }
+        Grant { demand, size, start_time: now, concurrent_bytes }
     }
 
     pub(crate) fn release(&mut self, grant: &Grant) {
@@ -384,31 +368,9 @@ impl Channel {
 pub(crate) struct Scheduler {
     /// Indexed by [`RequestKind::is_write`].
     channels: [Channel; 2],
-    /// A moving average over the small GETs of all priorities that ended on an idle link. One that
-    /// was overdue does not count, since the others that delayed it have left the budget too.
-    usual_read_latency: Option<Duration>,
 }
 
 impl Scheduler {
-    /// A request in either direction crosses the link in both.
-    pub(crate) fn record_round_trip(&mut self, round_trip: RoundTrip, is_timely_read: bool) {
-        let is_idle = |Channel { budget, .. }: &Channel| {
-            !budget.window.is_stalled() && budget.request_counts.iter().all(|count| *count == 0)
-        };
-        if is_timely_read && self.channels.iter().all(is_idle) {
-            let mean = self.usual_read_latency.unwrap_or(round_trip.latency);
-            self.usual_read_latency = Some((mean * 15 + round_trip.latency.min(2 * mean)) / 16);
-        }
-        for channel in &mut self.channels {
-            channel.budget.window.record_round_trip(round_trip);
-        }
-    }
-
-    /// Returns whether a small GET that took `latency` has probably waited behind other transfers.
-    pub(crate) fn is_queued_read(&self, latency: Duration) -> bool {
-        self.usual_read_latency.is_some_and(|mean| latency > 2 * mean)
-    }
-
     /// Admits the waiters for `kind` that fit.
     pub(crate) fn admit_waiters(
         &mut self,

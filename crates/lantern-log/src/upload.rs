@@ -9,7 +9,9 @@ use futures::{
     future::{BoxFuture, OptionFuture},
     stream::FuturesUnordered,
 };
-use lantern_bucket::{BucketError, CreateOutcome, ErrorKind, Payload, Permit, Priority};
+use lantern_bucket::{
+    AttemptMonitor, BucketError, CreateOutcome, ErrorKind, Payload, Permit, Priority,
+};
 use tokio::time::sleep;
 
 use crate::{
@@ -19,14 +21,17 @@ use crate::{
     stream::StreamWriter,
 };
 
-/// What one S3 connection carries. No hedge is useful before the body has been sent.
+/// What one S3 connection carries. That part of a PUT's latency is not the store's.
 const UPLOAD_BYTES_PER_SECOND: f64 = 90e6;
 
 /// While a resend waits for the link, the slot is probed this often: an earlier PUT may have landed.
 const QUEUED_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Bounds how long a segment stays stuck after the bucket becomes reachable again.
-const MAX_RESEND_BACKOFF: Duration = Duration::from_secs(2);
+/// This many of the first unconfirmed slots are resent promptly if the store does not answer.
+const PROMPT_RESEND_SLOT_COUNT: u64 = 8;
+
+/// How often a slot that was refused such a resend asks again.
+const PROMPT_RESEND_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 const MAX_IMMEDIATE_RETRY_COUNT: u32 = 4;
 
@@ -57,10 +62,6 @@ enum Event {
         latency: Duration,
         result: Result<CreateOutcome, BucketError>,
     },
-    /// The PUT was sent while the store was slow, and the latencies since then make it overdue sooner.
-    PutOverdue {
-        index: PutIndex,
-    },
     /// `header` is `None` after a 404 or an error. `follows_rejection` if a 412 caused the probe.
     ProbeReturned {
         header: Option<Bytes>,
@@ -82,13 +83,15 @@ struct Upload<'a> {
     plan: UploadPlan,
     events: FuturesUnordered<BoxFuture<'a, Event>>,
     put_count: usize,
-    /// When each PUT in flight becomes overdue.
-    overdue_times: BTreeMap<PutIndex, Duration>,
+    /// The PUTs that have not failed.
+    monitors: BTreeMap<PutIndex, AttemptMonitor>,
+    /// No prompt resend starts before this time.
+    min_prompt_resend_time: Duration,
+    /// The longest latency of a PUT that got a 409. The next one must be alone for as long.
+    conflict_latency: Duration,
     /// Waits for a backoff and for a permit. There is at most one, so resends never multiply.
     pending_resend: Option<BoxFuture<'a, Event>>,
     failure_count: u32,
-    /// How often all PUTs in flight were overdue.
-    overdue_count: u32,
     /// The PUTs that are in flight, or ended without a response that rules out a late effect.
     unresolved_put_count: u32,
     /// Whether a PUT was in flight after a hedge or a later segment could confirm the slot.
@@ -112,10 +115,11 @@ pub(crate) async fn upload_segment(
         plan,
         events: FuturesUnordered::new(),
         put_count: 0,
-        overdue_times: BTreeMap::new(),
+        monitors: BTreeMap::new(),
+        min_prompt_resend_time: Duration::ZERO,
+        conflict_latency: Duration::ZERO,
         pending_resend: None,
         failure_count: 0,
-        overdue_count: 0,
         unresolved_put_count: 0,
         may_land_after_confirmation: false,
         cost: UploadCost::default(),
@@ -164,21 +168,19 @@ impl Upload<'_> {
             None => bucket.acquire_upload_permit(self.payload.get_size(), Priority::Segment).await,
         });
         self.writer.record_upload_start();
-        let sent_time = runtime.now() + self.transfer_time;
+        let first_put = self.monitors[&0].clone();
         let mut hedge_delays = std::mem::take(&mut self.plan.hedge_delays).into_iter().peekable();
-        let mut last_check_time = sent_time;
+        let get_hedge_delay = |delay: &Duration| first_put.get_time_until_idle_for(*delay);
+        let mut probe_time = runtime.now() + QUEUED_PROBE_INTERVAL;
         loop {
-            let hedge_time = hedge_delays.peek().map(|delay| sent_time + *delay);
-            let check_time = match self.pending_resend {
-                Some(_) => last_check_time + QUEUED_PROBE_INTERVAL,
-                None => self.overdue_times.values().copied().max().unwrap_or_default(),
-            };
-            let due_time = hedge_time.map_or(check_time, |time| time.min(check_time));
+            let delay = (hedge_delays.peek().map_or(Duration::MAX, get_hedge_delay))
+                .min(self.get_next_check_delay(probe_time))
+                .min(self.get_prompt_resend_delay());
             let event = tokio::select! {
                 biased;
                 Some(event) = self.events.next() => Some(event),
                 Some(event) = OptionFuture::from(self.pending_resend.as_mut()) => Some(event),
-                () = sleep(due_time.saturating_sub(runtime.now())) => None,
+                () = sleep(delay) => None,
             };
             if self.is_section_stored() {
                 event.iter().for_each(|event| self.record_response(event));
@@ -192,17 +194,55 @@ impl Upload<'_> {
                 if let Some(outcome) = self.handle_event(event) {
                     return outcome;
                 }
-            } else if hedge_time == Some(due_time) {
-                hedge_delays.next();
+            } else if hedge_delays.next_if(|delay| get_hedge_delay(delay).is_zero()).is_some() {
                 self.try_send_hedge();
-            } else {
+            } else if self.get_prompt_resend_delay().is_zero() {
+                self.try_resend_promptly();
+            } else if self.get_next_check_delay(probe_time).is_zero() {
                 // If only the responses were lost, the probe saves the resend.
                 self.send_probe(false);
-                last_check_time = runtime.now();
+                probe_time = runtime.now() + QUEUED_PROBE_INTERVAL;
                 if self.pending_resend.is_none() {
                     self.schedule_resend(None, false);
                 }
             }
+        }
+    }
+
+    /// Returns zero if all PUTs are overdue, or if a resend waits and `probe_time` has come.
+    fn get_next_check_delay(&self, probe_time: Duration) -> Duration {
+        match self.pending_resend {
+            Some(_) => probe_time.saturating_sub(self.writer.log.0.runtime.now()),
+            None => (self.monitors.values().map(AttemptMonitor::get_next_check_delay))
+                .max()
+                .unwrap_or_default(),
+        }
+    }
+
+    /// Returns the time until the newest PUT has been idle for its resend interval.
+    fn get_prompt_resend_delay(&self) -> Duration {
+        let Some(newest_put) = self.monitors.get(&(self.put_count - 1)) else {
+            return Duration::MAX;
+        };
+        let interval = newest_put.get_resend_interval().max(2 * self.conflict_latency);
+        let min_delay = self.min_prompt_resend_time.saturating_sub(self.writer.log.0.runtime.now());
+        newest_put.get_time_until_idle_for(interval).max(min_delay)
+    }
+
+    /// Sends another PUT if the slot is among the oldest, and the budget of prompt resends allows it.
+    fn try_resend_promptly(&mut self) {
+        let runtime = &self.writer.log.0.runtime;
+        let first_slot = self.writer.state.lock().queue.first_unconfirmed_slot;
+        self.min_prompt_resend_time = runtime.now() + PROMPT_RESEND_CHECK_INTERVAL;
+        if self.slot < first_slot + PROMPT_RESEND_SLOT_COUNT
+            && let Some((_, newest_put)) = self.monitors.last_key_value()
+            && let Some(permit) = newest_put.try_acquire_resend_permit(self.slot <= first_slot)
+        {
+            self.pending_resend = None;
+            self.cost.hedge_count += 1;
+            // If only the responses are lost, no PUT can confirm the slot.
+            self.send_probe(false);
+            self.send_put(permit);
         }
     }
 
@@ -223,28 +263,32 @@ impl Upload<'_> {
             Event::PutReturned { result: Ok(CreateOutcome::Created(_)), .. } => {
                 return Some(UploadOutcome::Stored);
             }
-            // The object may be a seal or our own other attempt. The PUT's overdue time stays, and
-            // covers a probe that hangs.
+            // The object may be a seal or our own other attempt. The PUT's monitor stays, and
+            // becomes overdue if the probe hangs.
             Event::PutReturned { result: Ok(CreateOutcome::Exists), .. } => self.send_probe(true),
-            Event::PutReturned { index, result: Err(error), .. } => {
+            Event::PutReturned { index, latency, result: Err(error) } => {
                 tracing::debug!(%error, "a segment PUT failed");
-                self.overdue_times.remove(&index);
+                self.monitors.remove(&index);
+                if error.get_kind() == ErrorKind::Conflict {
+                    self.conflict_latency = self.conflict_latency.max(latency);
+                }
                 self.handle_failure(index, error.get_kind());
-            }
-            Event::PutOverdue { index } => {
-                let now = self.writer.log.0.runtime.now();
-                self.overdue_times.entry(index).and_modify(|time| *time = now.min(*time));
             }
             Event::ProbeReturned { header: Some(header), .. } => {
                 return Some(self.classify_header(&header));
             }
             Event::ProbeReturned { follows_rejection: true, .. } => self.schedule_retry(),
             Event::ProbeReturned { .. } => {}
+            // The bytes of a PUT have moved again while the resend waited.
+            Event::ResendAdmitted { replaces_failure: false, .. }
+                if !self.monitors.values().all(AttemptMonitor::is_overdue) =>
+            {
+                self.pending_resend = None;
+            }
             Event::ResendAdmitted { permit, replaces_failure } => {
                 self.pending_resend = None;
                 self.cost.retry_count += u64::from(replaces_failure);
                 self.cost.hedge_count += u64::from(!replaces_failure);
-                self.overdue_count += u32::from(!replaces_failure);
                 self.send_put(permit);
             }
         }
@@ -254,12 +298,11 @@ impl Upload<'_> {
     /// Replaces a failed PUT, unless a later hedge can still succeed in time. A store may reject all
     /// of the PUTs that overlap. Only the newest is replaced, so that one is alone in the end.
     fn handle_failure(&mut self, index: PutIndex, error: ErrorKind) {
-        let now = self.writer.log.0.runtime.now();
         if error == ErrorKind::Conflict {
             // A race with our own other attempt is no sign of overload.
             self.failure_count = self.failure_count.min(MAX_IMMEDIATE_RETRY_COUNT);
         }
-        if self.overdue_times.range(index..).all(|(_, overdue_time)| now >= *overdue_time) {
+        if self.monitors.range(index..).all(|(_, monitor)| monitor.is_overdue()) {
             self.schedule_retry();
         }
     }
@@ -316,19 +359,8 @@ impl Upload<'_> {
         let (index, start_time) = (self.put_count, runtime.now());
         self.put_count += 1;
         self.unresolved_put_count += 1;
-        if index > 0 {
-            permit.mark_as_duplicate();
-        }
-        let delay = permit.get_overdue_delay();
-        // Each overdue PUT suggests a slower link, which matters in proportion to the size.
-        let backoff =
-            (self.transfer_time * 8u32.pow(self.overdue_count.min(8))).min(MAX_RESEND_BACKOFF);
-        self.overdue_times.insert(index, start_time + delay.max(backoff));
-        if permit.assumes_slow_store() {
-            self.events.push(
-                permit.wait_until_overdue().map(move |_| Event::PutOverdue { index }).boxed(),
-            );
-        }
+        permit.set_repetition_count(index as u32);
+        self.monitors.insert(index, permit.get_monitor());
         let put = async move {
             let result = permit.try_create(key, payload).await;
             Event::PutReturned { index, latency: runtime.now().saturating_sub(start_time), result }

@@ -9,6 +9,7 @@
 
 mod admin;
 mod gateway;
+mod link;
 mod listing;
 mod operations;
 mod server;

@@ -10,6 +10,7 @@ use s3s::{S3, S3Error, S3Request, S3Response, S3Result, dto::*, s3_error};
 
 use crate::{
     gateway::{ROLE_HEADER, SECONDARY_ROLE},
+    link::{receive_body, send_body},
     listing::Listing,
     shard::{ResponseOverride, override_response},
     storage::Storage,
@@ -23,6 +24,13 @@ pub(crate) struct Operations {
     store: Arc<SimulatedStore<Storage>>,
 }
 
+/// Returns the name of the client, or `None` for a request between the parts of a sharded store.
+fn find_client<T>(request: &S3Request<T>) -> Option<&str> {
+    let is_internal = request.headers.get(ROLE_HEADER).is_some_and(|role| role == SECONDARY_ROLE);
+    (!is_internal)
+        .then(|| request.credentials.as_ref().map_or("", |credentials| &credentials.access_key))
+}
+
 impl Operations {
     pub(crate) fn new(store: Arc<SimulatedStore<Storage>>) -> Self {
         Self { store }
@@ -34,12 +42,13 @@ impl Operations {
         kind: RequestKind,
         upload_size: u64,
     ) -> S3Result<Request> {
-        if request.headers.get(ROLE_HEADER).is_some_and(|role| role == SECONDARY_ROLE) {
-            return Ok(Request::new_internal());
-        }
-        let client = request.credentials.as_ref().map_or("", |credentials| &credentials.access_key);
+        let Some(client) = find_client(request) else { return Ok(Request::new_internal()) };
         let admission = self.store.admit_request(client, kind, upload_size).await;
         admission.map_err(|error| report_error(request, error))
+    }
+
+    fn find_client_with_limited_link<T>(&self, request: &S3Request<T>) -> Option<String> {
+        find_client(request).filter(|client| self.store.has_limited_link(client)).map(str::to_owned)
     }
 
     /// Returns the keys that were not deleted.
@@ -83,6 +92,11 @@ impl S3 for Operations {
             request.input.content_length.ok_or_else(|| s3_error!(MissingContentLength))? as u64;
         if size > MAX_OBJECT_SIZE {
             return Err(s3_error!(EntityTooLarge, "{size} bytes exceed {MAX_OBJECT_SIZE}"));
+        }
+        if let Some(client) = self.find_client_with_limited_link(&request)
+            && let Some(body) = request.input.body.take()
+        {
+            request.input.body = Some(receive_body(&self.store, &client, body).await);
         }
         let admitted = self.admit(&request, RequestKind::Put, size).await?;
         if let Some(error) = admitted.get_rejection() {
@@ -154,7 +168,10 @@ impl S3 for Operations {
             content_length: Some(bytes.len() as i64),
             content_range: range
                 .map(|_| format!("bytes {start}-{}/{}", end.max(1) - 1, object.size)),
-            body: Some(s3s::Body::from(bytes).into()),
+            body: Some(match self.find_client_with_limited_link(&request) {
+                Some(client) => send_body(self.store.clone(), client, bytes),
+                None => s3s::Body::from(bytes).into(),
+            }),
             last_modified: Some(object.modification_time.into()),
             e_tag,
             ..Default::default()

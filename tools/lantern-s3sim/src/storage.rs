@@ -162,6 +162,8 @@ impl Storage {
 impl Persistence for Storage {
     type Body = Body;
 
+    const STREAMS_BODIES: bool = true;
+
     fn record_change(&self, key: &str, object: Option<&StoredObject<Body>>) -> io::Result<()> {
         let Some(directory) = &self.0 else { return Ok(()) };
         (&directory.journal).write_all(&encode_entry(key, object)?)?;

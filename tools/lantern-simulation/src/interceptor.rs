@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use async_trait::async_trait;
 use lantern_bucket::{
     Backend, BackendError, Condition, ErrorKind, Etag, ListPage, ListRequest, MemoryBucket, Object,
-    ObjectMetadata, Payload,
+    ObjectMetadata, Payload, TransferProgress,
 };
 use lantern_log::ManifestState;
 use lantern_runtime::SimulatedProcess;
@@ -111,7 +111,7 @@ impl Interceptor {
             return request.await;
         }
         // The request is on the network, where it no longer depends on its node.
-        let task = cluster.runtime.spawn(request);
+        let task = cluster.runtime.spawn(TransferProgress::get_current().attach_to(request));
         match action {
             Some(TrapAction::CrashDuring(duration)) => return self.crash(duration).await,
             Some(TrapAction::PauseDuring(duration)) => self.pause(duration).await,

@@ -10,21 +10,14 @@ use std::{
 use async_trait::async_trait;
 use lantern_runtime::Runtime;
 use object_store::{
-    ClientConfigKey, ClientOptions,
+    ClientOptions,
     client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService},
 };
-use reqwest::{Certificate, Client, NoProxy, Proxy, redirect::Policy};
 
-use super::{Protocol, resolver::CachingResolver};
+use super::{Protocol, StoreClient};
 use crate::StoreClock;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// S3 closes a connection that has been idle for 5 to 10 s.
-const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(4);
-
-/// Creates clients that follow no redirect and validate each response. They have no request
-/// timeout, since those of `Bucket` depend on the size of each request.
+/// Creates clients that follow no redirect and validate each response.
 #[derive(Debug)]
 pub(crate) struct StoreConnector<P> {
     runtime: Runtime,
@@ -36,40 +29,12 @@ impl<P> StoreConnector<P> {
     pub(super) fn new(runtime: Runtime, clock: Arc<StoreClock>) -> Self {
         Self { runtime, clock, protocol: PhantomData }
     }
-
-    /// Applies the proxy and TLS settings of `options`, which come from the environment variables.
-    fn build_client(&self, options: &ClientOptions) -> reqwest::Result<Client> {
-        use ClientConfigKey::*;
-        let get_setting = |key| options.get_config_value(&key);
-        let is_enabled = |key| {
-            let value = get_setting(key).unwrap_or_default().to_ascii_lowercase();
-            ["1", "true", "on", "yes", "y"].contains(&value.as_str())
-        };
-        let mut builder = Client::builder()
-            .redirect(Policy::none())
-            .http1_only()
-            .user_agent(get_setting(UserAgent).unwrap_or("lantern".into()))
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .danger_accept_invalid_certs(is_enabled(AllowInvalidCertificates))
-            .dns_resolver(Arc::new(CachingResolver::new(self.runtime.clone())));
-        if let Some(url) = get_setting(ProxyUrl) {
-            let exclusions = get_setting(ProxyExcludes).as_deref().and_then(NoProxy::from_string);
-            builder = builder.proxy(Proxy::all(url)?.no_proxy(exclusions));
-            if let Some(pem) = get_setting(ProxyCaCertificate) {
-                builder = builder.tls_certs_merge([Certificate::from_pem(pem.as_bytes())?]);
-            }
-        }
-        // Decompression would remove `Content-Length`, which gives the size of an object.
-        builder.no_gzip().no_brotli().no_zstd().no_deflate().build()
-    }
 }
 
 impl<P: Protocol> HttpConnector for StoreConnector<P> {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = (self.build_client(options)).map_err(|error| {
-            object_store::Error::Generic { store: "HTTP", source: error.into() }
-        })?;
+        let client = StoreClient::new(options, self.runtime.clone())
+            .map_err(|source| object_store::Error::Generic { store: "HTTP", source })?;
         let (runtime, clock) = (self.runtime.clone(), self.clock.clone());
         Ok(HttpClient::new(DateRecorder { client, runtime, clock, protocol: self.protocol }))
     }
@@ -78,7 +43,7 @@ impl<P: Protocol> HttpConnector for StoreConnector<P> {
 /// Gives `clock` the `Date` of each successful response. An error may come from a gateway.
 #[derive(Debug)]
 struct DateRecorder<P> {
-    client: Client,
+    client: StoreClient,
     protocol: PhantomData<P>,
     runtime: Runtime,
     clock: Arc<StoreClock>,

@@ -6,16 +6,24 @@
 //! All connections to a host share one lookup. Once its result is outdated, the next connection starts
 //! another and waits briefly for it. If that lookup is slow or fails, the last addresses stay in use.
 
-use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
+use hyper_util::client::legacy::connect::dns::Name;
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::time::timeout;
+use tower::Service;
 
 /// The TTL of S3's records.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
@@ -34,17 +42,18 @@ struct HostEntry {
     previous_addresses: Option<Vec<SocketAddr>>,
 }
 
+#[derive(Clone)]
 pub(super) struct CachingResolver {
     runtime: Runtime,
     look_up_host: LookupFunction,
-    entries: Mutex<BTreeMap<String, HostEntry>>,
+    entries: Arc<Mutex<BTreeMap<String, HostEntry>>>,
 }
 
 impl CachingResolver {
     pub(super) fn new(runtime: Runtime) -> Self {
         let look_up_host: LookupFunction =
             |host| Box::pin(async move { Ok(tokio::net::lookup_host((host, 0)).await?.collect()) });
-        Self { runtime, look_up_host, entries: Mutex::default() }
+        Self { runtime, look_up_host, entries: Arc::default() }
     }
 
     /// Returns the entry of `host`, after starting a lookup if one is due and none is running.
@@ -66,8 +75,16 @@ impl CachingResolver {
     }
 }
 
-impl Resolve for CachingResolver {
-    fn resolve(&self, name: Name) -> Resolving {
+impl Service<Name> for CachingResolver {
+    type Response = std::vec::IntoIter<SocketAddr>;
+    type Error = Arc<io::Error>;
+    type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, name: Name) -> Self::Future {
         let (entry, runtime) = (self.refresh_entry(name.as_str()), self.runtime.clone());
         Box::pin(async move {
             let wait = (entry.lookup_start_time + MAX_REFRESH_WAIT).saturating_sub(runtime.now());
@@ -80,7 +97,7 @@ impl Resolve for CachingResolver {
             };
             // This spreads the connections over all addresses of the store.
             addresses.sort_by_cached_key(|_| runtime.random_u64());
-            Ok(Box::new(addresses.into_iter()) as Addrs)
+            Ok(addresses.into_iter())
         })
     }
 }
@@ -112,8 +129,9 @@ mod tests {
             look_up_host: |_| look_up_scripted_host().boxed(),
             ..CachingResolver::new(Runtime::new_simulated(1))
         };
-        let resolve_port =
-            async || Some(resolver.resolve("store".parse().unwrap()).await.ok()?.next()?.port());
+        let resolve_port = async || {
+            Some(resolver.clone().call("store".parse().unwrap()).await.ok()?.next()?.port())
+        };
         for (delay_seconds, expected_port, expected_lookup_count) in [
             (0, None, 1),
             (0, Some(2), 2),

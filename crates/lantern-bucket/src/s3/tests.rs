@@ -60,7 +60,7 @@ pub(crate) async fn serve_with_headers(
     url
 }
 
-fn create_backend(builder: AmazonS3Builder) -> S3Backend {
+pub(super) fn create_backend(builder: AmazonS3Builder) -> S3Backend {
     S3Backend::from_builder(builder, "name", String::new(), Runtime::from_current()).unwrap()
 }
 

@@ -4,17 +4,18 @@
 //! status 200. `object_store` would take either for a stored object or for an empty last page.
 
 use http::{HeaderValue, Method, header::CONTENT_TYPE, response::Parts};
-use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService};
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
 use serde::Deserialize;
 
-use crate::remote::documents::{
-    describe_response, find_root_name, parse_document, parse_error_code,
+use crate::remote::{
+    StoreClient,
+    documents::{describe_response, find_root_name, parse_document, parse_error_code},
 };
 
 const CHECKSUM_HEADER: &str = "x-amz-checksum-crc64nvme";
 
 pub(super) async fn send_and_validate(
-    client: &reqwest::Client,
+    client: &StoreClient,
     request: HttpRequest,
 ) -> Result<HttpResponse, HttpError> {
     let operation = Operation::from_request(&request);

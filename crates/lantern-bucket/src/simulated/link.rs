@@ -8,15 +8,22 @@ use super::FaultProfile;
 
 /// Concurrent transfers alternate in chunks of this size, so they share a link as TCP connections
 /// do, and each adds one chunk to the queueing delay of a small request.
-pub(super) const CHUNK_BYTES: u64 = 16 << 10;
+pub const CHUNK_BYTES: u64 = 16 << 10;
 
 /// The HTTP headers of a request or of a response.
 pub(super) const HEADER_BYTES: u64 = 500;
 
+/// The direction of a transfer, as its client sees it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Direction {
+pub enum Direction {
     Upload,
     Download,
+}
+
+impl FaultProfile {
+    pub(super) fn has_limited_link(&self) -> bool {
+        self.link_bytes_per_second > 0.0 || self.shared_link_bytes_per_second > 0.0
+    }
 }
 
 /// The time at which each link becomes idle. The client `None` stands for the shared link.

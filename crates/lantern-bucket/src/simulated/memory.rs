@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Backend, BackendError, Bucket, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
-    ObjectMetadata, Payload, RequestKind, StoreClock,
+    ObjectMetadata, Payload, RequestKind, StoreClock, TransferProgress,
 };
 
 struct Volatile;
@@ -42,6 +42,7 @@ pub struct MemoryBucket {
     write_filter: Arc<Mutex<KeyFilter>>,
     /// The runtime whose wall clock is the store's, and the client's estimate of that.
     clocks: Option<(Runtime, Arc<StoreClock>)>,
+    has_buffering_proxy: bool,
     /// Modification times count from this instant.
     start_time: Instant,
 }
@@ -65,6 +66,7 @@ impl MemoryBucket {
             read_filter: Arc::new(Mutex::new(|_| true)),
             write_filter: Arc::new(Mutex::new(|_| true)),
             clocks: None,
+            has_buffering_proxy: false,
             start_time: Instant::now(),
         }
     }
@@ -78,6 +80,11 @@ impl MemoryBucket {
     pub fn with_clock(self, store_runtime: &Runtime, client_runtime: &Runtime) -> Self {
         let clock = Arc::new(StoreClock::new(client_runtime.clone()));
         Self { clocks: Some((store_runtime.clone(), clock)), ..self }
+    }
+
+    /// Sends this client's requests through a proxy that accepts each at once, which hides its progress.
+    pub fn with_buffering_proxy(self) -> Self {
+        Self { has_buffering_proxy: true, ..self }
     }
 
     /// Wraps this client in a [`Bucket`] with the default options.
@@ -150,7 +157,14 @@ impl MemoryBucket {
     async fn admit(&self, kind: RequestKind, upload_size: u64) -> Result<Request, StoreError> {
         // A network request always suspends its task, also when the profile has no delay.
         tokio::task::yield_now().await;
-        let request = self.store.admit_request(&self.client, kind, upload_size).await?;
+        let mut progress = TransferProgress::get_current();
+        if self.has_buffering_proxy {
+            progress.record_bytes(upload_size, Instant::now());
+            progress.set_awaiting_response(true);
+            progress = TransferProgress::new();
+        }
+        let request =
+            progress.attach_to(self.store.admit_request(&self.client, kind, upload_size)).await?;
         if let Some((runtime, clock)) = &self.clocks {
             let date = Duration::from_secs(runtime.get_unix_time().as_secs());
             clock.record_date(date, Duration::ZERO);

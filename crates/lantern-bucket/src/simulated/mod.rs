@@ -13,6 +13,7 @@ mod store;
 
 pub use catalog::{CatalogPage, StoredObject};
 pub use injector::StoreError;
+pub use link::{CHUNK_BYTES, Direction};
 pub use memory::MemoryBucket;
 pub use profile::{Connectivity, FaultProfile, Latency};
 pub use store::{ALL_CLIENTS, Persistence, Request, SimulatedStore, StoreStatistics};

@@ -1,6 +1,6 @@
 //! The life cycle of a request in a simulated store: admission, delay, effect, delay, response.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -16,13 +16,19 @@ use super::{
     injector::{FaultInjector, RequestPlan, convert_milliseconds},
     link::{CHUNK_BYTES, Direction, HEADER_BYTES, Links},
 };
-use crate::{Condition, ListRequest, RequestCounts, RequestKind};
+use crate::{Condition, ListRequest, RequestCounts, RequestKind, TransferProgress};
 
 /// How long a connection that did not survive a partition stays silent before it closes.
 const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How long after a 412 its client has not yet noticed that the connection is closing.
 const CONNECTION_CLOSE_DELAY: Duration = Duration::from_millis(1);
+
+/// A download that takes at most this long reports its progress only at its end, which saves a timer.
+const MAX_UNREPORTED_TIME: Duration = Duration::from_millis(100);
+
+const STATES_WITHOUT_RESPONSES: [Connectivity; 2] =
+    [Connectivity::Unreachable, Connectivity::ResponsesLost];
 
 /// The client name whose connectivity applies to every client that has no partition of its own.
 pub const ALL_CLIENTS: &str = "*";
@@ -31,6 +37,9 @@ pub const ALL_CLIENTS: &str = "*";
 pub trait Persistence: Send + Sync + 'static {
     /// The content of an object, or a reference to it.
     type Body: Clone + Send + Sync + 'static;
+
+    /// Whether the caller sends each body over the links itself, with [`SimulatedStore::transfer_bytes`].
+    const STREAMS_BODIES: bool = false;
 
     /// Records that a key was written or deleted, in the order in which changes take effect.
     fn record_change(
@@ -85,6 +94,12 @@ impl Request {
             0.0 => Duration::ZERO,
             rate => Duration::from_secs_f64(size as f64 / rate.max(1.0)),
         }
+    }
+
+    /// Reports that a body of `size` bytes moves during `period`, at the rate of one request.
+    fn report_transfer(&self, size: u64, period: Range<Instant>) {
+        let byte_count = if self.profile.has_limited_link() { 0 } else { size };
+        TransferProgress::get_current().record_steady_bytes(byte_count, period);
     }
 
     async fn wait_for_effect(&self) -> Result<(), StoreError> {
@@ -205,7 +220,10 @@ impl<P: Persistence> SimulatedStore<P> {
         self.cross_links(client, &profile, Direction::Upload, upload_size).await;
         let effect_time = Instant::now() + plan.effect_delay;
         let mut request = Request { client: client.to_owned(), plan, profile, effect_time };
-        request.effect_time += request.get_transfer_time(upload_size);
+        let transfer_time = request.get_transfer_time(upload_size);
+        request.effect_time += transfer_time;
+        request.report_transfer(upload_size, Instant::now()..Instant::now() + transfer_time);
+        TransferProgress::get_current().set_awaiting_response(true);
         Ok(request)
     }
 
@@ -392,12 +410,23 @@ impl<P: Persistence> SimulatedStore<P> {
         if download_size > 0 {
             self.state.lock().statistics.bytes_out += download_size;
         }
-        let delay = request.plan.response_delay + request.get_transfer_time(download_size);
-        wait_until(request.effect_time + delay).await;
+        let start_time = request.effect_time + request.plan.response_delay;
+        let end_time = start_time + request.get_transfer_time(download_size);
+        wait_until(if end_time - start_time > MAX_UNREPORTED_TIME { start_time } else { end_time })
+            .await;
+        if download_size > 0 && self.is_receiving(&request.client) {
+            TransferProgress::get_current().set_awaiting_response(false);
+            request.report_transfer(download_size, start_time..end_time);
+        }
+        wait_until(end_time).await;
         self.cross_links(&request.client, &request.profile, Direction::Download, download_size)
             .await;
-        let blocking = [Connectivity::Unreachable, Connectivity::ResponsesLost];
-        self.wait_for_connectivity(&request.client, &blocking).await
+        self.wait_for_connectivity(&request.client, &STATES_WITHOUT_RESPONSES).await
+    }
+
+    /// Returns whether the bytes of responses reach `client`.
+    fn is_receiving(&self, client: &str) -> bool {
+        is_connected(&self.partitions.borrow(), client, &STATES_WITHOUT_RESPONSES)
     }
 
     /// Waits until a message with a body of `size` bytes has crossed the links of `client`.
@@ -408,14 +437,25 @@ impl<P: Persistence> SimulatedStore<P> {
         direction: Direction,
         size: u64,
     ) {
-        if profile.link_bytes_per_second == 0.0 && profile.shared_link_bytes_per_second == 0.0 {
-            return;
+        if profile.has_limited_link() {
+            let size = HEADER_BYTES + if P::STREAMS_BODIES { 0 } else { size };
+            self.transfer_bytes(client, direction, size).await;
         }
+    }
+
+    /// Returns whether a link of `client` has a limited bandwidth.
+    pub fn has_limited_link(&self, client: &str) -> bool {
+        self.state.lock().get_profile(client).has_limited_link()
+    }
+
+    /// Waits until `size` bytes have crossed the links of `client`.
+    pub async fn transfer_bytes(self: &Arc<Self>, client: &str, direction: Direction, size: u64) {
         let (store, client) = (self.clone(), client.to_owned());
+        let progress = TransferProgress::get_current();
         // The task outlives the client, as the bytes in socket buffers and proxies do.
         #[allow(clippy::disallowed_methods)]
         let task = tokio::spawn(async move {
-            let (mut remaining_bytes, mut time) = (HEADER_BYTES + size, Instant::now());
+            let (mut remaining_bytes, mut time) = (size, Instant::now());
             while remaining_bytes > 0 {
                 let chunk_bytes = remaining_bytes.min(CHUNK_BYTES);
                 remaining_bytes -= chunk_bytes;
@@ -425,6 +465,9 @@ impl<P: Persistence> SimulatedStore<P> {
                     state.links.send_chunk(&client, &profile, direction, chunk_bytes, time)
                 };
                 wait_until(time).await;
+                if direction == Direction::Upload || store.is_receiving(&client) {
+                    progress.record_bytes(chunk_bytes, Instant::now());
+                }
             }
         });
         // The task fails only when the runtime shuts down.
@@ -437,10 +480,7 @@ impl<P: Persistence> SimulatedStore<P> {
         client: &str,
         blocking: &[Connectivity],
     ) -> Result<(), StoreError> {
-        let is_open = |partitions: &BTreeMap<_, _>| {
-            let state = partitions.get(client).or(partitions.get(ALL_CLIENTS));
-            state.is_none_or(|state| !blocking.contains(state))
-        };
+        let is_open = |partitions: &BTreeMap<_, _>| is_connected(partitions, client, blocking);
         if is_open(&self.partitions.borrow()) {
             return Ok(());
         }
@@ -458,6 +498,16 @@ impl<B> StoreState<B> {
     fn get_profile(&self, client: &str) -> FaultProfile {
         *self.client_profiles.get(client).unwrap_or(&self.profile)
     }
+}
+
+/// Returns whether `client` is in none of the states `blocking`.
+fn is_connected(
+    partitions: &BTreeMap<String, Connectivity>,
+    client: &str,
+    blocking: &[Connectivity],
+) -> bool {
+    let state = partitions.get(client).or(partitions.get(ALL_CLIENTS));
+    state.is_none_or(|state| !blocking.contains(state))
 }
 
 /// Avoids the timer, whose resolution is 1 ms, when there is no delay.

@@ -1,6 +1,7 @@
 //! Retries, hedges, priorities and conditional writes against the simulated store.
 
 mod listing;
+mod progress;
 mod scheduling;
 
 use std::{ops::Range, sync::Arc, time::Duration};

@@ -31,6 +31,8 @@ struct ReadRates {
     reads_per_second: f64,
     bytes_per_second: f64,
     p99_latency_ms: u128,
+    /// The rate until the end of the last complete read, which an unfinished large read does not lower.
+    completed_bytes_per_second: f64,
 }
 
 /// Keeps `concurrency` reads of `size` bytes pending for [`LOAD_DURATION`].
@@ -58,13 +60,18 @@ async fn run_readers(
             }
         }))
     };
-    let mut latencies = join_all((0..concurrency).map(run_reader)).await.concat();
+    let latencies = join_all((0..concurrency).map(run_reader)).await;
+    let last_end_ms =
+        latencies.iter().map(|latencies| latencies.iter().sum::<u128>()).max().unwrap();
+    let mut latencies = latencies.concat();
     latencies.sort();
     let reads_per_second = latencies.len() as f64 / LOAD_DURATION.as_secs_f64();
     let rates = ReadRates {
         reads_per_second,
         bytes_per_second: reads_per_second * size as f64,
         p99_latency_ms: latencies[latencies.len() * 99 / 100],
+        completed_bytes_per_second: (latencies.len() as u64 * size) as f64 * 1e3
+            / last_end_ms as f64,
     };
     println!("{priority:?} of {tenant}: {rates:?}");
     rates
@@ -149,7 +156,8 @@ async fn bulk_reads_fill_a_link_without_duplicates_or_a_long_queue() {
             run_readers(&bucket, Priority::Query, "t", 500, 4 << 20),
             run_readers(&bucket, Priority::Log, "t", 1, PAGE_BYTES),
         );
-        assert!(bulk.bytes_per_second + fencing.bytes_per_second > 0.92 * link_bytes_per_second);
+        let rate = bulk.completed_bytes_per_second + fencing.bytes_per_second;
+        assert!(rate > 0.92 * link_bytes_per_second);
         assert!(fencing.p99_latency_ms < 400);
         let capacity = link_bytes_per_second * LOAD_DURATION.as_secs_f64();
         let sent_bytes = store.get_statistics().bytes_out - (4 << 20);

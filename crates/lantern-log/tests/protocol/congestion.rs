@@ -17,6 +17,11 @@ const MUTUAL_CONFLICTS: FaultProfile =
 const KEY_WRITE_LIMIT: FaultProfile =
     FaultProfile { key_write_interval_ms: 1000.0, ..FaultProfile::STANDARD };
 
+fn create_direct_and_proxied_buckets() -> [MemoryBucket; 2] {
+    let create_bucket = || MemoryBucket::new(FaultProfile::STANDARD, 1);
+    [create_bucket(), create_bucket().with_buffering_proxy()]
+}
+
 /// Appends to each log for `seconds`, and returns the confirmed records as a share of the appended.
 async fn measure_goodput(logs: &[TenantLog], record_bytes: usize, seconds: u64) -> f64 {
     let count_confirmed = || logs.iter().map(|log| log.get_confirmed_position().0).sum::<u64>();
@@ -43,8 +48,10 @@ async fn measure_puts(node: &TestNode, log: &TenantLog, seconds: u64) -> (f64, f
 
 #[lantern_virtual_time::test]
 async fn backlog_drains_through_a_link_of_twice_the_commit_rate() {
-    for (record_bytes, outage_seconds) in [(1000, 5), (20_000, 5), (20_000, 0)] {
-        let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
+    let cases = [(1000, 5), (20_000, 5), (20_000, 0)].into_iter();
+    for ((record_bytes, outage_seconds), bucket) in
+        cases.flat_map(|case| create_direct_and_proxied_buckets().map(|bucket| (case, bucket)))
+    {
         let nodes: [TestNode; 3] = start_nodes(&bucket);
         let creations =
             nodes.iter().zip(["t", "u", "v"]).map(|(node, name)| node.create_tenant(name));
@@ -82,8 +89,13 @@ async fn backlog_drains_through_a_link_of_twice_the_commit_rate() {
 
 #[lantern_virtual_time::test]
 async fn link_that_is_slower_than_the_commits_carries_records_and_few_duplicates() {
-    for capacity in [0.5, 0.05] {
-        let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
+    // A proxy hides that the first segments still move, so their resends occupy the link for longer.
+    for (capacity, (bucket, seconds)) in [0.5, 0.05].into_iter().flat_map(|capacity| {
+        create_direct_and_proxied_buckets()
+            .into_iter()
+            .zip([90, 180])
+            .map(move |case| (capacity, case))
+    }) {
         let options =
             LogOptions { max_tenant_unconfirmed_bytes: u64::MAX, ..LogOptions::default() };
         let node = TestNode::start(&bucket, 1, options);
@@ -92,7 +104,7 @@ async fn link_that_is_slower_than_the_commits_carries_records_and_few_duplicates
         let link_bytes_per_second = capacity * 20_000.0 * RECORDS_PER_SECOND as f64;
         bucket.set_profile(FaultProfile { link_bytes_per_second, ..FaultProfile::STANDARD });
         // The copies that are sent before the first late response occupy the slower link for 10 s.
-        let goodput = measure_goodput(&logs, 20_000, 90).await;
+        let goodput = measure_goodput(&logs, 20_000, seconds).await;
         println!("goodput {goodput} of {capacity}");
         assert!(goodput >= 0.8 * capacity, "goodput {goodput} of {capacity}");
     }
@@ -194,4 +206,38 @@ async fn commits_that_were_held_during_a_takeover_do_not_delay_other_tenants() {
     let (position, start_time) = (append_text(&logs[0], "a"), Instant::now());
     logs[0].wait_confirmed(position).await.unwrap();
     assert!(start_time.elapsed() < Duration::from_millis(130), "{:?}", start_time.elapsed());
+}
+
+#[lantern_virtual_time::test]
+async fn store_with_a_latency_above_2_seconds_carries_the_load() {
+    for latency_ms in [2500.0, 4000.0] {
+        let bucket = MemoryBucket::new(FaultProfile::STANDARD, 1);
+        let [node] = start_nodes(&bucket);
+        let (logs, mut profile) = ([node.create_tenant("t").await], FaultProfile::STANDARD);
+        (profile.write_latency.min_ms, profile.write_latency.max_ms) = (latency_ms, latency_ms);
+        bucket.set_profile(profile);
+        measure_goodput(&logs, 1000, 60).await;
+        let initial_put_count = node.bucket.get_metrics().requests.put;
+        let goodput = measure_goodput(&logs, 1000, 120).await;
+        let put_rate = (node.bucket.get_metrics().requests.put - initial_put_count) / 120;
+        assert!(
+            goodput > 0.9 && put_rate < 45,
+            "{latency_ms} ms: {goodput}, {put_rate} PUTs a second"
+        );
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn records_are_confirmed_within_5_seconds_while_half_of_all_writes_hang() {
+    for seed in 0..20 {
+        let bucket = MemoryBucket::new(FaultProfile::STANDARD, seed);
+        let [node] = start_nodes(&bucket);
+        let logs = [node.create_tenant("t").await];
+        bucket.set_profile(FaultProfile { held_write_probability: 0.5, ..FaultProfile::STANDARD });
+        for _ in 0..6 {
+            let position = logs[0].get_last_position();
+            measure_goodput(&logs, 1000, 5).await;
+            assert!(logs[0].get_confirmed_position() >= position, "seed {seed}");
+        }
+    }
 }

@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use lantern_bucket::{
     Backend, BackendError, Condition, ErrorKind, Etag, ListPage, ListRequest, Object,
-    ObjectMetadata, Payload, RequestKind, simulated::MemoryBucket,
+    ObjectMetadata, Payload, RequestKind, TransferProgress, simulated::MemoryBucket,
 };
 use lantern_runtime::Runtime;
 use parking_lot::Mutex;
@@ -99,7 +99,7 @@ impl GatedBackend {
             backend.pass_gates(kind, &key, Stage::AfterEffect).await;
             response
         };
-        self.network.spawn(gated_request).await
+        self.network.spawn(TransferProgress::get_current().attach_to(gated_request)).await
     }
 }
 

@@ -61,20 +61,8 @@ async fn is_stalled_after_a_slow_store_and_an_outage(seed: u64) -> bool {
 }
 
 #[lantern_virtual_time::test]
-async fn writer_rarely_stalls_after_a_slow_store_and_an_outage() {
-    let mut stall_count = 0;
-    for seed in 1..=100 {
-        stall_count += u32::from(is_stalled_after_a_slow_store_and_an_outage(seed).await);
-    }
-    assert!(stall_count < 15, "stall_count is {stall_count} of 100");
-}
-
-/// About one seed in forty stalls, so this takes many.
-#[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: ")]
 async fn writer_resumes_soon_after_a_slow_store_and_an_outage() {
-    for seed in 1..=1000 {
-        let is_stalled = is_stalled_after_a_slow_store_and_an_outage(seed).await;
-        assert!(!is_stalled, "known issue: the writer stalls with seed {seed}");
+    for seed in 1..=250 {
+        assert!(!is_stalled_after_a_slow_store_and_an_outage(seed).await, "seed {seed}");
     }
 }

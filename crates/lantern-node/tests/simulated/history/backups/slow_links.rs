@@ -65,12 +65,11 @@ async fn verify_names_a_full_size_object_of_another_size_over_a_link_of_10_megab
 }
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: concurrent full-size uploads time out")]
 async fn restore_uploads_full_size_objects_over_a_link_of_10_megabits() {
     let (mut tenant, backup) = back_up_full_size_objects().await;
     tenant.cluster.kill_node(0);
     tenant.cluster.store = MemoryBucket::new(SLOW_LINK, 1);
-    let message = tenant.restore_backup(&backup, &[]).await.err();
-    assert!(message.as_ref().is_none_or(|text| text.contains("timed out")), "{message:?}");
-    assert_eq!(message, None, "known issue: concurrent full-size uploads time out");
+    tenant.restore_backup(&backup, &[]).await.unwrap();
+    let statistics = tenant.cluster.store.get_statistics();
+    assert!(statistics.bytes_in < statistics.stored_bytes * 11 / 10, "{statistics:?}");
 }

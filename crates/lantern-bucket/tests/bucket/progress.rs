@@ -1,0 +1,96 @@
+//! A transfer whose bytes move is neither repeated nor timed out, and one that has stopped is repeated soon.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lantern_bucket::{Bucket, Connectivity, FaultProfile, MemoryBucket, Priority};
+use lantern_runtime::Runtime;
+use tokio::time::{Instant, sleep};
+
+use crate::open_bucket;
+
+const PRIORITIES: [Priority; 3] = [Priority::Blob, Priority::Checkpoint, Priority::Background];
+
+fn limit_link(link_bytes_per_second: f64) -> FaultProfile {
+    FaultProfile { link_bytes_per_second, throttle_probability: 0.0, ..FaultProfile::STANDARD }
+}
+
+async fn upload_object(bucket: &Bucket, index: usize, size: usize, priority: Priority) {
+    bucket.create_unique(&index.to_string(), vec![0; size], priority).await.unwrap();
+}
+
+#[lantern_virtual_time::test]
+async fn objects_cross_a_link_of_any_rate_once() {
+    for (seed, rate) in (0..).zip([100e3, 500e3, 1.25e6, 12.5e6]) {
+        for (size, priority) in [(16 << 20, Priority::Background), (2 << 20, Priority::Blob)] {
+            let (store, bucket) = open_bucket(limit_link(rate), seed);
+            join_all((0..3).map(|index| upload_object(&bucket, index, size, priority))).await;
+            for key in ["0", "1"] {
+                bucket.get(key, priority).await.unwrap().unwrap();
+            }
+            let statistics = store.get_statistics();
+            let counts = [statistics.bytes_in, statistics.bytes_out].map(|sum| sum / size as u64);
+            assert_eq!(counts, [3, 2], "{size} bytes at {rate} bytes a second");
+        }
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn idle_process_repeats_a_lost_upload_within_3_seconds_of_the_outage() {
+    for (seed, priority) in (0..30).zip(PRIORITIES.into_iter().cycle()) {
+        let (store, bucket) = open_bucket(FaultProfile::STANDARD, seed);
+        upload_object(&bucket, 0, 100, Priority::Log).await;
+        store.set_connectivity(Connectivity::Unreachable);
+        let end_outage = async {
+            sleep(Duration::from_secs(1)).await;
+            store.set_connectivity(Connectivity::Connected);
+            Instant::now()
+        };
+        let ((), end_time) = tokio::join!(upload_object(&bucket, 1, 2 << 20, priority), end_outage);
+        assert!(end_time.elapsed().as_secs() < 3, "seed {seed}: {:?}", end_time.elapsed());
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn uploads_through_a_buffering_proxy_are_sent_once_after_the_first_ones() {
+    for (rate, priority) in [500e3, 2e6, 12.5e6]
+        .into_iter()
+        .flat_map(|rate| PRIORITIES.map(|priority| (rate, priority)))
+    {
+        let store = MemoryBucket::new(limit_link(rate), 1).with_buffering_proxy();
+        let bucket = store.open_bucket(&Runtime::new_simulated(1));
+        for index in 0..30 {
+            upload_object(&bucket, index, 2 << 20, priority).await;
+        }
+        let hedge_count = bucket.get_metrics().hedge_count;
+        assert!(hedge_count < 10, "{priority:?} at {rate} bytes a second: {hedge_count} hedges");
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn connection_that_is_much_slower_than_later_ones_gets_a_hedge() {
+    let (store, bucket) = open_bucket(FaultProfile::STANDARD, 1);
+    store.set_profile(FaultProfile { bytes_per_second: 20e3, ..limit_link(0.0) });
+    let upload_others = async {
+        sleep(Duration::from_millis(10)).await;
+        store.set_profile(limit_link(0.0));
+        upload_object(&bucket, 1, 1 << 20, Priority::Blob).await;
+    };
+    let start_time = Instant::now();
+    tokio::join!(upload_object(&bucket, 0, 1 << 20, Priority::Blob), upload_others);
+    assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+}
+
+#[lantern_virtual_time::test]
+async fn only_an_upload_that_the_link_limits_counts_as_moving() {
+    let hanging_store = FaultProfile { held_write_probability: 1.0, ..FaultProfile::STANDARD };
+    for (profile, expected) in [(limit_link(100e3), true), (hanging_store, false)] {
+        let (_, bucket) = open_bucket(profile, 1);
+        tokio::select! {
+            biased;
+            () = sleep(Duration::from_secs(3)) => {}
+            () = upload_object(&bucket, 0, 1 << 20, Priority::Blob) => panic!("the upload has ended"),
+        }
+        assert_eq!(bucket.get_log_upload_idle_time() < Duration::from_secs(1), expected);
+    }
+}
