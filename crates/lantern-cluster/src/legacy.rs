@@ -30,6 +30,7 @@ pub(crate) fn decode_member_list_v1(fields: &[u8]) -> Result<MemberList, Malform
         evicted_nodes,
         write_version: 1,
         evicted_zones: BTreeMap::new(),
+        forgotten_version: 0,
     })
 }
 

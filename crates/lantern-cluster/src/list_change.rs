@@ -1,7 +1,9 @@
 //! A change that a node makes to its own entry in the member list, in a form that another node can apply.
 //!
 //! A [`ListChange`] is the difference between two versions of the list. It replaces the entry only if
-//! that is still as its sender read it, so a repeated or delayed message has no effect.
+//! that is still as its sender read it, so a repeated or delayed message has no effect. After a process
+//! has left, its entry is again as it was before it joined. So a join also needs a list that has forgotten
+//! no process since its sender read it. The sender of a join that fails this check repeats it.
 
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +38,9 @@ pub(crate) struct ListChange {
     old_entry: Entry,
     new_entry: Entry,
     collected_streams: Vec<String>,
+    /// The version of the list that the sender has read. Release 0.4.0 omits it.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    old_version: Option<u64>,
 }
 
 impl ListChange {
@@ -53,6 +58,7 @@ impl ListChange {
             old_entry: Entry::read(old_list, peer),
             new_entry: Entry::read(new_list, peer),
             collected_streams,
+            old_version: Some(old_list.version).filter(|version| *version > 0),
         };
         let mut list = old_list.clone();
         change.apply_to(&mut list);
@@ -67,8 +73,10 @@ impl ListChange {
         let id = self.peer.id;
         match &self.new_entry.member {
             Some(member) if member.peer == self.peer => {
+                let may_have_left = list.find_member(id).is_none()
+                    && self.old_version.is_some_and(|version| version <= list.forgotten_version);
                 // The write version may have risen since the sender read the list.
-                if member.versions.contains(list.write_version) {
+                if member.versions.contains(list.write_version) && !may_have_left {
                     list.add_member(&self.peer, member.versions);
                     list.set_zone(id, &member.zone);
                     member.stream.as_ref().inspect(|stream| list.set_stream(id, stream));
@@ -86,6 +94,28 @@ mod tests {
 
     fn create_peer(id: u64) -> Peer {
         Peer { id: NodeId(id), address: "address".into() }
+    }
+
+    #[test]
+    fn late_join_does_not_add_a_process_that_has_left() {
+        for needs_sweep in [false, true] {
+            let (peer, write_version) = (create_peer(1), VersionRange::CURRENT.max);
+            let old_list = MemberList { version: 1, write_version, ..Default::default() };
+            let mut list = old_list.clone();
+            list.add_member(&peer, VersionRange::CURRENT);
+            let join = ListChange::from_difference(&peer, &old_list, &list).unwrap();
+            list.version += 1;
+            list.remove_member(peer.id, needs_sweep);
+            list.forget_nodes(&[peer.id]);
+            list.version += 1;
+            let mut list = MemberList::decode(&list.encode()).unwrap();
+            join.apply_to(&mut list);
+            assert_eq!(list.members, []);
+
+            let old_list = list.clone();
+            list.add_member(&create_peer(2), VersionRange::CURRENT);
+            assert!(ListChange::from_difference(&create_peer(2), &old_list, &list).is_some());
+        }
     }
 
     #[test]

@@ -74,6 +74,9 @@ pub(crate) struct MemberList {
     /// The zones of the `evicted_nodes`, so that an eviction does not change a node's successors.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub evicted_zones: BTreeMap<NodeId, Arc<str>>,
+    /// The latest version that still named a process which the list has forgotten since.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub forgotten_version: u64,
 }
 
 /// Why a stored member list cannot be decoded.
@@ -134,6 +137,9 @@ impl MemberList {
 
     /// Removes `ids` from the evicted nodes.
     pub fn forget_nodes(&mut self, ids: &[NodeId]) {
+        if self.evicted_nodes.iter().any(|id| ids.contains(id)) {
+            self.forgotten_version = self.version;
+        }
         self.evicted_nodes.retain(|id| !ids.contains(id));
         self.evicted_zones.retain(|id, _| !ids.contains(id));
     }
@@ -142,7 +148,8 @@ impl MemberList {
     pub fn add_member(&mut self, peer: &Peer, versions: VersionRange) {
         if self.find_member(peer.id).is_none() {
             self.evict_members(|member| member.peer.address == peer.address);
-            self.forget_nodes(&[peer.id]);
+            self.evicted_nodes.retain(|id| *id != peer.id);
+            self.evicted_zones.remove(&peer.id);
             self.members.push(Member {
                 peer: peer.clone(),
                 stream: None,
