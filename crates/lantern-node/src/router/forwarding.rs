@@ -24,6 +24,17 @@ impl Router {
         request: &NodeRequest,
         routing: RoutingContext,
     ) -> AttemptResult {
+        self.forward_and_check_connection(target, request, routing, &mut false).await
+    }
+
+    /// Like [`Self::forward_request`], and sets `is_unsent` if `target` has accepted no connection.
+    pub(super) async fn forward_and_check_connection(
+        &self,
+        target: &Peer,
+        request: &NodeRequest,
+        routing: RoutingContext,
+        is_unsent: &mut bool,
+    ) -> AttemptResult {
         if let Some(refusal) = self.context.refuse_expired_write(routing.get_write_deadline()) {
             return refusal;
         }
@@ -68,7 +79,10 @@ impl Router {
                     }
                 }
             }
-            Ok(Err(error)) => AttemptResult::Retry { reason: error.to_string() },
+            Ok(Err(error)) => {
+                *is_unsent = matches!(error, TransportError::NotSent(_));
+                AttemptResult::Retry { reason: error.to_string() }
+            }
             Err(_elapsed) => {
                 let message = format!("{} did not answer within {max_wait:?}", target.address);
                 AttemptResult::Reply(ApiError::new(ErrorCode::Timeout, message).into())

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use lantern_api::{ApiError, Epoch, ErrorResponse, Outcome, TenantName, TenantOperation};
-use lantern_cluster::{ClusterView, Health, MemberView, Peer};
+use lantern_cluster::{ClusterView, Health, MemberView, NodeId, Peer};
 use lantern_scheduler::TenantKey;
 use tokio::time::timeout;
 
@@ -78,6 +78,7 @@ impl Router {
         let mut is_outcome_unknown = false;
         let mut hold_start = None;
         let mut attempt_count = 0;
+        let mut unconnected_target = None;
         let reply = loop {
             let reason = match attempt.take() {
                 None => None,
@@ -131,8 +132,16 @@ impl Router {
             if attempt_count > IMMEDIATE_ATTEMPT_COUNT {
                 let _ = timeout(RETRY_INTERVAL, views.changed()).await;
             }
+            // A crashed node refuses connections too. The probe that follows the refusal shows that.
+            if let Some(id) = unconnected_target {
+                let _ = timeout(RETRY_INTERVAL, self.context.cluster.wait_unhealthy(id)).await;
+            }
             let view = views.borrow_and_update().clone();
-            let Some((target, routing)) = self.choose_target(&view, &request.tenant, &owner) else {
+            let relay =
+                (unconnected_target.take()).and_then(|id| self.choose_connection_relay(&view, id));
+            let Some((target, routing)) =
+                relay.or_else(|| self.choose_target(&view, &request.tenant, &owner))
+            else {
                 break create_unavailable_error(&request.tenant, "no node can take it").into();
             };
             if owner.is_none() && view.find_member(target.id).is_some_and(MemberView::is_restarting)
@@ -166,7 +175,13 @@ impl Router {
             let result = if target.id == self.context.get_local().id {
                 Box::pin(self.serve_request(&request, routing)).await
             } else {
-                self.forward_request(target, &request, routing).await
+                let mut is_unsent = false;
+                let result = self
+                    .forward_and_check_connection(target, &request, routing, &mut is_unsent)
+                    .await;
+                unconnected_target =
+                    (is_unsent && routing.unusable_owner.is_none()).then_some(target.id);
+                result
             };
             if let AttemptResult::Reply(reply) = &result
                 && reply.owner.as_ref() == Some(&target.address)
@@ -202,6 +217,23 @@ impl Router {
                 .runtime
                 .spawn(async move { context.call_peer::<()>(&peer, &message, &[]).await });
         }
+    }
+
+    /// Returns a node that may still have a connection to `target`, which answers probes but has
+    /// accepted none for a request. The choice is random, so that retries reach them all.
+    fn choose_connection_relay<'a>(
+        &self,
+        view: &'a ClusterView,
+        target: NodeId,
+    ) -> Option<(&'a Peer, RoutingContext)> {
+        let excluded_ids = [target, self.context.get_local().id];
+        let mut relays =
+            view.iterate_available().filter(|member| !excluded_ids.contains(&member.peer.id));
+        let index =
+            (self.context.runtime.random_u64() as usize).checked_rem(relays.clone().count())?;
+        let relay = &relays.nth(index)?.peer;
+        (view.get_health(target) == Health::Healthy)
+            .then(|| (relay, RoutingContext { unusable_owner: Some(target), ..Default::default() }))
     }
 
     /// Returns the node for the next attempt, and its role.
