@@ -10,6 +10,7 @@ use bytes::Bytes;
 use crate::{
     BackendError, Bucket, BucketError, Condition, ErrorKind, Etag, Object, Payload, Permit,
     Priority, RequestKind, retry::SINGLE_ATTEMPT_TIMEOUT, scheduler::Demand,
+    transfer_check::MAX_CHECKED_BYTES,
 };
 
 /// The final outcome of [`Bucket::compare_and_swap`]. No attempt can take effect afterwards.
@@ -256,18 +257,21 @@ impl Bucket {
         {
             let mut monitor = self.0.monitor.lock();
             monitor.metrics.uploaded_bytes += size;
-            monitor.uploads.record_attempt(size, now);
+            monitor.uploads.record_attempt(size.min(MAX_CHECKED_BYTES), now);
         }
         let request = self.0.backend.put(key, payload.clone(), condition);
         let result = self.send(RequestKind::Put, request).await;
         let error = result.as_ref().err().map(|error| error.kind);
+        let mut monitor = self.0.monitor.lock();
         if matches!(error, None | Some(ErrorKind::PreconditionFailed | ErrorKind::Conflict)) {
-            let mut monitor = self.0.monitor.lock();
             monitor.uploads.record_success(size);
             // A store may reject a PUT before it has received the body.
             if error.is_none() {
+                monitor.metrics.stored_bytes += size;
                 monitor.upload_capacity.record_upload(size, now, self.0.runtime.now());
             }
+        } else if error != Some(ErrorKind::Throttled) {
+            monitor.record_failed_transfer(RequestKind::Put, Some(size), self.0.runtime.now());
         }
         result
     }

@@ -54,4 +54,4 @@ pub use remote::settings::{ConfigurationError, read_store_variables};
 pub use s3::{S3Backend, S3Credentials, S3Options};
 pub use scheduler::BucketUsage;
 pub use simulated::{Connectivity, FaultProfile, MemoryBucket};
-pub use transfer_check::PendingTransfer;
+pub use transfer_check::{MAX_TEST_BYTES, PendingTransfer};

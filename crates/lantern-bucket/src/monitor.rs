@@ -57,9 +57,9 @@ pub struct BucketMetrics {
     pub timeout_count: u64,
     /// Attempts that were sent because an earlier one was slow.
     pub hedge_count: u64,
-    /// PUT attempts that were presumed lost, whatever became of them later.
-    pub overdue_put_count: u64,
     pub uploaded_bytes: u64,
+    /// The share of `uploaded_bytes` that the store has accepted.
+    pub stored_bytes: u64,
     /// The share of `uploaded_bytes` that the attempts in `hedge_count` sent.
     pub hedged_upload_bytes: u64,
     pub downloaded_bytes: u64,
@@ -151,10 +151,6 @@ impl Monitor {
     ) {
         let is_throttled = error == Some(ErrorKind::Throttled);
         self.throttle_ratios[usize::from(kind.is_write())].add_sample(is_throttled, now);
-        // The size of a download is often unknown, so it is pending only after a timeout.
-        if (kind, error) == (RequestKind::Get, Some(ErrorKind::Timeout)) {
-            self.downloads.record_attempt(MAX_CHECKED_BYTES, now);
-        }
         match error {
             Some(ErrorKind::Throttled) => self.metrics.throttled_count += 1,
             Some(ErrorKind::Timeout | ErrorKind::Unavailable | ErrorKind::Rejected) => {
@@ -167,6 +163,21 @@ impl Monitor {
                     (self.last_success_time, self.attempts_since_success) = (time, 0);
                 }
             }
+        }
+    }
+
+    /// Records that a transfer of `size` bytes has failed. The size of a download may be unknown.
+    pub(crate) fn record_failed_transfer(
+        &mut self,
+        kind: RequestKind,
+        size: Option<u64>,
+        now: Duration,
+    ) {
+        let size = size.unwrap_or(MAX_CHECKED_BYTES);
+        match kind {
+            RequestKind::Put => self.uploads.record_attempt(size, now),
+            RequestKind::Get => self.downloads.record_attempt(size, now),
+            _ => {}
         }
     }
 

@@ -123,7 +123,9 @@ impl Permit {
             self.monitor.wait_for_timeout(min_timeout).await;
             let bucket = &self.monitor.bucket.0;
             let now = bucket.runtime.now();
-            bucket.monitor.lock().record_end(kind, Some(ErrorKind::Timeout), now, now);
+            let mut monitor = bucket.monitor.lock();
+            monitor.record_end(kind, Some(ErrorKind::Timeout), now, now);
+            monitor.record_failed_transfer(kind, self.monitor.grant.demand.size, now);
         };
         let result = tokio::select! {
             biased;
@@ -155,8 +157,6 @@ impl Permit {
                 );
             }
         });
-        let metrics = &mut self.monitor.bucket.0.monitor.lock().metrics;
-        metrics.overdue_put_count += u64::from(demand.kind == RequestKind::Put);
     }
 
     fn record_response(&mut self) {

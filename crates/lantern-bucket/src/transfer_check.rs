@@ -3,32 +3,21 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use tokio::time::{sleep, timeout};
 
 use crate::{
     Bucket, BucketError, Payload, Priority, RequestKind, congestion::SLOWEST_BYTES_PER_SECOND,
     scheduler::Demand,
 };
 
-/// Larger transfers count as this size. It spans many packets and exceeds common socket and proxy
-/// buffers, and a test of this size still takes only 0.1 s at 10 Mbit/s.
+/// A larger transfer counts as this size until it fails. It spans many packets and exceeds common
+/// socket buffers, and a test of this size still takes only 0.1 s at 10 Mbit/s.
 pub(crate) const MAX_CHECKED_BYTES: u64 = 128 << 10;
+
+/// The size of the largest test, which is that of the largest object of a run.
+pub const MAX_TEST_BYTES: u64 = 16 << 20;
 
 /// A test sends this much more than the transfer that it stands for, whose headers may be longer.
 const HEADER_MARGIN_BYTES: u64 = 1 << 10;
-
-/// A test that has not ended after the delay may make an additional attempt in each interval. With its
-/// hedges alone, a stall of 3 s would rest on three attempts, which a store that delays half of all
-/// writes fails once in eight tests (journal/bugs/brownout-of-delayed-writes.md).
-const SHORT_ATTEMPT_DELAY: Duration = Duration::from_millis(750);
-const SHORT_ATTEMPT_INTERVAL: Duration = Duration::from_millis(250);
-
-/// Frequent tests take at most this share of the link's estimated capacity, or the rate of the
-/// slowest link. More would displace the log (journal/bugs/transfer-tests-congest-the-link.md).
-const MAX_TEST_CAPACITY_SHARE: f64 = 0.125;
-
-/// Consecutive tests use different keys, since a store may accept one write a second to a key.
-const TEST_KEY_COUNT: u64 = 8;
 
 /// A transfer of `size` bytes was attempted `age` ago, and none at least as large has succeeded since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +32,7 @@ pub(crate) struct PendingTransfers(VecDeque<(u64, Duration)>);
 
 impl PendingTransfers {
     pub(crate) fn record_attempt(&mut self, size: u64, now: Duration) {
-        let size = size.min(MAX_CHECKED_BYTES);
+        let size = size.min(MAX_TEST_BYTES);
         if self.0.back().is_none_or(|(largest_size, _)| *largest_size < size) {
             self.0.push_back((size, now));
         }
@@ -59,76 +48,31 @@ impl PendingTransfers {
     }
 }
 
-fn compute_test_size(transfer_size: u64) -> u64 {
-    transfer_size.min(MAX_CHECKED_BYTES) + HEADER_MARGIN_BYTES
-}
-
 impl Bucket {
-    /// Returns whether the link can carry four tests a second for a transfer of `size` bytes.
-    pub fn has_capacity_for_frequent_tests(&self, size: u64) -> bool {
-        let rate = compute_test_size(size) as f64 / SHORT_ATTEMPT_INTERVAL.as_secs_f64();
-        let max_rate = MAX_TEST_CAPACITY_SHARE * self.estimate_upload_capacity();
-        rate <= max_rate.max(SLOWEST_BYTES_PER_SECOND)
-    }
-
-    /// Uploads a temporary object that stands for a transfer of `size` bytes, and downloads it if
-    /// `includes_download`. A process always passes the same `id` and numbers its tests with
-    /// `test_index`, so it leaves at most eight objects behind. A slow upload gets additional attempts
-    /// while `needs_more_attempts` returns `true`.
+    /// Uploads a temporary object to `key` that stands for a transfer of `size` bytes, and downloads
+    /// it if `includes_download`.
     pub async fn test_transfer(
         &self,
-        id: u64,
-        test_index: u64,
+        key: &str,
         size: u64,
         includes_download: bool,
-        needs_more_attempts: impl Fn() -> bool,
     ) -> Result<(), BucketError> {
-        let key = format!("probes/{:016x}{id:016x}", test_index % TEST_KEY_COUNT);
-        let size = compute_test_size(size);
+        let size = size.min(MAX_TEST_BYTES) + HEADER_MARGIN_BYTES;
         let payload = Payload::from(Bytes::from(vec![0; size as usize]));
         // Tests mostly run on a congested link, where an early hedge would displace the log.
         let demand = Demand {
             min_hedge_delay: Duration::from_secs_f64(size as f64 / SLOWEST_BYTES_PER_SECOND),
             ..Demand::new(RequestKind::Put, Priority::Log, Some(size))
         };
-        tokio::select! {
-            biased;
-            result = self.run_with_retries(&key, demand, || self.send_create(&key, &payload)) => {
-                result?;
-            }
-            () = self.run_short_attempts(&key, demand, &payload, needs_more_attempts) => {}
-        }
+        self.run_with_retries(key, demand, || self.send_create(key, &payload)).await?;
         if includes_download {
-            self.get(&key, Priority::Log).await?;
+            let demand = Demand { kind: RequestKind::Get, ..demand };
+            self.run_with_retries(key, demand, || self.send_get(key, None)).await?;
         }
         // A store may reject a create of an existing key before it has received the body.
-        let bucket = self.clone();
-        self.0.runtime.spawn(async move { bucket.delete_many(&[key], Priority::Log).await });
+        let (bucket, keys) = (self.clone(), [key.to_owned()]);
+        self.0.runtime.spawn(async move { bucket.delete_many(&keys, Priority::Log).await });
         Ok(())
-    }
-
-    /// Repeats the upload of a test until it succeeds. Each attempt is cancelled before the next
-    /// starts, so together they take one connection's share of a slow link.
-    async fn run_short_attempts(
-        &self,
-        key: &str,
-        demand: Demand,
-        payload: &Payload,
-        needs_more_attempts: impl Fn() -> bool,
-    ) {
-        sleep(SHORT_ATTEMPT_DELAY).await;
-        loop {
-            let is_needed = needs_more_attempts();
-            let attempt = self.run_once(key, demand, self.send_create(key, payload));
-            let wait_for_success = async {
-                if !is_needed || attempt.await.is_err() {
-                    std::future::pending::<()>().await;
-                }
-            };
-            if timeout(SHORT_ATTEMPT_INTERVAL, wait_for_success).await.is_ok() {
-                return;
-            }
-        }
     }
 }
 
@@ -145,7 +89,7 @@ mod tests {
         transfers.record_success(4999);
         let expected = PendingTransfer { size: 5000, age: Duration::from_secs(8) };
         assert_eq!(transfers.find_oldest(now), Some(expected));
-        transfers.record_success(MAX_CHECKED_BYTES);
+        transfers.record_success(8 << 20);
         assert_eq!(transfers.find_oldest(now), None);
     }
 }

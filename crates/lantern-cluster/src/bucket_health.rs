@@ -1,50 +1,62 @@
-//! Measures whether this node can use the bucket, for its own report and as a witness for others.
+//! Measures how long this node has kept commits waiting for the bucket.
 //!
-//! The poll of the member list shows a complete loss. When a transfer stays pending although small
-//! requests may work, the poll also tests a transfer of that size, and so do the polls of all peers:
-//! a node counts as working only if it can do what the stalled one cannot.
+//! That time is the node's **stall**. It is the longest of these waits, each less its grace period:
 //!
-//! A store that delays a random share of all writes can make one node fail several attempts in a row
-//! while another fails none. Both sides therefore make about four attempts a second: the stalled node
-//! within one test, and each witness in consecutive tests. A false failure then needs 10 to 15
-//! consecutive delayed writes on one node, and about as many timely ones on another at the same time,
-//! which is improbable for every share. The stalled node omits the additional attempts if the recent
-//! PUTs of its peers rule out such a store. They would only let a node pass the test although most of
-//! its own writes hang. Both sides omit them if tests of that size would congest their link. The
-//! estimate of its capacity can be outdated, so the stalled node also omits them while no peer could
-//! be a witness against it, as when the links of all nodes have become slow.
+//! | Wait | Shows |
+//! |---|---|
+//! | The oldest unconfirmed record | Writes that fail, hang or are slow, at any share |
+//! | The oldest commit or takeover, while small requests are slow | Consecutive requests that are each tolerable |
+//! | A test of a transfer that has not succeeded | A fault of larger transfers, before a commit depends on one |
+//! | The poll of the member list | A complete loss, or the end of the membership lease |
+//!
+//! The success of another request ends none of the first three. A node that moves many bytes is
+//! busy and not stalled, so their transfer time does not count.
+//!
+//! A stall alone fails no node, because the whole store may be slow. It makes the node's successors
+//! [test the store](crate::witness), and the [view](crate::view) compares the two.
 
-use std::{collections::VecDeque, time::Duration};
-
-use futures::future::OptionFuture;
-use lantern_bucket::{BucketError, RequestCounts};
-use lantern_runtime::AbortOnDrop;
-use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
-
-use crate::{
-    Cluster, ClusterError, cluster::State, lease::MEMBERSHIP_LEASE, membership::POLL_INTERVAL,
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
 };
 
-/// A slower request, or a higher percentage of failed attempts within one probe interval, is a
-/// sign of a brown-out.
-const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(500);
-const MAX_HEALTHY_FAILURE_PERCENT: u64 = 50;
+use lantern_bucket::{BucketMetrics, RequestCounts};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
 
-/// Hedges hide a store that delays writes. An overdue PUT is a sign of that if this percentage of
-/// those in this many samples, or 2 s, was overdue. That is shorter than any stall that fails a node,
-/// so the PUTs from before a brown-out no longer count by then.
-const MAX_HEALTHY_OVERDUE_PERCENT: u64 = 15;
-const OVERDUE_SAMPLE_COUNT: usize = 8;
+use crate::{
+    Cluster, Health,
+    cluster::State,
+    lease::MEMBERSHIP_LEASE,
+    membership::POLL_INTERVAL,
+    witness::{MAX_HEALTHY_LATENCY, WitnessState, compute_transfer_time},
+};
 
-/// The peers rule out a store that delays writes if they have made this many recent PUTs for each
-/// overdue one, and for two more. Three consecutive delays then have a probability below 1 in 100,000.
-const MIN_PUTS_PER_OVERDUE_PUT: u64 = 50;
+/// A node fails at a stall of 2 s, so a write fails it after 3 s. A read does after 4 s, which is
+/// about the slowest that still renews the membership lease.
+const WRITE_GRACE_PERIOD: Duration = Duration::from_secs(1);
+const READ_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
-/// Small uploads cannot show a high capacity of the link. So a node that has uploaded less than the
-/// first value in 10 s, its tests included, may frequently test a transfer of up to the second.
-const MAX_LIGHT_UPLOAD_BYTES: u64 = 640_000;
-const MAX_LIGHT_TEST_BYTES: u64 = 32 << 10;
+/// A working node may take this many times as long for a transfer as a witness.
+const TRANSFER_TIME_FACTOR: u32 = 2;
+
+/// A witness must transfer as many bytes as the stalled node has in this many samples, or 2 s.
+const THROUGHPUT_SAMPLE_COUNT: usize = 8;
+
+/// A commit on a node that has downloaded this much in those samples is assumed to make progress.
+const MIN_PROGRESS_BYTES: u64 = 64 << 10;
+
+/// Above the first ratio a node tests no reads for its own sake, and above the second not as a witness
+/// either. The ratio decays with time, so a trial reaches the second at about 25% of 503 responses.
+const MAX_READ_THROTTLE_RATIOS: [f64; 2] = [0.025, 0.1];
+
+/// A larger upload may be slow because of the link, so it is tested only after the second value.
+const MAX_SMALL_UPLOAD_BYTES: u64 = 16 << 10;
+const LARGE_UPLOAD_TEST_DELAY: Duration = Duration::from_secs(4);
+
+/// Slow requests belong to one period while at most this time separates them. A node is slow once
+/// such a period has lasted for as long.
+const MAX_SLOW_REQUEST_GAP: Duration = POLL_INTERVAL.saturating_mul(2);
 
 /// The status reports failed attempts over this many samples, or 10 s, from this percentage and
 /// count. An idle node makes one request a second.
@@ -52,15 +64,11 @@ const ERROR_SAMPLE_COUNT: usize = 40;
 const MIN_REPORTED_ERROR_PERCENT: u64 = 20;
 const MIN_REPORTED_ERROR_COUNT: u64 = 5;
 
-/// While other requests succeed, a stall rests on one test. It starts this much later, so that the
-/// test outlasts the 2.3 s that a lost attempt and a lost hedge take.
-const TRANSFER_GRACE_PERIOD: Duration = Duration::from_secs(1);
-
 /// A transfer that a node has attempted without success. A greater test covers a lesser one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TransferTest {
-    size: u64,
-    includes_download: bool,
+    pub(crate) size: u64,
+    pub(crate) includes_download: bool,
 }
 
 #[derive(Default)]
@@ -69,213 +77,281 @@ pub(crate) struct BucketState {
     pub pending_poll_start: Option<Duration>,
     /// The start of the latest successful read of the member list.
     pub last_list_read_start: Duration,
-    /// The time of the last sign of a brown-out.
-    pub last_trouble_time: Duration,
+    /// The append time and the length of the oldest unconfirmed record.
+    oldest_record: Option<(Duration, u64)>,
+    /// The number of [`CommitWait`]s for each start time.
+    commit_wait_counts: BTreeMap<Duration, usize>,
+    /// The start time of the running test of this node's own pending transfer.
+    own_test: Option<(Duration, TransferTest)>,
+    /// The first and the last time at which a request was slow, in the present period of such requests.
+    slow_period: Option<(Duration, Duration)>,
     /// The stall as of the last sample. It grows by one interval a sample, so that it does not
     /// include a pause of this process.
     pub counted_stall: Duration,
-    /// The totals at the latest samples, newest first.
-    totals: VecDeque<Totals>,
-    /// The number of transfer tests that this process has started.
-    test_count: u64,
+    /// What a witness must transfer to show that it does better than this node.
+    pub required_test: Option<TransferTest>,
+    /// The transfer for which this node has failed. A failed node drops its records, which ends their
+    /// wait, so the stall goes on until the node has passed the tests of a witness and this one.
+    pub failed_test: Option<TransferTest>,
+    /// When the store last accepted an upload, as of the last sample.
+    last_store_time: Duration,
+    /// The metrics at the latest samples, newest first.
+    samples: VecDeque<BucketMetrics>,
+    pub witness: WitnessState,
 }
 
 impl BucketState {
-    /// Returns the increase of the totals in the last [`ERROR_SAMPLE_COUNT`] samples.
-    fn compute_recent_totals(&self) -> Totals {
+    /// Returns the increase of a metric in the last `sample_count` samples.
+    fn measure_increase(
+        &self,
+        sample_count: usize,
+        get_value: impl Fn(&BucketMetrics) -> u64,
+    ) -> u64 {
+        let earliest = self.samples.iter().take(sample_count + 1).next_back();
         let [latest, earliest] =
-            [self.totals.front(), self.totals.back()].map(|totals| totals.unwrap_or(&[0; 5]));
-        subtract_totals(latest, earliest)
+            [self.samples.front(), earliest].map(|metrics| metrics.map_or(0, &get_value));
+        latest - earliest
     }
 
-    /// Returns the numbers of recent PUTs and of the overdue ones among them.
-    pub fn count_recent_puts(&self) -> (u64, u64) {
-        let [.., put_count, overdue_count] = self.compute_recent_totals();
-        (put_count, overdue_count)
+    /// Records that requests are slow from `now` until `end_time`.
+    pub fn extend_slow_period(&mut self, now: Duration, end_time: Duration) {
+        let (_, end) = self.slow_period.get_or_insert((now, now));
+        *end = end_time.max(*end);
+    }
+
+    fn measure_slow_period(&self) -> Duration {
+        self.slow_period.map_or(Duration::ZERO, |(start, end)| end - start)
+    }
+
+    /// Returns whether a takeover, which makes about ten consecutive requests, would be late here.
+    pub fn is_slow(&self) -> bool {
+        self.measure_slow_period() >= MAX_SLOW_REQUEST_GAP
+    }
+
+    /// Returns whether this node has to make the trials of a witness for its own sake. A waiting commit
+    /// needs them because a failure of its own keys, or a lack of CPU time, must not fail the node.
+    pub fn needs_own_trials(&self, now: Duration) -> bool {
+        let oldest_wait = self.commit_wait_counts.keys().next();
+        let downloaded_bytes =
+            self.measure_increase(THROUGHPUT_SAMPLE_COUNT, |metrics| metrics.downloaded_bytes);
+        self.failed_test.is_some()
+            || (oldest_wait.is_some_and(|start_time| now > *start_time + WRITE_GRACE_PERIOD)
+                && downloaded_bytes < MIN_PROGRESS_BYTES
+                && !self.witness.has_passed_recently(now))
     }
 }
 
-impl State {
-    /// Returns whether a reachable peer is a witness, or may become one during this node's test.
-    fn has_possible_witness(&self) -> bool {
-        (self.peers.values().map(|peer| &peer.observation))
-            .any(|seen| !seen.is_unreachable && seen.report.bucket_uptime > POLL_INTERVAL)
-    }
+/// Counts as a waiting commit until it is dropped.
+pub struct CommitWait {
+    cluster: Cluster,
+    start_time: Duration,
+}
 
-    /// Returns whether the reports of the reachable peers leave open that the store delays writes.
-    fn may_store_delay_writes(&self) -> bool {
-        let (mut put_count, mut overdue_count) = (0, 0);
-        for peer in self.peers.values().filter(|peer| !peer.observation.is_unreachable) {
-            let (peer_put_count, peer_overdue_count) = peer.observation.report.recent_put_counts;
-            put_count += peer_put_count;
-            overdue_count += peer_overdue_count;
+impl Drop for CommitWait {
+    fn drop(&mut self) {
+        let counts = &mut self.cluster.0.state.lock().bucket.commit_wait_counts;
+        match counts.get_mut(&self.start_time) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = counts.remove(&self.start_time),
         }
-        put_count < (overdue_count + 2) * MIN_PUTS_PER_OVERDUE_PUT
     }
-
-    /// Returns the test that covers the stalls of all reachable peers, if any reports one.
-    fn find_peer_transfer_test(&self) -> Option<TransferTest> {
-        (self.peers.values().map(|peer| &peer.observation))
-            .filter(|seen| !seen.is_unreachable && seen.report.has_bucket_stall())
-            .map(|seen| seen.report.transfer_test.unwrap_or_default())
-            .max()
-    }
-}
-
-type TestTask = AbortOnDrop<Result<(), BucketError>>;
-
-/// The numbers of all attempts, the failed ones, the uploaded bytes, the PUTs and the overdue PUTs.
-type Totals = [u64; 5];
-
-fn subtract_totals(later: &Totals, earlier: &Totals) -> Totals {
-    std::array::from_fn(|index| later[index].saturating_sub(earlier[index]))
 }
 
 impl Cluster {
-    /// Returns how long this node has been unable to use the bucket.
+    /// Sets the append time and the length of this node's oldest unconfirmed record.
+    pub fn report_oldest_record(&self, record: Option<(Duration, u64)>) {
+        self.0.state.lock().bucket.oldest_record = record;
+    }
+
+    /// Records that a commit, or the lookup and opening of a tenant, has been waiting since `start_time`.
+    pub fn begin_commit_wait(&self, start_time: Duration) -> CommitWait {
+        *self.0.state.lock().bucket.commit_wait_counts.entry(start_time).or_default() += 1;
+        CommitWait { cluster: self.clone(), start_time }
+    }
+
+    /// Returns how long this node has been unable to use the bucket. Unlike the reported stall, that
+    /// omits a backlog of records while the store accepts uploads.
     pub fn get_bucket_stall(&self) -> Duration {
-        self.measure_bucket_stall(&self.0.state.lock())
+        let state = &self.0.state.lock().bucket;
+        let write_stall = match state.failed_test {
+            Some(_) => state.counted_stall,
+            None => (self.0.runtime.now() - state.last_store_time).min(state.counted_stall),
+        };
+        self.measure_poll_stall(state).max(write_stall)
     }
 
     /// Returns the percentage of this node's recent attempts that have failed, if it is high.
     pub fn find_bucket_error_percent(&self) -> Option<u64> {
-        let [attempt_count, failure_count, ..] = self.0.state.lock().bucket.compute_recent_totals();
+        let state = &self.0.state.lock().bucket;
+        let attempt_count = state.measure_increase(ERROR_SAMPLE_COUNT, |metrics| {
+            let RequestCounts { put, get, head, list, delete } = metrics.requests;
+            put + get + head + list + delete
+        });
+        // A timeout reports on the bucket as it was seconds ago.
+        let failure_count = state.measure_increase(ERROR_SAMPLE_COUNT, |metrics| {
+            metrics.throttled_count + metrics.failure_count - metrics.timeout_count
+        });
         let percent = (100 * failure_count).checked_div(attempt_count.max(failure_count))?;
         (failure_count >= MIN_REPORTED_ERROR_COUNT && percent >= MIN_REPORTED_ERROR_PERCENT)
             .then_some(percent)
     }
 
     /// A poll that is merely unlucky does not count while other requests succeed, until the
-    /// membership lease is about to end: this node acknowledges nothing without it.
-    pub(crate) fn measure_bucket_stall(&self, state: &State) -> Duration {
-        let Some(poll_start) = state.bucket.pending_poll_start else { return Duration::ZERO };
-        let health = self.0.bucket.get_health();
-        let transfers = health.pending_upload.into_iter().chain(health.pending_download);
-        let poll_age = self.0.runtime.now().saturating_sub(poll_start);
-        let renewal_deadline = state.bucket.last_list_read_start + MEMBERSHIP_LEASE - POLL_INTERVAL;
-        transfers
-            .map(|pending| pending.age.min(poll_age).saturating_sub(TRANSFER_GRACE_PERIOD))
-            .chain([self.0.runtime.now().saturating_sub(renewal_deadline).min(poll_age)])
-            .fold(health.time_since_success.min(poll_age), Duration::max)
+    /// membership lease has ended: this node acknowledges nothing without it.
+    fn measure_poll_stall(&self, state: &BucketState) -> Duration {
+        let Some(poll_start) = state.pending_poll_start else { return Duration::ZERO };
+        let lease_end_time = state.last_list_read_start + MEMBERSHIP_LEASE;
+        let now = self.0.runtime.now();
+        (self.0.bucket.get_health().time_since_success.max(now.saturating_sub(lease_end_time)))
+            .min(now.saturating_sub(poll_start))
     }
 
-    /// Returns the test for this node's own pending transfers, if any is overdue.
-    pub(crate) fn find_transfer_test(&self) -> Option<TransferTest> {
+    /// Returns the longest stall of a record, a test or a commit, and the transfer that it waits for.
+    fn measure_transfer_stall(&self, state: &BucketState) -> (Duration, TransferTest) {
+        let upload_size = (self.0.bucket.get_health().pending_upload.map(|pending| pending.size))
+            .max(state.oldest_record.map(|(_, length)| length));
+        let create_test =
+            |includes_download| TransferTest { size: upload_size.unwrap_or(0), includes_download };
+        let commit_start = (state.commit_wait_counts.keys().next().copied())
+            .filter(|_| state.measure_slow_period() >= MAX_SLOW_REQUEST_GAP / 2);
+        let waits = [
+            state.oldest_record.map(|(append_time, _)| (append_time, create_test(false))),
+            commit_start.map(|start_time| (start_time, create_test(true))),
+            state.own_test,
+        ];
+        let measure_stall = |(start_time, test): (Duration, TransferTest)| {
+            let grace_period =
+                if test.includes_download { READ_GRACE_PERIOD } else { WRITE_GRACE_PERIOD };
+            let transfer_time = TRANSFER_TIME_FACTOR * compute_transfer_time(test.size);
+            (self.0.runtime.now().saturating_sub(start_time + grace_period + transfer_time), test)
+        };
+        waits.into_iter().flatten().map(measure_stall).max().unwrap_or_default()
+    }
+
+    /// Iterates over the tests for this node's own transfers that are overdue.
+    pub(crate) fn iterate_overdue_transfers(&self) -> impl Iterator<Item = TransferTest> {
         let health = self.0.bucket.get_health();
         let transfers = [(health.pending_upload, false), (health.pending_download, true)];
-        let tests = transfers.into_iter().filter_map(|(pending, includes_download)| {
-            let size = pending.filter(|pending| pending.age > MAX_HEALTHY_LATENCY)?.size;
-            Some(TransferTest { size, includes_download })
-        });
-        tests.max()
+        transfers.into_iter().filter_map(|(pending, includes_download)| {
+            let pending = pending?;
+            // A download is pending only after a timeout.
+            let delay = match includes_download || pending.size <= MAX_SMALL_UPLOAD_BYTES {
+                true => MAX_HEALTHY_LATENCY,
+                false => LARGE_UPLOAD_TEST_DELAY,
+            };
+            (pending.age > delay).then_some(TransferTest { size: pending.size, includes_download })
+        })
     }
 
-    /// Returns whether four tests a second for a transfer of `size` bytes would not displace the log.
-    fn can_test_frequently(&self, state: &State, size: u64) -> bool {
-        let [_, _, uploaded_bytes, ..] = state.bucket.compute_recent_totals();
-        (uploaded_bytes < MAX_LIGHT_UPLOAD_BYTES && size <= MAX_LIGHT_TEST_BYTES)
-            || self.0.bucket.has_capacity_for_frequent_tests(size)
+    /// Tests each overdue transfer on another key, because its own may be the only one that fails, or
+    /// its operation may have been cancelled. A late record makes a test of an upload redundant. While
+    /// small requests are slow too, a larger test would show nothing more, and only congest the link.
+    pub(crate) async fn run_own_tests(self) {
+        let needs_test = |test: &TransferTest| {
+            let (state, now) = (&self.0.state.lock().bucket, self.0.runtime.now());
+            let has_late_record =
+                state.oldest_record.is_some_and(|(time, _)| now > time + MAX_HEALTHY_LATENCY);
+            (test.includes_download || !has_late_record)
+                && (test.size <= MAX_SMALL_UPLOAD_BYTES || state.slow_period.is_none())
+        };
+        loop {
+            sleep(self.0.options.probe_interval).await;
+            let Some(test) = self.iterate_overdue_transfers().filter(needs_test).max() else { continue };
+            self.0.state.lock().bucket.own_test = Some((self.0.runtime.now(), test));
+            let wait_for_other_success = async {
+                while self.iterate_overdue_transfers().any(|other| other.includes_download == test.includes_download) {
+                    sleep(self.0.options.probe_interval).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = self.pass_transfer_test(test) => {}
+                () = wait_for_other_success => {}
+            }
+            self.0.state.lock().bucket.own_test = None;
+        }
     }
 
+    /// Reads the member list once in each poll interval, and when requested.
     pub(crate) async fn run_poller(self) {
-        let mut test_task = None;
         loop {
             let _ = timeout(POLL_INTERVAL, self.0.poll_request.notified()).await;
+            self.0.state.lock().bucket.pending_poll_start.get_or_insert(self.0.runtime.now());
+            // A slow read outlives its poll, for as long as it can renew the lease.
+            let cluster = self.clone();
+            let read = async move { timeout(MEMBERSHIP_LEASE, cluster.update_list(|_| {})).await };
             // A new request finds the end of an outage sooner than the backoff of an old one.
-            match timeout(2 * POLL_INTERVAL, self.poll_bucket(&mut test_task)).await {
-                Ok(Ok(true)) => self.0.state.lock().bucket.pending_poll_start = None,
-                Ok(Err(error)) => tracing::warn!(%error, "cannot poll the bucket"),
-                Ok(Ok(false)) | Err(_) => self.0.poll_request.notify_one(),
+            match timeout(2 * POLL_INTERVAL, self.0.runtime.spawn(read)).await {
+                Ok(Ok(Ok(_))) => {
+                    let (state, now) = (&mut self.0.state.lock().bucket, self.0.runtime.now());
+                    if state
+                        .pending_poll_start
+                        .take()
+                        .is_some_and(|start| now > start + MAX_HEALTHY_LATENCY)
+                    {
+                        state.extend_slow_period(now, now);
+                    }
+                }
+                Ok(Ok(Err(error))) => tracing::warn!(%error, "cannot poll the bucket"),
+                Ok(Err(_)) | Err(_) => self.0.poll_request.notify_one(),
             }
         }
     }
 
-    /// Reads the member list, and tests a transfer if needed. `test_task` outlives a poll that
-    /// times out, so that a slow link finishes it. Returns `false` if the read has timed out.
-    async fn poll_bucket(&self, test_task: &mut Option<TestTask>) -> Result<bool, ClusterError> {
-        let test = {
-            let mut state = self.0.state.lock();
-            state.bucket.pending_poll_start.get_or_insert(self.0.runtime.now());
-            state.find_peer_transfer_test().max(self.find_transfer_test())
-        };
-        if let (Some(TransferTest { size, includes_download }), None) = (test, &test_task) {
-            let (cluster, id) = (self.clone(), self.0.local.id.0);
-            let test_index = {
-                let state = &mut self.0.state.lock().bucket;
-                state.test_count += 1;
-                state.test_count
-            };
-            let test = async move {
-                let needs_more_attempts = || {
-                    let state = cluster.0.state.lock();
-                    state.has_possible_witness()
-                        && state.may_store_delay_writes()
-                        && cluster.can_test_frequently(&state, size)
-                };
-                let bucket = &cluster.0.bucket;
-                bucket
-                    .test_transfer(id, test_index, size, includes_download, needs_more_attempts)
-                    .await
-            };
-            *test_task = Some(self.0.runtime.spawn(test).abort_on_drop());
-        }
-        let finish_test = async {
-            let result = OptionFuture::from(test_task.as_mut()).await;
-            *test_task = None;
-            result.transpose()
-        };
-        // A slow read outlives its poll too, for as long as it can renew the lease.
-        let cluster = self.clone();
-        let read = self
-            .0
-            .runtime
-            .spawn(async move { timeout(MEMBERSHIP_LEASE, cluster.update_list(|_| {})).await });
-        let (read_result, test_result) = tokio::join!(read, finish_test);
-        test_result?;
-        Ok(read_result.ok().transpose()?.is_some())
-    }
-
     /// Must be called once in each probe interval.
     pub(crate) fn sample_bucket_health(&self, state: &mut State) {
-        let (metrics, now) = (self.0.bucket.get_metrics(), self.0.runtime.now());
-        let stall = self.measure_bucket_stall(state);
         // Congestion delays bucket requests too, so a stall then counts at half its length.
         let step = self.0.options.probe_interval / if self.is_congested(state) { 2 } else { 1 };
-        let can_repeat_peer_test = (state.find_peer_transfer_test())
-            .is_some_and(|test| self.can_test_frequently(state, test.size));
-        let state = &mut state.bucket;
-        state.counted_stall = stall.min(state.counted_stall + step);
-
-        let RequestCounts { put, get, head, list, delete } = metrics.requests;
-        // A timeout reports on the bucket as it was seconds ago; the poll shows a present stall.
-        let failure_total = metrics.throttled_count + metrics.failure_count - metrics.timeout_count;
-        let totals = [
-            put + get + head + list + delete,
-            failure_total,
-            metrics.uploaded_bytes,
-            put,
-            metrics.overdue_put_count,
-        ];
-        let [attempt_count, failure_count, .., new_overdue_count] =
-            subtract_totals(&totals, state.totals.front().unwrap_or(&[0; 5]));
-        let earlier_totals = state.totals.iter().take(OVERDUE_SAMPLE_COUNT).next_back();
-        let [.., put_count, overdue_count] =
-            subtract_totals(&totals, earlier_totals.unwrap_or(&[0; 5]));
-        state.totals.truncate(ERROR_SAMPLE_COUNT);
-        state.totals.push_front(totals);
-        // The extra attempts keep one failure on an idle node from counting.
-        if failure_count * 100 > (attempt_count + 2) * MAX_HEALTHY_FAILURE_PERCENT
-            || (new_overdue_count > 0
-                && overdue_count * 100 > (put_count + 5) * MAX_HEALTHY_OVERDUE_PERCENT)
-            || state.pending_poll_start.is_some_and(|start| now - start > MAX_HEALTHY_LATENCY)
-        {
-            state.last_trouble_time = now;
+        let has_failed = self.get_view().get_health(self.0.local.id) == Health::Failed;
+        let (state, now) = (&mut state.bucket, self.0.runtime.now());
+        if has_failed && state.counted_stall > MAX_HEALTHY_LATENCY {
+            state.failed_test.get_or_insert(state.required_test.unwrap_or_default());
         }
-        // A node with recent trouble is no witness, so it needs no more tests.
-        let is_witness = can_repeat_peer_test && now - state.last_trouble_time > POLL_INTERVAL;
-        // For a node's own pending transfer, an early poll starts the stall's clock sooner.
-        if state.pending_poll_start.is_none() && (is_witness || self.find_transfer_test().is_some())
-        {
+        state.samples.truncate(ERROR_SAMPLE_COUNT);
+        state.samples.push_front(self.0.bucket.get_metrics());
+        if state.measure_increase(1, |metrics| metrics.stored_bytes) > 0 {
+            state.last_store_time = now;
+        }
+
+        let is_poll_slow =
+            state.pending_poll_start.is_some_and(|start| now > start + MAX_HEALTHY_LATENCY);
+        let (stall, mut test) = self.measure_transfer_stall(state);
+        // Downloads that fill the link delay the poll, and so also the responses to uploads.
+        test.includes_download |= state.witness.reads.is_paused(now);
+        let count_bytes = |sample_count| {
+            state.measure_increase(sample_count, |metrics| {
+                metrics.stored_bytes + u64::from(test.includes_download) * metrics.downloaded_bytes
+            })
+        };
+        let [new_bytes, recent_bytes] = [1, THROUGHPUT_SAMPLE_COUNT].map(count_bytes);
+        let max_stall = state.counted_stall + step;
+        let transfer_time = TRANSFER_TIME_FACTOR * compute_transfer_time(new_bytes);
+        state.counted_stall = match state.failed_test {
+            Some(_) => max_stall,
+            None => (stall.min(max_stall.saturating_sub(transfer_time)))
+                .max(self.measure_poll_stall(state).min(max_stall)),
+        };
+        let test = TransferTest { size: test.size.max(recent_bytes), ..test };
+        state.required_test = state.failed_test.or((!stall.is_zero()).then_some(test));
+
+        let is_upload_slow = self.0.bucket.get_health().pending_upload.is_some_and(|pending| {
+            pending.size <= MAX_SMALL_UPLOAD_BYTES && pending.age > MAX_HEALTHY_LATENCY
+        });
+        state.slow_period.take_if(|(_, end)| now > *end + MAX_SLOW_REQUEST_GAP);
+        if is_poll_slow || is_upload_slow {
+            state.extend_slow_period(now, now);
+        }
+        let is_witness = state.failed_test.is_some() || self.find_peer_test().is_some();
+        let max_ratio = MAX_READ_THROTTLE_RATIOS[usize::from(is_witness)];
+        state.witness.is_throttled = self.0.bucket.get_health().read_throttle_ratio > max_ratio;
+        if is_poll_slow || state.witness.is_throttled {
+            state.witness.reads.record_trouble(now);
+        }
+        if !state.counted_stall.is_zero() && !stall.is_zero() && state.failed_test.is_none() {
+            state.witness.writes.record_trouble(now);
+        }
+        // An early poll starts the clock of a complete loss sooner.
+        if is_upload_slow && state.pending_poll_start.is_none() {
             self.0.poll_request.notify_one();
         }
     }

@@ -116,6 +116,8 @@ pub(crate) struct Shared {
     pub transport: Arc<dyn PeerTransport>,
     pub state: Mutex<State>,
     pub poll_request: Notify,
+    /// Notified when a new view has a member with a stall, which may be this node.
+    pub witness_request: Notify,
     /// Asks for a new view, after a peer's report has changed.
     view_request: Notify,
     /// Held while a batch of [`State::pending_changes`] is written.
@@ -193,8 +195,6 @@ impl Cluster {
         transport: Arc<dyn PeerTransport>,
     ) -> Result<Self, ClusterError> {
         let (database_id, is_new_database) = load_or_create_database_id(&bucket, &runtime).await?;
-        let mut state = State::default();
-        state.bucket.last_trouble_time = runtime.now();
         let cluster = Self(Arc::new(Shared {
             local,
             database_id,
@@ -203,8 +203,9 @@ impl Cluster {
             runtime,
             bucket,
             transport,
-            state: Mutex::new(state),
+            state: Mutex::default(),
             poll_request: Notify::new(),
+            witness_request: Notify::new(),
             view_request: Notify::new(),
             batch_lock: tokio::sync::Mutex::default(),
             refresh_start: tokio::sync::Mutex::default(),
@@ -220,6 +221,8 @@ impl Cluster {
         }
         cluster.0.state.lock().tasks = vec![
             runtime.spawn_critical(Pool::Io, cluster.clone().run_poller()).abort_on_drop(),
+            runtime.spawn_critical(Pool::Io, cluster.clone().run_own_tests()).abort_on_drop(),
+            runtime.spawn_critical(Pool::Io, cluster.clone().run_witness()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_membership()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_view_updates()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_view_requests()).abort_on_drop(),

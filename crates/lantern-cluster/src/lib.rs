@@ -7,8 +7,8 @@
 //!   start-up and removes itself after a drain. One member writes such changes in batches.
 //! - Every member **probes** every other one. A probe and its reply each carry a [`PeerReport`]
 //!   that names the members which its sender cannot reach.
-//! - A member has **failed** when its links to a majority are broken in either direction, when it
-//!   reports that it has lost the bucket while others have not, or when it is no longer in the
+//! - A member has **failed** when its links to a majority are broken in either direction, when its
+//!   commits wait for the bucket while that works for its successors, or when it is no longer in the
 //!   list. Only a failed member loses its tenants.
 //! - Without a majority, a node **challenges** unreachable members in the list. A live member
 //!   clears the challenge, and one that does not is evicted. So the survivors of a mass failure
@@ -37,8 +37,9 @@ mod successors;
 mod transport;
 mod upgrade;
 mod view;
+mod witness;
 
-pub use bucket_health::TransferTest;
+pub use bucket_health::{CommitWait, TransferTest};
 pub use cluster::{Cluster, ClusterError, ClusterOptions};
 pub use identity::{
     BACKUP_CATALOG_KEY, BACKUP_TIME_KEY, DATABASE_ID_KEY, INCOMPLETE_RESTORE_PREFIX,

@@ -224,7 +224,8 @@ impl Cluster {
     async fn find_rejoin_peers(&self, view: &ClusterView) -> Option<Vec<NodeId>> {
         if view.find_member(self.0.local.id).is_some()
             || self.0.state.lock().has_left
-            || self.find_transfer_test().is_some()
+            || self.0.state.lock().bucket.failed_test.is_some()
+            || self.iterate_overdue_transfers().next().is_some()
         {
             return None;
         }

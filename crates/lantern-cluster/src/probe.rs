@@ -32,14 +32,15 @@ pub struct PeerReport {
     pub sequence_number: u64,
     /// The members that it cannot reach.
     pub suspects: Vec<NodeId>,
-    /// How long it has been unable to use the bucket.
+    /// How long it has kept commits waiting for the bucket, after a grace period.
     pub bucket_stall: Duration,
     /// A stall counts from a poll, up to one poll interval after the last success.
     pub time_since_bucket_success: Duration,
     /// The transfer that another node must complete to show that the bucket works, and that only this
     /// node is stalled.
     pub transfer_test: Option<TransferTest>,
-    /// How long its bucket access has been working normally.
+    /// How long its bucket access has been working normally. It is zero unless recent tests show
+    /// that, but release 0.4.0 reports it without them.
     pub bucket_uptime: Duration,
     pub is_draining: bool,
     /// The successors look for the end of its shared stream near this slot. It may belong to an
@@ -50,9 +51,12 @@ pub struct PeerReport {
     /// The sender's monotonic clock when it created this report.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub monotonic_time: Option<Duration>,
-    /// The PUT attempts of its last 10 s, and how many of them were overdue.
+    /// Like `bucket_uptime`, for reads alone.
     #[serde(default, with = "lantern_api::tagged_only")]
-    pub recent_put_counts: (u64, u64),
+    pub read_uptime: Duration,
+    /// Whether its small requests are too slow for a takeover. Release 0.4.0 does not report this.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub is_slow: Option<bool>,
 }
 
 impl PeerReport {

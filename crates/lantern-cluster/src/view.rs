@@ -10,17 +10,19 @@ use lantern_api::TenantName;
 use twox_hash::XxHash3_64;
 
 use crate::{
-    HostId, NodeId, Peer, PeerReport, Plan, VersionRange, member_list::MemberList,
-    successors::select_successors,
+    HostId, NodeId, Peer, PeerReport, Plan, VersionRange,
+    member_list::MemberList,
+    successors::{MAX_SUCCESSOR_COUNT, select_successors},
 };
 
 /// A node has lost the bucket if its stall has lasted for the first time while the access of most
-/// others has worked for the second. Nodes leave a brown-out at different times, which must not
+/// of its successors has worked for the second. Nodes leave a brown-out at different times, which must not
 /// count against the slower ones.
 const MAJORITY_BUCKET_EVIDENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(3)];
 
 /// With this longer stall and uptime, one witness is enough. When the bucket degrades for all nodes,
-/// none of them has only successful requests for that long.
+/// none of them passes its tests for that long. If no request of the stalled node succeeds, a witness
+/// only has to read, since any node that can is better.
 const SINGLE_BUCKET_EVIDENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(5)];
 
 /// A member's own suspicions count against it once they have lasted for this long while it answers.
@@ -49,6 +51,8 @@ pub struct MemberView {
     pub may_be_restarting: bool,
     /// Whether its host has crashed repeatedly, so that it may not live to finish a takeover.
     pub is_in_crash_loop: bool,
+    /// Whether its requests to the bucket are so slow that it would delay a takeover.
+    pub is_slow: bool,
     /// When it last answered a probe.
     pub last_reply_time: Option<Duration>,
     pub stream: Option<String>,
@@ -132,6 +136,11 @@ impl ClusterView {
                     witnesses.values().filter(|report| report.bucket_uptime >= min_uptime);
                 (min_stall, min_uptime, reports.count())
             });
+        let [min_outage, min_read_uptime] = SINGLE_BUCKET_EVIDENCE;
+        let has_reader = witnesses.values().any(|report| report.read_uptime >= min_read_uptime);
+        // All nodes must choose the same successors, so all must know about slow members.
+        let avoids_slow_members = (witnesses.values())
+            .all(|report| report.is_slow.is_some() || report.sequence_number == 0);
         let members = observations.iter().map(|(member, observation)| {
             let (id, report) = (member.peer.id, &observation.report);
             let vote_count = vote_counts.get(&id).copied().unwrap_or(0);
@@ -142,8 +151,12 @@ impl ClusterView {
                         false => 0,
                     }
                 });
-            let has_lost_bucket =
-                majority_witness_count > (member_count - 1) / 2 || single_witness_count > 0;
+            let has_outage = !observation.is_unreachable
+                && report.bucket_stall.min(report.time_since_bucket_success) >= min_outage;
+            let has_lost_bucket = majority_witness_count
+                > (member_count - 1).min(MAX_SUCCESSOR_COUNT) / 2
+                || single_witness_count > 0
+                || (has_outage && has_reader);
             // A node in a minority hears no votes, but losing a tenant shows their result.
             let is_outvoted = observation.was_deposed && reachable_count <= member_count / 2;
             let is_suspected = vote_count > member_count / 2;
@@ -160,6 +173,7 @@ impl ClusterView {
                 is_reachable: !observation.is_unreachable,
                 may_be_restarting: observation.may_be_restarting,
                 is_in_crash_loop: list.is_in_crash_loop(id),
+                is_slow: avoids_slow_members && report.is_slow == Some(true),
                 last_reply_time: observation.last_reply_time,
                 stream: member.stream.clone(),
                 versions: member.versions,
@@ -218,6 +232,13 @@ impl ClusterView {
         let is_stalled =
             |member: &&MemberView| member.is_reachable && member.report.has_bucket_stall();
         self.members.iter().filter(is_stalled).count() > self.members.len() / 2
+    }
+
+    /// Returns whether an available member other than `id` is neither stalled nor slow.
+    pub(crate) fn has_working_peer(&self, id: NodeId) -> bool {
+        self.iterate_available().any(|MemberView { peer, report, .. }| {
+            peer.id != id && !report.has_bucket_stall() && report.is_slow != Some(true)
+        })
     }
 
     /// Returns two healthy members, of which the first cannot reach the second.
@@ -376,13 +397,13 @@ impl ClusterView {
     }
 }
 
-/// Leaves out the `members` in a crash loop, unless the others are too few for their tenants.
+/// Leaves out the `members` that are slow or in a crash loop, unless the others are too few for their tenants.
 fn prefer_stable_members<'a>(
     members: impl Iterator<Item = &'a MemberView> + Clone,
 ) -> impl Iterator<Item = &'a MemberView> {
-    let unstable_count = members.clone().filter(|member| member.is_in_crash_loop).count();
-    let is_majority = 2 * unstable_count > members.clone().count();
-    members.filter(move |member| is_majority || !member.is_in_crash_loop)
+    let is_unstable = |member: &&MemberView| member.is_in_crash_loop || member.is_slow;
+    let is_majority = 2 * members.clone().filter(is_unstable).count() > members.clone().count();
+    members.filter(move |member| is_majority || !is_unstable(member))
 }
 
 /// Returns the rendezvous hash of `key` and `peer`. It depends on the address and not the id, so a

@@ -96,7 +96,7 @@ pub use log::{Log, LogCounters, LogOptions};
 pub use manifest::{Binding, Extent, Manifest, ManifestState, NodeIdentity, StoredManifest};
 pub use mutation::is_mutation_active;
 pub use policy::{FlushPolicy, READ_COST, RequestRates};
-pub use queue::{StreamTail, TenantTail};
+pub use queue::{StreamTail, TenantTail, UnconfirmedRecord};
 pub use reader::LogReader;
 pub use reported_slots::SlotReports;
 pub use shared_listing::SharedListing;

@@ -58,6 +58,14 @@ pub struct TenantTail {
     pub unpacked_segment_count: u64,
 }
 
+/// A record that has a position, and is not yet confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct UnconfirmedRecord {
+    /// When it was appended, on the monotonic clock.
+    pub append_time: Duration,
+    pub length: u64,
+}
+
 /// What other threads read about a tenant epoch without the stream's lock.
 #[derive(Debug)]
 pub(crate) struct TenantProgress {
@@ -79,6 +87,8 @@ pub(crate) struct TenantQueue {
     /// The records after `ready`. The first is a blob that is still being uploaded, as `None`.
     blocked: VecDeque<Option<StoredRecord>>,
     first_queued_position: u64,
+    /// All records after the confirmed position, in order.
+    unconfirmed_records: VecDeque<(Position, UnconfirmedRecord)>,
     /// Ordered by position. Dropping a sender tells its receiver that the outcome is unknown.
     waiters: VecDeque<(Position, oneshot::Sender<()>)>,
     /// The slot and the last position of each batch after the checkpoint.
@@ -100,6 +110,7 @@ impl TenantQueue {
         if !self.progress.deposed.is_cancelled() {
             self.progress.confirmed_position.fetch_max(last_position.0, Ordering::Release);
         }
+        while self.unconfirmed_records.pop_front_if(|(at, _)| *at <= last_position).is_some() {}
         while let Some((_, waiter)) = self.waiters.pop_front_if(|(at, _)| *at <= last_position) {
             let _ = waiter.send(());
         }
@@ -173,6 +184,7 @@ impl StreamQueue {
             in_flight_bytes: 0,
             ready: VecDeque::new(),
             blocked: VecDeque::new(),
+            unconfirmed_records: VecDeque::new(),
             waiters: VecDeque::new(),
             uncovered_batches: VecDeque::new(),
             packs: PackQueue::default(),
@@ -205,10 +217,13 @@ impl StreamQueue {
         id: QueueId,
         record: Option<StoredRecord>,
         length: u64,
+        append_time: Duration,
     ) -> Option<Position> {
         let queue = self.get_tenant(id)?;
         let position = queue.progress.last_position.fetch_add(1, Ordering::Release) + 1;
         queue.unconfirmed_bytes += length;
+        let unconfirmed_record = UnconfirmedRecord { append_time, length };
+        queue.unconfirmed_records.push_back((Position(position), unconfirmed_record));
         queue.blocked.push_back(record);
         self.unconfirmed_bytes += length;
         self.unblock_records(id);
@@ -321,6 +336,16 @@ impl StreamQueue {
     /// Returns the time since the first unconfirmed slot was started, or zero if all are confirmed.
     pub(crate) fn get_unconfirmed_age(&self, now: Duration) -> Duration {
         self.measure_from(self.first_unconfirmed_slot, now).2
+    }
+
+    /// Returns the record that has waited longest for its blob, its segment or its confirmation.
+    /// Barriers wait for a segment without records, so that counts as an empty record.
+    pub(crate) fn find_oldest_unconfirmed_record(&self) -> Option<UnconfirmedRecord> {
+        let records = self.tenants.values().filter_map(|queue| queue.unconfirmed_records.front());
+        let segment = (self.segments.range(self.get_index(self.first_unconfirmed_slot)..))
+            .find(|segment| !segment.barriers.is_empty())
+            .map(|segment| UnconfirmedRecord { append_time: segment.issue_time, length: 0 });
+        records.map(|(_, record)| *record).chain(segment).min()
     }
 
     /// Returns when the append lease of the next slot expires.
@@ -453,6 +478,7 @@ impl StreamQueue {
         let Some(queue) = self.tenants.get_mut(&id) else { return };
         queue.progress.deposed.cancel();
         queue.waiters.clear();
+        queue.unconfirmed_records.clear();
         queue.blocked.clear();
         self.ready_bytes -= queue.ready.drain(..).map(|r| r.get_encoded_length()).sum::<u64>();
         self.unconfirmed_bytes -= queue.unconfirmed_bytes - queue.in_flight_bytes;

@@ -8,7 +8,7 @@ use tokio::{sync::Notify, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Log, LogError, Slot, StreamId, StreamTail,
+    Log, LogError, Slot, StreamId, StreamTail, UnconfirmedRecord,
     barrier::ProofDemand,
     collect::SWEEP_DELAY,
     end_record::EndRecordVersion,
@@ -81,6 +81,11 @@ impl Stream {
     pub fn get_tail(&self) -> StreamTail {
         let writer = self.get_writer();
         writer.state.lock().queue.get_tail(writer.log.0.runtime.now())
+    }
+
+    /// Returns the record that has waited longest for its confirmation.
+    pub fn find_oldest_unconfirmed_record(&self) -> Option<UnconfirmedRecord> {
+        self.get_writer().state.lock().queue.find_oldest_unconfirmed_record()
     }
 
     /// Returns whether the writer has found a seal or was abandoned.

@@ -169,8 +169,8 @@ impl TenantLog {
             false => (None, Some(record)),
         };
         let bytes_before = state.queue.ready_bytes;
-        let position =
-            state.queue.push_record(id, inline, length).ok_or_else(|| self.new_deposed_error())?;
+        let position = (state.queue.push_record(id, inline, length, writer.log.0.runtime.now()))
+            .ok_or_else(|| self.new_deposed_error())?;
         let is_full = state.queue.ready_bytes >= state.schedule.get_max_segment_bytes();
         if let Some(record) = blob {
             self.0.blobs.lock().push_back((self.get_epoch(), position));

@@ -2,11 +2,11 @@
 //!
 //! [`lantern_encoding`] has the rules for adding a field or a message.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{ClockSample, Epoch, RequestConditions, TenantName, TenantOperation};
-use lantern_cluster::{Envelope, NodeId, NodeLoad, Peer, PeerMessage};
+use lantern_cluster::{Envelope, HostId, NodeId, NodeLoad, Peer, PeerMessage};
 use lantern_encoding::{Encoding, MalformedValue};
 use lantern_log::SealRequest;
 use lantern_runtime::Timestamp;
@@ -100,6 +100,10 @@ pub(crate) struct LoadReport {
     pub load: NodeLoad,
     /// Identifies the plan that the sender has.
     pub plan_checksum: u64,
+    /// The hosts that the sender has seen fail repeatedly. The planner may be one of them, and
+    /// then knows nothing of that.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub flapping_hosts: BTreeSet<HostId>,
 }
 
 /// The state of the target of a move.

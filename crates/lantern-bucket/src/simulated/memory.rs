@@ -40,6 +40,8 @@ pub struct MemoryBucket {
     deletion_filter: Arc<Mutex<KeyFilter>>,
     read_filter: Arc<Mutex<KeyFilter>>,
     write_filter: Arc<Mutex<KeyFilter>>,
+    /// The sizes above which this client's uploads and downloads get no response.
+    transfer_limits: Arc<Mutex<[u64; 2]>>,
     /// The runtime whose wall clock is the store's, and the client's estimate of that.
     clocks: Option<(Runtime, Arc<StoreClock>)>,
     has_buffering_proxy: bool,
@@ -65,6 +67,7 @@ impl MemoryBucket {
             deletion_filter: Arc::new(Mutex::new(|_| true)),
             read_filter: Arc::new(Mutex::new(|_| true)),
             write_filter: Arc::new(Mutex::new(|_| true)),
+            transfer_limits: Arc::new(Mutex::new([u64::MAX; 2])),
             clocks: None,
             has_buffering_proxy: false,
             start_time: Instant::now(),
@@ -73,7 +76,8 @@ impl MemoryBucket {
 
     /// Returns a handle to the same store for the client `name`, which can have its own faults.
     pub fn create_client(&self, name: &str) -> Self {
-        Self { client: name.into(), ..self.clone() }
+        let transfer_limits = Arc::new(Mutex::new([u64::MAX; 2]));
+        Self { client: name.into(), transfer_limits, ..self.clone() }
     }
 
     /// Dates the responses to this client, which runs on `client_runtime`, by `store_runtime`.
@@ -121,6 +125,11 @@ impl MemoryBucket {
     /// Answers the PUT of each key with 503 unless `filter` accepts it, for all clients.
     pub fn set_write_filter(&self, filter: KeyFilter) {
         *self.write_filter.lock() = filter;
+    }
+
+    /// Makes this client's larger transfers hang, as behind a wrong MTU or a proxy with a size limit.
+    pub fn set_transfer_limits(&self, max_upload_bytes: u64, max_download_bytes: u64) {
+        *self.transfer_limits.lock() = [max_upload_bytes, max_download_bytes];
     }
 
     /// Partitions this client from the store, or heals its partition.
@@ -185,6 +194,9 @@ impl Backend for MemoryBucket {
         payload: Payload,
         condition: Condition,
     ) -> Result<Etag, BackendError> {
+        if payload.get_size() > self.transfer_limits.lock()[0] {
+            return std::future::pending().await;
+        }
         let request = self.admit(RequestKind::Put, payload.get_size()).await?;
         if !self.write_filter.lock()(key) {
             return Err(self.store.fail_request(request, StoreError::Throttled).await.into());
@@ -209,6 +221,9 @@ impl Backend for MemoryBucket {
         }
         if range.is_some() && start >= end.min(size) {
             return Err(ErrorKind::InvalidRange.into());
+        }
+        if end.min(size) - start > self.transfer_limits.lock()[1] {
+            return std::future::pending().await;
         }
         Ok(Some(Object { bytes: body.slice(start as usize..end.min(size) as usize), etag, size }))
     }

@@ -27,15 +27,16 @@ impl Cluster {
         PeerReport {
             sequence_number: state.report_count,
             suspects: suspects.map(|(id, _)| *id).collect(),
-            bucket_stall: self.measure_bucket_stall(state).min(state.bucket.counted_stall),
+            bucket_stall: state.bucket.counted_stall,
             time_since_bucket_success: self.0.bucket.get_health().time_since_success,
-            transfer_test: self.find_transfer_test(),
-            bucket_uptime: now.saturating_sub(state.bucket.last_trouble_time),
+            transfer_test: state.bucket.required_test,
+            bucket_uptime: state.bucket.witness.measure_uptime(now),
             is_draining: state.is_draining,
             first_unconfirmed_slot: state.first_unconfirmed_slot,
             record_rate: state.record_rate,
             monotonic_time: Some(now),
-            recent_put_counts: state.bucket.count_recent_puts(),
+            read_uptime: state.bucket.witness.reads.measure_uptime(now),
+            is_slow: Some(state.bucket.is_slow()),
         }
     }
 
@@ -111,8 +112,9 @@ impl Cluster {
         if report.sequence_number <= peer.observation.report.sequence_number {
             return;
         }
-        if report.has_bucket_stall() && !peer.observation.report.has_bucket_stall() {
-            self.0.poll_request.notify_one();
+        // A stall that lasts fails its node, so each report about one counts at once.
+        if report.has_bucket_stall() || !report.bucket_uptime.is_zero() {
+            self.0.view_request.notify_one();
         }
         let (suspects, is_draining) = (report.suspects.clone(), report.is_draining);
         peer.report_time = self.0.runtime.now();
@@ -178,9 +180,13 @@ impl Cluster {
             },
         };
         let view = Arc::new(ClusterView::compute(&state.list, observe, state.plan.clone()));
+        let has_stall = view.members.iter().any(|member| member.report.has_bucket_stall());
         self.0
             .view
             .send_if_modified(|current| !std::mem::replace(current, view).has_same_routes(current));
+        if has_stall || state.bucket.needs_own_trials(now) {
+            self.0.witness_request.notify_one();
+        }
     }
 
     pub(super) async fn run_view_requests(self) {

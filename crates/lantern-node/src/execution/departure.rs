@@ -31,6 +31,11 @@ impl Executor {
         if let Ok(result) = timeout(GRACE_PERIOD.min(max_wait), execution.as_mut()).await {
             return Some(result);
         }
+        let _commit_wait = (*operation == TenantOperation::Commit).then(|| {
+            self.context
+                .cluster
+                .begin_commit_wait(self.context.runtime.now().saturating_sub(GRACE_PERIOD))
+        });
         let result = tokio::select! {
             biased;
             result = Box::pin(timeout(max_wait.saturating_sub(GRACE_PERIOD), execution)) => result,

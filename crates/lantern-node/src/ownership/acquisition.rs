@@ -86,6 +86,7 @@ impl Ownership {
                 let context = WorkContext::new(Class::Log, TenantKey::from_name(tenant.as_str()));
                 self.context.runtime.spawn(async move {
                     let start_time = node.context.runtime.now();
+                    let _commit_wait = node.context.cluster.begin_commit_wait(start_time);
                     let result = context.attach_to(node.acquire_tenant(&transition, intent)).await;
                     node.context.failures.record_attempt(
                         &transition.name,

@@ -6,6 +6,7 @@ use std::{
 };
 
 use lantern_api::UnavailableTenant;
+use lantern_log::Stream;
 use lantern_tenant::TenantError;
 
 use super::{
@@ -35,6 +36,7 @@ impl Ownership {
             }
             let tenants = active_tenants.update_tenants(self.table.take_opened_tenants());
             tenants.iter().for_each(|open| self.remove_deposed_tenant(open));
+            self.report_oldest_record();
             self.bound_tails(&tenants);
             self.update_memtable_budget();
             self.bound_key_downloads(&self.table.list_open());
@@ -54,6 +56,14 @@ impl Ownership {
                 self.release_idle_tenants(tenants);
             }
         }
+    }
+
+    /// Tells failure detection which record has waited longest for its confirmation.
+    fn report_oldest_record(&self) {
+        let streams = self.list_streams();
+        let record = streams.iter().filter_map(Stream::find_oldest_unconfirmed_record).min();
+        let record = record.map(|record| (record.append_time, record.length));
+        self.context.cluster.report_oldest_record(record);
     }
 
     /// Sets each tenant's guarantee, and checkpoints the largest memtables if a commit did not fit.

@@ -14,25 +14,36 @@ const MAX_ABSENCE: Duration = Duration::from_secs(50);
 /// A host that fails twice within this time gets no new role or tenant for as long.
 const FLAPPING_INTERVAL: Duration = Duration::from_secs(120);
 
+/// The time of each host's last failure, and whether it was a repeated one.
 #[derive(Default)]
-pub(super) struct HostTracker {
-    absence_start_times: BTreeMap<HostId, Duration>,
-    /// The time of each host's last failure, and whether it was a repeated one.
-    failures: BTreeMap<HostId, (Duration, bool)>,
-}
+pub(super) struct HostFailures(BTreeMap<HostId, (Duration, bool)>);
 
-impl HostTracker {
+impl HostFailures {
     pub fn record_failures(&mut self, view: &ClusterView, previous: &ClusterView, now: Duration) {
-        self.failures.retain(|_, (time, _)| now < *time + FLAPPING_INTERVAL);
+        self.0.retain(|_, (time, _)| now < *time + FLAPPING_INTERVAL);
         for member in view.iterate_new_failures(previous) {
-            self.failures.insert(member.host, (now, self.failures.contains_key(&member.host)));
+            match self.0.get(&member.host) {
+                // The votes against a silent member can come and go before its eviction.
+                Some((time, _)) if member.last_reply_time <= Some(*time) => {}
+                failure => _ = self.0.insert(member.host, (now, failure.is_some())),
+            }
         }
     }
 
-    pub fn is_flapping(&self, host: HostId) -> bool {
-        self.failures.get(&host).is_some_and(|(_, is_repeated)| *is_repeated)
+    pub fn list_flapping_hosts(&self, now: Duration) -> BTreeSet<HostId> {
+        (self.0.iter())
+            .filter(|(_, (time, is_repeated))| *is_repeated && now < *time + FLAPPING_INTERVAL)
+            .map(|(host, _)| *host)
+            .collect()
     }
+}
 
+#[derive(Default)]
+pub(super) struct HostTracker {
+    absence_start_times: BTreeMap<HostId, Duration>,
+}
+
+impl HostTracker {
     /// Returns the hosts that have roles in `plan`, and have been missing from `loads` for less
     /// than [`MAX_ABSENCE`].
     pub fn list_absent_hosts(

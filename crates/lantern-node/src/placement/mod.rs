@@ -31,6 +31,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 
 use self::{
     checkpoints::{Checkpoint, Checkpoints},
+    host_tracker::HostFailures,
     load_meter::LoadMeter,
     merge_outputs::MergeOutputs,
 };
@@ -83,6 +84,7 @@ pub(crate) struct Placement {
     ownership: Arc<Ownership>,
     load_meter: LoadMeter,
     moves: Mutex<BTreeMap<TenantName, MoveState>>,
+    host_failures: Mutex<HostFailures>,
     handover_permits: Semaphore,
     checkpoints: Arc<Checkpoints>,
     merge_outputs: Mutex<MergeOutputs>,
@@ -107,6 +109,7 @@ impl Placement {
             admission,
             ownership,
             moves: Mutex::default(),
+            host_failures: Mutex::default(),
             handover_permits: Semaphore::new(MAX_HANDOVER_COUNT),
             merge_outputs: Mutex::default(),
             announcements: Mutex::default(),
@@ -115,6 +118,7 @@ impl Placement {
         });
         runtime.spawn_critical(Pool::Write, placement.clone().run_sampling());
         runtime.spawn_critical(Pool::Write, placement.clone().run_planning());
+        runtime.spawn_critical(Pool::Io, placement.clone().run_failure_tracking());
         runtime.spawn_critical(Pool::Write, placement.checkpoints.clone().run_polling());
         runtime.spawn_critical(Pool::Write, placement.clone().run_merge_output_polling());
         runtime.spawn_critical(Pool::Write, placement.clone().run_warming());

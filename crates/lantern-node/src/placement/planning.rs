@@ -1,7 +1,7 @@
 //! The planning round: every member reports its load to one node, and gets the plan back.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -51,17 +51,30 @@ impl Placement {
         plan_store::load_plan(context).await;
         context.runtime.spawn_critical(Pool::Write, plan_store::run_plan_uploads(context.clone()));
         let (mut planner, mut hosts) = (Planner::default(), HostTracker::default());
-        let mut view = context.cluster.get_view();
         loop {
             sleep(ROUND_INTERVAL).await;
-            let previous_view = std::mem::replace(&mut view, context.cluster.get_view());
-            hosts.record_failures(&view, &previous_view, context.runtime.now());
+            let view = context.cluster.get_view();
             if view.choose_planner() == Some(context.get_local()) {
                 self.run_round(&view, &mut planner, &mut hosts).await;
             } else {
                 planner = Planner::default();
                 hosts.clear_absences();
             }
+        }
+    }
+
+    /// Records every failure of another host, however short it is.
+    pub(super) async fn run_failure_tracking(self: Arc<Self>) {
+        let mut views = self.context.cluster.subscribe_view();
+        let mut previous = views.borrow_and_update().clone();
+        while views.changed().await.is_ok() {
+            let view = views.borrow_and_update().clone();
+            // A node that has itself failed has an outdated view of the others.
+            if view.get_health(self.context.get_local().id) != Health::Failed {
+                let now = self.context.runtime.now();
+                self.host_failures.lock().record_failures(&view, &previous, now);
+            }
+            previous = view;
         }
     }
 
@@ -75,10 +88,14 @@ impl Placement {
         let peers: Vec<_> = members.map(|member| &member.peer).collect();
         let reports = join_all(peers.iter().map(|peer| self.fetch_load_report(peer))).await;
         let (mut loads, mut receivers) = (Vec::new(), Vec::new());
+        let flapping_hosts: BTreeSet<_> =
+            reports.iter().flatten().flat_map(|report| &report.flapping_hosts).copied().collect();
         for (peer, report) in peers.into_iter().zip(reports) {
-            let Some(LoadReport { load, plan_checksum }) = report else { continue };
+            let Some(LoadReport { load, plan_checksum, .. }) = report else { continue };
             receivers.push((peer, plan_checksum));
-            loads.push(NodeLoad { accepts_roles: !hosts.is_flapping(load.host), ..load });
+            let is_slow = view.find_member(peer.id).is_some_and(|member| member.is_slow);
+            let accepts_roles = !is_slow && !flapping_hosts.contains(&load.host);
+            loads.push(NodeLoad { accepts_roles, ..load });
         }
         if loads.is_empty() {
             return;
@@ -158,7 +175,9 @@ impl Placement {
             tenants: tenants.iter().map(|open| self.measure_tenant(open, &view)).collect(),
             reader_cores: reader_cores.collect(),
         };
-        Some(LoadReport { load, plan_checksum: view.plan.get_checksum() })
+        let flapping_hosts =
+            self.host_failures.lock().list_flapping_hosts(self.context.runtime.now());
+        Some(LoadReport { load, plan_checksum: view.plan.get_checksum(), flapping_hosts })
     }
 
     pub fn measure_cpu_usage(&self) -> CpuUsage {

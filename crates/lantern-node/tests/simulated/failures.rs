@@ -6,6 +6,8 @@ mod delayed_writes;
 mod detection;
 mod lost_responses;
 mod member_list;
+mod partial_failures;
+mod refused_connections;
 mod zone_loss;
 
 use std::{collections::BTreeSet, time::Duration};

@@ -57,13 +57,11 @@ fn idle_witnesses_do_not_fail_a_writer_when_a_brownout_starts() {
     }
 }
 
-/// The small segments show no capacity of the link, so neither side tests that size frequently.
 #[test]
-#[should_panic(expected = "known issue: ")]
 fn idle_witnesses_do_not_fail_a_writer_with_one_large_upload() {
     for seed in 1..=1000 {
         let is_failed = run_with_seed(seed, is_writer_failed(seed, 0.4, 100_000));
-        assert!(!is_failed, "known issue: the writer has failed with seed {seed}");
+        assert!(!is_failed, "the writer has failed with seed {seed}");
     }
 }
 
@@ -93,15 +91,10 @@ fn only_node_with_delayed_writes_is_replaced() {
     }
 }
 
-/// About one run in eight exceeds the bound.
 #[test]
-#[should_panic(expected = "known issue: ")]
 fn only_node_with_delayed_writes_delays_no_commit_by_10_seconds() {
     for seed in 1..=200 {
         let (_, latency) = run_with_seed(seed, delay_writes_of_one_node(seed, 15));
-        assert!(
-            latency < Duration::from_secs(10),
-            "known issue: a commit took {latency:?} with seed {seed}"
-        );
+        assert!(latency < Duration::from_secs(10), "a commit took {latency:?} with seed {seed}");
     }
 }
