@@ -92,6 +92,28 @@ impl Bucket {
         Ok(attempt_count)
     }
 
+    /// Replaces whichever version of `key` is stored, without reading its content, which the store may
+    /// be unable to return. Each attempt names the version that a HEAD has found.
+    #[lantern_runtime::boxed_future]
+    pub async fn replace_unreadable_object(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        priority: Priority,
+    ) -> Result<(), BucketError> {
+        let payload = Payload::from(bytes);
+        let start_attempt = || async {
+            let current = self.send(RequestKind::Head, self.0.backend.head(key)).await?;
+            let condition =
+                current.map_or(Condition::Absent, |object| Condition::Matches(object.etag));
+            self.send_put(key, &payload, condition).await.map_err(|error| match error.kind {
+                ErrorKind::PreconditionFailed => ErrorKind::Conflict.into(),
+                _ => error,
+            })
+        };
+        self.run_with_retries(key, describe_put(&payload, priority), start_attempt).await.map(drop)
+    }
+
     /// Returns the outcome and the number of attempts.
     #[lantern_runtime::boxed_future]
     async fn create_with_retries(

@@ -256,10 +256,15 @@ impl Cluster {
         };
         loop {
             sleep(self.0.options.probe_interval).await;
-            let Some(test) = self.iterate_overdue_transfers().filter(needs_test).max() else { continue };
+            let Some(test) = self.iterate_overdue_transfers().filter(needs_test).max() else {
+                continue;
+            };
             self.0.state.lock().bucket.own_test = Some((self.0.runtime.now(), test));
             let wait_for_other_success = async {
-                while self.iterate_overdue_transfers().any(|other| other.includes_download == test.includes_download) {
+                while self
+                    .iterate_overdue_transfers()
+                    .any(|other| other.includes_download == test.includes_download)
+                {
                     sleep(self.0.options.probe_interval).await;
                 }
             };

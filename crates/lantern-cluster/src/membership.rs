@@ -13,6 +13,7 @@ use crate::{
     Cluster, ClusterError, ClusterView, Health, NodeId,
     member_list::{MEMBER_LIST_KEY, MemberList, MemberListError},
     partition::Outage,
+    read_database_id,
 };
 
 /// One GET a second costs $0.0014 an hour for each node, and is also the bucket's health check.
@@ -60,6 +61,22 @@ impl Cluster {
             *refresh_start = start_time;
         }
         Ok(())
+    }
+
+    /// Checks that the prefix still holds this node's database. The member list shows that, and also
+    /// whether this node has been evicted. If the store does not return it, the database's id is enough.
+    #[lantern_runtime::boxed_future]
+    pub async fn verify_database(&self) -> Result<(), ClusterError> {
+        let find_same_id = async {
+            sleep(POLL_INTERVAL).await;
+            let id = read_database_id(&self.0.bucket).await.ok().flatten();
+            id.filter(|id| *id == self.0.database_id)
+        };
+        tokio::select! {
+            biased;
+            result = self.refresh_members() => result,
+            Some(_) = find_same_id => Ok(()),
+        }
     }
 
     /// Records `stream` as this node's shared stream, and its previous one as orphaned.

@@ -49,6 +49,8 @@ pub struct EndRecord {
 pub(crate) struct EndRecordVersion {
     pub(crate) record: EndRecord,
     etag: Option<Etag>,
+    /// The store does not return the record, so a sealer replaces it without knowing its content.
+    is_unreadable: bool,
 }
 
 /// A damaged record counts as the default one, so that it is replaced.
@@ -60,7 +62,7 @@ fn decode_version(stream: StreamId, object: Option<Object>) -> Result<EndRecordV
         Err(LogError::Corruption { .. }) => EndRecord::default(),
         result => result?,
     };
-    Ok(EndRecordVersion { record, etag: Some(object.etag) })
+    Ok(EndRecordVersion { record, etag: Some(object.etag), is_unreadable: false })
 }
 
 impl Store {
@@ -71,8 +73,22 @@ impl Store {
         decode_version(stream, self.bucket.get(&stream.get_end_record_key(), Priority::Log).await?)
     }
 
+    /// Like [`Self::read_end_record`], but an unreadable record counts as a damaged one.
+    pub(crate) async fn read_optional_end_record(
+        &self,
+        stream: StreamId,
+    ) -> Result<EndRecordVersion, LogError> {
+        let key = stream.get_end_record_key();
+        match self.read_unless_unreadable(&key, self.read_end_record(stream)).await {
+            Err(LogError::Bucket(_)) if self.is_unreadable(&key) => {
+                Ok(EndRecordVersion { is_unreadable: true, ..Default::default() })
+            }
+            result => result,
+        }
+    }
+
     /// Raises the record of `stream` to at least `min_end`, and seals it if `is_sealed`. A sealed
-    /// record never changes.
+    /// record stays sealed, and changes only if it has been unreadable.
     pub(crate) async fn raise_end_record(
         &self,
         stream: StreamId,
@@ -90,6 +106,14 @@ impl Store {
                 allows_repeats: (allows_repeats && !Mutation::RepeatWithoutEndRecord.is_active())
                     || version.record.allows_repeats,
             };
+            if version.is_unreadable && is_sealed {
+                // The record may be sealed at a lower slot, and a writer confirms all before `min_end`.
+                let record = EndRecord { min_end: Slot(0), ..record };
+                let bytes = encode_end_record(stream, record);
+                self.bucket.replace_unreadable_object(&key, bytes, Priority::Log).await?;
+                version.record = record;
+                break;
+            }
             let bytes = encode_end_record(stream, record);
             let write =
                 self.bucket.compare_and_swap(&key, version.etag.as_ref(), bytes, Priority::Log);
@@ -105,7 +129,9 @@ impl Store {
                 }
             };
             *version = match outcome {
-                CasOutcome::Won(etag) => EndRecordVersion { record, etag: Some(etag) },
+                CasOutcome::Won(etag) => {
+                    EndRecordVersion { record, etag: Some(etag), is_unreadable: false }
+                }
                 CasOutcome::Lost { current } | CasOutcome::Unknown { current } => {
                     decode_version(stream, current)?
                 }

@@ -109,13 +109,14 @@ impl<'a> Frontier<'a> {
         segments.any(|(_, first_section)| *first_section <= slot)
     }
 
-    /// Reads the headers of `slots`. A damaged one counts as a segment with no hint, so that the
+    /// Reads the headers of `slots`. A damaged or unreadable one counts as a segment with no hint, so that the
     /// search goes on beyond it; whoever needs its content reports it.
     pub(crate) async fn probe_slots(&mut self, slots: &[Slot]) -> Result<(), LogError> {
         let (store, id) = (self.store, self.id);
         let reads = slots.iter().map(|slot| async move {
             match store.read_header(id, *slot).await {
                 Err(error @ LogError::Corruption { .. }) => Ok(Some(Err(error))),
+                Err(error) if store.is_unreadable(&id.get_slot_key(*slot)) => Ok(Some(Err(error))),
                 result => result.map(|header| header.map(Ok)),
             }
         });

@@ -77,6 +77,7 @@ mod tenant_listing;
 mod tenant_log;
 mod tenant_scan;
 mod unowned;
+mod unreadable;
 mod unreferenced;
 mod upload;
 mod version_record;

@@ -234,8 +234,10 @@ impl SealedStream {
 
     #[lantern_runtime::boxed_future]
     async fn find_verified_end(&self, mode: SearchMode) -> Result<StreamEnd, LogError> {
-        let (trim, mut version) =
-            futures::try_join!(self.find_search_start(mode), self.store.read_end_record(self.id))?;
+        let (trim, mut version) = futures::try_join!(
+            self.find_search_start(mode),
+            self.store.read_optional_end_record(self.id)
+        )?;
         let get_min_end = |record: EndRecord| match Mutation::IgnoreRecordedMinEnd.is_active() {
             true => Slot(0),
             false => record.min_end,
@@ -412,6 +414,9 @@ impl SealedStream {
             false => self.id.get_max_repeat_count() + 1,
         };
         let (mut slots, mut window) = (end..next_slot + fence_length, FIRST_SEAL_WINDOW);
+        // The error of a slot in the present fence. Its content is irrelevant if a later segment
+        // contains the section `end`, because the search then continues after that segment.
+        let mut fence_error = None;
         loop {
             // A damaged object that was passed may have been a seal.
             let min_end = if mode == SearchMode::Seal { end } else { Slot(0) };
@@ -440,12 +445,16 @@ impl SealedStream {
                     Err(LogError::Corruption { .. }) if mode == SearchMode::SealDespiteDamage => {
                         true
                     }
+                    Err(error) if self.store.is_unreadable(&self.id.get_slot_key(slot)) => {
+                        fence_error = Some(error);
+                        false
+                    }
                     Err(error) => return Err(error),
                 };
                 if contains_end {
-                    (end, known_time) = (slot + 1, self.runtime.now());
+                    (end, known_time, fence_error) = (slot + 1, self.runtime.now(), None);
                 } else if slot + 1 == end + fence_length {
-                    return Ok((end, known_time));
+                    return fence_error.map_or(Ok((end, known_time)), Err);
                 }
             }
             slots = slots.end..slots.end + window;

@@ -18,6 +18,7 @@ use crate::{
     format::{self, BlobReference, HEADER_BYTES, SlotHeader, SlotObject},
     get_manifest_key,
     mutation::Mutation,
+    unreadable::UnreadableKeys,
     version_record::{CREATION_COUNTER, confirm_manifest, raise_record},
 };
 
@@ -83,6 +84,7 @@ pub(crate) struct Store {
     /// The encoder of positional manifests.
     pub(crate) encode_manifest: fn(&Manifest) -> Bytes,
     pub(crate) runtime: Runtime,
+    pub(crate) unreadable_keys: Arc<UnreadableKeys>,
 }
 
 fn decode_stored_manifest(tenant: &TenantName, object: Object) -> Result<StoredManifest, LogError> {
@@ -112,6 +114,7 @@ impl Store {
             records_creations: false,
             encode_manifest: format::encode_manifest,
             runtime,
+            unreadable_keys: Arc::default(),
         }
     }
 
@@ -297,11 +300,10 @@ impl Store {
     ) -> Result<Option<Bytes>, LogError> {
         let key = stream.get_pack_key(end_slot);
         let read = self.read_range(&key, range, priority);
-        let result = self.bucket.await_unless_unreadable(&key, Priority::Log, read).await;
-        result.unwrap_or_else(|| {
-            tracing::warn!(key, "the store does not return a pack; reading its segments instead");
-            Ok(Some(Bytes::new()))
-        })
+        match self.read_unless_unreadable(&key, read).await {
+            Err(LogError::Bucket(_)) if self.is_unreadable(&key) => Ok(Some(Bytes::new())),
+            result => result,
+        }
     }
 
     /// Reads the header of a slot's object; `None` means that the slot is empty.
@@ -311,10 +313,8 @@ impl Store {
         slot: Slot,
     ) -> Result<Option<SlotHeader>, LogError> {
         let key = stream.get_slot_key(slot);
-        let Some(bytes) = self.read_range(&key, 0..HEADER_BYTES as u64, Priority::Log).await?
-        else {
-            return Ok(None);
-        };
+        let read = self.read_range(&key, 0..HEADER_BYTES as u64, Priority::Log);
+        let Some(bytes) = self.read_unless_unreadable(&key, read).await? else { return Ok(None) };
         let header = SlotHeader::decode(stream, slot, &bytes);
         header.map(Some).map_err(|error| LogError::from_decode_error(key, error))
     }
@@ -326,7 +326,8 @@ impl Store {
         priority: Priority,
     ) -> Result<Option<SlotObject>, LogError> {
         let key = stream.get_slot_key(slot);
-        let object = self.bucket.get(&key, self.select_read_priority(priority)).await?;
+        let read = async { Ok(self.bucket.get(&key, self.select_read_priority(priority)).await?) };
+        let object = self.read_unless_unreadable(&key, read).await?;
         let decoded = object.map(|object| SlotObject::decode(stream, slot, &object.bytes));
         decoded.transpose().map_err(|error| LogError::from_decode_error(key, error))
     }

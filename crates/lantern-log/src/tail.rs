@@ -197,8 +197,8 @@ impl SealedStream {
         sources
     }
 
-    /// Reads an intact copy of the section of `slot`. Without one, the result is the damaged copy in the
-    /// lowest slot, or else the result for the section's own slot.
+    /// Reads an intact copy of the section of `slot`. Without one, the result is the error of an unreadable
+    /// copy, or the damaged copy in the lowest slot, or else the result for the section's own slot.
     fn start_section_read(
         self: &Arc<Self>,
         slot: Slot,
@@ -207,6 +207,7 @@ impl SealedStream {
         let stream = self.clone();
         self.share_read(|reads| &mut reads.sections, slot, async move {
             let (mut damaged_copies, mut own_result) = (BTreeMap::new(), Ok(None));
+            let mut read_error = None;
             for source in stream.list_section_sources(slot) {
                 match stream.start_segment_read(source, priority).await {
                     Ok(segment) => match segment.and_then(|segment| segment.find_section(slot)) {
@@ -218,9 +219,13 @@ impl SealedStream {
                         own_result = Err(error);
                     }
                     Err(LogError::Corruption { .. }) => {}
+                    Err(error) if stream.store.is_unreadable(&stream.id.get_slot_key(source)) => {
+                        read_error = Some(error);
+                    }
                     Err(error) => return Err(error),
                 }
             }
+            read_error.map_or(Ok(()), Err)?;
             damaged_copies.into_values().next().map_or(own_result, |section| Ok(Some(section)))
         })
     }

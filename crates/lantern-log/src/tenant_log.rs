@@ -31,6 +31,9 @@ use crate::{
 /// is after the 15 minutes for which S3 accepts a signed PUT, and the lag of listings.
 const LATE_BLOB_SWEEP_DELAYS: [Duration; 2] = [Duration::from_secs(840), Duration::from_secs(180)];
 
+/// Limits the reads of [`TenantLog::wait_for_manifest_proof`], which every active tenant may need at once.
+const MANIFEST_PROOF_INTERVAL: Duration = Duration::from_millis(250);
+
 /// The only value that can append to a tenant's log. It comes from a won open or create.
 #[derive(Clone)]
 pub struct TenantLog(Arc<OpenEpoch>);
@@ -47,6 +50,8 @@ struct OpenEpoch {
     /// The blobs of records after the checkpoint, in position order.
     blobs: Mutex<VecDeque<(Epoch, Position)>>,
     has_uploaded_blobs: AtomicBool,
+    /// The start time of the latest read that has found the manifest unclaimed.
+    manifest_proof_time: tokio::sync::Mutex<Option<Duration>>,
 }
 
 impl Drop for OpenEpoch {
@@ -90,6 +95,7 @@ impl TenantLog {
             manifest: tokio::sync::Mutex::new(manifest),
             blobs: Mutex::new(blobs.into()),
             has_uploaded_blobs: AtomicBool::new(false),
+            manifest_proof_time: Default::default(),
         }))
     }
 
@@ -103,6 +109,26 @@ impl TenantLog {
 
     fn new_argument_error(&self, reason: String) -> LogError {
         LogError::InvalidArgument { tenant: self.get_tenant().clone(), reason }
+    }
+
+    /// Completes once a read that was sent after this call has found that nobody has claimed the
+    /// tenant. Unlike a barrier, that needs no seal. Concurrent calls share their reads.
+    #[lantern_runtime::boxed_future]
+    pub async fn wait_for_manifest_proof(&self) {
+        let log = &self.get_writer().log.0;
+        let call_time = log.runtime.now();
+        let mut proof_time = self.0.manifest_proof_time.lock().await;
+        while *proof_time <= Some(call_time) {
+            tokio::time::sleep(MANIFEST_PROOF_INTERVAL).await;
+            let start_time = log.runtime.now();
+            let manifest = log.store.read_manifest(self.get_tenant(), Priority::Blob).await;
+            if manifest.ok().flatten().is_some_and(|manifest| {
+                (manifest.epoch, manifest.state) == (self.get_epoch(), ManifestState::Open)
+                    && manifest.owner.as_ref() == Some(&log.identity)
+            }) {
+                *proof_time = Some(start_time);
+            }
+        }
     }
 
     /// Returns the name of the tenant.

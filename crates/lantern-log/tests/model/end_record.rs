@@ -12,6 +12,11 @@ impl Successors<'_> {
             return;
         }
         if stream.end_record.is_sealed {
+            if self.protocol.has_unreadable_end_records && stream.end_record.min_end > 0 {
+                self.add("replace_end_record", (index, 0), |next| {
+                    next.streams[index].end_record.min_end = 0;
+                });
+            }
             return self.add("expire_append_lease", (index, 0), |next| {
                 next.streams[index].has_append_lease_expired = true;
             });

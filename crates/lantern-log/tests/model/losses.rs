@@ -39,8 +39,9 @@ impl Successors<'_> {
         if self.state.budget.losses == 0 {
             return;
         }
-        let min_end =
-            stream.find_min_end().max(stream.end_record.min_end).max(stream.reported_slot);
+        let recorded_end =
+            if self.protocol.has_unreadable_end_records { 0 } else { stream.end_record.min_end };
+        let min_end = stream.find_min_end().max(recorded_end).max(stream.reported_slot);
         for slot in (0..SLOT_COUNT).filter(|_| self.protocol.has_end_records) {
             if stream.slots[slot] == SlotContent::Seal {
                 self.add("lose_seal", (index, slot), |next| {

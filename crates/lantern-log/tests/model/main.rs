@@ -41,6 +41,8 @@ struct Protocol {
     has_retention: bool,
     /// Without them, the nodes act like those of an earlier release.
     has_end_records: bool,
+    /// Whether the store may stop returning an end record, so that sealers overwrite it.
+    has_unreadable_end_records: bool,
     /// Whether a writer reports its first unconfirmed slot to the other nodes.
     has_reports: bool,
     /// How many earlier sections a segment may repeat. A dedicated stream has 0.
@@ -122,6 +124,7 @@ const BASE: Protocol = Protocol {
     has_trim_damage: false,
     has_retention: false,
     has_end_records: false,
+    has_unreadable_end_records: false,
     has_reports: false,
     max_repeat_count: 2,
     old_release_node: None,
@@ -376,6 +379,24 @@ fn reported_slot_reveals_the_loss_of_the_newest_segment() {
     };
     protocol.assert_safe("reported slots");
     protocol.assert_detects(&[Mutation::IgnoreReportedSlot]);
+}
+
+/// A sealer ignores the end record, and replaces it by a sealed one with no bound. A seal may be lost
+/// meanwhile.
+#[test]
+fn unreadable_end_record_is_overwritten() {
+    let takeovers = [[0, 0], [1, 0], [0, 0]];
+    let protocol = Protocol {
+        budget: Budget { segments: [2, 0, 0], takeovers, checkpoints: 1, losses: 1, ..NO_BUDGET },
+        has_end_records: true,
+        has_unreadable_end_records: true,
+        goal: |State { streams: [stream, ..], tenants, .. }| {
+            stream.end_record.min_end < stream.trim && tenants[0].newest_served_epoch == 2
+        },
+        ..BASE
+    };
+    protocol.assert_safe("unreadable end record");
+    protocol.assert_detects(&[Mutation::ConfirmWithoutAppendLease, Mutation::SkipSealCheck]);
 }
 
 /// The bucket also loses seals, and segments or a trim that only the end record reveals.

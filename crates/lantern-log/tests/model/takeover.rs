@@ -117,7 +117,9 @@ impl Successors<'_> {
                     true => stream.trim,
                     false => stream.trim.max(stream.find_min_end()),
                 };
-                if !self.is_mutated(Mutation::IgnoreRecordedMinEnd) {
+                if !self.is_mutated(Mutation::IgnoreRecordedMinEnd)
+                    && !self.protocol.has_unreadable_end_records
+                {
                     min_end = min_end.max(stream.end_record.min_end);
                 }
                 if !self.is_mutated(Mutation::IgnoreReportedSlot) {

@@ -10,6 +10,7 @@ mod erasure;
 mod format;
 mod gate;
 mod harness;
+mod locked_slots;
 mod lost_objects;
 mod newer_formats;
 mod outdated_latencies;

@@ -50,20 +50,27 @@ impl Executor {
         }))
     }
 
-    /// Returns a final `result` only once this node knows that it has not been evicted. The tenant
-    /// may otherwise have been erased without a seal.
+    /// Returns a final `result` only once this node knows that the tenant has not been erased without
+    /// a seal. An erasure evicts the owner and claims the manifest, so either object can show that.
     pub(super) async fn confirm_membership(
         &self,
         open: &OpenTenant,
         result: Result<Bytes, TenantError>,
         staleness: &Staleness<'_>,
     ) -> Result<Bytes, TenantError> {
+        let proof = async {
+            tokio::select! {
+                biased;
+                () = self.context.cluster.wait_for_lease() => {}
+                () = open.tenant.get_log().wait_for_manifest_proof() => {}
+            }
+        };
         match &result {
             Err(TenantError::NotOwner) => return result,
             Err(TenantError::Api(error)) if error.retryable || error.code == ErrorCode::Timeout => {
                 return result;
             }
-            _ => _ = staleness.wait_for_proof(&result, self.context.cluster.wait_for_lease()).await,
+            _ => _ = staleness.wait_for_proof(&result, proof).await,
         }
         if open.tenant.get_log().is_deposed() {
             let error = create_unavailable_error(&open.name, "its owner changed");

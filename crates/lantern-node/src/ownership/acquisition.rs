@@ -173,7 +173,7 @@ impl Ownership {
         }
         // After a pause, the prefix may hold the tenants of another database.
         if !self.context.cluster.holds_lease() {
-            self.context.cluster.refresh_members().boxed().await.map_err(create_retryable_error)?;
+            self.context.cluster.verify_database().await.map_err(create_retryable_error)?;
         }
         let start_time = self.context.runtime.now();
         let manifest = self.context.log.read_manifest(tenant).await.map_err(convert_log_error)?;

@@ -8,6 +8,7 @@ mod lost_responses;
 mod member_list;
 mod partial_failures;
 mod refused_connections;
+mod unreadable_keys;
 mod zone_loss;
 
 use std::{collections::BTreeSet, time::Duration};

@@ -30,6 +30,11 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MISSING_KEY_DEFECT: &str = "the store ignores If-Match on a missing key, so a late write can \
     recreate a lost manifest; nodes detect that with one more request for each manifest read, and two for each write";
 
+/// No check can send half of a request, so this is printed for every store with a custom endpoint.
+const KEY_LOCK_NOTE: &str = "MinIO locks a key while it receives a conditional PUT, so a host that \
+    fails during one delays a takeover until MinIO drops the connection; start MinIO with \
+    MINIO_IDLE_TIMEOUT=5s, because the default is 30 s";
+
 #[derive(Args)]
 pub struct CheckStoreArguments {
     #[command(flatten)]
@@ -47,6 +52,8 @@ struct Report {
     checks: Vec<Check>,
     /// The deviations from S3 that nodes compensate for.
     defects: Vec<&'static str>,
+    /// The settings of the store that no check covers.
+    notes: Vec<&'static str>,
     /// Absent if a check failed.
     measurements: Option<Measurements>,
     serve_flags: Vec<String>,
@@ -132,12 +139,14 @@ async fn check_store(
     (store.bucket.delete_many(&store.keys.take(), Priority::Log).await)
         .with_context(|| format!("cannot delete the test objects under {}", store.prefix))?;
     let measurements = measurements.transpose()?;
+    let has_endpoint = location_flags.iter().any(|flag| flag.starts_with("--endpoint"));
+    let notes = Vec::from_iter(has_endpoint.then_some(KEY_LOCK_NOTE));
     let serve_flags = measurements.as_ref().map_or_else(Vec::new, |measurements| {
         [location_flags, measurements.get_serve_flags()].concat()
     });
     let defects =
         Vec::from_iter(store.bucket.recreates_missing_keys().then_some(MISSING_KEY_DEFECT));
-    Ok(Report { checks: checks.into(), defects, measurements, serve_flags })
+    Ok(Report { checks: checks.into(), defects, notes, measurements, serve_flags })
 }
 
 fn print_report(report: &Report) -> io::Result<()> {
@@ -150,6 +159,9 @@ fn print_report(report: &Report) -> io::Result<()> {
     }
     for defect in &report.defects {
         writeln!(output, "DEFECT  {defect}")?;
+    }
+    for note in &report.notes {
+        writeln!(output, "NOTE    {note}")?;
     }
     let Some(measurements) = &report.measurements else { return Ok(()) };
     let rows = measurements.list_latencies().map(|(name, latency)| {

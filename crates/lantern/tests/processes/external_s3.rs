@@ -21,6 +21,7 @@ async fn check_store_accepts_the_server() {
     let flags = format!("--bucket {} --endpoint {}", get_uri("checked"), get_endpoint());
     let output = run_lantern(&format!("check-store {flags} --samples 100")).await;
     assert!(output.contains(&format!("lantern serve {flags}")), "{output}");
+    assert!(output.contains("MINIO_IDLE_TIMEOUT=5s"), "{output}");
 }
 
 #[tokio::test]
