@@ -15,6 +15,7 @@ from .scenario import Options, run_scenario
 from .workload import RECEIPT_SCAN, SEARCH_PAGES_LABEL
 
 # These depend on the speed of the machine, so only `python3 -m tests.audit` enforces them.
+# CI checks P5-10s in virtual time, in crates/lantern-node/tests/simulated/failures/audit_faults.rs.
 TIMED_PROMISES = {"P5-10s", "sigterm", "audit-stall"}
 UNUSED_POSITION = 10**6
 

@@ -1,5 +1,6 @@
 //! Crashes, pauses, partitions and bucket outages under load. Times are virtual.
 
+mod audit_faults;
 mod bucket_outage;
 mod cold_restart;
 mod delayed_writes;
