@@ -3,15 +3,31 @@
 //! Both derive from the clock, which rises faster than any log. The deletion of a damaged tenant
 //! puts its name ahead of the clock, so that name's clock gets an offset.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
+use anyhow::{Result, ensure};
 use lantern_api::{Epoch, Position, TenantName};
 use lantern_log::Log;
 
-use crate::ManifestObjects;
+use crate::{Database, ManifestObjects};
 
 /// S3 rejects the requests of a host whose clock is further off; other stores may not.
 pub(crate) const MAX_CLOCK_SKEW_MS: u64 = 15 * 60_000;
+
+impl Database {
+    /// Returns how long a restore into this database waits, because the clocks of this host and of the
+    /// store differ. After that time, the earlier clock has passed every position of a lost database
+    /// and is not ahead of the true time, whichever of the two is right. Call it after a request.
+    pub fn compute_restore_delay(&self) -> Result<Duration> {
+        let difference = self.log.get_clock_difference();
+        ensure!(
+            difference <= Duration::from_millis(MAX_CLOCK_SKEW_MS),
+            "the clocks of this host and the target's store, from which new positions derive, differ by {} s; correct the wrong one",
+            difference.as_secs()
+        );
+        Ok(difference)
+    }
+}
 
 /// The microseconds by which names were ahead of the clock.
 #[derive(Default)]

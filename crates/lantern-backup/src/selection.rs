@@ -44,7 +44,7 @@ pub(crate) struct Selection {
 
 impl Selection {
     /// Reads the manifests that `options` select in `backup`, for a restore into `target`. Fails if
-    /// that state lacks one of `options.tenants`.
+    /// that state lacks one of `options.tenants`. It waits for [`Database::compute_restore_delay`].
     pub async fn read_backup(
         backup: &Database,
         target: &Database,
@@ -105,6 +105,10 @@ impl Selection {
         if generation.is_some() || new_name.is_some() {
             let names = Vec::from_iter(tenants.iter().chain(&new_name).cloned());
             offsets.add_manifests(&backup.read_manifests(&names).await?, backup_time_ms);
+        }
+        let delay = target.compute_restore_delay()?;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
         }
         let generation = generation.cloned();
         Ok(Self { names, manifests, generation, command_hash, offsets, backup_time_ms, new_name })

@@ -127,6 +127,12 @@ impl StoreClock {
         compute_midpoint(self.state.lock().compute_store_bounds(self.read_local_time()))
     }
 
+    /// Returns by how much the estimate of the store's time differs from the wall clock.
+    pub fn get_store_offset(&self) -> Duration {
+        let now = self.read_local_time();
+        compute_midpoint(self.state.lock().compute_store_bounds(now)).abs_diff(now.wall_time)
+    }
+
     /// Returns whether the clock of any node is within [`MAX_CLOCK_OFFSET`] of the store's, or has
     /// recently been. Otherwise the end of [`Self::get_time_range`] may be too early to date a write.
     pub fn has_upper_bound(&self) -> bool {

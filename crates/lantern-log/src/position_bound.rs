@@ -9,7 +9,8 @@
 //!    gets a position more than that interval after the checkpoint. So every used position is less
 //!    than [`POSITION_MARGIN`] above the record, whatever the clocks do.
 //! 2. **The clock.** No position becomes visible before the Unix time in microseconds has passed it,
-//!    and no epoch before the time in hundredths of a second has. A restore starts at those values.
+//!    and no epoch before the time in hundredths of a second has. A restore starts at those values,
+//!    by the earlier of its two clocks, after that has reached the later one's time.
 //!    Commits and takeovers are much slower than this clock. An erasure skips a margin of positions,
 //!    so it waits for the clock if necessary, for at most 10 s.
 //!

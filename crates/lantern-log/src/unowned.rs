@@ -3,6 +3,8 @@
 //! Neither the old nor the new version has a binding, so there is nothing to fence or replay. The
 //! conditional write orders each of these with a creation, and positions and epochs only rise.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use lantern_api::{Epoch, Position, TenantName};
 
@@ -77,13 +79,20 @@ impl Log {
         self.replace_manifest(Some(tombstone), next).await
     }
 
-    /// Returns a position and an epoch above those of any lost bucket: the Unix time in
-    /// microseconds, which rises faster than any log, and the epoch of the same era. It is the later
-    /// time of this host and the store, so that one slow clock repeats no position.
+    /// Returns the Unix time in microseconds, which rises faster than any log, and the epoch of the same
+    /// era. It is the earlier time of this host and the store, so that one fast clock puts no name ahead
+    /// of the true time. It is above the positions of any lost bucket once [`Self::get_clock_difference`]
+    /// has elapsed since that loss.
     pub fn get_recovery_origin(&self) -> (Position, Epoch) {
-        let time = self.0.runtime.get_unix_time().max(self.0.store.bucket.get_store_time());
+        let time = self.0.runtime.get_unix_time().min(self.0.store.bucket.get_store_time());
         let position = time.as_micros() as u64;
         (Position(position), Epoch(position / Self::POSITIONS_PER_EPOCH))
+    }
+
+    /// Returns by how much the clocks of this host and the store differ. It is zero if they agree to
+    /// about 2 s, and before the store's first response.
+    pub fn get_clock_difference(&self) -> Duration {
+        self.0.store.bucket.get_clock().map_or(Duration::ZERO, |clock| clock.get_store_offset())
     }
 
     /// Like [`Self::write_unowned_manifest`], with the encoding of [`encode_backup_manifest`].

@@ -119,12 +119,18 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let time_ms = at.map(|time| parse_time_ms("--at", &time)).transpose()?;
     let options = RestoreOptions { tenants, new_name, time_ms, superseded_id: arguments.supersede };
     run_transfer(backup, database, async |source, target, progress| {
+        let database_id = target.read_id().await;
+        if let delay_seconds @ 1.. = target.compute_restore_delay()?.as_secs() {
+            eprintln!(
+                "warning: the clocks of this host and the target's store differ, so the restore waits {delay_seconds} s; correct the wrong one to avoid that"
+            );
+        }
         if !replace {
             return restore_database(source, target, &options, progress).await.map(format_summary);
         }
         progress.set_length(1);
         let cluster = ClientConnection(connection.create_client()?);
-        let database_id = (target.read_id().await?)
+        let database_id = database_id?
             .context("--replace needs a running cluster, but --bucket has no object cluster/id; if it was lost, restart the node at --url")?;
         cluster.0.require_database(encode_database_id(&database_id));
         cluster.0.get_cluster_status::<IgnoredAny>().await.context(

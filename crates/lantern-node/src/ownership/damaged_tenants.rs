@@ -195,12 +195,14 @@ impl Ownership {
             self.is_unrestored_database.store(true, Relaxed);
             return Ok(false);
         };
-        let (position, epoch) = self.context.log.get_recovery_origin();
         // The marker has no checksum. It is a past Unix time, so a value this far ahead is damage.
-        let max_position = bucket.get_unix_time().as_micros() as u64 + Log::POSITIONS_PER_ERA;
+        let latest_position = bucket.get_unix_time().as_micros() as u64;
+        let max_position = latest_position + Log::POSITIONS_PER_ERA;
         let restore_position = String::from_utf8_lossy(&marker.bytes).parse().ok();
-        let restore_position = restore_position.filter(|value| *value <= max_position).unwrap_or(0);
-        let position = position.max(Position(restore_position));
+        let restore_position =
+            restore_position.filter(|value| *value <= max_position).unwrap_or(latest_position);
+        let position = self.context.log.get_recovery_origin().0.max(Position(restore_position));
+        let epoch = Epoch(position.0 / Log::POSITIONS_PER_EPOCH);
         self.context.log.reserve_name(tenant, None, position, epoch).await?;
         Ok(true)
     }

@@ -149,11 +149,27 @@ async fn restore_on_a_host_with_a_slow_clock_repeats_no_position() {
 }
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: a restore starts below one on a fast clock")]
 async fn restore_starts_above_the_positions_of_one_on_a_fast_clock() {
-    let positions = commit_after_restores([300_000, 0]).await;
-    assert!(
-        positions[1] > positions[0],
-        "known issue: a restore starts below one on a fast clock: {positions:?}"
-    );
+    for offsets_ms in [[300_000, 0], [300_000, -300_000], [800_000, 20_000]] {
+        let positions = commit_after_restores(offsets_ms).await;
+        assert!(positions[1] > positions[0], "{offsets_ms:?}: {positions:?}");
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn new_tenant_of_a_restored_database_is_not_ahead_of_the_clock_on_a_fast_node() {
+    let (mut tenant, backup) = create_backup(0).await;
+    tenant.cluster.kill_node(0);
+    tenant.cluster.store = MemoryBucket::default();
+    let (cluster, runtime) = (&tenant.cluster, &tenant.cluster.runtime);
+    let [source, target] =
+        &[&backup, &cluster.store].map(|store| Database::new(store.open_bucket(runtime), runtime));
+    restore_database(source, target, &Default::default(), &ProgressBar::hidden()).await.unwrap();
+    cluster.start_nodes([0]).await;
+    cluster.get_node(0).process.set_unix_time(runtime.get_unix_time() + Duration::from_secs(300));
+    sleep_seconds(10).await;
+    cluster.create_tenant(0, "new").await;
+    let position = cluster.commit_row(0, "new", "a").await.body["position"].as_u64().unwrap();
+    let max_time = runtime.get_unix_time() + Duration::from_secs(2);
+    assert!(u128::from(position) < max_time.as_micros(), "{position} at {max_time:?}");
 }
