@@ -11,8 +11,7 @@
 
 **Cost.** A client's first search of several tenants takes a read barrier on each owner, as its first query does. Owners and coordinators of 0.4.0 ignore the echo of such a search.
 
-**Limit.** An evicted node that cannot read the bucket is found by nobody if all other nodes stop at once and start on new addresses: it knows none of theirs, and the member list no longer has its own.
-Storing the addresses of evicted nodes would make every new process probe all hosts that have ever failed, so that was not built. The promise names the condition: an owner must be able to read the right clock.
+A fifth path was [fixed later](evicted-clock-was-not-found.md).
 
 **Test change.** The replies that earlier releases recorded for the format fixtures have the wrong `earliest_position` too, since their first records share a millisecond. The fixtures are unchanged.
 Their test now requires the first position that can really be read, and that every position from there to the recorded one can be read.

@@ -16,6 +16,9 @@ const MAGIC: &[u8; 4] = b"LNML";
 const POSITIONAL_FORMAT_VERSION: u8 = 2;
 const TAGGED_FORMAT_VERSION: u8 = 3;
 
+/// The maximum length of [`MemberList::evicted_peers`].
+const MAX_EVICTED_PEER_COUNT: usize = 32;
+
 /// Identifies one run of a node process. A restart at the same address gets a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
@@ -77,6 +80,10 @@ pub(crate) struct MemberList {
     /// The latest version that still named a process which the list has forgotten since.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub forgotten_version: u64,
+    /// The last evicted processes, oldest first. One that cannot read the bucket may still run, and have
+    /// the only right clock, so each new process probes them once.
+    #[serde(default, with = "lantern_api::tagged_only", skip_serializing_if = "Vec::is_empty")]
+    pub evicted_peers: Vec<Peer>,
 }
 
 /// Why a stored member list cannot be decoded.
@@ -117,12 +124,17 @@ impl MemberList {
             self.orphaned_streams.extend(member.stream);
             self.evicted_nodes.push(member.peer.id);
             self.evicted_zones.extend(member.zone.map(|zone| (member.peer.id, zone)));
+            if self.write_version >= RELEASE_0_4_WRITE_VERSION {
+                self.evicted_peers.push(member.peer);
+            }
         }
+        self.evicted_peers.drain(..self.evicted_peers.len().saturating_sub(MAX_EVICTED_PEER_COUNT));
     }
 
     /// Removes the member `id`. With `needs_sweep`, it stays among the evicted nodes.
     pub fn remove_member(&mut self, id: NodeId, needs_sweep: bool) {
         self.evict_members(|member| member.peer.id == id);
+        self.evicted_peers.retain(|peer| peer.id != id);
         if !needs_sweep {
             self.forget_nodes(&[id]);
         }
@@ -150,6 +162,7 @@ impl MemberList {
             self.evict_members(|member| member.peer.address == peer.address);
             self.evicted_nodes.retain(|id| *id != peer.id);
             self.evicted_zones.remove(&peer.id);
+            self.evicted_peers.retain(|evicted| evicted.address != peer.address);
             self.members.push(Member {
                 peer: peer.clone(),
                 stream: None,

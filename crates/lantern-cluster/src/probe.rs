@@ -252,6 +252,7 @@ impl Cluster {
         };
         let mut peer_list_version = u64::MAX;
         loop {
+            let has_sent_list = peer_list_version != u64::MAX;
             peer_list_version = match self.send_probe(peer, peer_list_version).await {
                 Some(Ok(reply)) if reply.sender == peer.id => reply.list_version,
                 // Another process has the address.
@@ -259,7 +260,8 @@ impl Cluster {
                 _ => u64::MAX,
             };
             sleep(self.0.options.probe_interval).await;
-            if !needs_probe() {
+            // A peer that has the list keeps probing this node, which shows any later difference.
+            if !needs_probe() && (has_sent_list || peer_list_version == u64::MAX) {
                 return;
             }
         }

@@ -97,7 +97,13 @@ impl Cluster {
         if list.find_next_write_version() != state.list.find_next_write_version() {
             state.next_write_version_age = Duration::ZERO;
         }
-        state.stream_progress.retain_listed_streams(&list);
+        state.stream_progress.apply_list(&list);
+        let is_joining = [&state.list, &list]
+            .map(|list| list.find_member(self.0.local.id).is_some())
+            == [false, true];
+        for peer in list.evicted_peers.iter().filter(|_| is_joining) {
+            self.ensure_evicted_peer_prober(&mut state, peer.clone());
+        }
         for member in std::mem::replace(&mut state.list, list).members {
             if self.is_evicted_with_offset(&state.list, &member.peer) {
                 self.ensure_evicted_peer_prober(&mut state, member.peer);

@@ -231,25 +231,37 @@ async fn right_clock_of_an_evicted_node_counts_whenever_the_others_start_or_jump
 
 /// Node 1 has the right clock and cannot read the bucket. It has never heard of the address of node 0.
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: no node finds the evicted one")]
 async fn right_clock_of_an_evicted_node_counts_after_all_others_restart_on_new_addresses() {
-    let scenario = Scenario::start(1, 1).await;
-    let cluster = &scenario.tenant.cluster;
-    cluster.start_nodes([2]).await;
-    cluster.drain_and_stop_node(0).await;
-    sleep_seconds(60).await;
-    cluster.start_nodes([1]).await;
-    cluster.get_node(1).store.set_connectivity(Connectivity::Unreachable);
-    sleep_seconds(60).await;
-    cluster.kill_node(2);
-    scenario.set_offset(None, -300);
-    cluster.start_nodes([0]).await;
-    sleep_seconds(30).await;
-    let (first_position, time) = scenario.commit_row("a").await;
-    let (second_position, _) = scenario.commit_row("b").await;
-    let selected = scenario.read_position(json!({"at_time": time})).await;
-    assert_ne!(selected, second_position, "known issue: no node finds the evicted one");
-    assert!(selected == first_position || selected == "invalid_request", "{selected} at {time}");
+    for jumps_after_start in [false, true] {
+        let scenario = Scenario::start(1, 1).await;
+        let cluster = &scenario.tenant.cluster;
+        cluster.start_nodes([2]).await;
+        cluster.drain_and_stop_node(0).await;
+        sleep_seconds(60).await;
+        cluster.start_nodes([1]).await;
+        cluster.get_node(1).store.set_connectivity(Connectivity::Unreachable);
+        sleep_seconds(60).await;
+        cluster.kill_node(2);
+        if jumps_after_start {
+            cluster.start_nodes([0]).await;
+            sleep_seconds(60).await;
+            scenario.set_offset(None, -300);
+            scenario.set_offset(Some(0), -300);
+        } else {
+            scenario.set_offset(None, -300);
+            cluster.start_nodes([0]).await;
+        }
+        sleep_seconds(30).await;
+        let (first_position, time) = scenario.commit_row("a").await;
+        scenario.commit_row("b").await;
+        let selected = scenario.read_position(json!({"at_time": time})).await;
+        assert!(
+            selected == first_position || selected == "invalid_request",
+            "{selected} at {time}"
+        );
+        let status = cluster.get_node(0).node.get_cluster_status().await;
+        assert_eq!(status.clock_offsets.len(), 1);
+    }
 }
 
 #[lantern_virtual_time::test]
