@@ -13,8 +13,13 @@ use crate::{Bucket, Priority};
 /// The check starts after a read has taken this long.
 const START_DELAY: Duration = Duration::from_secs(2);
 
-/// Random failures at any rate pass one round with a probability of at most 1/4.
-const ROUND_COUNT: u32 = 12;
+/// The check is repeated at this interval, since random failures of the adjacent key can end one.
+const REPETITION_DELAY: Duration = Duration::from_secs(8);
+
+/// Random failures at any rate pass the whole check with a probability below one in a million. A
+/// store that throttles 1% of its requests hides an unreadable object in 2 of 100,000 checks.
+const ROUND_COUNT: u32 = 16;
+const MAX_ADJACENT_FAILURE_COUNT: u32 = 3;
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Bucket {
@@ -27,8 +32,8 @@ impl Bucket {
     ) -> Option<T> {
         let check = async {
             sleep(START_DELAY).await;
-            if !self.is_unreadable(key, priority).await {
-                std::future::pending().await
+            while !self.is_unreadable(key, priority).await {
+                sleep(REPETITION_DELAY).await;
             }
         };
         tokio::select! {
@@ -43,7 +48,7 @@ impl Bucket {
     #[lantern_runtime::boxed_future]
     pub async fn is_unreadable(&self, key: &str, priority: Priority) -> bool {
         let adjacent_key = format!("{key}.probe");
-        let mut remaining_miss_count = 1;
+        let mut remaining_miss_count = MAX_ADJACENT_FAILURE_COUNT;
         for _ in 0..ROUND_COUNT {
             if self.try_get_range(&adjacent_key, 0..1, priority).await.is_err() {
                 // A healthy store fails a few requests too.

@@ -47,7 +47,7 @@ const MAX_DOWNLOAD_BYTES_PER_CORE: u64 = 10 << 20;
 /// speed, they would take a core from a node that has just taken tenants over.
 const OPTIONAL_DOWNLOAD_DIVISOR: u64 = 8;
 
-/// An extent is downloaded at most this often, also if that fails or it does not stay in the cache.
+/// While a role needs it, an extent is downloaded at most this often, also if that fails or it does not stay in the cache.
 const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 impl Placement {
@@ -61,6 +61,11 @@ impl Placement {
             let now = self.context.runtime.now();
             retry_times.retain(|_, time| now < *time);
             let mut extents = self.compare_cache();
+            // The cache may evict what no role needs, so a role that returns must not wait for it.
+            let object_ids =
+                BTreeSet::from_iter(extents.iter().map(|extent| extent.object.get_id()));
+            retry_times.retain(|(object_id, ..), _| object_ids.contains(object_id));
+            extents.retain(|extent| extent.missing_bytes > 0);
             // A download takes time on the I/O threads, which precede the checkpoints and the queries.
             match self.admission.get_cpu_backlog() {
                 CpuBacklog::None => {}
@@ -109,7 +114,7 @@ impl Placement {
         }
     }
 
-    /// Protects the extents that fit from eviction. Returns the missing ones, most urgent first.
+    /// Protects the extents that fit from eviction. Returns them, most urgent first.
     fn compare_cache(&self) -> Vec<Extent> {
         let (cache, announcements) = (&self.context.cache, self.list_announcements());
         self.collect_merge_outputs();
@@ -120,7 +125,6 @@ impl Placement {
             cache.count_missing_bytes(&extent.object, extent.range.clone())
         });
         cache.retain_prefixes(extents.iter().map(|extent| (&extent.object, extent.range.end)));
-        extents.retain(|extent| extent.missing_bytes > 0);
 
         let mut missing_bytes = BTreeMap::new();
         for extent in extents.iter().chain(&excess).filter(|extent| extent.missing_bytes > 0) {
@@ -137,7 +141,11 @@ impl Placement {
             }),
             excess_bytes: sum_missing_bytes(&excess, CacheUse::is_queried),
             announcements: announcements.values().map(|checkpoint| checkpoint.checksum).collect(),
-            pending_tenants: extents.iter().map(|extent| extent.tenant.clone()).collect(),
+            pending_tenants: extents
+                .iter()
+                .filter(|extent| extent.missing_bytes > 0)
+                .map(|extent| extent.tenant.clone())
+                .collect(),
             missing_bytes,
         });
         extents

@@ -21,6 +21,8 @@ const MAX_WAIT_TIME: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A commit waits unless the memtable could be larger by its size divided by this number.
 const HEADROOM_DIVISOR: u64 = 8;
+/// A record of many small values or terms counts as about this many times its length.
+const MAX_RECORD_EXPANSION: u64 = 8;
 
 impl Sequencer {
     /// Returns when the memtable has space for `record`, or after a timeout. The append then decides.
@@ -39,8 +41,10 @@ impl Sequencer {
                 [state.get_backlog_bytes(), state.get_memtable_bytes()]
             }
             .map(|byte_count| byte_count + byte_count / HEADROOM_DIVISOR);
-            // Measuring a record may parse it, so that is left to tenants near their share.
-            let exceeds_share = budget.needs_checkpoint(held_bytes) && {
+            // Measuring a record may parse it, so that is left to tenants near their share. A tenant
+            // with an empty memtable must wait too, or the waiting ones take all space that is freed.
+            let max_record_bytes = MAX_RECORD_EXPANSION * record.len() as u64;
+            let exceeds_share = budget.needs_checkpoint(held_bytes.max(max_record_bytes)) && {
                 let record_bytes =
                     *record_bytes.get_or_insert_with(|| measure_record(record, &schema).byte_count);
                 (budget.reserve_record(held_bytes, record_bytes))

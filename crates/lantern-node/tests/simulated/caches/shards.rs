@@ -8,6 +8,7 @@ use lantern_api::TenantOperation::{
     self, Checkpoint, Commit, Compact, PinSnapshot, PutSchema, Query,
 };
 use lantern_bucket::Connectivity;
+use lantern_cluster::{PLAN_KEY, Plan};
 use lantern_log::format::decode_manifest;
 use lantern_node::{Layout, NodeOptions};
 use lantern_tenant::TenantContext;
@@ -270,12 +271,18 @@ async fn holders_answer_at_a_pinned_position_between_queries_at_later_ones() {
 async fn run_that_no_holder_can_read_fails_the_query_and_gives_no_partial_result() {
     let tenant = ShardedTenant::start(200).await;
     let cluster = &tenant.cluster;
-    let key = cluster.store.inspect_keys("runs/corpus/").swap_remove(0);
+    // The owner asks no holder for a run that is in no shard, or that only it has cached.
+    let plan = Plan::decode(&cluster.store.inspect_object(PLAN_KEY).unwrap()).unwrap();
+    let assignment = plan.find_assignment(&TENANT.parse().unwrap()).unwrap();
+    let mut shards = assignment.shards.iter();
+    let shard = shards.find(|shard| !shard.holders.contains(&assignment.owner)).unwrap();
+    let key = shard.run_keys.first().unwrap().clone();
     let mut damaged_bytes = cluster.store.inspect_object(&key).unwrap().to_vec();
     let original_bytes = damaged_bytes.clone();
     // The owner has decoded the run's header, so only the holders read these blocks.
     damaged_bytes[100..].iter_mut().for_each(|byte| *byte = !*byte);
-    cluster.store.overwrite_object(&key, Some(damaged_bytes.into()));
+    // During the restarts, the owner may become the run's cache home, and must not cache it.
+    cluster.store.overwrite_object(&key, None);
     for node in 0..NODE_COUNT {
         std::fs::remove_dir_all(tenant.directory.path().join(get_address(node))).unwrap();
     }
@@ -283,6 +290,7 @@ async fn run_that_no_holder_can_read_fails_the_query_and_gives_no_partial_result
         cluster.drain_and_stop_node(node).await;
         cluster.start_nodes([node]).await;
     }
+    cluster.store.overwrite_object(&key, Some(damaged_bytes.into()));
     let search =
         json!({"type": "search", "text": {"field": "body", "query": "w777777 w88888 w999"}});
     let request = json!({"queries": [search]});
