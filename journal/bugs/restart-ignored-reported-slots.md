@@ -14,7 +14,4 @@ The model needed no change: its `verify` step already saw the report of any memb
 
 **Cost.** One small message to each member for each search. A member of 0.4.0 does not answer it, and contributes only its probes.
 
-**Still open.** A second tester paused both peers for 3 s during the restart, and read 3 of 6 rows again: a member that does not answer within 1.5 s counts as having no evidence.
-Waiting until each silent member has answered or is evicted was considered, and not built. By the configured timeouts, a member that hangs just after the writer has failed would add a second detection and challenge,
-which take up to 5.5 s like the first, so a takeover could exceed its 10 s. A pause that outlasts the eviction would hide the evidence anyway.
-The expected failure is `restarted_owner_learns_of_lost_segments_although_its_peers_are_paused`.
+A peer that does not answer in time is [a separate bug](paused-peers-gave-no-evidence.md).

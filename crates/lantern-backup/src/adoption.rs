@@ -31,6 +31,7 @@ pub(crate) fn create_empty_tombstone(name: &TenantName) -> Manifest {
         epoch: Epoch(0),
         incarnation: Epoch(0),
         next_incarnation: None,
+        truncated_stream: None,
         owner: None,
         state: ManifestState::Deleted,
         binding: None,

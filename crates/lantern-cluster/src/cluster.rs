@@ -174,6 +174,8 @@ pub(crate) struct PeerState {
     report_time: Duration,
     /// Whether any probe has been answered. Until then the peer is only assumed to be reachable.
     pub has_replied: bool,
+    /// It has this node's reports of the streams that had ended in this version of the member list.
+    pub reported_list_version: u64,
     /// Present while it is unreachable.
     pub outage: Option<Outage>,
     /// Whether it has answered another message since its prober last looked.

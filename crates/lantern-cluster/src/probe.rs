@@ -93,8 +93,8 @@ pub(crate) struct ProbeMessage {
     /// The stored form of the member list, if the receiver's is known to be older. A node without the
     /// bucket needs it.
     list: Option<Bytes>,
-    /// The first unconfirmed slot of the sender's shared stream, with the id of that stream. A new
-    /// process also gets those of the orphaned streams, since it may be their successor.
+    /// The first unconfirmed slot of the sender's shared stream, with the id of that stream. Each
+    /// peer also gets those of the streams without a writer once, since it may be their successor.
     #[serde(default, with = "lantern_api::tagged_only")]
     stream_progress: Vec<(String, u64)>,
 }
@@ -176,12 +176,10 @@ impl Cluster {
         state.report_count += 1;
         let local_stream =
             state.list.find_member(self.0.local.id).and_then(|local| local.stream.as_ref());
-        let is_new_process = state.peers.get(&receiver).is_none_or(|peer| !peer.has_replied);
-        let orphaned_streams = state.list.orphaned_streams.iter().filter(|_| is_new_process);
+        let reported_version =
+            state.peers.get(&receiver).map_or(0, |peer| peer.reported_list_version);
         ProbeMessage {
-            stream_progress: state
-                .stream_progress
-                .list_reports(orphaned_streams.chain(local_stream)),
+            stream_progress: state.stream_progress.list_reports(local_stream, reported_version),
             sender: self.0.local.id,
             report: self.create_local_report(&state),
             list_version: state.list.version,
@@ -195,9 +193,13 @@ impl Cluster {
         loop {
             // If this probe fails, the link broke before its reply was due.
             let due_time = self.0.runtime.now() + self.0.options.probe_timeout / WAKE_UP_COUNT;
+            let list_version = self.0.state.lock().list.version;
             match self.send_probe(&peer, u64::MAX).await {
                 Some(Ok(reply)) if reply.sender == peer.id => {
                     reset_count = 0;
+                    if let Some(state) = self.0.state.lock().peers.get_mut(&peer.id) {
+                        state.reported_list_version = list_version;
+                    }
                     self.record_report(peer.id, reply.report);
                     self.0.state.lock().stream_progress.add_reports(reply.stream_progress);
                     self.record_reachability(peer.id, None);

@@ -115,6 +115,7 @@ fn create_tombstone(
         epoch,
         incarnation,
         next_incarnation: None,
+        truncated_stream: None,
         owner: None,
         state: ManifestState::Deleted,
         binding: None,

@@ -56,6 +56,7 @@ mod flush;
 pub mod format;
 mod frontier;
 mod ids;
+mod late_evidence;
 mod log;
 mod manifest;
 mod mutation;
@@ -93,6 +94,7 @@ pub use ids::{
     MANIFEST_PREFIX, STREAM_PREFIX, Slot, StreamId, get_blob_key, get_blob_prefix,
     get_manifest_key, parse_manifest_key, parse_pack_key, parse_slot_key,
 };
+pub use late_evidence::{LateLoss, check_loss_record};
 pub use log::{Log, LogCounters, LogOptions};
 pub use manifest::{Binding, Extent, Manifest, ManifestState, NodeIdentity, StoredManifest};
 pub use mutation::is_mutation_active;

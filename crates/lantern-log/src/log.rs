@@ -89,6 +89,7 @@ pub(crate) struct LogContext {
     pub(crate) counters: Mutex<LogCounters>,
     pub(crate) request_rates: Mutex<RequestRates>,
     pub(crate) tails: TailCache,
+    pub(crate) recoveries: Mutex<crate::late_evidence::Recoveries>,
     pub(crate) blob_listing: SharedListing,
     pub(crate) blob_sweeps: DelayedJobs,
 }
@@ -133,6 +134,7 @@ impl Log {
             counters,
             request_rates,
             tails,
+            recoveries: Mutex::default(),
         }))
     }
 

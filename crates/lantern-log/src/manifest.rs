@@ -66,6 +66,10 @@ pub struct Manifest {
     /// [`Self::get_next_incarnation`].
     #[serde(default, with = "lantern_api::tagged_only")]
     pub next_incarnation: Option<Epoch>,
+    /// A stream whose newest segments proved to be lost after the tenant was recovered from it; see
+    /// [`crate::check_loss_record`].
+    #[serde(default, with = "lantern_api::tagged_only", skip_serializing_if = "Option::is_none")]
+    pub truncated_stream: Option<StreamId>,
     /// `None` when deleted. A released tenant may name its last owner, as a hint for placement.
     pub owner: Option<NodeIdentity>,
     pub state: ManifestState,

@@ -64,6 +64,7 @@ impl LogReader {
         &self,
         manifest: &Manifest,
     ) -> Result<Vec<(Epoch, Position, StoredRecord)>, LogError> {
+        crate::check_loss_record(&self.log.0.store.bucket, manifest).await?;
         let mut replay = Replay::new(&self.log, manifest);
         for extent in &manifest.closed_extents {
             replay.read_closed_extent(extent).await?;

@@ -11,9 +11,10 @@ use lantern_bucket::Priority;
 use tokio::time::sleep;
 
 use crate::{
-    Binding, DeferredRecords, Extent, Log, LogError, Manifest, ManifestState, StoredManifest,
+    Binding, DeferredRecords, Extent, Log, LogError, Manifest, ManifestState, Slot, StoredManifest,
     Stream, StreamId, TenantLog,
     barrier::LEASE_WAIT,
+    check_loss_record,
     deferred::RecordSummary,
     get_manifest_key,
     mutation::Mutation,
@@ -57,8 +58,8 @@ pub struct Recovered {
     new_extent: Option<Extent>,
     blobs: Vec<(Epoch, Position)>,
     lease_end_time: Duration,
-    /// `None` for a released tenant.
-    seal_check: Option<SharedResult<bool>>,
+    /// The end of the old stream, and the check of its seal. `None` for a released tenant.
+    seal_check: Option<(Slot, SharedResult<bool>)>,
 }
 
 impl Log {
@@ -88,6 +89,7 @@ impl Log {
             epoch,
             incarnation: tombstone.map_or(epoch, |old| old.get_next_incarnation()),
             next_incarnation: None,
+            truncated_stream: None,
             owner: Some(self.0.identity.clone()),
             state: ManifestState::Open,
             binding: Some(create_binding(stream, epoch)?),
@@ -267,7 +269,7 @@ impl Recovered {
         };
         let end = stream.seal(binding.first_slot).await?;
         self.lease_end_time = end.known_time + LEASE_WAIT;
-        self.seal_check = Some(stream.check_seal(end));
+        self.seal_check = Some((end.slot, stream.check_seal(end)));
         sleep(self.get_lease_wait()).await;
         Replay::new(log, manifest).summarize_extent(stream, binding, end.slot).await
     }
@@ -287,7 +289,7 @@ impl Recovered {
             Ok(())
         })?;
         let seal_time = runtime.now();
-        self.seal_check = Some(stream.check_seal(end));
+        self.seal_check = Some((end.slot, stream.check_seal(end)));
         self.new_extent = replay.read_extent(stream, binding, end.slot).await?;
         (self.last_position, self.blobs) = (replay.get_last_position(), replay.get_blobs());
         self.records = replay.resolve_blobs().await?;
@@ -313,14 +315,17 @@ impl Recovered {
     #[lantern_runtime::boxed_future]
     pub async fn open(self, stream: &Stream) -> Result<TenantLog, LogError> {
         let Claim { log, manifest, epoch, .. } = &self.claim;
+        check_loss_record(&log.0.store.bucket, manifest).await?;
         log.0.store.record_binding(&manifest.tenant, create_binding(stream, *epoch)?).await?;
         while !self.get_lease_wait().is_zero() {
             sleep(self.get_lease_wait()).await;
         }
-        if let Some(seal_check) = self.seal_check
-            && !seal_check.await?
-        {
-            return Err(LogError::Superseded { tenant: manifest.tenant.clone() });
+        let mut recovered_end = None;
+        if let Some(((end, seal_check), binding)) = self.seal_check.zip(manifest.binding) {
+            if !seal_check.await? {
+                return Err(LogError::Superseded { tenant: manifest.tenant.clone() });
+            }
+            recovered_end = Some((binding.stream, end)).filter(|(id, _)| !id.is_dedicated());
         }
         let Claim { log, manifest: claimed, epoch, .. } = self.claim;
         let mut manifest = Manifest {
@@ -328,6 +333,7 @@ impl Recovered {
             owner: Some(log.0.identity.clone()),
             state: ManifestState::Open,
             binding: Some(create_binding(stream, epoch)?),
+            truncated_stream: None,
             ..claimed.manifest.clone()
         };
         manifest.closed_extents.extend(self.new_extent);
@@ -338,6 +344,9 @@ impl Recovered {
             }
             false => log.replace_manifest(Some(&claimed), manifest).await?,
         };
+        if let Some((old_stream, end)) = recovered_end {
+            log.record_recovery(&written, old_stream, end);
+        }
         if claimed.binding.is_some() {
             log.collect_closed_extents(&claimed, &written);
             log.schedule_blob_sweep(&written.tenant);

@@ -51,6 +51,7 @@ impl Log {
             next_incarnation: tombstone
                 .and_then(|old| old.next_incarnation)
                 .filter(|next| *next > min_epoch),
+            truncated_stream: None,
             owner: None,
             state: ManifestState::Deleted,
             binding: None,
@@ -129,6 +130,7 @@ impl Log {
         let next = Manifest {
             state,
             next_incarnation: None,
+            truncated_stream: None,
             owner: None,
             binding: None,
             closed_extents: Vec::new(),

@@ -98,6 +98,9 @@ pub(crate) async fn check_tenant(
     if check.findings.iter().any(|finding| finding.kind == FindingKind::Invalid) {
         check.recover_from_packs(reader, manifest).await?;
     }
+    if let Err(error) = lantern_log::check_loss_record(bucket, manifest).await {
+        check.findings.push(convert_log_error(error)?);
+    }
     check.read_blobs(bucket, &manifest.tenant).await?;
     let key = get_manifest_key(&manifest.tenant);
     check

@@ -84,6 +84,7 @@ impl Cluster {
                     observation: Observation::default(),
                     report_time: Duration::ZERO,
                     has_replied: false,
+                    reported_list_version: 0,
                     outage: None,
                     has_other_reply: false,
                     probe_request,

@@ -43,6 +43,7 @@ fn generate_manifest() -> impl Strategy<Value = Manifest> {
             epoch: binding.epoch,
             incarnation: Epoch(1),
             next_incarnation: None,
+            truncated_stream: None,
             owner: Some(NodeIdentity { address: "http://node".into(), instance_id: numbers[1] }),
             state: ManifestState::Open,
             binding: Some(binding),

@@ -141,7 +141,12 @@ impl Ownership {
     /// returns the incarnation that a deletion needs.
     pub async fn verify_manifest(&self, open: &Arc<OpenTenant>) -> Result<(), TenantError> {
         match self.context.log.read_manifest(&open.name).await {
-            Ok(Some(manifest)) if manifest.epoch == open.tenant.get_log().get_epoch() => Ok(()),
+            Ok(Some(manifest))
+                if manifest.epoch == open.tenant.get_log().get_epoch()
+                    && manifest.truncated_stream.is_none() =>
+            {
+                Ok(())
+            }
             Ok(_) | Err(LogError::Corruption { .. }) => {
                 let _transition = self.table.begin_closing(open);
                 self.abandon_tenant(open, "its manifest is damaged or claimed");

@@ -9,6 +9,7 @@ mod activity;
 mod damaged_tenants;
 mod idle_release;
 mod key_downloads;
+mod late_losses;
 mod maintenance;
 mod opening_gate;
 mod permit_queue;
@@ -102,6 +103,7 @@ impl Ownership {
         runtime.spawn_critical(Pool::Io, ownership.clone().run_maintenance());
         runtime.spawn_critical(Pool::Io, ownership.clone().run_failure_watcher());
         runtime.spawn_critical(Pool::Io, ownership.clone().run_retries());
+        runtime.spawn_critical(Pool::Io, ownership.clone().run_late_loss_checks());
         runtime.spawn_critical(Pool::Io, ownership.clone().run_request_budget());
         ownership
     }

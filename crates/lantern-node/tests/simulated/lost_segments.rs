@@ -1,6 +1,6 @@
 //! The probes of a stream's writer are evidence of its newest segments.
 
-use lantern_api::TenantOperation::Describe;
+use lantern_api::TenantOperation::{Delete, Describe};
 use lantern_bucket::{Connectivity, FaultProfile};
 use lantern_log::parse_slot_key;
 use lantern_node::Layout;
@@ -73,21 +73,58 @@ async fn restarted_owner_learns_of_lost_segments_although_the_bucket_is_faster_t
 }
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: a paused peer gives no evidence")]
 async fn restarted_owner_learns_of_lost_segments_although_its_peers_are_paused() {
+    // The peers resume before their eviction, after it, and after the stream has been collected.
+    for pause_seconds in [3, 30, 600] {
+        let (cluster, owner) = start_cluster(3).await;
+        lose_newest_segments(&cluster, owner);
+        cluster.store.set_profile(FaultProfile::NONE);
+        let peers = [1, 2].map(|offset| cluster.get_node((owner + offset) % 3).process);
+        peers.iter().for_each(|peer| peer.pause());
+        tokio::join!(cluster.start_nodes([owner]), async {
+            sleep_seconds(pause_seconds).await;
+            peers.iter().for_each(|peer| peer.resume());
+        });
+        sleep_seconds(2).await;
+        let reply = cluster.call_operation(owner, TENANT, Describe).await;
+        assert_eq!(reply.body["error"]["code"], "corruption", "{pause_seconds} s: {reply:?}");
+
+        let purge = serde_json::json!({"purge": true});
+        let reply = cluster.send_request(owner, TENANT, Delete, &purge).await.unwrap();
+        assert_eq!(reply.status, 200, "{reply:?}");
+        cluster.create_tenant(owner, TENANT).await;
+        assert_eq!(cluster.commit_row(owner, TENANT, "new").await.status, 200);
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn late_evidence_of_a_loss_lasts_until_its_record_is_deleted() {
     let (cluster, owner) = start_cluster(3).await;
     lose_newest_segments(&cluster, owner);
-    cluster.store.set_profile(FaultProfile::NONE);
     let peers = [1, 2].map(|offset| cluster.get_node((owner + offset) % 3).process);
     peers.iter().for_each(|peer| peer.pause());
-    tokio::join!(cluster.start_nodes([owner]), async {
-        sleep_seconds(3).await;
-        peers.iter().for_each(|peer| peer.resume());
-    });
-    sleep_seconds(10).await;
-    let reply = cluster.call_operation(owner, TENANT, Describe).await;
-    assert_ne!(reply.body["position"], 7, "known issue: a paused peer gives no evidence");
+    let start_time = cluster.runtime.now();
+    cluster.start_nodes([owner]).await;
+    let position = cluster.commit_row(owner, TENANT, "later").await.body["position"].clone();
+    assert!(position.is_u64() && (cluster.runtime.now() - start_time).as_secs() < 10);
+    peers.iter().for_each(|peer| peer.resume());
+    sleep_seconds(2).await;
+    let reply = cluster.commit_row(owner, TENANT, "refused").await;
     assert_eq!(reply.body["error"]["code"], "corruption", "{reply:?}");
+
+    (0..3).for_each(|node| cluster.kill_node(node));
+    cluster.start_nodes(0..3).await;
+    sleep_seconds(300).await;
+    let reply = cluster.call_operation(owner, TENANT, Describe).await;
+    assert_eq!(reply.body["error"]["code"], "corruption", "{reply:?}");
+    let keys = cluster.store.inspect_keys("losses/");
+    let report = crate::tenants::lost_manifests::verify_tenants(&cluster, &[]).await;
+    assert!(report.damaged_objects.contains_key(&keys[0]), "{report:?}");
+
+    cluster.store.overwrite_object(&keys[0], None);
+    sleep_seconds(60).await;
+    let reply = cluster.call_operation(owner, TENANT, Describe).await;
+    assert_eq!(reply.body["position"], position, "{reply:?}");
 }
 
 #[lantern_virtual_time::test]

@@ -3,7 +3,7 @@
 mod deleted_tenants;
 mod late_manifest_writes;
 mod listings;
-mod lost_manifests;
+pub(crate) mod lost_manifests;
 mod openings;
 mod scans;
 mod waking;

@@ -11,7 +11,7 @@ use crate::harness::{TestCluster, create_options, sleep_seconds};
 
 pub(super) const MANIFEST_KEY: &str = "tenants/lab/manifest";
 
-pub(super) async fn verify_tenants(cluster: &TestCluster, names: &[&str]) -> Report {
+pub(crate) async fn verify_tenants(cluster: &TestCluster, names: &[&str]) -> Report {
     let names = names.iter().map(|name| name.parse().unwrap()).collect();
     let bucket = cluster.store.open_bucket(&cluster.runtime);
     verify_bucket(&bucket, names, &ProgressBar::hidden()).await.unwrap()

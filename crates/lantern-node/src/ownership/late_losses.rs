@@ -1,0 +1,48 @@
+//! Stops the tenants that this node has recovered before a peer reported the loss of their segments.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, stream};
+use lantern_log::LateLoss;
+use tokio::time::{sleep, timeout};
+
+use super::Ownership;
+use crate::{context::convert_identity, message::Message};
+
+/// A check makes no request unless it finds a loss.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_CONCURRENT_TENANT_COUNT: usize = 32;
+
+impl Ownership {
+    pub(super) async fn run_late_loss_checks(self: Arc<Self>) {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            stream::iter(self.context.log.list_late_losses())
+                .for_each_concurrent(MAX_CONCURRENT_TENANT_COUNT, |loss| self.report_loss(loss))
+                .boxed()
+                .await;
+        }
+    }
+
+    /// Stores `loss` in its tenant's manifest, and makes the present owner read that. An owner that
+    /// misses the message stops at its next checkpoint.
+    async fn report_loss(&self, loss: LateLoss) {
+        let tenant = &loss.tenant;
+        tracing::error!(%tenant, "a tenant was opened after the bucket had lost its stream's newest segments");
+        match self.context.log.store_late_loss(&loss).await {
+            Ok(Some(owner)) if owner.instance_id == self.context.get_local().id.0 => {
+                self.stop_damaged_tenant(tenant).await;
+            }
+            Ok(Some(owner)) => {
+                let (owner, message) = (
+                    convert_identity(&owner),
+                    Message::StopDamagedTenant { tenant: tenant.clone() },
+                );
+                let call = self.context.call_peer::<bool>(&owner, &message, &[]);
+                let _ = timeout(self.context.options.hold_timeout, call).await;
+            }
+            Ok(None) => {}
+            Err(error) => tracing::warn!(%tenant, %error, "cannot record a loss in the manifest"),
+        }
+    }
+}
