@@ -10,4 +10,5 @@
 
 **Cost.** While a tenant stays unreadable, a node sweeps three or four times a day, and more often after its start.
 
-**Not covered.** If only the read of a tenant's history or the request to collect its orphans fails, those wait for the next day's sweep.
+**The same mistake elsewhere.** A failed read of a tenant's history, and a failed request to collect its orphans, also waited for the next day. Both now repeat the sweep, without holding back the collection of dedicated streams.
+The test is `daily_sweep_is_repeated_after_a_failed_history_read_or_orphan_request`.

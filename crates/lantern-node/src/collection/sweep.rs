@@ -10,6 +10,7 @@ use lantern_log::{
     LogError, ManifestState, StoredManifest, StreamId, TenantPage, is_unlisted_directory,
     scan_tenant_pages, visit_tenants,
 };
+use lantern_run::RunError;
 use lantern_tenant::{has_history, has_pins};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,9 @@ pub(super) struct SweepProgress {
     #[serde(skip)]
     unreferenced_streams: BTreeSet<StreamId>,
     has_failed: bool,
+    /// Whether a page had [`SweepResult::may_have_orphans`].
+    #[serde(default)]
+    may_have_orphans: bool,
     /// The UTC day, counted from 1970, on which a daily sweep started. Release 0.4.0 does not store it.
     #[serde(default)]
     pub day: Option<u64>,
@@ -62,6 +66,8 @@ pub(super) struct SweepResult {
     referenced_streams: BTreeSet<StreamId>,
     /// Whether every manifest was read or is damaged, and every tenant that needs an owner has one.
     pub is_complete: bool,
+    /// Whether the search for a tenant's orphans, or the request to collect them, has failed.
+    may_have_orphans: bool,
 }
 
 impl Collector {
@@ -84,6 +90,7 @@ impl Collector {
                 progress.unreferenced_streams.remove(&stream);
             }
             progress.has_failed |= !result.is_complete;
+            progress.may_have_orphans |= result.may_have_orphans;
             (progress.last_name, page_count) = (next_cursor, page_count + 1);
             progress.tenant_count += result.tenant_count;
             if let Some(last_name) =
@@ -111,7 +118,8 @@ impl Collector {
         let streams = progress.unreferenced_streams.iter().copied();
         let collections = Vec::from_iter(streams.map(|id| self.context.log.collect_stream(id)));
         let results: Vec<_> = stream::iter(collections).buffer_unordered(8).collect().await;
-        Ok(!results.iter().any(|result| matches!(result, Err(LogError::Bucket(_)))))
+        Ok(!progress.may_have_orphans
+            && !results.iter().any(|result| matches!(result, Err(LogError::Bucket(_)))))
     }
 
     /// Returns the progress of the daily sweep that another process has not finished.
@@ -168,9 +176,12 @@ impl Collector {
                 (Ok(Some(manifest)), Some(sizes)) if manifest.state != ManifestState::Deleted => {
                     // Nothing is deleted while a damaged history cannot tell what it needs.
                     let check = self.context.tenant_context.has_orphans(manifest, sizes.clone());
-                    check.await.unwrap_or(false)
+                    check.await.or_else(|error| match error {
+                        RunError::Bucket(error) => Err(error),
+                        _ => Ok(false),
+                    })
                 }
-                _ => false,
+                _ => Ok(false),
             };
             (read, has_orphans)
         };
@@ -206,7 +217,8 @@ impl Collector {
                 .referenced_streams
                 .extend(manifest.list_streams().filter(|id| id.is_dedicated()));
             // An owner is asked too, because its epoch may end without a collection.
-            if has_orphans {
+            result.may_have_orphans |= has_orphans.is_err();
+            if has_orphans.unwrap_or(false) {
                 tenants_with_orphans.push(name.clone());
             }
             if self.needs_owner(&manifest, kind) {
@@ -214,8 +226,8 @@ impl Collector {
             }
         }
         result.is_complete &= self.checkpoint_tenants(unowned_tenants, b"").await;
-        // A failure leaves only garbage, which the next daily sweep finds again.
-        self.checkpoint_tenants(tenants_with_orphans, REMINDER_BODY).await;
+        result.may_have_orphans |=
+            !self.checkpoint_tenants(tenants_with_orphans, REMINDER_BODY).await;
         result
     }
 

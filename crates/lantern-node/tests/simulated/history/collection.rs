@@ -174,6 +174,36 @@ async fn daily_sweep_is_repeated_after_an_unreadable_manifest() {
 }
 
 #[lantern_virtual_time::test]
+async fn daily_sweep_is_repeated_after_a_failed_history_read_or_orphan_request() {
+    const ORPHAN_KEY: &str = "runs/tenant/1-late";
+    for fails_history_read in [true, false] {
+        let tenant = TestTenant::start(30 * DAY_SECONDS).await;
+        let (cluster, store) = (&tenant.cluster, &tenant.cluster.store);
+        let position = tenant.upsert_row("a", "text").await;
+        // This many roots need a page of the index.
+        for _ in 0..if fails_history_read { 80 } else { 0 } {
+            tenant.restore_position(position).await;
+        }
+        sleep_seconds(ERASURE_SECONDS).await;
+        cluster.drain_and_stop_node(0).await;
+        store.overwrite_object(ORPHAN_KEY, Some("late".into()));
+        store.overwrite_object(SWEPT_DAY_KEY, None);
+        match fails_history_read {
+            true => store.set_read_filter(|key| !key.starts_with("runs/")),
+            false => store.set_write_filter(|key| key != "tenants/tenant/manifest"),
+        }
+        cluster.start_nodes([0]).await;
+        sleep_seconds(180).await;
+        assert_eq!(store.inspect_object(SWEPT_DAY_KEY), None, "{fails_history_read}");
+        store.set_read_filter(|_| true);
+        store.set_write_filter(|_| true);
+        sleep_seconds(ERASURE_SECONDS).await;
+        assert_eq!(store.inspect_object(ORPHAN_KEY), None);
+        assert!(store.inspect_object(SWEPT_DAY_KEY).is_some());
+    }
+}
+
+#[lantern_virtual_time::test]
 async fn restart_does_not_delay_the_erasure_from_a_cache_and_keeps_live_objects() {
     const KEPT_ID: &str = "h3Nc8Yp1Ws6Dj5Ke";
     let directory = tempfile::tempdir().unwrap();
