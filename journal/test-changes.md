@@ -659,3 +659,8 @@ Model testers and a model developer read those that they had not written.
 | The surge, and the eviction of a compaction's checkpoint | As strict, with a seeded wake order |
 | `sparse_queries_on_a_quiet_node_keep_the_read_lease` | As strict, apart from that PUT |
 | Two LangChain tests of overtaken deletions | They required a refusal and a kept edge, and are now stricter about the data. The reviewer wrote a test for the limit of refusals, which one of them had covered |
+
+## Two checks of the simulation
+
+- `check_protection` accepted a failure of the unprotected run with any of eight seeds. All three scenarios detected the missing protection with each of those seeds, so it requires that of the one seed again. The scenario of pauses has 24 instead of 12, since only about one in three produces the race.
+- With `--history`, seed 910914 once left a live tenant. By the code, an unanswered attempt of a copy landed after the check had purged that name. The check now waits for held PUTs first if a copy has failed. That seed was not reproduced, since the timing has changed.

@@ -292,6 +292,12 @@ impl HistoryClient {
                 .record_failure(format!("history differs from the model: {difference}"));
         }
         self.cluster.verify_tenants(vec![self.name.clone()]).await;
+        // An unanswered attempt of a copy that has failed since may still create its target.
+        if copies.values().any(Option::is_none) {
+            let max_hold_ms = self.cluster.configuration.bucket_profile.max_hold_ms;
+            let max_hold = std::time::Duration::from_secs_f64(max_hold_ms / 1000.0);
+            tokio::time::sleep(max_hold + crate::verdict::MAX_SWEPT_HOLD).await;
+        }
         for tenant in [&self.name].into_iter().chain(copies.keys()) {
             self.send_request(tenant, &Delete, &json!({"purge": true})).await;
         }

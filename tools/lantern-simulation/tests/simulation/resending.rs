@@ -11,8 +11,6 @@ use lantern_simulation::{
 
 use crate::scenarios::sleep_seconds;
 
-/// Only some seeds produce the race. The protected run must pass with each seed up to the first one
-/// with which the unprotected run fails.
 fn check_protection(
     options: ResendingOptions,
     remove_protection: impl Fn(&mut Configuration, &mut ResendingOptions),
@@ -24,17 +22,12 @@ fn check_protection(
     configuration.has_recreated_tenant = true;
     let (mut unprotected_configuration, mut unprotected_options) = (configuration.clone(), options);
     remove_protection(&mut unprotected_configuration, &mut unprotected_options);
-    let list_failures = |seed, configuration: &Configuration, options| {
-        run_resending_scenario(seed, configuration.clone(), Some(options), &scenario).failures
+    let list_failures = |configuration: Configuration, options| {
+        run_resending_scenario(1, configuration, Some(options), &scenario).failures
     };
-    for seed in 1..=8 {
-        assert_eq!(list_failures(seed, &configuration, options), [""; 0], "seed {seed}");
-        let failures = list_failures(seed, &unprotected_configuration, unprotected_options);
-        if failures.iter().any(|failure| failure.contains(expected_failure)) {
-            return;
-        }
-    }
-    panic!("no unprotected run has failed with {expected_failure:?}");
+    assert_eq!(list_failures(configuration, options), [""; 0]);
+    let failures = list_failures(unprotected_configuration, unprotected_options);
+    assert!(failures.iter().any(|failure| failure.contains(expected_failure)), "{failures:?}");
 }
 
 /// Returns a node that has served the resending client's tenant for a second, and so has a read lease.
@@ -72,7 +65,8 @@ fn pause_detection_keeps_the_abandoned_requests_of_a_plain_client_from_taking_ef
         |configuration, _| configuration.node_options.min_pause = Duration::MAX,
         "a copy took effect",
         async |simulation| {
-            for node in (0..3).cycle().take(12) {
+            // About one pause in three produces the race.
+            for node in (0..3).cycle().take(24) {
                 let pause = Fault::Pause { node, poll_count: 0, stops_clock: false };
                 simulation.cluster.inject_fault(pause, Duration::from_secs(30));
                 sleep_seconds(40).await;
