@@ -90,3 +90,10 @@ If the state is erased at most L late in the first run, it is erased at least D 
 and it would let one jump of one monotonic clock erase data early, where that clock now can only delay an expiry.
 
 The alternative is the vote of 0.3.0, which erased history early and selected wrong states when most clocks shared an error. A late erasure and a refusal end when the operator corrects or stops the node that `lantern status` names. An early erasure cannot be undone.
+
+**A second reading** confirmed both arguments, and tried a lower bound from the monotonic clock: the last time at which all clocks agreed, plus the time since. It fails in a third run, in which all clocks were D ahead from the start, and B's is then corrected.
+That run has the readings of B's jump back, so the bound would erase by the wrong clocks beside a right one.
+
+The tests accepted a refusal for every time. They now require an answer wherever both runs have the same one: `wrong_clock_refuses_only_times_within_its_offset_of_a_commit` covers 18 faults,
+and `time_is_exact_or_refused_with_one_wrong_clock` requires the answer after the correction of a slow clock. The refusals in `present_times.rs` and `clock_jumps.rs` are for times inside a record's range, and stay.
+One refusal is not forced: after a fast clock is corrected, new records keep its time as the end of their range until that has passed. Storing their true end needs a new kind of record, and so a write version. It was not built.

@@ -116,9 +116,10 @@ async fn assert_times_are_exact_or_refused(faults: impl Iterator<Item = ClockFau
         states.push((scenario.record_time().await, json!(["a", "c"])));
         tenant.upsert_row("d", "text").await;
         for _ in 0..2 {
-            for (time, expected) in &states {
+            for (index, (time, expected)) in states.iter().enumerate() {
                 let ids = tenant.list_ids(json!({"at_time": time})).await;
-                let is_refused = ids == "invalid_request";
+                // The last time follows the correction, which a clock that was ahead has passed.
+                let is_refused = ids == "invalid_request" && (is_ahead || index < 3);
                 assert!(ids == *expected || is_refused, "{fault:?}: {ids} instead of {expected}");
             }
             sleep_seconds(OFFSET.as_secs() + 60).await;
@@ -129,6 +130,26 @@ async fn assert_times_are_exact_or_refused(faults: impl Iterator<Item = ClockFau
         let changes = tenant.call_operation(GetChanges, json!({"after": position})).await;
         assert_eq!(changes["changes"][0]["request_id"], "b", "{fault:?}");
         assert_eq!(changes["changes"][0]["resolutions"], json!([]), "{fault:?}");
+    }
+}
+
+/// A time within the offset of a commit has another answer if the other clocks are the wrong ones.
+/// Every other time has the same answer in both cases, and must get it.
+#[lantern_virtual_time::test]
+async fn wrong_clock_refuses_only_times_within_its_offset_of_a_commit() {
+    for fault @ (node_count, clock, is_ahead) in list_faults().chain(list_shared_faults()) {
+        let scenario = Scenario::start(node_count, clock, is_ahead).await;
+        let tenant = &scenario.tenant;
+        tenant.call_operation(PutSettings, json!({"retention_seconds": 86_400})).await;
+        tenant.upsert_row("a", "text").await;
+        // The range of a commit extends from its true time towards the wrong clock's.
+        sleep_seconds(if is_ahead { OFFSET.as_secs() } else { 0 }).await;
+        let time = scenario.record_time().await;
+        sleep_seconds(if is_ahead { 0 } else { OFFSET.as_secs() }).await;
+        tenant.upsert_row("b", "text").await;
+        assert_eq!(tenant.list_ids(json!({"at_time": time})).await, json!(["a"]), "{fault:?}");
+        scenario.correct_clocks_and_restart().await;
+        assert_eq!(tenant.list_ids(json!({"at_time": time})).await, json!(["a"]), "{fault:?}");
     }
 }
 
