@@ -20,5 +20,12 @@ and also runs when that version is reached.
 keeps the remaining tenants for at least the shared retention: `separation_of_many_tenants_stores_few_predecessors_and_keeps_all`.
 
 **Open.** That tester also found that the sweep skips names without runs, and that a restart cancels it. There was no time for a fix. Expected failure: `inherited_history_is_erased_after_a_restart_at_write_version_3`. `f51facf` overwrites the time of a deletion, so the retention counts from the recreation; any earlier guess could erase a restorable tenant. By the code, a predecessor that `4e462dd` has already separated keeps
-that build's deadline. Expected failure: `retention_of_an_inherited_history_starts_at_its_deletion`.
+that build's deadline.
 The tenants beyond eight have the expected failure `oldest_of_ten_earlier_tenants_is_erased_after_its_own_retention`.
+
+## The time of the deletion
+
+The deletion stored a reminder for the end of its retention, which stays until it is due. Its key does not tell it from the later tenant's reminders, but the last one of the name up to the old bound is an upper bound too, and usually the exact time.
+The separation now takes that, with a minute of margin. It costs one listing of that range of reminders, and none if the name was reused within a minute of its last root.
+
+`retention_of_an_inherited_history_starts_at_its_deletion` now passes, and also reads the tenant shortly before its deadline. [Without the reminder](../remaining-leaks.md), the old bound stays.

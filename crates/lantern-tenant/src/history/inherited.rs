@@ -17,12 +17,16 @@ use super::{
     History, Predecessor, ValueReader,
     archive::{Archive, Restoration},
     index::Entry,
+    reminders::find_last_reminder_ms,
     store_reminder,
 };
 use crate::scope::TenantScope;
 
 /// Each predecessor takes four sequential requests, and checkpoints wait during a step.
 const PREDECESSORS_PER_STEP: usize = 8;
+
+/// Each release of the name's next tenant may have moved the deletion's reminder 1 ms earlier.
+const REMINDER_MARGIN_MS: u64 = 60_000;
 
 impl History {
     /// Returns the positions of the roots that may be recreations, since they have no objects.
@@ -59,6 +63,25 @@ impl History {
         remainder.archives.remove_prefix(reader, is_old_archive).await?;
         *self = remainder;
         Ok(Some(inherited))
+    }
+
+    /// Returns an upper bound, at most `max_time_ms`, of the end of this deleted tenant's retention.
+    ///
+    /// The reuse of its name has overwritten that time, but the deletion has stored a reminder for
+    /// it, which stays until it is due. So it is no later than the name's last reminder up to `max_time_ms`.
+    async fn find_erasure_time_ms(
+        &self,
+        scope: &TenantScope,
+        max_time_ms: u64,
+    ) -> Result<u64, RunError> {
+        let last_root_time_ms = self.roots.get_entries().last().map_or(0, |root| root.time_ms);
+        let min_time_ms =
+            (last_root_time_ms + self.retention_ms).saturating_sub(REMINDER_MARGIN_MS);
+        if max_time_ms <= min_time_ms + 2 * REMINDER_MARGIN_MS {
+            return Ok(max_time_ms);
+        }
+        let time_ms = find_last_reminder_ms(scope, min_time_ms..=max_time_ms).await?;
+        Ok(time_ms.map_or(max_time_ms, |time_ms| max_time_ms.min(time_ms + REMINDER_MARGIN_MS)))
     }
 
     /// Removes the part before the last recreation. It writes nothing.
@@ -103,7 +126,8 @@ impl History {
                 inherited.retention_ms = inherited.retention_ms.max(self.retention_ms);
             }
             let (_, time_ms) = self.get_start();
-            inherited.reminder_time_ms = deadline_ms.min(time_ms + inherited.retention_ms);
+            let max_time_ms = deadline_ms.min(time_ms + inherited.retention_ms);
+            inherited.reminder_time_ms = inherited.find_erasure_time_ms(scope, max_time_ms).await?;
             tenants.push((inherited, position, time_ms));
         }
         damage.map_or(Ok(()), Err)?;

@@ -3,10 +3,12 @@
 //! One is stored before the manifest write that releases or deletes the tenant. Keys sort by time,
 //! so one listing finds all that are due, however many tenants are idle.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use futures::future::try_join_all;
 use lantern_api::TenantName;
-use lantern_bucket::Priority;
+use lantern_bucket::{ListRequest, Priority};
 use lantern_run::RunError;
 
 use super::{EXPIRY_STEP_DIVISOR, History};
@@ -31,6 +33,33 @@ pub(crate) async fn store_reminder(scope: &TenantScope, time_ms: u64) -> Result<
     let bucket = scope.get_context().store.cache.get_bucket();
     bucket.create(&key, Bytes::new(), Priority::Checkpoint).await?;
     Ok(())
+}
+
+/// Returns the time of the last listed reminder of the scope's tenant in `times_ms`.
+pub(super) async fn find_last_reminder_ms(
+    scope: &TenantScope,
+    times_ms: RangeInclusive<u64>,
+) -> Result<Option<u64>, RunError> {
+    let bucket = scope.get_context().store.cache.get_bucket();
+    let start_after = Some(format!("{REMINDER_PREFIX}{:016}", times_ms.start()));
+    let mut request = ListRequest { start_after, ..ListRequest::new(REMINDER_PREFIX) };
+    let mut last_time_ms = None;
+    loop {
+        let page = bucket.list_page(&request, Priority::Checkpoint).await?;
+        for (time_ms, tenant) in
+            page.objects.iter().filter_map(|object| parse_reminder_key(&object.key))
+        {
+            if time_ms > *times_ms.end() {
+                return Ok(last_time_ms);
+            } else if tenant == *scope.get_tenant() {
+                last_time_ms = Some(time_ms);
+            }
+        }
+        request.page_token = page.next_page_token;
+        if request.page_token.is_none() {
+            return Ok(last_time_ms);
+        }
+    }
 }
 
 impl History {

@@ -67,7 +67,7 @@ impl TestTenant {
     }
 
     /// Stores the fixture `name`, and waits for `age_seconds` without starting a node.
-    async fn load_stopped_database(name: &str, age_seconds: u64) -> Self {
+    pub(super) async fn load_stopped_database(name: &str, age_seconds: u64) -> Self {
         let mut options = create_options(Layout::Shared);
         options.tenant.default_retention = Duration::from_secs(RETENTION_SECONDS);
         let tenant = Self { cluster: TestCluster::start(0, options).await, name: "live" };
@@ -116,7 +116,7 @@ impl TestTenant {
     }
 
     /// Removes the trailer as an owner of f51facf does, which leaves the shortest decodable prefix.
-    async fn remove_trailer(&self) {
+    pub(super) async fn remove_trailer(&self) {
         let mut manifest = self.inspect_manifest();
         let mut length = 1;
         while !self.is_state_intact(&manifest.checkpoint_state[..length]).await {
@@ -398,4 +398,14 @@ async fn separation_of_many_tenants_keeps_all_despite_a_crash_between_two_steps(
         let ids = tenant.list_copied_ids(true, json!({"position": 2 * index + 1})).await;
         assert_eq!(ids, json!([format!("row-{index}")]));
     }
+}
+
+#[lantern_virtual_time::test]
+async fn retention_of_an_inherited_history_starts_at_its_deletion() {
+    let tenant = TestTenant::upgrade_fixture("late_reuse", 3005).await;
+    sleep_seconds(900).await;
+    assert_eq!(tenant.list_copied_ids(true, json!({"position": 1})).await, json!([OLD_ID]));
+    // This is the rest of the retention of 4,000 s, and 15 minutes.
+    sleep_seconds(1000).await;
+    assert!(!tenant.is_stored(OLD_ID));
 }
