@@ -15,6 +15,12 @@ pub(crate) fn get_run_key(part: &Part) -> Option<&str> {
     part.data.get_run().map(|run| run.get_reference().key.as_str())
 }
 
+/// Returns false only if all rows and edges of `part` are known to be dead.
+fn has_live_data(part: &Part) -> bool {
+    let dead_edge_count = part.edge_marks.get_resolved().map_or(0, |edges| edges.outgoing.len());
+    part.get_live_row_count() > 0 || dead_edge_count < part.data.get_summary().edge_count.into()
+}
+
 impl Snapshot {
     /// Returns a snapshot with the rows and edges of `source`, and the position and the request
     /// ids of this one. Neither may have a frozen run, nor request ids in a memory part.
@@ -31,6 +37,8 @@ impl Snapshot {
                 request_parts.iter().position(|part| get_run_key(part) == get_run_key(source_part));
             let data = match (index, &source_part.data) {
                 (Some(index), _) => request_parts.remove(index).data,
+                // Nothing needs this run, so neither its damage nor its dead data reaches the result.
+                (None, _) if !has_live_data(source_part) => continue,
                 (None, PartData::Run(run)) => PartData::Run(self.hide_requests(run)),
                 (None, data) => data.clone(),
             };

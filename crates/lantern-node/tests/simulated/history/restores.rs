@@ -436,31 +436,79 @@ async fn restore_leaves_a_run_with_damaged_keys_or_edges_unread() {
 }
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: ")]
-async fn restore_repairs_damage_at_any_offset_of_a_later_run() {
-    for step in 0..40 {
-        let tenant = TestTenant::start(DAY_SECONDS).await;
-        let position = tenant.upsert_row("a", "text").await;
-        tenant.upsert_row("b", "text").await;
-        tenant.cluster.drain_and_stop_node(0).await;
-        let store = &tenant.cluster.store;
-        for key in store.inspect_keys("runs/") {
-            let mut object = store.inspect_object(&key).unwrap().to_vec();
-            if object.starts_with(b"LRUN") {
-                let offset = object.len() * step / 40;
-                object[offset] ^= 1;
-                store.overwrite_object(&key, Some(object.into()));
-            }
-        }
-        tenant.cluster.start_nodes([0]).await;
-        for (operation, body) in [
-            (Restore, json!({"request_id": "restore", "position": position})),
-            (Query, json!({"queries": [{"type": "count", "filter": {"text": "text"}}]})),
-            (Compact, json!({})),
-        ] {
-            let code = tenant.get_error_code(operation, body).await;
-            assert_ne!(code, "corruption", "known issue: the damaged run is read at step {step}");
-            assert!(code.is_null(), "{code}");
+async fn copy_after_a_restore_needs_no_later_run() {
+    for step in 0..DAMAGE_STEP_COUNT {
+        // A copy reserves an id in its source, which needs a lookup in each run with other ids than UUIDv7s.
+        let tenant = restore_before_damaged_run(step, true).await;
+        let (target, source) = (tenant.with_name("target"), tenant.name.parse().unwrap());
+        let copy = json!({"request_id": create_uuid(&tenant), "target": target.name});
+        target.call_operation(CopyFrom { source }, copy).await;
+        assert_eq!(target.list_ids(json!({})).await, json!(["a"]), "step {step}");
+    }
+}
+
+const DAMAGE_STEP_COUNT: usize = 40;
+
+/// Returns a new UUIDv7, which needs no lookup in a run.
+fn create_uuid(tenant: &TestTenant) -> String {
+    let runtime = &tenant.cluster.runtime;
+    let (time_ms, suffix) = (runtime.get_unix_time().as_millis(), runtime.random_u64() >> 16);
+    format!("{:08x}-{:04x}-7000-8000-{suffix:012x}", time_ms >> 16, time_ms & 0xffff)
+}
+
+/// Changes the byte at `step` of [`DAMAGE_STEP_COUNT`] offsets in the only run of a tenant, and
+/// restores a state that has only the row "a", and none of that run's.
+async fn restore_before_damaged_run(step: usize, uses_uuids: bool) -> TestTenant {
+    let tenant = TestTenant::start(DAY_SECONDS).await;
+    let upsert_row = async |id: &str| {
+        let request_id = if uses_uuids { create_uuid(&tenant) } else { id.to_owned() };
+        let upsert =
+            json!({"op": "upsert", "id": id, "fields": {"text": "text", "vector": [1, 2]}});
+        let commit = json!({"request_id": request_id, "operations": [upsert]});
+        tenant.call_operation(Commit, commit).await["position"].take()
+    };
+    let position = upsert_row("a").await;
+    upsert_row("b").await;
+    tenant.cluster.drain_and_stop_node(0).await;
+    let store = &tenant.cluster.store;
+    for key in store.inspect_keys("runs/") {
+        let mut object = store.inspect_object(&key).unwrap().to_vec();
+        if object.starts_with(b"LRUN") {
+            let offset = object.len() * step / DAMAGE_STEP_COUNT;
+            object[offset] ^= 1;
+            store.overwrite_object(&key, Some(object.into()));
         }
     }
+    tenant.cluster.start_nodes([0]).await;
+    let request_id = create_uuid(&tenant);
+    tenant.call_operation(Restore, json!({"request_id": request_id, "position": position})).await;
+    assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]), "step {step}");
+    let count = json!({"queries": [{"type": "count", "filter": {"text": "text"}}]});
+    tenant.call_operation(Query, count).await;
+    tenant
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: only the damaged run has its request ids")]
+async fn restore_repairs_damage_at_any_offset_of_a_later_run() {
+    let mut failed_steps = Vec::new();
+    for step in 0..DAMAGE_STEP_COUNT {
+        let tenant = restore_before_damaged_run(step, false).await;
+        let code = tenant.get_error_code(Compact, json!({})).await;
+        assert!(code.is_null() || code == "corruption", "step {step}: {code}");
+        assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]), "step {step}");
+        // The commit "b" must never be applied again.
+        let retry = json!({"request_id": "b", "operations": [{"op": "upsert", "id": "b"}]});
+        let retry_code = tenant.get_error_code(Commit, retry).await;
+        assert!(retry_code == "request_id_reused" || retry_code == "corruption", "{retry_code}");
+        failed_steps.extend(code.as_str().map(|_| step));
+    }
+    assert!(
+        failed_steps.len() < DAMAGE_STEP_COUNT,
+        "damage outside the header and the ids is harmless"
+    );
+    assert!(
+        failed_steps.is_empty(),
+        "known issue: only the damaged run has its request ids: {failed_steps:?}"
+    );
 }
