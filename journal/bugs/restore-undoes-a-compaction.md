@@ -1,4 +1,4 @@
-# A restore kept a deleted and compacted row in the bucket (partly open)
+# A restore kept a deleted and compacted row in the bucket
 
 **Found by** a model tester of the core. It deleted a row, compacted, and undid a later commit. No request returned the row, but it was still stored at its deadline.
 
@@ -12,6 +12,20 @@ The first version compacted at once, and failed `retry_joins_an_operation_that_o
 
 **Cost.** One compaction after such a restore, and a few bytes in each manifest, which earlier releases ignore and drop.
 
-**Open.** The root of the restore names the old runs, so the deadline starts again with the new compaction. A compaction by an earlier release is not recorded.
-Expected failure: `late_restore_does_not_delay_the_erasure_of_a_compacted_row`.
-A model tester of the fix found two more faults, which have no fix or test. A backup drops the flag with the trailer. At 16 Mbit/s, the compaction times out and is retried every 30 s without a limit.
+## The root of the restore
+
+The root that a restore adds named the old runs, so the deadline started again with the new compaction.
+
+| Option | Result |
+|---|---|
+| Rewrite the runs before the restore | Not built. A restore would take as long as a compaction, which was 49 s for 4.5 GB in a copy |
+| A cleaning pin, as for a copy | Not built. An owner of 0.4.0 would install its rewritten runs in the earlier roots too, which need the rows |
+| **List the restore in the trailer, and replace the runs only from its position to the next restore** | Chosen. Those states all derive from its root, so no dead marks need a comparison. An owner of 0.4.0 drops the list, which leaves the old behavior |
+
+A backup has no history, so it now turns a pending compaction into the cleaning pin of a copy. That has no test.
+
+**Tests.** `late_restore_does_not_delay_the_erasure_of_a_compacted_row` was an expected failure. `cleaning_of_successive_restores_changes_no_retained_state` guards against a wrong replacement.
+
+**Cost.** Such a restore can rewrite a run twice, for its root and for the present state. A deletion with a retention waits for the first.
+
+**Open.** A compaction by a release that does not store its position starts no cleaning. At 16 Mbit/s, the compaction timed out and was retried every 30 s without a limit.

@@ -78,6 +78,9 @@ pub(crate) struct StateTrailer {
     pub compaction_position: Option<Position>,
     /// Whether a restore may have brought such a run back, which no compaction has rewritten yet.
     pub needs_compaction: bool,
+    /// The positions of the restores whose roots may have such a run, and of all later restores.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uncleaned_restores: Vec<Position>,
     /// See [`CheckpointState::get_inherited_deadline_ms`].
     pub inherited_deadline_ms: Option<u64>,
     /// Only an idle release stores this, so that the usage takes no read besides the manifest's.
@@ -115,8 +118,12 @@ impl CheckpointState {
         self.trailer.as_ref().map_or(&[], |trailer| &trailer.predecessors)
     }
 
-    /// Removes the history, and the trailer with the predecessors and the records of pin calls.
+    /// Removes the history, and the trailer with the predecessors and the records of pin calls. A
+    /// pending compaction becomes a cleaning pin, so call [`Self::remove_client_pins`] afterwards.
     pub fn remove_history(&mut self) {
+        if self.trailer.as_ref().is_some_and(|trailer| trailer.needs_compaction) {
+            self.add_cleaning_pin(Position::default());
+        }
         (self.history, self.trailer) = (None, None);
     }
 

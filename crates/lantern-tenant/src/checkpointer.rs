@@ -52,9 +52,10 @@ struct Progress {
     inherited_deadline_ms: Option<u64>,
     finished_purge_position: Position,
     sealed_time_ms: Option<u64>,
-    /// See [`StateTrailer`]. The next manifest stores both.
+    /// See [`StateTrailer`]. The next manifest stores these three.
     compaction_position: Option<Position>,
     needs_compaction: bool,
+    uncleaned_restores: Vec<Position>,
     ended_pin_hashes: PinRecords<u64>,
     pin_calls: PinCalls,
     /// Whether this epoch has had a history, whose objects only the orphan collection deletes.
@@ -125,6 +126,7 @@ impl Checkpointer {
             sealed_time_ms: trailer.sealed_time_ms,
             compaction_position: trailer.compaction_position,
             needs_compaction: trailer.needs_compaction,
+            uncleaned_restores: trailer.uncleaned_restores,
             ended_pin_hashes: PinRecords::new(trailer.ended_pin_hashes, trailer.ended_pin_times),
             pin_calls: PinCalls {
                 unrepeatable: PinRecords::new(trailer.pin_calls, trailer.pin_call_times),
@@ -361,6 +363,7 @@ impl Checkpointer {
                 sealed_time_ms,
                 compaction_position,
                 needs_compaction,
+                uncleaned_restores: self.list_uncleaned_restores(),
                 measured_usage: None,
             }),
             last_write_position: checkpoint.get_view().last_write_position,

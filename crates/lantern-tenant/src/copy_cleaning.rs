@@ -5,9 +5,10 @@
 //! crash, by the sweep, and after a release, by a reminder. All later states derive from the first, so
 //! they can all use the rewritten runs.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
+use lantern_api::Position;
 use lantern_bucket::Priority;
 use lantern_cache::ReadOptions;
 use lantern_scheduler::Class;
@@ -78,19 +79,35 @@ impl Engine {
         }
         let _purge_guard = self.retention.lock_purge().await;
         let Some(view) = self.find_cleaning_view() else { return Ok(()) };
+        self.rewrite_runs_with_dead_data(&view, Position(0)..Position(u64::MAX)).await?;
+        self.pins.remove_pins(|_, id| id == Some(CLEANING_PIN_ID), None).await
+    }
+
+    /// Rewrites those runs of `view`, and installs them in the manifest's snapshots at `positions`,
+    /// which must all derive from `view`.
+    pub async fn rewrite_runs_with_dead_data(
+        &self,
+        view: &View,
+        positions: Range<Position>,
+    ) -> Result<()> {
         let snapshot = view.snapshot.clone();
         let list_runs = async move { list_runs_with_dead_data(&snapshot).await };
         let mut rewrites = Vec::new();
         for run in self.scope.spawn_task(Class::Checkpoint, list_runs).await? {
-            rewrites.push(self.rewrite_copied_run(&view, run.id));
+            rewrites.push(self.rewrite_run(view, run.id, &positions));
         }
         try_join_all(rewrites).await?;
         self.checkpointer.start_orphan_collection();
-        self.pins.remove_pins(|_, id| id == Some(CLEANING_PIN_ID), None).await
+        Ok(())
     }
 
     /// Each run has its own manifest write, so a crash loses only the unfinished ones.
-    async fn rewrite_copied_run(&self, view: &View, part_id: PartId) -> Result<()> {
+    async fn rewrite_run(
+        &self,
+        view: &View,
+        part_id: PartId,
+        positions: &Range<Position>,
+    ) -> Result<()> {
         let (objects, key) = (self.scope.get_objects(), create_object_key(&self.scope));
         // This keeps the orphan collection away from the output.
         let _output = objects.hold_objects([&key]);
@@ -102,7 +119,11 @@ impl Engine {
                 .write_run(view, vec![part_id], key, Priority::Background, None)
                 .await?
         };
-        self.checkpointer.replace_run(&merge).await?;
+        self.checkpointer.replace_run(&merge, positions).await?;
+        // A cursor may read an earlier state, which needs the old run.
+        if positions.start > Position(0) {
+            return Ok(());
+        }
         // The lock orders the rewrites of several runs.
         let _checkpoint = self.checkpointer.lock_checkpoint().await;
         self.cursors.install_merge(&merge).await?;

@@ -69,6 +69,7 @@ mod replica;
 mod replication;
 mod request_meter;
 mod restore;
+mod restore_cleaning;
 mod retention;
 mod scope;
 mod search_pages;

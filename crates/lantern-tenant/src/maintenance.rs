@@ -42,7 +42,7 @@ use crate::{
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// Keeps the compaction after a restore out of a takeover, and lets successive restores share it.
-const PENDING_COMPACTION_DELAY: Duration = Duration::from_secs(30);
+pub(crate) const PENDING_COMPACTION_DELAY: Duration = Duration::from_secs(30);
 
 pub(crate) struct Maintenance {
     scope: Arc<TenantScope>,

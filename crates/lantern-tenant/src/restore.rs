@@ -144,6 +144,12 @@ impl PreparedRestore {
         if let Some(trailer) = &mut state.trailer {
             trailer.needs_compaction |=
                 base_position.is_some() && base_position <= trailer.compaction_position;
+            // A later restore ends the range of states that derive from an earlier one.
+            if state.history.is_some()
+                && (trailer.needs_compaction || !trailer.uncleaned_restores.is_empty())
+            {
+                trailer.uncleaned_restores.push(position);
+            }
         }
         state.add_final_root(scope).await?;
         let schema = view

@@ -126,6 +126,15 @@ impl Retention {
         .await
     }
 
+    /// Returns the view of the root at `position`, or `None` if the history has none there.
+    pub async fn open_root(&self, position: Position) -> Result<Option<View>> {
+        let history = self.checkpointer.get_history();
+        let Some(history) = history.filter(|history| history.get_start().0 <= position) else {
+            return Ok(None);
+        };
+        Timeline::new(&self.scope, Arc::unwrap_or_clone(history)).open_root(position).await
+    }
+
     pub async fn read_range(&self) -> Result<HistoryRange> {
         self.detect_expiry(async {
             let timeline = match self.get_timeline().await {

@@ -68,6 +68,7 @@ impl Tenant {
         engine.sequencer.start_quota_copy_repair();
         let engine = Arc::new(engine);
         engine.start_copy_cleaning();
+        engine.start_restore_cleaning();
         engine.maintenance.start_pending_compaction();
         Ok(Self { engine, _cancellation_guard: Arc::new(guard) })
     }

@@ -103,6 +103,7 @@ pub(super) fn decode_state_v2(encoded: &[u8]) -> Result<CheckpointState, Malform
     }
     state.trailer = Some(StateTrailer {
         measured_usage: None,
+        uncleaned_restores: Vec::new(),
         predecessors: trailer.predecessors,
         age_ms: trailer.age_ms,
         ended_pin_hashes: trailer.ended_pin_hashes,

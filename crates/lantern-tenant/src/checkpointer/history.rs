@@ -56,6 +56,15 @@ impl Checkpointer {
         self.progress.lock().needs_compaction
     }
 
+    /// Returns the positions of the restores whose roots may have runs that a compaction has replaced.
+    pub fn list_uncleaned_restores(&self) -> Vec<Position> {
+        self.progress.lock().uncleaned_restores.clone()
+    }
+
+    pub fn record_restore_cleaning(&self, position: Position) {
+        self.progress.lock().uncleaned_restores.retain(|other| *other != position);
+    }
+
     /// Records that the checkpoints up to `position` may have the inputs of a compaction.
     pub fn record_compaction(&self, position: Position, is_finished: bool) {
         let mut progress = self.progress.lock();
@@ -250,6 +259,7 @@ impl Checkpointer {
             state.pins.iter().any(|pin| pin.1.contains_key(&Some(CLEANING_PIN_ID.into())));
         if needs_cleaning
             || self.needs_compaction()
+            || !self.list_uncleaned_restores().is_empty()
             || has_orphans
             || self.is_history_shortened(state)
         {

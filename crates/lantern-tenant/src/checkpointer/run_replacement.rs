@@ -1,6 +1,6 @@
 //! Installs a merge in every snapshot of the manifest: the checkpoint, the pins and the roots.
 
-use std::{slice, sync::Arc, time::Duration};
+use std::{ops::Range, slice, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::Position;
@@ -15,12 +15,19 @@ use crate::{error::Result, object_keys::create_object_key, view::View};
 const RESERVATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Checkpointer {
-    /// Publishes a manifest that names no input of `merge`, which must have merged the tenant's
-    /// first state.
-    pub async fn replace_run(self: &Arc<Self>, merge: &MergeOutput) -> Result<()> {
+    /// Publishes a manifest whose snapshots at `positions` name no input of `merge`. They must all
+    /// derive from the state that was merged.
+    pub async fn replace_run(
+        self: &Arc<Self>,
+        merge: &MergeOutput,
+        positions: &Range<Position>,
+    ) -> Result<()> {
         let mut checkpoint = loop {
             let mut checkpoint = self.lock_checkpoint().await;
             let view = checkpoint.get_view().clone();
+            if !positions.contains(&view.get_position()) {
+                break checkpoint;
+            }
             let Some(merge) = view.snapshot.adopt_merge(merge).await? else { break checkpoint };
             if let Ok(_reservation) = view.reserve_parts(merge.get_input_ids()) {
                 self.install_merges(&mut checkpoint, view, slice::from_ref(&merge)).await?;
@@ -33,7 +40,7 @@ impl Checkpointer {
         let mut pins = self.get_unexpired_pins();
         for (&position, pin) in &mut pins {
             if let Some(state) =
-                self.encode_merged(merge, position, pin.encoded_snapshot.clone()).await?
+                self.encode_merged(merge, positions, position, pin.encoded_snapshot.clone()).await?
             {
                 pin.view = View::open(&context.store, objects, position, &state)?;
                 pin.encoded_snapshot = state;
@@ -41,7 +48,8 @@ impl Checkpointer {
         }
         let mut state = self.create_manifest_state(&mut checkpoint, &pins).await?;
         if let Some(history) = &mut state.history {
-            let encode_root = |position, state| self.encode_merged(merge, position, state);
+            let encode_root =
+                |position, state| self.encode_merged(merge, positions, position, state);
             history.replace_roots(&self.scope, encode_root).await?;
         }
         self.publish_state(&mut checkpoint, pins, state).await?;
@@ -51,13 +59,18 @@ impl Checkpointer {
         Ok(())
     }
 
-    /// Returns the encoded snapshot `state` with `merge` installed, or `None` if it lacks an input.
+    /// Returns the encoded snapshot `state` with `merge` installed, or `None` if it lacks an input or
+    /// its `position` is outside `positions`.
     async fn encode_merged(
         &self,
         merge: &MergeOutput,
+        positions: &Range<Position>,
         position: Position,
         state: Bytes,
     ) -> Result<Option<Bytes>> {
+        if !positions.contains(&position) {
+            return Ok(None);
+        }
         let (store, merge) = (self.scope.get_context().store.clone(), merge.clone());
         let marks_key = create_object_key(&self.scope);
         let encoding = self.scope.get_context().get_encoding();

@@ -197,6 +197,17 @@ impl<'a> Timeline<'a> {
         Ok(root.await?.ok_or_else(|| self.report_expiry(position))?)
     }
 
+    /// Returns the stored snapshot of the root at exactly `position`, if there is one.
+    pub async fn open_root(&self, position: Position) -> Result<Option<View>> {
+        let root = self.find_root(position).await?;
+        if root.position != position {
+            return Ok(None);
+        }
+        let state = self.reader.read_value::<bytes::Bytes>(&root.value).await?;
+        let (store, objects) = (&self.scope.get_context().store, self.scope.get_objects());
+        Ok(Some(View::open(store, objects, position, &state)?))
+    }
+
     /// Returns the schema, rows and edges at `position`. Its memory parts have no request ids.
     /// They stay reserved until the current request ends.
     #[lantern_runtime::boxed_future]

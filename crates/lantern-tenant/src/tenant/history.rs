@@ -50,14 +50,15 @@ impl Tenant {
     }
 
     /// Call before a deletion with `scope`. It publishes what the tombstone must not drop, and cleans
-    /// a new copy whose runs the tombstone would keep. The tenant stays available meanwhile.
+    /// a new copy or a restore whose runs the tombstone would keep. The tenant stays available meanwhile.
     #[lantern_runtime::boxed_future]
     pub async fn prepare_deletion(&self, scope: ErasureScope) -> Result<()> {
         let has_retention = self.engine.head.lock_state().get_schema().get_retention_ms() > 0;
         self.run_task(|engine| async move {
             match scope {
                 ErasureScope::Expired if has_retention => {
-                    engine.clean_copy().await.map_err(explain_failed_deletion)
+                    engine.clean_copy().await.map_err(explain_failed_deletion)?;
+                    engine.clean_restores().await
                 }
                 ErasureScope::Tenant => engine.checkpointer.separate_inherited_history().await,
                 ErasureScope::Expired | ErasureScope::Name => Ok(()),

@@ -49,6 +49,7 @@ impl Tenant {
             row_count: view.snapshot.get_row_count(),
             has_search_pages: !engine.reads.search_pages.views.is_empty(),
             is_rewriting: engine.maintenance.has_pending_compaction()
+                || !engine.checkpointer.list_uncleaned_restores().is_empty()
                 || engine.sequencer.is_indexing(),
             has_pins,
             has_cursors,

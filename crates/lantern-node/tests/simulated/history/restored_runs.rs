@@ -49,8 +49,40 @@ async fn compacted_row_is_erased_after_a_restore_to_a_later_position() {
 }
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: the root of a restore keeps replaced runs")]
 async fn late_restore_does_not_delay_the_erasure_of_a_compacted_row() {
-    let is_erased = is_row_erased_after_restore(3000, false).await;
-    assert!(is_erased, "known issue: the root of a restore keeps replaced runs");
+    assert!(is_row_erased_after_restore(3000, false).await);
+    assert!(is_row_erased_after_restore(3000, true).await);
+}
+
+/// Each restore reuses one run with other dead rows, and is followed by a deletion.
+#[lantern_virtual_time::test]
+async fn cleaning_of_successive_restores_changes_no_retained_state() {
+    for order in [[3, 1, 2], [1, 3, 0], [2, 2, 3]] {
+        let tenant = TestTenant::start(RETENTION_SECONDS).await;
+        let upserts = (0..100).map(|index| json!({"op": "upsert", "id": index.to_string()}));
+        let position = tenant.commit_operations(upserts).await;
+        let mut positions = vec![tenant.restore_position(position).await];
+        let delete_row = async |index: usize| {
+            tenant.commit_operations([json!({"op": "delete", "id": index.to_string()})]).await
+        };
+        for index in 0..3 {
+            positions.push(delete_row(index).await);
+        }
+        tenant.call_operation(Compact, json!({})).await;
+        for (step, index) in order.into_iter().enumerate() {
+            positions.push(tenant.restore_position(positions[index]).await);
+            positions.push(delete_row(10 + step).await);
+        }
+        let list_states = async || {
+            let reads =
+                positions.iter().map(|position| tenant.list_ids(json!({"at_position": position})));
+            futures::future::join_all(reads).await
+        };
+        let expected = list_states().await;
+        assert!(expected.iter().all(|ids| ids.is_array()), "{expected:?}");
+        sleep_seconds(ERASURE_SECONDS).await;
+        assert_eq!(tenant.list_ids(json!({})).await, *expected.last().unwrap());
+        tenant.crash_node().await;
+        assert_eq!(list_states().await, expected, "{order:?}");
+    }
 }
