@@ -1,10 +1,21 @@
-# Why four listed leaks remain
+# What remains of four listed leaks
 
-These are arguments from the code and from the earlier attempts in the linked files. No new fix was built, and each leak keeps its expected failure.
-
-| Leak | Verdict |
+| Leak | Result |
 |---|---|
-| [0.1.1 reused a name](bugs/inherited-history-took-a-later-retention.md), so the earlier tenant's retention counts from the reuse | It cannot be fixed from the manifest or the history. Two tenants that were deleted at different times between their last record and the reuse leave the same ones, and erasing at the earlier time could destroy a tenant that is still restorable. The deletion's reminder has that time until it is due, but its key does not tell it from the later tenant's reminders |
-| [An earlier release undeleted a tenant beside a damaged predecessor](bugs/damaged-predecessor-stops-erasure.md) | It cannot be fixed in full. Only the damaged object says which runs of those epochs the predecessor needs, and a run does not name its tenant. The runs that the later tenant's own history still names at its purge could be told apart, but the tombstone would have to store that list |
-| [A late restore starts the deadline again](bugs/restore-undoes-a-compaction.md) | Open, and not impossible. The cleaning of a copy could rewrite the restored runs and replace them in the later roots. But it replaces a run in every root, and here the earlier roots need the rows that are dead after the restore. An owner of 0.4.0 would apply it to those too, so it needs a new kind of obligation in the manifest, and a test of each root's dead marks |
-| [A damaged batch keeps other tenants' segments](bugs/damaged-batch-keeps-stream.md) | Open, and not impossible. Two attempts have failed. Moving the damaged tenant's batches out of the stream needs a record that the backups of 0.4.0 would not read, and so a new write version |
+| [A late restore starts the deadline again](bugs/restore-undoes-a-compaction.md) | Fixed |
+| [A damaged batch keeps other tenants' segments](bugs/damaged-batch-keeps-stream.md) | Fixed, except for the damaged segment itself |
+| [0.1.1 reused a name](bugs/inherited-history-took-a-later-retention.md) | Fixed while the deletion's reminder exists |
+| [An earlier release undeleted a tenant beside a damaged predecessor](bugs/damaged-predecessor-stops-erasure.md) | No fix exists |
+
+None needed a new write version. Each argument below gives two executions with the same observations, in one of which the deletion would destroy data that is promised to stay.
+
+**The damaged segment.** In one execution the store has a changed byte. In the other it has the right bytes, and a faulty proxy or drive changes that byte in every read for a while. Removing another tenant's batch
+means writing the object again from what was read, which in the second execution destroys the only copy of an acknowledged commit. Repeating the read only lengthens the fault that is needed. S3 has no write of a byte range.
+
+**The deletion without its reminder.** 0.1.1 overwrote the time of the deletion at the reuse, and its nodes delete a reminder once it is due. The manifest and the history are the same for every deletion between the last record and the reuse.
+A listing without the reminder is also what a lost object or a lagging listing shows, while the tenant is still restorable. So absence cannot justify an erasure, and the reuse remains the bound.
+If 0.2.0 has separated the history, it has replaced the earlier tenant's deadline by that of the later one's retention. The archives still have the earlier retention, so that part is not impossible. It was not built: it would read the history of every stored predecessor for a case of two old releases.
+
+**The undeleted successor.** Let run X have an epoch before the undelete. In one execution the predecessor wrote X. In the other, the later tenant wrote it, and its history has since expired up to a state without X. The earlier release recorded no boundary between their epochs, and a run does not name its tenant.
+So the buckets differ only inside the unreadable history object, and the first execution needs X after a repair. Even a run that the later tenant's history names may be the predecessor's, because 0.1.1 let a tenant restore an inherited state.
+The objects leave when the predecessor expires or is purged, so the delay is at most its retention.

@@ -165,6 +165,8 @@ impl Log {
         }
         pinning_tenants.sort();
         pinning_tenants.dedup();
+        let damaged_slot = tail.damage.as_ref().map(|(slot, _)| *slot);
+        self.schedule_redaction(&stream, version.slot..end, damaged_slot, &pinning_tenants);
         match tail.damage {
             Some((_, error)) if pinning_tenants.is_empty() => Err(error),
             Some((_, error)) => {

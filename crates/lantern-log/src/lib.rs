@@ -65,6 +65,7 @@ mod policy;
 mod position_bound;
 mod queue;
 mod reader;
+mod redaction;
 mod replay;
 mod reported_slots;
 mod seal;

@@ -94,6 +94,7 @@ impl TailCache {
             estimated_end: Mutex::default(),
             end: Mutex::default(),
             seal_check: Mutex::default(),
+            redaction: Mutex::default(),
             reads: Mutex::default(),
             payload_permits: Semaphore::new(INITIAL_PAYLOAD_READ_COUNT),
         };
@@ -123,6 +124,7 @@ pub(crate) struct SealedStream {
     pub(crate) end: Mutex<Option<SharedResult<StreamEnd>>>,
     /// The last [`Self::check_seal`], and its slot.
     pub(crate) seal_check: Mutex<Option<(Slot, SharedResult<bool>)>>,
+    pub(crate) redaction: Mutex<crate::redaction::RedactionState>,
     /// `None` while nothing is retained.
     reads: Mutex<Option<SharedReads>>,
     payload_permits: Semaphore,

@@ -95,7 +95,9 @@ pub(crate) fn remove_progress_file(path: Option<&Path>) -> Result<(), VerifyErro
 /// earlier release may have written none of those objects.
 async fn read_identity(bucket: &Bucket, location: &str) -> Result<String, BucketError> {
     let reads = [DATABASE_ID_KEY, RECORD_KEY, LEGACY_RECORD_KEY, VERSIONS_KEY].map(async |key| {
-        Ok::<_, BucketError>(bucket.get(key, PRIORITY).await?.map(|object| object.etag))
+        Ok::<_, BucketError>(
+            crate::report::read_object(bucket, key).await?.ok().flatten().map(|object| object.etag),
+        )
     });
     Ok(format!("{location} {:?}", try_join_all(reads).await?))
 }

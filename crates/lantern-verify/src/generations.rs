@@ -17,10 +17,12 @@ use crate::{CONCURRENCY, PRIORITY, Verifier, report::Finding, tenant::check_chec
 
 impl Verifier<'_> {
     pub(crate) async fn check_generations(&mut self) -> Result<(), BucketError> {
-        if self.checks_whole_bucket
-            && let Some(finding) = self.check_completeness().await?
-        {
-            self.report.add_finding(finding, None);
+        if self.checks_whole_bucket {
+            let finding = match self.check_completeness().await {
+                Ok(finding) => finding,
+                Err(error) => Some(Finding::from_read_error(self.bucket, error).await?),
+            };
+            finding.into_iter().for_each(|finding| self.report.add_finding(finding, None));
         }
         for generation in self.read_generations().await?.iter().rev() {
             let findings = self.check_generation(generation).await?;

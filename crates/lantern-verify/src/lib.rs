@@ -227,22 +227,35 @@ impl Verifier<'_> {
         Ok(())
     }
 
+    /// Returns `None` after reporting that the store never returns `key`.
+    async fn read_cluster_object(
+        &mut self,
+        key: &str,
+    ) -> Result<Option<Option<lantern_bucket::Object>>, BucketError> {
+        let result = report::read_object(self.bucket, key).await?;
+        Ok(result.map_err(|finding| self.report.add_finding(finding, None)).ok())
+    }
+
     async fn check_cluster_objects(&mut self, has_names: bool) -> Result<(), VerifyError> {
         for (key, check_object) in [
             (PENDING_RESTORES_KEY, check_pending_restores as fn(&[u8]) -> _),
             (APPLIED_REPLACEMENTS_KEY, check_applied_replacements),
         ] {
-            if let Some(object) = self.bucket.get(key, PRIORITY).await?
+            if let Some(object) = self.read_cluster_object(key).await?.flatten()
                 && let Err(error) = check_object(&object.bytes)
             {
                 self.report.add_finding(Finding::from_json_error(key, error.as_ref()), None);
             }
         }
-        if Cluster::is_database_id_damaged(self.bucket).await? {
+        let Some(member_list) = self.read_cluster_object(MEMBER_LIST_KEY).await? else {
+            return Ok(());
+        };
+        if self.read_cluster_object(DATABASE_ID_KEY).await?.is_some()
+            && Cluster::is_database_id_damaged(self.bucket).await?
+        {
             let problem = "the id is missing or has a wrong checksum";
             self.report.add_finding(Finding::new_invalid(DATABASE_ID_KEY, problem), None);
         }
-        let member_list = self.bucket.get(MEMBER_LIST_KEY, PRIORITY).await?;
         match member_list.filter(|object| !lantern_backup::is_format_marker(&object.bytes)) {
             None if !has_names => return Err(VerifyError::NoDatabase),
             Some(object) => {

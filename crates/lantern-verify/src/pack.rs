@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lantern_bucket::{Bucket, BucketError};
 use lantern_log::{
     Slot, StreamId,
-    format::{DecodeError, PackIndex},
+    format::{DecodeError, PackIndex, is_redacted_payload},
 };
 
 use crate::{PRIORITY, report::Finding};
@@ -35,7 +35,10 @@ fn check_pack(stream: StreamId, end_slot: Slot, object: &Bytes) -> Result<(), De
             && pack == end_slot
         {
             let payload = object.get(range.start as usize..range.end as usize);
-            fragment.decode_records(payload.ok_or(DecodeError::Length)?)?;
+            let payload = payload.ok_or(DecodeError::Length)?;
+            if !is_redacted_payload(payload) {
+                fragment.decode_records(payload)?;
+            }
         }
     }
     Ok(())

@@ -7,7 +7,7 @@ use std::{
 
 use indicatif::HumanBytes;
 use lantern_api::{ApiError, ErrorCode, NewerFormat, TenantName};
-use lantern_bucket::{Bucket, BucketError, RequestKind};
+use lantern_bucket::{Bucket, BucketError, Object, RequestKind};
 use lantern_log::format::DecodeError;
 use serde::Serialize;
 
@@ -29,6 +29,17 @@ pub(crate) enum FindingKind {
     NewerFormat,
 }
 
+/// Reads the object `key`. The inner error is the finding for an object that the store never returns.
+pub(crate) async fn read_object(
+    bucket: &Bucket,
+    key: &str,
+) -> Result<Result<Option<Object>, Finding>, BucketError> {
+    match bucket.get(key, PRIORITY).await {
+        Ok(object) => Ok(Ok(object)),
+        Err(error) => Finding::from_read_error(bucket, error).await.map(Err),
+    }
+}
+
 impl Finding {
     pub fn new_invalid(key: impl Into<String>, problem: impl ToString) -> Self {
         Self { key: key.into(), problem: problem.to_string(), kind: FindingKind::Invalid }
@@ -40,12 +51,17 @@ impl Finding {
 
     /// Returns the finding for an object that the store never returns, and otherwise `error`.
     pub async fn from_read_error(bucket: &Bucket, error: BucketError) -> Result<Self, BucketError> {
+        Self::check_read_error(bucket, &error).await.ok_or(error)
+    }
+
+    /// Like [`Self::from_read_error`], but returns `None` for any other error.
+    pub async fn check_read_error(bucket: &Bucket, error: &BucketError) -> Option<Self> {
         let is_failed_read = error.request == RequestKind::Get && error.is_retryable();
         if !is_failed_read || !bucket.is_unreadable(&error.key, PRIORITY).await {
-            return Err(error);
+            return None;
         }
         let problem = format!("the store fails every read of this object only: {}", error.cause);
-        Ok(Self::new_invalid(error.key, problem))
+        Some(Self::new_invalid(&error.key, problem))
     }
 
     pub fn from_newer_format(key: impl Into<String>, problem: impl ToString) -> Self {

@@ -15,7 +15,11 @@ use lantern_log::{
 };
 use lantern_tenant::verify_record;
 
-use crate::{CONCURRENCY, PRIORITY, pack::check_packs, report::Finding};
+use crate::{
+    CONCURRENCY, PRIORITY,
+    pack::check_packs,
+    report::{Finding, FindingKind, read_object},
+};
 
 /// How many slots are read at once. If all of them are missing, the scan continues at the next
 /// listed one, since a lost trim can expose millions of collected slots.
@@ -37,7 +41,11 @@ type SegmentSummary = Vec<(Slot, SectionSummary)>;
 
 fn list_section_findings(section: &SectionSummary) -> Vec<Finding> {
     match section {
-        Ok(batches) => batches.iter().filter_map(|b| b.blobs.as_ref().err().cloned()).collect(),
+        // A redacted batch counts as missing, which matters only to a tenant that needs it.
+        Ok(batches) => (batches.iter().filter_map(|batch| batch.blobs.as_ref().err()))
+            .filter(|finding| !finding.is_missing())
+            .cloned()
+            .collect(),
         Err(finding) => vec![finding.clone()],
     }
 }
@@ -96,10 +104,14 @@ pub(crate) async fn scan_streams(
 }
 
 /// Returns the finding that `error` reports, or `error` itself if the bucket has failed.
-pub(crate) fn convert_log_error(error: LogError) -> Result<Finding, LogError> {
+pub(crate) async fn convert_log_error(
+    bucket: &Bucket,
+    error: LogError,
+) -> Result<Finding, LogError> {
     match error {
         LogError::Corruption { key, reason } => Ok(Finding::new_invalid(key, reason)),
         LogError::NewerFormat { key, cause } => Ok(Finding::from_newer_format(key, cause)),
+        LogError::Bucket(ref cause) => Finding::check_read_error(bucket, cause).await.ok_or(error),
         error => Err(error),
     }
 }
@@ -126,7 +138,7 @@ impl Scanner<'_> {
                 end
             }
             Err(error) => {
-                scan.sealing_damage.push(convert_log_error(error)?);
+                scan.sealing_damage.push(convert_log_error(self.bucket, error).await?);
                 listed_slots.last().map_or(min_end, |last| min_end.max(*last + 1))
             }
         };
@@ -177,7 +189,8 @@ impl Scanner<'_> {
         let packs = packs.filter(|end_slot| *end_slot > trim).collect();
         scan.unused_damage = check_packs(self.bucket, self.id, packs).await?;
         let key = self.id.get_end_record_key();
-        if let Some(object) = self.bucket.get(&key, PRIORITY).await?
+        // The search for the end has reported a record that the store never returns.
+        if let Ok(Some(object)) = read_object(self.bucket, &key).await?
             && let Err(error) = decode_end_record(self.id, &object.bytes)
         {
             scan.unused_damage.push(Finding::from_decode_error(key, error));
@@ -202,7 +215,9 @@ impl Scanner<'_> {
 
     /// Returns `None` for an unreadable trim, which the search for the end has reported.
     async fn read_trim(&self) -> Result<Option<Slot>, BucketError> {
-        let object = self.bucket.get(&self.id.get_trim_key(), PRIORITY).await?;
+        let Ok(object) = read_object(self.bucket, &self.id.get_trim_key()).await? else {
+            return Ok(None);
+        };
         Ok(object.map_or(Some(Slot(0)), |object| decode_trim(self.id, &object.bytes).ok()))
     }
 
@@ -212,8 +227,11 @@ impl Scanner<'_> {
         slots: Range<Slot>,
     ) -> Result<Vec<(Slot, Option<SegmentSummary>)>, BucketError> {
         let reads = futures::stream::iter(slots.start.iterate_until(slots.end)).map(async |slot| {
-            let object = self.bucket.get(&self.id.get_slot_key(slot), PRIORITY).await?;
-            Ok((slot, object.and_then(|object| self.decode_slot(slot, &object.bytes))))
+            let segment = match read_object(self.bucket, &self.id.get_slot_key(slot)).await? {
+                Ok(object) => object.and_then(|object| self.decode_slot(slot, &object.bytes)),
+                Err(finding) => Some(vec![(slot, Err(finding))]),
+            };
+            Ok((slot, segment))
         });
         reads.buffer_unordered(2 * CONCURRENCY).try_collect().await
     }
@@ -236,6 +254,10 @@ impl Scanner<'_> {
 
 fn summarize_batch(key: &str, batch: &StoredBatch) -> BatchSummary {
     let list_blobs = || {
+        if batch.is_redacted() {
+            let problem = format!("the batch of tenant {} has been redacted", batch.tenant);
+            return Err(Finding { key: key.to_owned(), problem, kind: FindingKind::Missing });
+        }
         let mut blobs = Vec::new();
         for (position, record) in
             batch.decode_records().map_err(|error| Finding::from_decode_error(key, error))?

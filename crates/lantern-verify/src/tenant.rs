@@ -18,7 +18,7 @@ use lantern_tenant::{verify_checkpoint, verify_record};
 
 use crate::{
     PRIORITY,
-    report::{Finding, FindingKind},
+    report::{Finding, FindingKind, read_object},
     stream::{StreamScan, convert_log_error},
 };
 
@@ -28,19 +28,22 @@ pub(crate) async fn read_manifest(
     tenant: &TenantName,
 ) -> Result<Option<Result<Manifest, Finding>>, BucketError> {
     let key = get_manifest_key(tenant);
-    let object = match bucket.get(&key, PRIORITY).await {
+    let object = match read_object(bucket, &key).await? {
         Ok(object) => object,
-        Err(error) => return Ok(Some(Err(Finding::from_read_error(bucket, error).await?))),
+        Err(finding) => return Ok(Some(Err(finding))),
     };
     let result = object.map(|object| {
         let manifest = decode_manifest(tenant, &object.bytes)
             .map_err(|error| Finding::from_decode_error(&key, error))?;
         check_consistency(manifest).map_err(|problem| Finding::new_invalid(&key, problem))
     });
-    if let Some(Ok(manifest)) = &result
-        && is_reverted_manifest(bucket, manifest, PRIORITY).await?
-    {
-        return Ok(Some(Err(Finding::new_invalid(key, REVERTED_MANIFEST_PROBLEM))));
+    if let Some(Ok(manifest)) = &result {
+        let finding = match is_reverted_manifest(bucket, manifest, PRIORITY).await {
+            Ok(false) => return Ok(result),
+            Ok(true) => Finding::new_invalid(key, REVERTED_MANIFEST_PROBLEM),
+            Err(error) => Finding::from_read_error(bucket, error).await?,
+        };
+        return Ok(Some(Err(finding)));
     }
     Ok(result)
 }
@@ -96,10 +99,10 @@ pub(crate) async fn check_tenant(
         check.follow_extent(manifest, binding, scan, binding.first_slot..Slot(u64::MAX));
     }
     if check.findings.iter().any(|finding| finding.kind == FindingKind::Invalid) {
-        check.recover_from_packs(reader, manifest).await?;
+        check.recover_from_packs(bucket, reader, manifest).await?;
     }
     if let Err(error) = lantern_log::check_loss_record(bucket, manifest).await {
-        check.findings.push(convert_log_error(error)?);
+        check.findings.push(convert_log_error(bucket, error).await?);
     }
     check.read_blobs(bucket, &manifest.tenant).await?;
     let key = get_manifest_key(&manifest.tenant);
@@ -192,12 +195,13 @@ impl TenantCheck {
     /// tenant's records or show that it has none there.
     async fn recover_from_packs(
         &mut self,
+        bucket: &Bucket,
         reader: &LogReader,
         manifest: &Manifest,
     ) -> Result<(), LogError> {
         let records = match reader.read_records(manifest).await {
             Ok(records) => records,
-            Err(error) => return convert_log_error(error).map(drop),
+            Err(error) => return convert_log_error(bucket, error).await.map(drop),
         };
         let mut blobs = Vec::new();
         for (epoch, position, record) in &records {
@@ -219,11 +223,17 @@ impl TenantCheck {
     ) -> Result<(), BucketError> {
         for &(epoch, position, reference) in &self.blobs {
             let key = get_blob_key(tenant, epoch, position);
-            let Some(object) =
-                bucket.get_with_size(&key, get_blob_size(reference), PRIORITY).await?
-            else {
-                self.findings.push(Finding::new_missing(key));
-                continue;
+            let object = match bucket.get_with_size(&key, get_blob_size(reference), PRIORITY).await
+            {
+                Ok(Some(object)) => object,
+                Ok(None) => {
+                    self.findings.push(Finding::new_missing(key));
+                    continue;
+                }
+                Err(error) => {
+                    self.findings.push(Finding::from_read_error(bucket, error).await?);
+                    continue;
+                }
             };
             self.findings.extend(match decode_blob(reference, &object.bytes) {
                 Ok(record) => (verify_record(position, &record).err())

@@ -26,6 +26,19 @@ use crate::{
 /// Magic, format version and checksum, four bytes each. No version of any format changes them.
 pub(crate) const ENVELOPE_BYTES: usize = 12;
 
+/// A redaction fills a covered payload with repetitions of these bytes, and keeps its old checksum.
+const REDACTION_PATTERN: &[u8] = b"REDACTED";
+
+pub(crate) fn redact_payload(payload: &mut [u8]) {
+    payload.iter_mut().zip(REDACTION_PATTERN.iter().cycle()).for_each(|(byte, fill)| *byte = *fill);
+}
+
+/// Returns whether a redaction has overwritten the `payload` of a batch or a fragment.
+pub fn is_redacted_payload(payload: &[u8]) -> bool {
+    !payload.is_empty()
+        && payload.iter().zip(REDACTION_PATTERN.iter().cycle()).all(|(byte, fill)| byte == fill)
+}
+
 /// A kind of object. This build writes `version`, and reads every version from 1 up to it.
 #[derive(Clone, Copy)]
 struct Format {

@@ -13,8 +13,8 @@ use lantern_api::{Epoch, Position, TenantName};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DecodeError, ENVELOPE_BYTES, Format, compute_checksum, get_format_version, serialize_value,
-    unwrap_payload, verify_checksum, wrap_payload,
+    DecodeError, ENVELOPE_BYTES, Format, compute_checksum, get_format_version, is_redacted_payload,
+    serialize_value, unwrap_payload, verify_checksum, wrap_payload,
 };
 use crate::{KeyHash, Slot, StreamId};
 
@@ -95,6 +95,11 @@ pub struct StoredBatch {
 }
 
 impl StoredBatch {
+    /// Returns whether the collector has overwritten the payload, because a checkpoint covers it.
+    pub fn is_redacted(&self) -> bool {
+        is_redacted_payload(&self.payload)
+    }
+
     /// Verifies the payload and returns its records. They share one new allocation, so they do not
     /// keep the other tenants' bytes in memory.
     pub fn decode_records(&self) -> Result<Vec<(Position, StoredRecord)>, DecodeError> {
@@ -235,9 +240,11 @@ impl Section {
         Ok(Self { slot, batches })
     }
 
-    /// Returns whether every payload has its checksum.
+    /// Returns whether every payload has its checksum, or is redacted.
     pub(crate) fn is_intact(&self) -> bool {
-        self.batches.iter().all(|batch| compute_checksum(&batch.payload) == batch.payload_checksum)
+        self.batches.iter().all(|batch| {
+            compute_checksum(&batch.payload) == batch.payload_checksum || batch.is_redacted()
+        })
     }
 }
 

@@ -9,6 +9,7 @@ mod copies;
 mod copy_cleaning;
 mod damaged_predecessors;
 mod damaged_runs;
+mod damaged_streams;
 mod deletions;
 mod erasure;
 mod failed_copies;

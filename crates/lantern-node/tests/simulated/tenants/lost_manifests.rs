@@ -118,7 +118,48 @@ async fn throttled_manifest_is_not_taken_for_an_unreadable_one() {
 }
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: ")]
+async fn verify_names_any_object_that_the_store_never_returns() {
+    thread_local!(static UNREADABLE_KEY: std::cell::RefCell<String> = Default::default());
+    let cluster = write_database(&["lab", "other"]).await;
+    cluster.start_nodes([0]).await;
+    cluster.commit_row(0, "lab", "checkpointed").await;
+    cluster.call_operation(0, "lab", Checkpoint).await;
+    sleep_seconds(20).await;
+    let upsert =
+        serde_json::json!({"op": "upsert", "id": "blob", "fields": {"text": "x".repeat(600_000)}});
+    let commit = serde_json::json!({"request_id": "blob", "operations": [upsert]});
+    assert_eq!(cluster.send_request(0, "lab", Commit, &commit).await.unwrap().status, 200);
+    cluster.kill_node(0);
+    sleep_seconds(6).await;
+    cluster.store.set_read_filter(|key| UNREADABLE_KEY.with_borrow(|other| key != other));
+    let mut reported_keys = Vec::new();
+    for key in cluster.store.inspect_keys("") {
+        UNREADABLE_KEY.set(key.clone());
+        let report = verify_tenants(&cluster, &[]).await;
+        assert_eq!(report.tenant_count, 2, "{key}");
+        assert!(report.damaged_objects.keys().all(|other| *other == key), "{key}: {report:?}");
+        reported_keys.extend(report.damaged_objects.into_keys());
+    }
+    for pattern in [
+        "blobs/",
+        "cluster/id",
+        "cluster/members",
+        "ends/",
+        "runs/",
+        "/00000",
+        "/trim",
+        "versions/",
+    ] {
+        assert!(
+            reported_keys.iter().any(|key| key.contains(pattern)),
+            "{pattern}: {reported_keys:?}"
+        );
+    }
+}
+
+/// A locked or throttled key gives the same responses, and `corruption` would advise a deletion.
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: a 503 does not prove damage")]
 async fn tenant_whose_manifest_the_store_never_returns_reports_corruption() {
     let cluster = write_database(&["lab"]).await;
     cluster.store.set_read_filter(|key| key != MANIFEST_KEY);
@@ -126,7 +167,11 @@ async fn tenant_whose_manifest_the_store_never_returns_reports_corruption() {
     cluster.call_operation(0, "lab", Describe).await;
     sleep_seconds(60).await;
     let reply = cluster.call_operation(0, "lab", Describe).await;
-    assert_eq!(reply.body["error"]["code"], "corruption", "known issue: {reply:?}");
+    cluster.store.set_read_filter(|_| true);
+    sleep_seconds(60).await;
+    assert_eq!(cluster.call_operation(0, "lab", Describe).await.body["position"], 1);
+    assert_ne!(reply.status, 503, "known issue: a 503 does not prove damage");
+    assert_eq!(reply.body["error"]["code"], "corruption", "{reply:?}");
 }
 
 #[lantern_virtual_time::test]
@@ -217,7 +262,8 @@ async fn unused_name_is_not_found_while_listings_never_end() {
         .store
         .set_listing_fault(|request, page| page.next_page_token = Some(request.prefix.clone()));
     let status = cluster.call_operation(0, "second", Describe).await.status;
-    assert_eq!(status, 404, "known issue: a lookup needs a listing");
+    assert_ne!(status, 503, "known issue: a lookup needs a listing");
+    assert_eq!(status, 404);
 }
 
 #[lantern_virtual_time::test]

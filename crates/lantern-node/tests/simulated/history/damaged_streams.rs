@@ -1,0 +1,113 @@
+//! A tenant that cannot be opened keeps no other tenant's erased data in their shared stream.
+
+use bytes::Bytes;
+use lantern_api::TenantOperation::*;
+use lantern_log::{LogOptions, parse_slot_key};
+use serde_json::json;
+
+use super::{TestTenant, reused_names::ERASURE_SECONDS};
+use crate::{harness::sleep_seconds, tenants::lost_manifests::verify_tenants};
+
+const DAMAGED_ID: &str = "h3Jd8Np5Cs1Yf6Ue";
+const ERASED_ID: &str = "q7Zk2Vx9Lm4Rt8Wb";
+
+/// Returns the offset of `text` in `object`.
+fn find_text(object: &[u8], text: &str) -> Option<usize> {
+    object.windows(text.len()).position(|window| window == text.as_bytes())
+}
+
+/// Returns the keys of the objects that contain [`ERASED_ID`].
+fn list_erased_row_keys(tenant: &TestTenant) -> Vec<String> {
+    let (store, mut keys) = (&tenant.cluster.store, tenant.cluster.store.inspect_keys(""));
+    keys.retain(|key| find_text(&store.inspect_object(key).unwrap(), ERASED_ID).is_some());
+    keys
+}
+
+/// Purges `tenant` and kills the node. Then changes a byte of [`DAMAGED_ID`] in each object of the
+/// stream, or with `damages_directory` one of that object's directory. Returns the original objects.
+async fn purge_and_damage(
+    tenant: &TestTenant,
+    damages_directory: bool,
+) -> Vec<(String, Option<Bytes>)> {
+    let (store, mut originals) = (&tenant.cluster.store, Vec::new());
+    tenant.call_operation(Delete, json!({"purge": true})).await;
+    tenant.cluster.kill_node(0);
+    for key in store.inspect_keys("streams/") {
+        let original = store.inspect_object(&key).unwrap();
+        if let Some(offset) = find_text(&original, DAMAGED_ID) {
+            let mut object = original.to_vec();
+            object[if damages_directory { 55 } else { offset }] ^= 1;
+            store.overwrite_object(&key, Some(object.into()));
+            originals.push((key, Some(original)));
+        }
+    }
+    tenant.cluster.start_nodes([0]).await;
+    originals
+}
+
+#[lantern_virtual_time::test]
+async fn damaged_batch_keeps_no_segment_of_another_tenant() {
+    // Forty rounds fill packs, and most of their segments have a batch of each tenant.
+    for (round_count, damages_directory) in [(0, false), (40, false), (40, true)] {
+        let tenant = TestTenant::start(0).await;
+        let neighbour = tenant.with_name("neighbour");
+        neighbour.call_operation(PutSchema, json!({})).await;
+        for index in 0..round_count {
+            let ids = [index.to_string(), format!("{ERASED_ID}{index}")];
+            tokio::join!(neighbour.upsert_row(&ids[0], "text"), tenant.upsert_row(&ids[1], "text"));
+        }
+        // The next pack must not reach the damaged batch, since it would be damaged too.
+        let get_last_slot = || {
+            let keys = tenant.cluster.store.inspect_keys("streams/");
+            keys.iter().filter_map(|key| parse_slot_key(key)).max().map_or(0, |slot| slot.0)
+        };
+        sleep_seconds(1).await;
+        while get_last_slot() % LogOptions::default().pack_slot_count > 8 {
+            neighbour.upsert_row(&format!("slot{}", get_last_slot()), "text").await;
+        }
+        for id in ["first", DAMAGED_ID, "last"] {
+            neighbour.upsert_row(id, "text").await;
+        }
+        let expected = neighbour.list_ids(json!({})).await;
+        tenant.upsert_row(ERASED_ID, "text").await;
+        let originals = purge_and_damage(&tenant, damages_directory).await;
+        let keys = tenant.cluster.store.inspect_keys("streams/");
+        assert_eq!(keys.iter().any(|key| key.contains("/packs/")), round_count > 0);
+        assert_eq!(neighbour.get_error_code(Describe, json!({})).await, "corruption");
+        sleep_seconds(ERASURE_SECONDS).await;
+        let damaged_keys = Vec::from_iter(originals.iter().map(|(key, _)| key));
+        assert_eq!(list_erased_row_keys(&tenant), [""; 0], "damaged: {damaged_keys:?}");
+        let report = verify_tenants(&tenant.cluster, &[]).await;
+        assert!(report.damaged_objects.keys().all(|key| damaged_keys.contains(&key)), "{report:?}");
+
+        // Without the packs, the repaired tenant needs every redacted segment.
+        if damages_directory {
+            let packs = keys.into_iter().filter(|key| key.contains("/packs/"));
+            tenant.write_objects(packs.map(|key| (key, None)));
+        }
+        tenant.write_objects(originals);
+        tenant.crash_node().await;
+        assert_eq!(neighbour.list_ids(json!({})).await, expected);
+    }
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: a damaged segment is never rewritten")]
+async fn damaged_segment_keeps_no_batch_of_another_tenant() {
+    let tenant = TestTenant::start(0).await;
+    let neighbour = tenant.with_name("neighbour");
+    neighbour.call_operation(PutSchema, json!({})).await;
+    // The first commit takes a segment of its own, and the others share the next one.
+    tokio::join!(
+        biased;
+        tenant.upsert_row("first", "text"),
+        neighbour.upsert_row(DAMAGED_ID, "text"),
+        tenant.upsert_row(ERASED_ID, "text")
+    );
+    let originals = purge_and_damage(&tenant, false).await;
+    sleep_seconds(ERASURE_SECONDS).await;
+    let keys = list_erased_row_keys(&tenant);
+    let is_damaged = |key: &String| originals.iter().any(|(other, _)| other == key);
+    assert!(keys.iter().all(|key| is_damaged(key) && parse_slot_key(key).is_some()), "{keys:?}");
+    assert!(keys.is_empty(), "known issue: a damaged segment is never rewritten");
+}
