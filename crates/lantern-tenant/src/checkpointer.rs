@@ -1,5 +1,6 @@
 //! Writes the memtable as runs, and publishes them in the manifest.
 
+mod early_collection;
 mod flush;
 mod history;
 mod release;
@@ -21,6 +22,7 @@ use lantern_scheduler::{Class, PriorityGuard, PriorityMutex};
 use lantern_snapshot::{MergeOutput, PartId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     build::merge_parts,
@@ -75,6 +77,9 @@ pub(crate) struct Checkpointer {
     head: Arc<Head>,
     replica: Arc<Replica>,
     orphan_job: Job,
+    early_orphan_job: Job,
+    /// Cancelled by the first reminder of this epoch; see [`Self::wait_unless_overdue`].
+    overdue: CancellationToken,
     /// When this epoch started, and the age of the incarnation at that time.
     start_time: Duration,
     start_age: Duration,
@@ -136,6 +141,7 @@ impl Checkpointer {
             failure: None,
             memtable_start_time: scope.get_runtime().now(),
         });
+        let early_orphan_job = Job::new("OrphanCollection", &scope);
         let (orphan_job, checkpoint) =
             (Job::new("OrphanCollection", &scope), PriorityMutex::new(checkpoint));
         let (start_time, start_age) =
@@ -146,6 +152,8 @@ impl Checkpointer {
             head,
             replica,
             orphan_job,
+            early_orphan_job,
+            overdue: CancellationToken::new(),
             start_time,
             start_age,
             checkpoint,

@@ -104,6 +104,19 @@ pub(crate) async fn list_orphan_candidates(scope: &TenantScope) -> BTreeMap<Stri
     }
 }
 
+/// Lists the sizes of the objects of the epochs before this one, after up to `max_delay`.
+pub(crate) async fn list_earlier_objects(
+    scope: &TenantScope,
+    max_delay: Duration,
+) -> Result<BTreeMap<String, u64>, BucketError> {
+    match scope.get_epoch().0.saturating_sub(1) {
+        0 => Ok(BTreeMap::new()),
+        epoch => {
+            scope.get_context().list_objects(scope.get_tenant(), Epoch(epoch), max_delay).await
+        }
+    }
+}
+
 /// Runs the orphan collection that the release of `scope` with `state` has cancelled, and then deletes
 /// the reminder at `reminder_time_ms`. After an error, that reminder has the collection repeated.
 pub(crate) async fn collect_released_tenant(

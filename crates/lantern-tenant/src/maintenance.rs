@@ -356,14 +356,15 @@ impl Maintenance {
     }
 
     async fn run_pending_compaction(self: Arc<Self>) -> Result<()> {
+        self.checkpointer.wait_unless_overdue(PENDING_COMPACTION_DELAY).await;
         loop {
-            tokio::time::sleep(PENDING_COMPACTION_DELAY).await;
             if !self.checkpointer.needs_compaction() {
                 return Ok(());
             }
             match verify_corruption(&self.log, self.compact().await).await {
                 Err(error @ TenantError::Api(_)) if error.get_unreadable_data_error().is_none() => {
                     self.scope.report_failure("Compaction", &error);
+                    tokio::time::sleep(PENDING_COMPACTION_DELAY).await;
                 }
                 result => return result.map(drop),
             }

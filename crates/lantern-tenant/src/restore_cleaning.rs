@@ -21,12 +21,13 @@ impl Engine {
         }
         let engine = self.clone();
         self.scope.spawn_task(Class::Log, async move {
+            engine.checkpointer.wait_unless_overdue(PENDING_COMPACTION_DELAY).await;
             loop {
-                tokio::time::sleep(PENDING_COMPACTION_DELAY).await;
                 match engine.clean_restores().await {
                     result @ (Ok(()) | Err(TenantError::NotOwner)) => return result,
                     Err(error) => engine.scope.report_failure("RestoreCleaning", &error),
                 }
+                tokio::time::sleep(PENDING_COMPACTION_DELAY).await;
             }
         });
     }

@@ -54,6 +54,7 @@ impl Tenant {
             engine.checkpointer.start_optional_orphan_collection();
         } else if !is_new {
             engine.checkpointer.start_orphan_collection();
+            engine.checkpointer.start_early_collection();
         }
         if has_records {
             let delay = RECOVERY_CHECKPOINT_DELAY

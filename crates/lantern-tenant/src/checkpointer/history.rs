@@ -1,6 +1,10 @@
 //! Carries the history from one manifest to the next, and deletes the objects that none names.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use lantern_api::Position;
@@ -293,8 +297,19 @@ impl Checkpointer {
             list_orphan_candidates(&self.scope),
             collect_orphaned_blobs(&self.scope, &self.log)
         );
+        self.delete_orphans(sizes, false).await
+    }
+
+    /// Deletes those objects of the listing `sizes` that nothing needs. If `is_early`, the listing lacks
+    /// the newest objects, and a later collection follows, so this makes one pass and measures nothing.
+    pub(super) async fn delete_orphans(
+        &self,
+        sizes: BTreeMap<String, u64>,
+        is_early: bool,
+    ) -> Result<()> {
         let mut candidates = Vec::from_iter(sizes.keys().cloned());
-        let (incarnation, mut needs_correction) = (self.log.get_incarnation(), !sizes.is_empty());
+        let (incarnation, mut needs_correction) =
+            (self.log.get_incarnation(), !sizes.is_empty() && !is_early);
         loop {
             let checkpoint = self.checkpoint.lock().await;
             // The last manifest of an epoch, such as that of a restore, names objects that nothing holds.
@@ -334,7 +349,7 @@ impl Checkpointer {
                 }
             }
             // The next collection lists these candidates too, and a reader must not postpone it.
-            if self.orphan_job.is_repetition_requested() {
+            if is_early || self.orphan_job.is_repetition_requested() {
                 return Ok(());
             }
             tokio::time::sleep(self.scope.get_options().orphan_collection_delay).await;

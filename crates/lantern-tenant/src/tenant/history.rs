@@ -80,8 +80,10 @@ impl Tenant {
         self.end_epoch(async move { write_tombstone(&engine, scope).await }).await
     }
 
-    /// Deletes, in the background, the tenant's objects that its manifest does not need.
+    /// Deletes, in the background, the tenant's objects that its manifest does not need. The caller
+    /// has a reminder or has seen such an object, so the work of earlier epochs starts at once.
     pub fn start_orphan_collection(&self) {
+        self.engine.checkpointer.start_overdue_work();
         self.engine.checkpointer.start_orphan_collection();
     }
 

@@ -86,3 +86,36 @@ async fn cleaning_of_successive_restores_changes_no_retained_state() {
         assert_eq!(list_states().await, expected, "{order:?}");
     }
 }
+
+#[lantern_virtual_time::test]
+async fn tenant_whose_epochs_are_short_erases_on_time() {
+    // In the last case, the first restore brings the compacted run back.
+    for (period_seconds, is_crash, undoes_compaction) in
+        [(60, false, false), (60, true, false), (25, false, true)]
+    {
+        let tenant = TestTenant::start(if undoes_compaction { 100 } else { 8 }).await;
+        let ids = (0..2000).map(|index| format!("row-{index}")).chain([OLD_ID.to_owned()]);
+        let position =
+            tenant.commit_operations(ids.map(|id| json!({"op": "upsert", "id": id}))).await;
+        tenant.restore_position(position).await;
+        let mut position = tenant.commit_operations([json!({"op": "delete", "id": OLD_ID})]).await;
+        tenant.call_operation(Compact, json!({})).await;
+        if !undoes_compaction {
+            position = tenant.upsert_row("a", "text").await;
+            tenant
+                .call_operation(CreatePin { id: "pin".into() }, json!({"ttl_seconds": 3600}))
+                .await;
+        }
+        for _ in 0..(ERASURE_SECONDS + 125) / period_seconds {
+            if is_crash {
+                tenant.crash_node().await;
+                tenant.call_operation(Describe, json!({})).await;
+            } else {
+                let new_position = tenant.restore_position(position).await;
+                position = if undoes_compaction { new_position } else { position };
+            }
+            sleep_seconds(period_seconds - 1).await;
+        }
+        assert!(!tenant.is_stored(OLD_ID), "every {period_seconds} s, is_crash: {is_crash}");
+    }
+}
