@@ -12,14 +12,7 @@ A pause that stops both clocks remains. A read of the end record after each segm
 
 ## The manifest of a tenant in its first second
 
-Its name looks unused, because a creation does not wait for the version record that proves the name's use. **This is open.** Waiting for it was built, and its test passed. It costs a creation one round trip.
-It also shifts the random latencies of every simulated test, and four unrelated ones then failed with CI's seed:
+Its name looked unused, because a creation did not wait for the version record that proves the name's use. It now does, which costs a creation one round trip.
+The test is `tenant_that_loses_its_manifest_in_its_first_second_reports_corruption`, which was an expected failure. The test of the undetectable loss now also deletes the version record.
 
-| Test | Failing seeds with the wait | On 0.4.0 |
-|---|---|---|
-| `concurrent_commits_stay_within_the_memtable_limit_and_a_quiet_tenant_is_admitted` | 3 of 20 | 2 of 20 |
-| `tenants_are_listed_while_the_store_never_returns_a_manifest` | 1 of 100 | 2 of 100 |
-| `index_of_three_caches_is_searched_without_the_bucket` | 3 of 12 | 2 of 12 |
-| `drain_under_steady_writes_on_a_slow_link_moves_the_tenant` | 2 of 13 | 1 of 51 |
-
-All four also fail on 0.4.0 with other seeds. The wait can land once their causes are fixed; changing their seeds would hide those.
+The wait shifts the random latencies of every simulated test, and four unrelated ones then failed with CI's seed. They also failed on 0.4.0 with other seeds, and [each had a cause of its own](four-tests-passed-by-their-seed.md).

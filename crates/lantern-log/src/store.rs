@@ -151,6 +151,23 @@ impl Store {
         Ok(Some(manifest))
     }
 
+    /// A creation also waits for its version record, without which the loss of the manifest would make
+    /// the name look unused.
+    async fn confirm_written_manifest(
+        &self,
+        manifest: &Manifest,
+        priority: Priority,
+    ) -> Result<(), LogError> {
+        if self.records_creations
+            && manifest.counter == CREATION_COUNTER
+            && !self.bucket.recreates_missing_keys()
+        {
+            return Box::pin(raise_record(&self.bucket, manifest, true, priority)).await.map(drop);
+        }
+        let is_new = self.records_creations && manifest.counter == CREATION_COUNTER + 1;
+        confirm_manifest(&self.bucket, manifest, is_new, priority).await
+    }
+
     pub(crate) async fn create_placeholder(&self, tenant: &TenantName) -> Result<(), LogError> {
         let placeholder = format::encode_placeholder(self.runtime.random_u64());
         self.bucket.create(&get_manifest_key(tenant), placeholder, Priority::Log).await?;
@@ -189,24 +206,10 @@ impl Store {
                 backoff.wait_before_retry().await;
             }
         }
-        let is_new = self.records_creations && next.counter == CREATION_COUNTER + 1;
         loop {
             match self.bucket.compare_and_swap(&key, expected, bytes.clone(), priority).await {
                 Ok(CasOutcome::Won(etag)) => {
-                    if self.records_creations
-                        && next.counter == CREATION_COUNTER
-                        && !self.bucket.recreates_missing_keys()
-                    {
-                        // A creation does not wait. After a failure, the next read or write stores the record.
-                        let (bucket, manifest) = (self.bucket.clone(), next.clone());
-                        self.runtime.spawn(async move {
-                            let _ =
-                                raise_record(&bucket, &manifest, true, Priority::Checkpoint).await;
-                        });
-                    }
-                    while let Err(error) =
-                        confirm_manifest(&self.bucket, &next, is_new, priority).await
-                    {
+                    while let Err(error) = self.confirm_written_manifest(&next, priority).await {
                         if !matches!(&error, LogError::Bucket(error) if error.is_retryable()) {
                             return Err(error);
                         }

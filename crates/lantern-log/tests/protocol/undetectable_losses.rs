@@ -74,12 +74,14 @@ async fn writer_whose_monotonic_clock_stopped_acknowledges_nothing_after_the_los
 }
 
 #[lantern_virtual_time::test]
-async fn new_tenant_without_its_manifest_is_absent_until_its_stream_is_collected() {
+async fn new_tenant_without_its_manifest_and_version_record_is_absent_until_its_stream_is_collected()
+ {
     let bucket = MemoryBucket::default();
     let [old, new] = start_nodes(&bucket);
     commit_text(&old.create_tenant("t").await, "a").await.unwrap();
     old.process.kill();
     bucket.overwrite_object("tenants/t/manifest", None);
+    bucket.overwrite_object("versions/t/manifest", None);
     assert!(new.log.read_manifest(&parse_name("t")).await.unwrap().is_none());
     collect_stream(&new, &old).await;
     let result = new.log.read_manifest(&parse_name("t")).await;

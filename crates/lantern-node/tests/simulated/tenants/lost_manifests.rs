@@ -175,7 +175,6 @@ async fn tenant_whose_manifest_the_store_never_returns_reports_corruption() {
 }
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: a creation does not wait for its version record")]
 async fn tenant_that_loses_its_manifest_in_its_first_second_reports_corruption() {
     let cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
     cluster.create_tenant(0, "lab").await;
@@ -188,12 +187,7 @@ async fn tenant_that_loses_its_manifest_in_its_first_second_reports_corruption()
     cluster.store.overwrite_object(MANIFEST_KEY, None);
     cluster.start_nodes([0]).await;
     let reply = cluster.call_operation(0, "lab", Describe).await;
-    let code = &reply.body["error"]["code"];
-    assert_ne!(
-        code, "tenant_not_found",
-        "known issue: a creation does not wait for its version record"
-    );
-    assert_eq!(code, "corruption", "{reply:?}");
+    assert_eq!(reply.body["error"]["code"], "corruption", "{reply:?}");
 }
 
 #[lantern_virtual_time::test]
