@@ -8,7 +8,7 @@ import time
 import pytest
 
 from lantern_client import Client, RefusedError, Transaction
-from local_cluster import TIMEOUT_SECONDS, run_lantern, start_cluster
+from local_cluster import TIMEOUT_SECONDS, create_credentials, run_lantern, start_cluster
 
 
 def test_admin_calls_and_refusals_are_logged_with_their_caller(tmp_path):
@@ -49,3 +49,31 @@ def test_admin_calls_and_refusals_are_logged_with_their_caller(tmp_path):
     assert [entry["route"] for entry in entries[:4]] == ["put_tenant", "copy", "purge", "delete_tenant"]
     assert (entries[1]["target"], entries[3]["uri"]) == ("draft", "/v1/tenants/notes?purge=true")
     assert (abandoned_entry["sub"], abandoned_entry["tenant"]) == ("ann", "abandoned")
+
+
+def test_each_denial_is_logged_with_what_was_denied(tmp_path):
+    (key_path, _), log_path = create_credentials(tmp_path), tmp_path / "audit.jsonl"
+    reader_token, query_token = (
+        run_lantern("token", "create", "--auth-keys", key_path, "--tenant-prefix=lab-", f"--scopes={scopes}")
+        for scopes in ["read,admin", "query"]
+    )
+    queries = [{"type": "search", "text": {"field": "body", "query": "seal"}}]
+    search = {"tenants": [{"name": "lab-notes"}, {"name": "finance"}], "queries": queries}
+    copy = {"request_id": "copy", "target": "finance"}
+    cases = [
+        ("/v1/tenants/lab-notes/copy", copy, reader_token, {"tenant": "lab-notes", "target": "finance", "status": 403}),
+        ("/v1/query", search, reader_token, {"tenant": "finance", "status": 403}),
+        ("/v1/query", search, query_token, {"tenant": "finance", "status": 403}),
+        ("/internal/peer", {}, "invalid", {"tenant": None, "status": 401}),
+    ]
+    with start_cluster(tmp_path / "cluster", 1, ["--auth-keys", key_path, "--audit-log", log_path]) as cluster:
+        for path, body, token, expected in cases:
+            with contextlib.closing(http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"))) as connection:
+                connection.request("POST", path, json.dumps(body), {"Authorization": f"Bearer {token}"})
+                assert connection.getresponse().status == expected["status"]
+
+    entries = [json.loads(line) for line in log_path.read_text().splitlines()]
+    entries = [entry for entry in entries if entry["route"] != "get_cluster"]
+    assert [entry["uri"] for entry in entries] == [path for path, *_ in cases]
+    for entry, (*_, expected) in zip(entries, cases, strict=True):
+        assert expected.items() <= entry.items()

@@ -188,13 +188,33 @@ def test_unsampled_trace_has_no_span_on_any_node(cluster, collector):
     assert [span for span in collector.spans if span.trace_id == unsampled_id] == []
 
 
-@pytest.mark.parametrize("traceparent", [None, "text", f"00-{'0' * 32}-{CALLER_SPAN_ID}-01", "00-\xe9-1-01"])
+@pytest.mark.parametrize(
+    "traceparent",
+    [
+        None,
+        "text",
+        f"00-{'0' * 32}-{CALLER_SPAN_ID}-01",
+        "00-\xe9-1-01",
+        f"0-{'1' * 32}-{CALLER_SPAN_ID}-01",
+        f"00-abc-{CALLER_SPAN_ID}-01",
+        f"00-+{'2' * 31}-{CALLER_SPAN_ID}-01",
+        f"00-{'3' * 32}-def-01",
+        f"00-{'4' * 32}-{CALLER_SPAN_ID}-1",
+        f"00-{'5' * 32}-{CALLER_SPAN_ID}-01-",
+    ],
+)
 def test_request_without_a_valid_traceparent_starts_a_trace(cluster, collector, traceparent):
     status, headers = send_request(cluster.urls[0], "GET", "no-such-route/secret", None, traceparent)
     [span] = collector.wait_for_spans(headers["Lantern-Trace-Id"], 1)
     assert (status, span.attributes[STATUS_KEY], span.parent_id) == (404, 404, "")
     assert int(span.trace_id, 16) != 0
     assert "secret" not in repr(span)
+
+
+def test_traceparent_of_a_later_version_is_continued(cluster):
+    trace_id = uuid.uuid4().hex
+    _, headers = send_request(cluster.urls[0], "GET", "tenants", None, f"01-{trace_id}-{CALLER_SPAN_ID}-01-field")
+    assert headers["Lantern-Trace-Id"] == trace_id
 
 
 def test_request_that_waits_for_a_takeover_has_one_answered_span_on_each_node(collector, tmp_path, monkeypatch):

@@ -13,7 +13,7 @@ use std::{
 };
 
 use axum::http::request::Parts;
-use lantern_api::{TenantName, TenantOperation, abbreviate_text, format_time_ms};
+use lantern_api::{ApiError, TenantName, TenantOperation, abbreviate_text, format_time_ms};
 use lantern_node::NodeRequest;
 use serde::Serialize;
 use serde_json::Value;
@@ -144,6 +144,13 @@ impl<'a> AuditEntry<'a> {
             TenantOperation::Purge => self.route = "purge",
             TenantOperation::CopyFrom { .. } => self.target = Some(request.tenant.clone()),
             _ => {}
+        }
+    }
+
+    /// Takes the tenant from `error` if the path has none, as in a search of several tenants.
+    pub fn record_error(&mut self, error: &ApiError) {
+        if self.tenant.is_none() {
+            self.tenant = error.details.get("tenant").and_then(Value::as_str).map(str::to_owned);
         }
     }
 

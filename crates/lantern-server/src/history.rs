@@ -22,7 +22,7 @@ const MAX_BODY_BYTES: usize = 4096;
 const LONG_POLL_MARGIN: Duration = Duration::from_secs(1);
 
 /// Moves query parameters into the body, tells a purge from a compaction, and addresses a copy to
-/// its target.
+/// its target. The caller must authorize that target.
 pub(crate) fn adapt_request(
     request: &mut NodeRequest,
     uri: &Uri,
@@ -38,7 +38,6 @@ pub(crate) fn adapt_request(
         }
         TenantOperation::CopyFrom { .. } => {
             request.tenant = parse_body::<CopyRequest>(&request.body)?.target;
-            claims.authorize(Scope::Admin, Some(&request.tenant))?;
         }
         _ => return Ok(()),
     }

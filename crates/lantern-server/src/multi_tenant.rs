@@ -67,9 +67,10 @@ fn authorize_search(claims: &Claims, body: &[u8]) -> Result<MultiTenantSearch, A
     };
     let search = MultiTenantSearch::parse(body, claims.encode_filter().as_deref())?;
     for tenant in &search.request.tenants {
-        claims.authorize(scope, Some(&tenant.name))?;
+        let name_tenant = |error: ApiError| error.with_detail("tenant", tenant.name.as_str());
+        claims.authorize(scope, Some(&tenant.name)).map_err(name_tenant)?;
         if scope == Scope::Query {
-            check_permission_filter(tenant.filter.as_ref())?;
+            check_permission_filter(tenant.filter.as_ref()).map_err(name_tenant)?;
         }
     }
     Ok(search)

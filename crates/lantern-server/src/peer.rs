@@ -34,12 +34,14 @@ use parking_lot::Mutex;
 use crate::{
     ServerError, ServerState,
     arrival::{get_arrival_time, track_message_stream},
+    audit_log::AuditEntry,
     body::{attach_body, discard_body, read_body},
     credentials::Credentials,
     message_stream::{MAX_PAYLOAD_BYTES, StreamClient, serve_stream},
     peer_connections::PeerConnections,
     peer_secret::PeerSecret,
     reply::{convert_error, create_response, format_error_chain},
+    route_table::Route,
     tls,
 };
 
@@ -58,7 +60,12 @@ pub(crate) async fn handle_peer_request(state: &ServerState, request: Request) -
     let secret = request.headers().get(SECRET_HEADER).map_or(&[][..], HeaderValue::as_bytes);
     if !state.peer_secret.verify_secret(secret, request.headers().get(DATABASE_HEADER)).await {
         let message = "only nodes of this cluster may use this route";
-        return convert_error(ApiError::new(ErrorCode::Unauthenticated, message));
+        let error = ApiError::new(ErrorCode::Unauthenticated, message);
+        let (request, _) = request.into_parts();
+        if let Some(entry) = AuditEntry::start(state, Route::Peer, &request, rand::random()) {
+            entry.finish(error.code.get_http_status());
+        }
+        return convert_error(error);
     }
     let (request, mut body) = request.into_parts();
     if request.headers.contains_key(STREAM_HEADER) {

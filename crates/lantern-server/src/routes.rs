@@ -115,7 +115,10 @@ async fn handle_request(state: &Arc<ServerState>, route: Route, request: Request
     if audit_entry.is_none() && matches!(status, 401 | 403) {
         audit_entry = start_audit_entry(&request);
     }
-    if let Some(audit_entry) = audit_entry {
+    if let Some(mut audit_entry) = audit_entry {
+        if let Err(error) = &result {
+            audit_entry.record_error(error);
+        }
         audit_entry.finish(status);
     }
     let mut response = match result {
@@ -200,6 +203,9 @@ async fn execute_route(
             adapt_request(&mut request, &head.uri, &claims)?;
             if let Some(audit_entry) = audit_entry {
                 audit_entry.record_request(&request);
+            }
+            if let TenantOperation::CopyFrom { .. } = request.operation {
+                claims.authorize(Scope::Admin, Some(&request.tenant))?;
             }
             let mut restricted_query = None;
             if is_restricted {

@@ -57,6 +57,21 @@ pub(crate) fn find_sampled_span_id(request: &Parts) -> Option<u64> {
     request.extensions.get::<SampledSpanId>().map(|id| id.0)
 }
 
+/// Checks that there is one `traceparent`, whose first four fields have the digits of W3C Trace Context.
+/// The propagator parses them as numbers, so it also accepts other lengths and a plus sign.
+fn has_well_formed_traceparent(request: &Parts) -> bool {
+    let mut values = request.headers.get_all("traceparent").into_iter();
+    let (Some(value), None) = (values.next(), values.next()) else { return false };
+    let mut fields = value.as_bytes().split(|byte| *byte == b'-');
+    let has_valid_lengths = [2, 32, 16, 2].into_iter().all(|length| {
+        (fields.next()).is_some_and(|field| {
+            field.len() == length && field.iter().all(|byte| b"0123456789abcdef".contains(byte))
+        })
+    });
+    // Only a later version may have more fields.
+    has_valid_lengths && (fields.next().is_none() || !value.as_bytes().starts_with(b"00"))
+}
+
 impl Tracer {
     /// Starts the exporter's threads without contacting `endpoint`.
     pub(crate) fn start(endpoint: &str, advertise_url: &str) -> Result<Self, ServerError> {
@@ -100,7 +115,10 @@ impl Tracer {
         if matches!(route, Route::Metrics | Route::Console(_)) {
             return None;
         }
-        let parent = TraceContextPropagator::new().extract(&HeaderExtractor(&request.headers));
+        let parent = match has_well_formed_traceparent(request) {
+            true => TraceContextPropagator::new().extract(&HeaderExtractor(&request.headers)),
+            false => Context::new(),
+        };
         let mut span = self.start_server_span(route.get_name(), &parent);
         if span.0.span_context().is_sampled() {
             request.extensions.insert(SampledSpanId(span.get_id()));
