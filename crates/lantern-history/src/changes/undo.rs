@@ -128,8 +128,8 @@ async fn undo_records(
         undo.add_rows(snapshot, ids).await?;
         undo.check_size(undo.byte_count)?;
     }
-    for (selector, targets) in writes.edges {
-        undo.add_edges(snapshot, selector, targets).await?;
+    for selector in writes.edges.keys() {
+        undo.add_edges(snapshot, &writes, selector).await?;
         yield_if_due().await;
     }
     Ok(())
@@ -203,6 +203,20 @@ impl WriteSet {
         let written_target = target.take_if(|_| source.is_some());
         self.edges.entry([source, label, target]).or_default().insert(written_target);
     }
+
+    /// Returns the last selector whose writes cover `edge`. Several do if both of its rows were deleted.
+    fn find_last_selector(&self, edge: &Edge) -> Option<&EdgeSelector> {
+        let [sources, labels, targets] =
+            [&edge.source, &edge.label, &edge.target].map(|name| [None, Some(name.clone())]);
+        let ends = [[&sources[1], &None], [&None, &targets[1]], [&None, &None]];
+        let selectors = ends.into_iter().flat_map(|[source, target]| {
+            labels.iter().map(|label| [source.clone(), label.clone(), target.clone()])
+        });
+        (selectors.filter_map(|selector| self.edges.get_key_value(&selector)))
+            .filter(|(_, written)| targets.iter().any(|target| written.contains(target)))
+            .map(|(selector, _)| selector)
+            .max()
+    }
 }
 
 impl UndoEffects {
@@ -247,13 +261,15 @@ impl UndoEffects {
         Ok(())
     }
 
-    /// Deletes the edges of `selector` to `targets`, and puts those of them that `snapshot` has.
+    /// Deletes the written edges of `selector`. Puts those of them that `snapshot` has, unless a later
+    /// selector of `writes` deletes and puts them, so that each edge is put once.
     async fn add_edges(
         &mut self,
         snapshot: &Snapshot,
-        selector: EdgeSelector,
-        targets: BTreeSet<Option<CompactString>>,
+        writes: &WriteSet,
+        selector: &EdgeSelector,
     ) -> Result<()> {
+        let targets = &writes.edges[selector];
         let has_all_targets = targets.contains(&None);
         for written_target in targets.iter().take(if has_all_targets { 1 } else { usize::MAX }) {
             let [source, label, target] = selector.clone();
@@ -276,7 +292,7 @@ impl UndoEffects {
             last_edge =
                 edges.last().filter(|_| EDGE_BATCH_SIZE.is_reached_by(edges.len())).cloned();
             for edge in edges {
-                if has_all_targets || targets.contains(&Some(edge.target.clone())) {
+                if writes.find_last_selector(&edge) == Some(selector) {
                     self.add_effect(Effect::PutEdge(edge))?;
                 }
             }
