@@ -10,7 +10,8 @@ use crate::{Epoch, TenantName};
 pub struct ClusterStatus {
     /// The URL of the node that answered.
     pub reporter: String,
-    /// The reporter's Unix time, in milliseconds.
+    /// The reporter's Unix time, in milliseconds. For all times of the status, a node whose clock
+    /// is in `clock_offsets` uses the bucket's.
     pub reported_at_ms: u64,
     pub verdict: Verdict,
     /// Risks that do not affect the verdict yet, each as a sentence for an operator.
@@ -103,6 +104,9 @@ pub struct EvictedNode {
     pub url: String,
     /// A Unix time in milliseconds.
     pub failed_at_ms: u64,
+    /// Its `--zone`, if it had one.
+    #[serde(default)]
+    pub zone: Option<String>,
 }
 
 /// A node that has handed its tenants over and left.
@@ -111,6 +115,9 @@ pub struct StoppedNode {
     pub url: String,
     /// A Unix time in milliseconds.
     pub stopped_at_ms: u64,
+    /// Its `--zone`, if it had one.
+    #[serde(default, with = "crate::tagged_only")]
+    pub zone: Option<String>,
 }
 
 /// The requests that one quota of one tenant refuses.

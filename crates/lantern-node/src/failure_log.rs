@@ -10,6 +10,7 @@ use std::{
 use lantern_api::{
     ClusterStatus, FailureCause, FailureStatus, NodeState, StoppedNode, TakeoverStatus, TenantName,
 };
+use lantern_bucket::Bucket;
 use lantern_cluster::{Cluster, ClusterView, Health, MemberView, NodeId};
 use lantern_runtime::Runtime;
 use parking_lot::{Mutex, MutexGuard};
@@ -53,6 +54,8 @@ struct FailureRecord {
     detected_at_ms: u64,
     /// Empty until [`FailureRecords::join_records`].
     takeovers: Vec<TakeoverStatus>,
+    #[serde(default, with = "lantern_api::tagged_only")]
+    zone: Option<String>,
 }
 
 impl FailureRecord {
@@ -75,6 +78,12 @@ impl MemberEvents {
     pub fn has_failure(&self) -> bool {
         !self.failures.is_empty()
     }
+
+    /// Returns the zone of each failure and then of each stop, which the positional encoding omits.
+    pub fn iterate_zones(&mut self) -> impl Iterator<Item = &mut Option<String>> {
+        let failure_zones = self.failures.iter_mut().map(|failure| &mut failure.zone);
+        failure_zones.chain(self.stops.iter_mut().map(|stop| &mut stop.zone))
+    }
 }
 
 /// The failures that nodes have observed and the takeovers that they have made.
@@ -91,6 +100,18 @@ impl FailureRecords {
         self.failures.extend(other.failures);
         self.takeovers.extend(other.takeovers);
         self.stops.extend(other.stops);
+    }
+
+    /// Returns the zone in the latest record of `url` that has one. Those of release 0.4.0 have none.
+    pub fn find_zone(&self, url: &str) -> Option<String> {
+        let failures = self
+            .failures
+            .iter()
+            .map(|failure| (failure.detected_at_ms, &failure.node, &failure.zone));
+        let stops = self.stops.iter().map(|stop| (stop.stopped_at_ms, &stop.url, &stop.zone));
+        let records =
+            failures.chain(stops).filter(|(_, node, zone)| *node == url && zone.is_some());
+        records.max()?.2.clone()
     }
 
     /// Returns the last time at which a node ran whose records are missing, other than `failed_id`.
@@ -115,7 +136,7 @@ impl FailureRecords {
     }
 
     /// Returns each failure once, newest first, with its takeovers and their outages.
-    pub fn join_records(mut self, status: &ClusterStatus) -> Vec<FailureStatus> {
+    pub fn join_records(&mut self, status: &ClusterStatus) -> Vec<FailureStatus> {
         let mut failures = Vec::<FailureRecord>::new();
         self.failures.make_contiguous().sort_by_key(|failure| failure.detected_at_ms);
         for observed in &self.failures {
@@ -143,6 +164,7 @@ impl FailureRecords {
                     started_at_ms: start_ms,
                     detected_at_ms: start_ms,
                     takeovers: Vec::new(),
+                    zone: None,
                 });
                 failures.len() - 1
             });
@@ -162,6 +184,7 @@ impl FailureRecords {
                 started_at_ms,
                 detected_at_ms,
                 mut takeovers,
+                ..
             } = failure;
             takeovers.sort_by_key(|takeover| Reverse(takeover.outage_ms));
             let is_partial = cause == FailureCause::Unknown
@@ -192,14 +215,20 @@ pub(crate) fn has_stopped(member: &MemberView, view: &ClusterView) -> bool {
 /// One node's records, newest first.
 pub(crate) struct FailureLog {
     runtime: Runtime,
+    bucket: Bucket,
     records: Mutex<FailureRecords>,
     /// For each tenant whose latest acquisitions have all failed, the start of the first.
     first_attempt_times: Mutex<BTreeMap<TenantName, Duration>>,
 }
 
 impl FailureLog {
-    pub fn new(runtime: Runtime) -> Arc<Self> {
-        Arc::new(Self { runtime, records: Mutex::default(), first_attempt_times: Mutex::default() })
+    pub fn new(runtime: Runtime, bucket: Bucket) -> Arc<Self> {
+        Arc::new(Self {
+            runtime,
+            bucket,
+            records: Mutex::default(),
+            first_attempt_times: Mutex::default(),
+        })
     }
 
     /// Records every other member that fails or stops.
@@ -227,7 +256,8 @@ impl FailureLog {
         let (url, stopped_at_ms) = (member.peer.address.to_string(), self.get_unix_time_ms());
         let stops = &mut self.records.lock().stops;
         stops.truncate(MAX_STOP_COUNT - 1);
-        stops.push_front(StoppedNode { url, stopped_at_ms });
+        let zone = member.zone.as_deref().map(str::to_owned);
+        stops.push_front(StoppedNode { url, stopped_at_ms, zone });
     }
 
     fn record_failure(&self, member: &MemberView) {
@@ -250,6 +280,7 @@ impl FailureLog {
             started_at_ms: detected_at_ms.saturating_sub(duration.as_millis() as u64),
             detected_at_ms,
             takeovers: Vec::new(),
+            zone: member.zone.as_deref().map(str::to_owned),
         });
     }
 
@@ -307,7 +338,10 @@ impl FailureLog {
         stops.truncate(MAX_STOP_COUNT);
     }
 
-    fn get_unix_time_ms(&self) -> u64 {
-        self.runtime.get_unix_time().as_millis() as u64
+    /// Returns the time for the status, which compares the records of several nodes. It is the
+    /// bucket's time if the wall clock differs from that.
+    pub fn get_unix_time_ms(&self) -> u64 {
+        let store_time = self.bucket.get_clock().map(|clock| clock.get_store_time());
+        store_time.unwrap_or_else(|| self.runtime.get_unix_time()).as_millis() as u64
     }
 }

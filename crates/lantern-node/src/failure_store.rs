@@ -45,14 +45,16 @@ async fn load_events(context: &NodeContext) -> Result<Option<Etag>, BucketError>
 
 async fn store_events(context: &NodeContext) -> Result<CasOutcome, BucketError> {
     let etag = load_events(context).await?;
-    let bytes = encode_events(&context.failures.get_member_events(), context.runtime.random_u64());
+    let bytes = encode_events(context.failures.get_member_events(), context.runtime.random_u64());
     let bucket = context.cache.get_bucket();
     bucket.compare_and_swap(FAILURES_KEY, etag.as_ref(), bytes.into(), Priority::Checkpoint).await
 }
 
-fn encode_events(events: &MemberEvents, nonce: u64) -> Vec<u8> {
-    let mut bytes =
-        postcard::to_extend(&(nonce, events), HEADER.to_vec()).expect("a Vec accepts every write");
+/// The zones follow the events, where release 0.4.0 ignores them.
+fn encode_events(mut events: MemberEvents, nonce: u64) -> Vec<u8> {
+    let zones = Vec::from_iter(events.iterate_zones().map(Option::take));
+    let mut bytes = postcard::to_extend(&(nonce, events, zones), HEADER.to_vec())
+        .expect("a Vec accepts every write");
     bytes.extend(compute_checksum(&bytes));
     bytes
 }
@@ -60,7 +62,11 @@ fn encode_events(events: &MemberEvents, nonce: u64) -> Vec<u8> {
 fn decode_events(bytes: &[u8]) -> Option<MemberEvents> {
     let (content, checksum) = bytes.split_last_chunk()?;
     let fields = content.strip_prefix(HEADER).filter(|_| *checksum == compute_checksum(content))?;
-    postcard::from_bytes::<(u64, _)>(fields).ok().map(|(_nonce, events)| events)
+    let ((_nonce, mut events), suffix) =
+        postcard::take_from_bytes::<(u64, MemberEvents)>(fields).ok()?;
+    let stored_zones: Vec<Option<String>> = postcard::from_bytes(suffix).unwrap_or_default();
+    events.iterate_zones().zip(stored_zones).for_each(|(zone, stored_zone)| *zone = stored_zone);
+    Some(events)
 }
 
 fn compute_checksum(bytes: &[u8]) -> [u8; 8] {

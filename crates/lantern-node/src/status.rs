@@ -3,12 +3,7 @@
 mod verdict;
 mod zone_capacity;
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -77,7 +72,7 @@ impl Node {
         let reports = join_all(view.members.iter().map(|member| self.fetch_report(member))).await;
         let mut status = ClusterStatus {
             reporter: self.0.context.get_local().address.to_string(),
-            reported_at_ms: self.0.context.runtime.get_unix_time().as_millis() as u64,
+            reported_at_ms: self.0.context.failures.get_unix_time_ms(),
             write_version: view.write_version,
             orphaned_stream_count: view.orphaned_streams.len() as u64,
             ..ClusterStatus::default()
@@ -119,9 +114,8 @@ impl Node {
         status.unavailable_tenants.truncate(MAX_UNAVAILABLE_TENANT_COUNT);
         status.traffic = traffic.compute_status();
         status.quota_refusals = traffic.list_quota_refusals();
-        let stops = failures.stops.clone();
         status.failures = failures.join_records(&status);
-        add_former_members(&mut status, &stops);
+        add_former_members(&mut status, &failures);
         status.recent_takeovers =
             status.failures.iter().flat_map(|failure| failure.takeovers.clone()).collect();
         status.recent_takeovers.sort_by_key(|takeover| Reverse(takeover.finished_at_ms));
@@ -210,20 +204,20 @@ impl Node {
 }
 
 /// Lists each URL without a member as evicted or as stopped, whichever happened last.
-fn add_former_members(status: &mut ClusterStatus, stops: &VecDeque<StoppedNode>) {
+fn add_former_members(status: &mut ClusterStatus, records: &FailureRecords) {
     let failures = status.failures.iter().filter(|failure| failure.cause != FailureCause::Unknown);
     let mut events: Vec<_> = (failures.map(|failure| (failure.started_at_ms, &failure.node, true)))
-        .chain(stops.iter().map(|stop| (stop.stopped_at_ms, &stop.url, false)))
+        .chain(records.stops.iter().map(|stop| (stop.stopped_at_ms, &stop.url, false)))
         .collect();
     events.sort();
     let mut listed_urls: BTreeSet<_> = status.nodes.iter().map(|node| &node.url).collect();
     for (time_ms, url, has_failed) in
         events.into_iter().rev().filter(|(_, url, _)| listed_urls.insert(url))
     {
-        let url = url.clone();
+        let (url, zone) = (url.clone(), records.find_zone(url));
         match has_failed {
-            true => status.evicted_nodes.push(EvictedNode { url, failed_at_ms: time_ms }),
-            false => status.stopped_nodes.push(StoppedNode { url, stopped_at_ms: time_ms }),
+            true => status.evicted_nodes.push(EvictedNode { url, failed_at_ms: time_ms, zone }),
+            false => status.stopped_nodes.push(StoppedNode { url, stopped_at_ms: time_ms, zone }),
         }
     }
 }

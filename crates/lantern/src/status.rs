@@ -52,10 +52,13 @@ fn print_tables(status: &ClusterStatus) -> io::Result<()> {
         writeln!(io::stdout(), "These figures are partial: not every node has answered.")?;
     }
     writeln!(io::stdout())?;
-    let evicted_rows =
-        status.evicted_nodes.iter().map(|node| vec![node.url.clone(), "failed".to_owned()]);
-    let stopped_rows =
-        status.stopped_nodes.iter().map(|node| vec![node.url.clone(), "stopped".to_owned()]);
+    let format_former_node = |url: &str, state, zone: Option<&str>| {
+        Vec::from([url, state, zone.unwrap_or("-")].map(str::to_owned))
+    };
+    let evicted_rows = (status.evicted_nodes.iter())
+        .map(|node| format_former_node(&node.url, "failed", node.zone.as_deref()));
+    let stopped_rows = (status.stopped_nodes.iter())
+        .map(|node| format_former_node(&node.url, "stopped", node.zone.as_deref()));
     print_table(
         [
             "node",

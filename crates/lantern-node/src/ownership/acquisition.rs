@@ -339,7 +339,7 @@ impl Ownership {
                 from: previous_owner.address.to_string(),
                 to: self.context.get_local().address.to_string(),
                 epoch: log.get_epoch(),
-                finished_at_ms: runtime.get_unix_time().as_millis() as u64,
+                finished_at_ms: self.context.failures.get_unix_time_ms(),
                 record_count,
                 claim_ms: claim_end,
                 recover_ms: recovery_end - claim_end,

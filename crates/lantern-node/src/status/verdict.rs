@@ -120,8 +120,8 @@ fn find_degradation(status: &ClusterStatus, reporter: ReporterState) -> Option<S
         .or_else(find_errors)
         .or_else(find_overload)
         .or_else(find_slow_requests)
-        .or_else(|| find_clock_difference(status))
         .or_else(find_eviction)
+        .or_else(|| find_clock_difference(status))
 }
 
 fn find_clock_difference(status: &ClusterStatus) -> Option<String> {

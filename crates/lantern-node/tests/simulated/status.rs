@@ -252,3 +252,48 @@ async fn drained_node_reports_a_healthy_cluster_until_it_exits() {
     }
     assert_eq!(get_status(&cluster).await.nodes.len(), 2);
 }
+
+#[lantern_virtual_time::test]
+async fn wrong_clock_changes_neither_the_verdict_nor_the_record_of_a_failure() {
+    for offset_seconds in [-900, -90, 90, 900] {
+        let mut cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
+        cluster.has_date_header = true;
+        cluster.start_nodes([0]).await;
+        cluster.create_tenant(0, "notes").await;
+        cluster.start_nodes(1..3).await;
+        let seconds = cluster.runtime.get_unix_time().as_secs().strict_add_signed(offset_seconds);
+        cluster.get_node(2).process.set_unix_time(Duration::from_secs(seconds));
+        sleep_seconds(10).await;
+        cluster.kill_node(0);
+        assert_eq!(cluster.commit_row(1, "notes", "a").await.status, 200);
+        sleep_seconds(30).await;
+        for index in [1, 2] {
+            let status = cluster.get_node(index).node.get_cluster_status().await;
+            assert_eq!(status.clock_offsets.len(), 1);
+            let expected_reason = format!("Node {} has failed", get_address(0));
+            assert!(status.verdict.reason.starts_with(&expected_reason), "{:?}", status.verdict);
+            let [failure] = &status.failures[..] else { panic!("{:?}", status.failures) };
+            assert!((30_000..45_000).contains(&(status.reported_at_ms - failure.started_at_ms)));
+            assert!(failure.takeovers.iter().all(|takeover| takeover.outage_ms < 10_000));
+        }
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn former_members_keep_their_zones_after_all_witnesses_have_restarted() {
+    let mut cluster = TestCluster::start(0, create_options(Layout::Shared)).await;
+    for (index, zone) in ["a", "b", "c"].into_iter().enumerate() {
+        cluster.options.cluster.zone = Some(zone.into());
+        cluster.start_nodes([index]).await;
+    }
+    cluster.drain_and_stop_node(2).await;
+    cluster.kill_node(0);
+    for _ in 0..2 {
+        sleep_seconds(30).await;
+        let status = get_status(&cluster).await;
+        assert_eq!(status.evicted_nodes[0].zone.as_deref(), Some("a"));
+        assert_eq!(status.stopped_nodes[0].zone.as_deref(), Some("c"));
+        cluster.kill_node(1);
+        cluster.start_nodes([1]).await;
+    }
+}
