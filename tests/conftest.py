@@ -18,18 +18,19 @@ http {
     access_log access.log;
     client_body_temp_path body; proxy_temp_path proxy;
     fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
+    %s
     server { listen %s; %s location / { proxy_pass %s; } }
 }
 """
 
 
 @contextlib.contextmanager
-def start_nginx(tmp_path, target_url, listen_options="", directives=""):
+def start_nginx(tmp_path, target_url, listen_options="", directives="", upstream=""):
     command = [find_program("nginx"), "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"]
     with socket.create_server(("127.0.0.1", 0)) as listener:
         listener.setblocking(False)
         address = f"127.0.0.1:{listener.getsockname()[1]}"
-        values = getpass.getuser(), f"{address} {listen_options}", directives, target_url
+        values = getpass.getuser(), upstream, f"{address} {listen_options}", directives, target_url
         (tmp_path / "nginx.conf").write_text(CONFIGURATION % values)
         # nginx inherits the listening sockets that this variable names.
         environment = {"NGINX": f"{listener.fileno()};"}

@@ -1,4 +1,4 @@
-"""Drives the web console in Chromium, which is LANTERN_CHROMIUM or `chromium` on PATH."""
+"""Drives the web console in Chromium."""
 
 import concurrent.futures
 import contextlib
@@ -12,48 +12,14 @@ import time
 import urllib.request
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
+from console_browser import get_host, get_node_rows, get_section, get_statistic
 from lantern_client import Client, LanternError, Transaction
 from local_cluster import EXECUTABLE, TIMEOUT_SECONDS, create_credentials, run_lantern, start_cluster
-from programs import find_program
 
-BROWSER_FLAGS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 MARKUP = "<img src=x onerror=\"document.title='injected'\"><b>bold</b>"
 POSITIVE_NUMBER = re.compile("[1-9]")
-
-expect.set_options(timeout=1000 * TIMEOUT_SECONDS)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    executable = os.environ.get("LANTERN_CHROMIUM") or find_program("chromium")
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable, args=BROWSER_FLAGS)
-
-
-def has_own_origin(request):
-    return request.is_navigation_request() or request.url.split("/")[2] == request.frame.url.split("/")[2]
-
-
-@pytest.fixture
-def open_console(browser):
-    """Opens a console, and finally checks that it raised no exception and sent no request to another origin."""
-    problems = []
-
-    def open_console(url, fragment=""):
-        page = browser.new_page()
-        page.set_default_timeout(1000 * TIMEOUT_SECONDS)
-        page.on("pageerror", lambda error: problems.append(error))
-        page.on("console", lambda message: "Content Security Policy" in message.text and problems.append(message.text))
-        page.on("request", lambda request: has_own_origin(request) or problems.append(request.url))
-        page.goto(f"{url}/console{fragment}")
-        return page
-
-    yield open_console
-    for context in browser.contexts:
-        context.close()
-    assert problems == []
 
 
 @pytest.fixture
@@ -105,22 +71,6 @@ def send_load(url, tenant_name, timeout=TIMEOUT_SECONDS):
         finally:
             is_stopped.set()
             future.result()
-
-
-def get_host(url):
-    return url.removeprefix("http://")
-
-
-def get_section(page, name):
-    return page.get_by_role("region", name=name, exact=True)
-
-
-def get_statistic(page, name):
-    return page.get_by_role("group", name=name, exact=True)
-
-
-def get_node_rows(page, text):
-    return get_section(page, "Nodes").locator("tbody tr", has_text=text)
 
 
 def run_shown_command(section):
@@ -642,3 +592,50 @@ def test_token_for_one_tenant_opens_that_tenant(open_console, secured_cluster):
     expect(page.get_by_role("heading", level=1)).to_have_text("notes")
     expect(page.get_by_role("alert")).to_have_count(0)
     expect(page.get_by_role("link", name="Cluster")).to_have_count(0)
+
+
+@pytest.mark.parametrize("flags", [["--scopes=query", '--filter={"owner": "é?>~"}'], ["--scopes=write,admin"]])
+def test_token_that_can_open_no_page_is_refused_at_sign_in(open_console, secured_cluster, flags):
+    url, key_path, _ = secured_cluster
+    page = open_console(url, "#/tenants/notes")
+    sign_in(page, run_lantern("token", "create", "--auth-keys", key_path, "--tenants=notes", *flags))
+    expect(page.get_by_role("alert")).to_contain_text("needs a token with the scope read")
+    expect(page.get_by_label("Token")).to_be_visible()
+
+
+def test_rollback_counts_each_restored_edge_once(open_console, cluster, tenant):
+    tenant.put_schema()
+    tenant.put_settings({"retention_seconds": 3600})
+    transaction = Transaction()
+    for source in range(8):
+        transaction.upsert(str(source), {})
+        for target in range(source):
+            transaction.upsert_edge(str(source), "cites", str(target))
+    position = tenant.commit(transaction)["position"]
+    tenant.commit(Transaction().upsert_edge("1", "cites", "0", {"page": 1}))
+    tenant.commit(Transaction().delete_where({"$id": {"$ne": "7"}}))
+    tenant.restore(position=position)
+    page = open_console(cluster.urls[0], f"#/tenants/{tenant.name}/changes")
+    expect(get_change_rows(page).first).to_contain_text("7 rows upserted28 edges upserted")
+
+
+def test_idle_tenant_uses_0_percent_of_its_rate_quota(open_console, cluster, papers):
+    papers.put_settings({"quotas": {"commits_per_second": 100}})
+    page = open_console(cluster.urls[0], f"#/tenants/{papers.name}")
+    expect(get_section(page, "Quotas").locator("td:last-child").first).to_have_text("0%")
+
+
+def test_tenant_list_shows_the_type_of_each_vector_field(open_console, cluster, tenant):
+    field = {"dimensions": 2, "metric": "cosine"}
+    tenant.put_schema({"vectors": {"a": field | {"type": "f16"}, "b": field}})
+    page = open_console(cluster.urls[0], f"#/tenants?search={tenant.name}")
+    expect(page.get_by_role("table")).to_contain_text("a · 2 · f16 · cosineb · 2 · f32 · cosine")
+
+
+def test_search_highlights_nested_fields_and_arrays(open_console, cluster, tenant):
+    tenant.put_schema({"text": {"authors.name": {}, "tags": {}}})
+    authors = [{"name": '🔥 "Ann"', "note": "zebra"}, {"name": ["Bob", "A Zebra\n"]}]
+    tenant.commit(Transaction().upsert("a", {"authors": authors, "tags": ["", "old", "ZEBRA herd"]}))
+    page = open_console(cluster.urls[0], f"#/tenants/{tenant.name}/rows?text=zebra")
+    expect(page.locator("mark")).to_have_text(["Zebra", "ZEBRA"])
+    assert json.loads(page.locator("dd").first.inner_text()) == authors

@@ -4,22 +4,39 @@ import { useQuery, type UseQueryOptions, type UseQueryResult } from "@tanstack/r
 
 import { openLink } from "../route";
 import { queryClient } from "../session/session";
-import { fetchJson, getTenantPath, isForbidden } from "./http";
-import type { DeletedTenant, TenantList } from "./types";
+import { fetchJson, fetchReply, getTenantPath, isForbidden } from "./http";
+import type { DeletedTenant, Tenant, TenantList, Usage } from "./types";
 
 export const TENANT_POLL_INTERVAL_MS = 2000;
+
+export interface TenantSummary {
+  usage: Usage;
+  /** Absent for a released tenant. */
+  tenant?: Tenant;
+}
 
 interface CompleteTenantList {
   names: string[];
   deletedTenants: DeletedTenant[];
 }
 
-export function defineTenantQuery<T>(tenant: string, suffix = "", isPolled = true): UseQueryOptions<T> {
+function defineTenantQuery<T>(tenant: string, suffix = "", isPolled = true): UseQueryOptions<T> {
   return {
     queryKey: ["tenant", tenant, suffix],
     queryFn: ({ signal }) => fetchJson<T>(getTenantPath(tenant, suffix), signal),
     refetchInterval: ({ state }) => isPolled && !isForbidden(state.error) && TENANT_POLL_INTERVAL_MS,
     refetchOnWindowFocus: isPolled,
+  };
+}
+
+/** Describing a released tenant would open it, whereas reading its usage does not. */
+export function defineSummaryQuery(name: string): UseQueryOptions<TenantSummary> {
+  return {
+    ...defineTenantQuery<TenantSummary>(name, "summary"),
+    queryFn: async ({ signal }) => {
+      const { value: usage, hasOwner } = await fetchReply<Usage>(getTenantPath(name, "/usage"), signal);
+      return { usage, tenant: hasOwner ? await fetchJson<Tenant>(getTenantPath(name), signal) : undefined };
+    },
   };
 }
 

@@ -24,9 +24,19 @@ export class ApiError extends Error {
   }
 }
 
-/** Sends a GET, or a POST of `body`. A 401 ends the session, with the server's reason. */
+interface Reply<T> {
+  value: T;
+  /** Whether the tenant's owner has answered. A released tenant has none. */
+  hasOwner: boolean;
+}
+
 export async function fetchJson<T>(path: string, signal: AbortSignal, body?: string): Promise<T> {
-  const startRequest = (): Promise<T> => sendRequest(path, signal, body);
+  return (await fetchReply<T>(path, signal, body)).value;
+}
+
+/** Sends a GET, or a POST of `body`. A 401 ends the session, with the server's reason. */
+export async function fetchReply<T>(path: string, signal: AbortSignal, body?: string): Promise<Reply<T>> {
+  const startRequest = (): Promise<Reply<T>> => sendRequest(path, signal, body);
   for (let attemptCount = 1; ; attemptCount++) {
     try {
       return await (path.startsWith("/v1/tenants") ? limitTenantRequests(startRequest) : startRequest());
@@ -37,7 +47,7 @@ export async function fetchJson<T>(path: string, signal: AbortSignal, body?: str
   }
 }
 
-async function sendRequest<T>(path: string, signal: AbortSignal, body?: string): Promise<T> {
+async function sendRequest<T>(path: string, signal: AbortSignal, body?: string): Promise<Reply<T>> {
   const token = getToken();
   let response, text;
   try {
@@ -51,7 +61,7 @@ async function sendRequest<T>(path: string, signal: AbortSignal, body?: string):
   } catch (cause) {
     throw new Error(`${location.host} does not answer.`, { cause });
   }
-  if (response.ok) return parseJson(text) as T;
+  if (response.ok) return { value: parseJson(text) as T, hasOwner: response.headers.has("Lantern-Owner") };
   // A proxy's error page is not JSON.
   const isJson = response.headers.get("Content-Type") === "application/json";
   const details = (isJson && JSON.parse(text).error) || {};

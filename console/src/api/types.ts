@@ -10,8 +10,8 @@ export interface ClusterStatus {
   warnings: string[];
   traffic: { window_seconds: number; commits: RequestStatistics; queries: RequestStatistics };
   nodes: NodeStatus[];
-  evicted_nodes: { url: string; failed_at_ms: number }[];
-  stopped_nodes: { url: string; stopped_at_ms: number }[];
+  evicted_nodes: { url: string; failed_at_ms: number; zone?: string | null }[];
+  stopped_nodes: { url: string; stopped_at_ms: number; zone?: string | null }[];
   failures: Failure[];
   quota_refusals: { tenant: string; quota: string; refusals_per_second: number }[];
   busiest_tenants: TenantStatus[];
@@ -82,7 +82,7 @@ export interface TenantStatus {
 }
 
 export interface Schema {
-  vectors: Record<string, { dimensions: number; metric: string }>;
+  vectors: Record<string, { dimensions: number; metric: string; type?: string }>;
   text: Record<string, JsonObject>;
 }
 

@@ -68,11 +68,12 @@ export function NodeTable({ cluster: { status, isStale } }: { cluster: Cluster }
     .map((row): NodeRow => (isStale ? { url: row.url, details: row.details, state: "unknown" } : row))
     .sort((left, right) => left.url.localeCompare(right.url, "en", { numeric: true }));
   const maxLoad = Math.max(1, ...rows.map(({ details }) => details?.load ?? 0));
-  const zones = new Map(status.nodes.map(({ url, zone }) => [url, zone]));
+  const nodes = [...status.nodes, ...status.evicted_nodes, ...status.stopped_nodes];
+  const zones = new Map(nodes.map(({ url, zone }) => [url, zone]));
   const zoneColumn: Column<NodeRow> = { title: "Zone", renderCell: ({ url }) => zones.get(url) ?? NO_VALUE };
   const columns: Column<NodeRow>[] = [
     { title: "Node", renderCell: ({ url }) => formatHost(url) },
-    ...(status.nodes.some(({ zone }) => zone) ? [zoneColumn] : []),
+    ...(nodes.some(({ zone }) => zone) ? [zoneColumn] : []),
     { title: "State", renderCell: renderState },
     defineColumn(
       "Relative load",

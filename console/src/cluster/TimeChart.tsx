@@ -2,7 +2,6 @@ import { useElementSize } from "@mantine/hooks";
 import { useEffect, useEffectEvent, useRef, type ReactNode } from "react";
 import uPlot from "uplot";
 
-import type { ClusterStatus } from "../api/types";
 import { NO_VALUE } from "../format";
 import type { Sample } from "./polling";
 
@@ -12,7 +11,7 @@ const AXIS_STYLE = { stroke: "#868e96", font: "11px system-ui", ticks: { show: f
 
 export interface ChartDefinition {
   formatValue: (value: number) => string;
-  series: { label: string; color: string; getValue: (traffic: ClusterStatus["traffic"]) => number | null }[];
+  series: { label: string; color: string; getValue: (sample: Sample) => number | null | undefined }[];
 }
 
 interface TimeChartProps {
@@ -34,9 +33,7 @@ export function TimeChart({ definition, samples, markerTimesMs }: TimeChartProps
     return () => chart.destroy();
   }, [definition]);
   useEffect(() => {
-    const columns = definition.series.map(({ getValue }) =>
-      samples.map(({ traffic }) => (traffic ? getValue(traffic) : null)),
-    );
+    const columns = definition.series.map(({ getValue }) => samples.map((sample) => getValue(sample) ?? null));
     chartRef.current?.setSize({ width, height: HEIGHT });
     chartRef.current?.setData([samples.map(({ timeMs }) => timeMs), ...columns]);
   }, [definition, samples, width]);

@@ -3,7 +3,7 @@ import type { ReactNode } from "react";
 import type { RequestStatistics } from "../api/types";
 import { Section, Statistic } from "../components/Section";
 import { formatCount, formatDuration, formatNumber, NO_VALUE } from "../format";
-import type { Cluster } from "./polling";
+import { sumSuccessRates, type Cluster } from "./polling";
 import { TimeChart, type ChartDefinition } from "./TimeChart";
 
 const [BLUE, TEAL, VIOLET, RED, ORANGE] = ["#228be6", "#12b886", "#7950f2", "#fa5252", "#fd7e14"];
@@ -12,8 +12,8 @@ function defineLatencyChart(kind: "commits" | "queries", color: string): ChartDe
   return {
     formatValue: formatDuration,
     series: [
-      { label: "p50", color, getValue: (traffic) => traffic[kind].p50_ms },
-      { label: "p99", color: VIOLET, getValue: (traffic) => traffic[kind].p99_ms },
+      { label: "p50", color, getValue: ({ traffic }) => traffic?.[kind].p50_ms },
+      { label: "p99", color: VIOLET, getValue: ({ traffic }) => traffic?.[kind].p99_ms },
     ],
   };
 }
@@ -22,8 +22,8 @@ const CHARTS: Record<string, ChartDefinition> = {
   "Successes per second": {
     formatValue: formatNumber,
     series: [
-      { label: "commits", color: BLUE, getValue: ({ commits }) => commits.successes_per_second },
-      { label: "queries", color: TEAL, getValue: ({ queries }) => queries.successes_per_second },
+      { label: "commits", color: BLUE, getValue: ({ successRates }) => successRates?.commits },
+      { label: "queries", color: TEAL, getValue: ({ successRates }) => successRates?.queries },
     ],
   },
   "Errors per second": {
@@ -32,12 +32,13 @@ const CHARTS: Record<string, ChartDefinition> = {
       {
         label: "failed",
         color: RED,
-        getValue: ({ commits, queries }) => commits.errors_per_second + queries.errors_per_second,
+        getValue: ({ traffic }) => traffic && traffic.commits.errors_per_second + traffic.queries.errors_per_second,
       },
       {
         label: "overloaded",
         color: ORANGE,
-        getValue: ({ commits, queries }) => commits.overloaded_per_second + queries.overloaded_per_second,
+        getValue: ({ traffic }) =>
+          traffic && traffic.commits.overloaded_per_second + traffic.queries.overloaded_per_second,
       },
     ],
   },
@@ -45,15 +46,16 @@ const CHARTS: Record<string, ChartDefinition> = {
   "Query latency": defineLatencyChart("queries", TEAL),
 };
 
-export function TrafficCharts({ cluster }: { cluster: Cluster }): ReactNode {
+export function TrafficCharts({ cluster: { status, samples, timeMs } }: { cluster: Cluster }): ReactNode {
+  const clockOffsetMs = timeMs - status.reported_at_ms;
   return (
     <div className="chart-grid">
       {Object.entries(CHARTS).map(([title, definition]) => (
         <Section key={title} title={title}>
           <TimeChart
             definition={definition}
-            samples={cluster.samples}
-            markerTimesMs={cluster.status.failures.map((failure) => failure.started_at_ms)}
+            samples={samples}
+            markerTimesMs={status.failures.map((failure) => failure.started_at_ms + clockOffsetMs)}
           />
         </Section>
       ))}
@@ -63,11 +65,12 @@ export function TrafficCharts({ cluster }: { cluster: Cluster }): ReactNode {
 
 export function TrafficSummary({ cluster: { status, dollarsPerHour } }: { cluster: Cluster }): ReactNode {
   const { commits, queries } = status.traffic;
+  const successRates = sumSuccessRates(status);
   const details = status.nodes.flatMap((node) => node.details ?? []);
   return (
     <div className="statistic-grid">
-      <RateStatistic title="Commits/s" requests={commits} />
-      <RateStatistic title="Queries/s" requests={queries} />
+      <RateStatistic title="Commits/s" requests={commits} rate={successRates.commits} />
+      <RateStatistic title="Queries/s" requests={queries} rate={successRates.queries} />
       <ErrorStatistic title="Commit errors" requests={commits} />
       <ErrorStatistic title="Query errors" requests={queries} />
       <Statistic title="Open tenants" note={`on ${formatCount(details.length, "node")}`}>
@@ -85,11 +88,11 @@ interface RequestsProps {
   requests: RequestStatistics;
 }
 
-function RateStatistic({ title, requests }: RequestsProps): ReactNode {
+function RateStatistic({ title, requests, rate }: RequestsProps & { rate: number }): ReactNode {
   const note = `p50 ${formatDuration(requests.p50_ms)} · p99 ${formatDuration(requests.p99_ms)}`;
   return (
     <Statistic title={title} note={note}>
-      {formatNumber(requests.successes_per_second)}
+      {formatNumber(rate)}
     </Statistic>
   );
 }

@@ -2,10 +2,9 @@ import { Alert, Button, Group } from "@mantine/core";
 import { CircleCheck, OctagonX, TriangleAlert, Unplug } from "lucide-react";
 import type { ReactNode } from "react";
 
-import type { ClusterStatus } from "../api/types";
 import { formatHost, formatTime } from "../format";
 import { useRoute } from "../route";
-import { useCluster } from "./polling";
+import { useCluster, type Cluster } from "./polling";
 
 const LEVEL_STYLES = {
   healthy: { title: "Healthy", color: "teal", icon: <CircleCheck /> },
@@ -16,7 +15,7 @@ const LEVEL_STYLES = {
 export function VerdictBanner({ showsHealthy }: { showsHealthy: boolean }): ReactNode {
   const cluster = useCluster();
   if (!cluster) return null;
-  if (cluster.isStale) return <StaleBanner status={cluster.status} />;
+  if (cluster.isStale) return <StaleBanner cluster={cluster} />;
   const { level, reason } = cluster.status.verdict;
   if (level === "healthy" && !showsHealthy) return null;
   return (
@@ -27,13 +26,13 @@ export function VerdictBanner({ showsHealthy }: { showsHealthy: boolean }): Reac
 }
 
 /** Nodes refuse requests from another origin, so the page links to them and cannot poll them. */
-function StaleBanner({ status }: { status: ClusterStatus }): ReactNode {
+function StaleBanner({ cluster: { status, timeMs } }: { cluster: Cluster }): ReactNode {
   const { fragment } = useRoute();
   const otherNodes = status.nodes.filter(({ url, state }) => url !== status.reporter && state === "healthy");
   return (
     <section aria-label="Verdict">
       <Alert title="Connection lost" color="gray.7" variant="filled" icon={<Unplug />}>
-        {location.host} does not answer. This page is stale: it was last updated on {formatTime(status.reported_at_ms)}.
+        {location.host} does not answer. This page is stale: it was last updated on {formatTime(timeMs)}.
         <Group gap="xs" mt="xs">
           {otherNodes.map(({ url }) => (
             <Button key={url} component="a" href={`${url}/console${fragment}`} size="xs" variant="white">

@@ -6,6 +6,7 @@ import { createContext, useContext, useMemo, useState } from "react";
 
 import { fetchJson, isForbidden } from "../api/http";
 import type { ClusterStatus } from "../api/types";
+import { requireReadScope } from "../session/session";
 
 export const HISTORY_MS = 300_000;
 const POLL_INTERVAL_MS = 1000;
@@ -15,13 +16,19 @@ const DOLLARS_PER_WRITE = 5e-6;
 const DOLLARS_PER_READ = 0.4e-6;
 
 export interface Sample {
+  /** By the browser's clock. Behind a load balancer, the clocks of two reporters can disagree. */
   timeMs: number;
   /** Absent for a gap between polls. */
   traffic?: ClusterStatus["traffic"];
+  successRates?: SuccessRates;
 }
+
+export type SuccessRates = Record<"commits" | "queries", number>;
 
 interface ClusterHistory {
   status: ClusterStatus;
+  /** When the browser requested `status`. Nodes report at once, but a reply can wait for a paused one. */
+  timeMs: number;
   samples: Sample[];
   dollarsPerHour?: number;
 }
@@ -42,6 +49,7 @@ export function useClusterPolling(): { cluster?: Cluster | null; error: Error | 
   const { data, dataUpdatedAt, error } = useQuery<ClusterHistory | null>({
     queryKey: ["cluster"],
     queryFn: async ({ client, queryKey, signal }) => {
+      const timeMs = Date.now();
       try {
         // During an upgrade, a load balancer may select a node that lacks these keys.
         const {
@@ -49,10 +57,11 @@ export function useClusterPolling(): { cluster?: Cluster | null; error: Error | 
           quota_refusals = [],
           ...status
         } = await fetchJson<ClusterStatus>("/v1/cluster", signal);
-        return extendHistory({ ...status, stopped_nodes, quota_refusals }, client.getQueryData(queryKey));
+        return extendHistory({ ...status, stopped_nodes, quota_refusals }, timeMs, client.getQueryData(queryKey));
       } catch (error) {
-        if (isForbidden(error)) return null;
-        throw error;
+        if (!isForbidden(error)) throw error;
+        requireReadScope();
+        return null;
       }
     },
     refetchInterval: ({ state }) => state.data !== null && POLL_INTERVAL_MS,
@@ -65,17 +74,21 @@ export function useClusterPolling(): { cluster?: Cluster | null; error: Error | 
   return { cluster: useMemo(() => data && { ...data, isStale }, [data, isStale]), error };
 }
 
-function extendHistory(status: ClusterStatus, previous?: ClusterHistory): ClusterHistory {
-  const sample = { timeMs: status.reported_at_ms, traffic: status.traffic };
-  if (!previous) return { status, samples: [sample] };
-  // Behind a load balancer, the clocks of two reporters can disagree.
-  const samples = previous.samples.filter(
-    ({ timeMs }) => timeMs < sample.timeMs && timeMs > sample.timeMs - HISTORY_MS,
-  );
-  const elapsedMs = status.reported_at_ms - previous.status.reported_at_ms;
-  if (elapsedMs > MAX_FRESH_AGE_MS) samples.push({ timeMs: sample.timeMs - 1 });
+/** Sums the owners' rates. `traffic` loses all requests that a failed node has forwarded in its last seconds. */
+export function sumSuccessRates({ nodes }: ClusterStatus): SuccessRates {
+  const sumRates = (kind: keyof SuccessRates): number =>
+    nodes.reduce((sum, { details }) => sum + (details?.[`${kind}_per_second`] ?? 0), 0);
+  return { commits: sumRates("commits"), queries: sumRates("queries") };
+}
+
+function extendHistory(status: ClusterStatus, timeMs: number, previous?: ClusterHistory): ClusterHistory {
+  const sample = { timeMs, traffic: status.traffic, successRates: sumSuccessRates(status) };
+  if (!previous) return { status, timeMs, samples: [sample] };
+  const samples = previous.samples.filter((other) => other.timeMs < timeMs && other.timeMs > timeMs - HISTORY_MS);
+  const elapsedMs = timeMs - previous.timeMs;
+  if (elapsedMs > MAX_FRESH_AGE_MS) samples.push({ timeMs: timeMs - 1 });
   const dollarsPerHour = elapsedMs > 0 ? (sumRequestCosts(previous.status, status) * 3_600_000) / elapsedMs : undefined;
-  return { status, samples: [...samples, sample], dollarsPerHour };
+  return { status, timeMs, samples: [...samples, sample], dollarsPerHour };
 }
 
 /** A restarted node has a new id, so its counters are never compared with its predecessor's. */

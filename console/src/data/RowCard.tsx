@@ -6,13 +6,13 @@ import { stringifyJson } from "../api/json";
 import type { Row, Tenant } from "../api/types";
 import { ACTION_PROPS, CopyButton } from "../components/Command";
 import { Identifier } from "../components/Identifier";
-import { JsonValue } from "../components/JsonValue";
+import { createHighlighter, renderField } from "../components/JsonValue";
 import { createTenantLink } from "../route";
 
 export function RowCard({ tenant, row }: { tenant: Tenant; row: Row }): ReactNode {
   const graphLink = createTenantLink(tenant.name, "graph", { id: row.id });
   const vectorFields = Object.keys(tenant.schema.vectors);
-  const highlights = new Map(Object.entries(row.highlights ?? {}));
+  const findRanges = createHighlighter(row.highlights);
   return (
     <Paper component="article" withBorder>
       <Group gap="xs" px="md" py="xs">
@@ -56,9 +56,7 @@ export function RowCard({ tenant, row }: { tenant: Tenant; row: Row }): ReactNod
             <dt>
               <Identifier text={name} />
             </dt>
-            <dd>
-              <JsonValue value={value} highlights={highlights.get(name)} />
-            </dd>
+            <dd>{renderField(name, value, findRanges)}</dd>
           </Fragment>
         ))}
       </dl>

@@ -46,3 +46,12 @@ export function endSession(refusal?: string): void {
   sessionStorage.removeItem(TOKEN_KEY);
   replaceSession({ needsSignIn: true, refusal });
 }
+
+/** Ends the session if its token, which a node has verified, cannot read any page of a tenant. */
+export function requireReadScope(): void {
+  const payload = getToken()?.split(".")[1];
+  if (!payload) return;
+  const { scopes } = JSON.parse(atob(payload.replaceAll("-", "+").replaceAll("_", "/"))) as { scopes: string[] };
+  if (!scopes.includes("read"))
+    endSession("the console needs a token with the scope read, or with admin on all tenants");
+}

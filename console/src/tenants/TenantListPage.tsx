@@ -4,7 +4,7 @@ import { useQueries } from "@tanstack/react-query";
 import { Search } from "lucide-react";
 import { memo, useEffect, type ReactNode } from "react";
 
-import { defineTenantQuery, useTenantList } from "../api/hooks";
+import { defineSummaryQuery, useTenantList, type TenantSummary } from "../api/hooks";
 import type { DeletedTenant, Tenant, Usage } from "../api/types";
 import { Command } from "../components/Command";
 import { DataTable, type Column } from "../components/DataTable";
@@ -18,13 +18,11 @@ import { createTenantLink, replaceLink, useRoute } from "../route";
 import { findMatches } from "./TenantFinder";
 
 const PAGE_SIZE = 20;
-/** Describing a tenant opens it, so the matches of an unfinished search are not described. */
+/** Each listed tenant costs requests, so the matches of an unfinished search are not listed. */
 const SEARCH_DELAY_MS = 300;
 
-interface TenantRow {
+interface TenantRow extends Partial<TenantSummary> {
   name: string;
-  tenant?: Tenant;
-  usage?: Usage;
   error?: Error | null;
 }
 
@@ -49,7 +47,7 @@ const COLUMNS: Column<TenantRow>[] = [
         tenant && <FieldBadges tenant={tenant} />
       ),
   },
-  { title: "Owner", renderCell: ({ tenant }) => tenant && formatHost(tenant.owner) },
+  { title: "Owner", renderCell: ({ tenant, usage }) => (tenant ? formatHost(tenant.owner) : usage && "released") },
   { title: "Position", isNumeric: true, renderCell: ({ tenant }) => tenant?.position },
   defineUsageColumn("Rows", "row_count", formatNumber),
   defineUsageColumn("Logical size", "logical_bytes", formatBytes),
@@ -136,11 +134,10 @@ export const TenantListPage = memo(function TenantListPage({
 });
 
 function TenantTable({ names }: { names: string[] }): ReactNode {
-  const results = useQueries({ queries: names.map((name) => defineTenantQuery<Tenant>(name)) });
-  const usages = useQueries({ queries: names.map((name) => defineTenantQuery<Usage>(name, "/usage")) });
+  const results = useQueries({ queries: names.map(defineSummaryQuery) });
   const rows = names.map((name, index) => {
-    const error = results[index]?.error ?? usages[index]?.error;
-    return error ? { name, error } : { name, tenant: results[index]?.data, usage: usages[index]?.data };
+    const error = results[index]?.error;
+    return error ? { name, error } : { name, ...results[index]?.data };
   });
   return (
     <PolledContent>
@@ -152,9 +149,9 @@ function TenantTable({ names }: { names: string[] }): ReactNode {
 function FieldBadges({ tenant: { schema } }: { tenant: Tenant }): ReactNode {
   return (
     <Group gap={4}>
-      {Object.entries(schema.vectors).map(([name, { dimensions, metric }]) => (
+      {Object.entries(schema.vectors).map(([name, { dimensions, metric, type = "f32" }]) => (
         <Badge key={name} variant="light" color="violet">
-          <Identifier text={name} /> · {dimensions} · {metric}
+          <Identifier text={name} /> · {dimensions} · {type} · {metric}
         </Badge>
       ))}
       {Object.keys(schema.text).map((name) => (

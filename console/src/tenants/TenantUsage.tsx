@@ -55,7 +55,7 @@ function renderShare({ name, used, limit }: QuotaRow): ReactNode {
   return (
     <Group gap="xs" wrap="nowrap" className="wide-bar">
       <Progress aria-label={name} value={percent} color={percent >= WARNING_PERCENT ? "red" : "blue"} flex={1} />
-      {Math.floor(percent)}%
+      <span>{Math.floor(percent)}%</span>
     </Group>
   );
 }
