@@ -103,6 +103,24 @@ def test_rendered_objects_refer_to_each_other():
 
 
 @pytest.mark.parametrize("values", [MINIMAL_VALUES, FULL_VALUES], ids=["minimal", "full"])
+def test_rolling_update_waits_until_every_pod_is_available(values):
+    specification = render_chart(values)["StatefulSet"]["spec"]
+    assert (specification["podManagementPolicy"], specification["minReadySeconds"]) == ("OrderedReady", 30)
+
+
+def test_first_pod_becomes_ready_alone_after_all_pods_were_killed(tmp_path):
+    """Kubernetes creates the second pod only after that."""
+    with start_simulator() as endpoint:
+        pod = render_chart(MINIMAL_VALUES | {"endpoint": endpoint})["StatefulSet"]["spec"]["template"]["spec"]
+        with contextlib.ExitStack() as processes:
+            for index in range(3):
+                processes.enter_context(start_pod(pod, f"db-{index}", tmp_path))
+        with start_pod(pod, "db-0", tmp_path) as url:
+            command = ["--fail", "--silent", "--retry", TIMEOUT_SECONDS, "--retry-delay", 1, f"{url}/readyz"]
+            assert json.loads(run_program("curl", *command)) == {"status": "ok"}
+
+
+@pytest.mark.parametrize("values", [MINIMAL_VALUES, FULL_VALUES], ids=["minimal", "full"])
 def test_nodes_with_the_rendered_arguments_form_a_cluster(values, tmp_path):
     (tmp_path / "lantern-auth").mkdir()
     _, token = create_credentials(tmp_path / "lantern-auth")

@@ -8,7 +8,8 @@ metadata:
 spec:
   serviceName: {{ $name }}-nodes
   replicas: {{ .Values.replicaCount }}
-  podManagementPolicy: Parallel
+  # Under Parallel, a rolling update ignores unready pods with lower ordinals, and Kubernetes 1.33 ignores minReadySeconds.
+  podManagementPolicy: OrderedReady
   minReadySeconds: {{ .Values.minReadySeconds }}
   selector:
     matchLabels: {{- include "lantern.selectorLabels" . | nindent 6 }}
