@@ -1,16 +1,21 @@
 """Plain HTTP requests that wait in the kernel while their node is paused."""
 
 import contextlib
+import ctypes
 import http.client
 import json
 import os
 import signal
+import socket
+import struct
 import time
 
 import pytest
 
 from lantern_client import Client, Transaction
 from local_cluster import TIMEOUT_SECONDS
+
+SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RET = 26, 27, 0x06
 
 
 def test_deletes_in_a_socket_buffer_and_in_the_accept_queue_do_nothing(private_cluster):
@@ -66,3 +71,30 @@ def test_commit_that_is_retransmitted_after_a_host_pause_does_nothing(private_cl
         connection.close()
         connection.request("POST", "/v1/tenants/notes/commit", old_commit, {"Content-Type": "application/json"})
         assert connection.getresponse().status == 200
+
+
+def test_commit_whose_handshake_spans_a_host_pause_does_nothing(private_cluster):
+    paused_url, *live_urls = private_cluster.urls
+    old_commit = json.dumps({"request_id": "old", "operations": [{"op": "upsert", "id": "a", "fields": {}}]})
+    connection = http.client.HTTPConnection(paused_url.removeprefix("http://"))
+    with Client(live_urls, timeout=TIMEOUT_SECONDS) as client, contextlib.closing(connection):
+        tenant = client.get_tenant("notes")
+        tenant.put_schema()
+        private_cluster.pause_node(paused_url)
+        time.sleep(21)
+        os.kill(private_cluster.paused_pids.pop(), signal.SIGCONT)
+
+        # This socket filter drops every packet, so the node's kernel has to repeat its SYN-ACK, as after a pause.
+        instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
+        connection.sock = socket.socket()
+        connection.sock.setsockopt(
+            socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(instruction))
+        )
+        connection.sock.setblocking(False)
+        connection.sock.connect_ex((connection.host, connection.port))
+        time.sleep(0.2)
+        connection.sock.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+        connection.sock.setblocking(True)
+        connection.request("POST", "/v1/tenants/notes/commit", old_commit, {"Content-Type": "application/json"})
+        assert connection.getresponse().status == 503
+        assert tenant.describe()["row_count"] == 0

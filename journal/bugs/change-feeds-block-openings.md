@@ -9,4 +9,4 @@ Slots that grow with the tenants in continuous use were considered, and not buil
 
 **Test.** `change_feeds_of_idle_tenants_do_not_block_the_opening_of_others` was an expected failure. It now also bounds the releases that one further tenant causes.
 
-**Cost.** Each waiting feed beyond the limit causes about one release and one opening a second, and delays its changes by as long.
+**Cost.** Each waiting feed beyond the limit causes about one release and one opening a second, and delays its changes by as long. With 1,500 feeds on 818 slots, a tester saw 95% of the polls end with 503, and no change lost.

@@ -6,8 +6,7 @@
 //!
 //! TCP doubles the time between retransmissions, so after a long pause of the host, no waiting time
 //! covers them. A client's connection therefore *expires* in a long interruption: it keeps its bound
-//! until the listener has closed it. A new connection needs no such rule, because a client sends its
-//! first byte only after the handshake, for which the host must be running.
+//! until the listener has closed it.
 
 use std::{pin::pin, time::Duration};
 
@@ -24,9 +23,40 @@ const MIN_UNATTENDED_DURATION: Duration = Duration::from_secs(1);
 /// client. It gets this time to send or retransmit them.
 const DRAIN_DURATION: Duration = Duration::from_secs(3);
 
-/// A client's connection expires when unattended periods that are less than [`DRAIN_DURATION`] apart
-/// span this time. Its requests then have the other half of their deadline left.
+/// A client's connection expires when an [`Outage`] reaches this length. Its requests then have the other
+/// half of their deadline left.
 const EXPIRY_DURATION: Duration = Duration::from_secs(10);
+
+/// Unattended periods that follow each other so closely that no retransmission need fall between them.
+#[derive(Clone, Copy)]
+pub(super) struct Outage {
+    pub start_time: Timestamp,
+    end_time: Timestamp,
+}
+
+impl Outage {
+    /// Returns the outage that ends with the period from `start_time` to `end_time`, or `None` if the
+    /// socket was attended to in that period.
+    pub fn extend(
+        previous: Option<Self>,
+        start_time: Timestamp,
+        end_time: Timestamp,
+    ) -> Option<Self> {
+        (end_time.measure_time_since(start_time) >= MIN_UNATTENDED_DURATION).then(|| {
+            let previous = previous.filter(|outage| outage.may_delay_bytes_until(start_time));
+            Self { start_time: previous.map_or(start_time, |outage| outage.start_time), end_time }
+        })
+    }
+
+    fn get_duration(self) -> Duration {
+        self.end_time.measure_time_since(self.start_time)
+    }
+
+    /// TCP waits for each retransmission about as long as for all earlier ones together.
+    pub fn may_delay_bytes_until(self, time: Timestamp) -> bool {
+        time.measure_time_since(self.end_time) < self.get_duration() + DRAIN_DURATION
+    }
+}
 
 pub(crate) struct SocketBacklog {
     state: Mutex<BacklogState>,
@@ -38,6 +68,7 @@ struct BacklogState {
     empty_time: Timestamp,
     /// The start of the latest interruption, and the monotonic time until which it is the bound.
     interruption: Option<(Timestamp, Duration)>,
+    last_outage: Option<Outage>,
     /// Whether `interruption` lasts until the connection is closed.
     is_expired: bool,
     /// A peer's connection never expires, because its messages carry their own deadlines.
@@ -71,6 +102,7 @@ impl SocketBacklog {
         let state = Mutex::new(BacklogState {
             empty_time: connect_time,
             interruption: None,
+            last_outage: None,
             is_expired: false,
             is_peer: false,
             buffered_bound: None,
@@ -121,19 +153,22 @@ impl SocketBacklog {
         let Some(interval) = time.monotonic_time.checked_sub(previous_time.monotonic_time) else {
             return;
         };
-        if time.measure_time_since(previous_time) < MIN_UNATTENDED_DURATION {
-            state.silent_duration += interval;
-            if !state.is_expired {
-                state.interruption.take_if(|(_, end_time)| *end_time <= time.monotonic_time);
+        let previous_outage = state.last_outage.filter(|_| !state.is_peer);
+        match Outage::extend(previous_outage, previous_time, time) {
+            None => {
+                state.silent_duration += interval;
+                if !state.is_expired {
+                    state.interruption.take_if(|(_, end_time)| *end_time <= time.monotonic_time);
+                }
             }
-        } else if state.is_peer {
-            state.record_interruption(previous_time, time);
-        } else {
-            let start_time = state.get_unread_bound();
-            state.record_interruption(start_time, time);
-            if time.measure_time_since(start_time) >= EXPIRY_DURATION {
-                state.is_expired = true;
-                self.expiry.notify_one();
+            Some(_) if state.is_expired => {}
+            Some(outage) => {
+                state.last_outage = Some(outage);
+                state.record_interruption(outage.start_time, time);
+                if !state.is_peer && outage.get_duration() >= EXPIRY_DURATION {
+                    state.is_expired = true;
+                    self.expiry.notify_one();
+                }
             }
         }
         state.empty_time = time;

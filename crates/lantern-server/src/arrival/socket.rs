@@ -9,14 +9,14 @@ use std::{
     time::Duration,
 };
 
-use lantern_runtime::Runtime;
+use lantern_runtime::{Runtime, Timestamp};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
 };
 
-use super::{FrameTracker, SAMPLE_INTERVAL, SocketBacklog};
+use super::{FrameTracker, SAMPLE_INTERVAL, SocketBacklog, backlog::Outage};
 
 /// One system call checks this many sockets. It must be below the limit of open files.
 const SOCKETS_PER_POLL: usize = 128;
@@ -25,11 +25,22 @@ const SOCKETS_PER_POLL: usize = 128;
 pub(crate) struct SocketMonitor {
     runtime: Runtime,
     new_sockets: Mutex<Vec<(RawFd, Weak<SocketBacklog>)>>,
+    /// When this process was last seen running, and its latest outage.
+    activity: Mutex<(Timestamp, Option<Outage>)>,
 }
 
 impl SocketMonitor {
     pub(crate) fn new(runtime: &Runtime) -> Self {
-        Self { runtime: runtime.clone(), new_sockets: Mutex::default() }
+        let activity = Mutex::new((runtime.read_timestamp(), None));
+        Self { runtime: runtime.clone(), new_sockets: Mutex::default(), activity }
+    }
+
+    /// Returns the present time, and the latest outage of this process until then.
+    fn record_activity(&self) -> (Timestamp, Option<Outage>) {
+        let mut activity = self.activity.lock();
+        let ((previous_time, outage), now) = (*activity, self.runtime.read_timestamp());
+        *activity = (now, Outage::extend(outage, previous_time, now).or(outage));
+        *activity
     }
 
     /// Starts to monitor a `stream` that has just been accepted.
@@ -38,7 +49,16 @@ impl SocketMonitor {
         stream: TcpStream,
         has_tls: bool,
     ) -> io::Result<MonitoredSocket> {
-        let connect_time = self.runtime.read_timestamp().subtract_duration(read_age(&stream)?);
+        let ((now, outage), handshake) = (self.record_activity(), read_handshake(&stream)?);
+        let mut connect_time = now.subtract_duration(handshake.age);
+        // The client's half of the handshake ends first, so it may have sent a request into the outage.
+        if let Some(outage) = outage.filter(|outage| {
+            handshake.was_delayed
+                && outage.start_time.monotonic_time < connect_time.monotonic_time
+                && outage.may_delay_bytes_until(connect_time)
+        }) {
+            connect_time = outage.start_time;
+        }
         let backlog = Arc::new(SocketBacklog::new(connect_time));
         self.new_sockets.lock().push((stream.as_raw_fd(), Arc::downgrade(&backlog)));
         let tls_records = has_tls.then(FrameTracker::for_tls);
@@ -49,6 +69,7 @@ impl SocketMonitor {
         let mut sockets = Vec::new();
         loop {
             tokio::time::sleep(SAMPLE_INTERVAL).await;
+            self.record_activity();
             sockets.append(&mut self.new_sockets.lock());
             sockets.retain(|(_, backlog)| backlog.strong_count() > 0);
             for chunk in sockets.chunks(SOCKETS_PER_POLL) {
@@ -78,16 +99,27 @@ impl SocketMonitor {
     }
 }
 
-/// Returns the time since the TCP handshake of a `stream` on which nothing has been sent.
+#[derive(Default)]
+struct Handshake {
+    /// The time since its end.
+    age: Duration,
+    /// Whether the host has repeated its SYN-ACK, or waited a second for the reply.
+    was_delayed: bool,
+}
+
+/// Describes the TCP handshake of a `stream` on which nothing has been sent.
 #[cfg(target_os = "linux")]
-fn read_age(stream: &TcpStream) -> io::Result<Duration> {
+fn read_handshake(stream: &TcpStream) -> io::Result<Handshake> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes of it.
     unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
         let (fd, value) = (stream.as_raw_fd(), (&raw mut info).cast());
         match libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut length) {
-            0 => Ok(Duration::from_millis(info.tcpi_last_data_sent.into())),
+            0 => Ok(Handshake {
+                age: Duration::from_millis(info.tcpi_last_data_sent.into()),
+                was_delayed: info.tcpi_total_retrans > 0 || info.tcpi_rtt >= 1_000_000,
+            }),
             _ => Err(io::Error::last_os_error()),
         }
     }
@@ -95,8 +127,8 @@ fn read_age(stream: &TcpStream) -> io::Result<Duration> {
 
 /// Other systems do not report it, so the time in their accept queue does not count.
 #[cfg(not(target_os = "linux"))]
-fn read_age(_stream: &TcpStream) -> io::Result<Duration> {
-    Ok(Duration::ZERO)
+fn read_handshake(_stream: &TcpStream) -> io::Result<Handshake> {
+    Ok(Handshake::default())
 }
 
 /// A socket that records its reads in `backlog`.

@@ -98,6 +98,7 @@ fn client_connection_keeps_its_bound_after_a_long_pause_or_consecutive_ones() {
     for ranges_ms in [
         vec![30_000..=90_000],
         vec![13_000..=14_000, 22_000..=23_000, 31_000..=90_000],
+        vec![14_000..=17_300, 26_300..=90_000],
         vec![7000..=9900, 11_000..=13_900, 15_000..=90_000],
     ] {
         for (is_peer, expected_ms) in [(false, 5000), (true, 90_000)] {
