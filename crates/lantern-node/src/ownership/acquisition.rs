@@ -398,6 +398,8 @@ impl Ownership {
             open_time,
             query_cancellation: Default::default(),
             use_tracker: Default::default(),
+            manifest_read_count: Default::default(),
+            last_manifest_check: Default::default(),
             is_recovered,
             _slot: slot,
         }))

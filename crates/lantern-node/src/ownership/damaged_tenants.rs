@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::Ordering::{Relaxed, SeqCst},
+    },
     time::Duration,
 };
 
@@ -139,7 +142,20 @@ impl Ownership {
 
     /// Stops serving `open` if its manifest is damaged, missing or claimed. A generation lookup then
     /// returns the incarnation that a deletion needs.
+    ///
+    /// Concurrent calls share the first read that starts after them, so a tenant has one in flight.
     pub async fn verify_manifest(&self, open: &Arc<OpenTenant>) -> Result<(), TenantError> {
+        let first_index = open.manifest_read_count.load(SeqCst);
+        let mut last_check = open.last_manifest_check.lock().await;
+        if let Some((_, result)) = last_check.as_ref().filter(|(index, _)| *index >= first_index) {
+            return result.clone();
+        }
+        let index = open.manifest_read_count.fetch_add(1, SeqCst);
+        let result = self.compare_manifest(open).await;
+        last_check.insert((index, result)).1.clone()
+    }
+
+    async fn compare_manifest(&self, open: &Arc<OpenTenant>) -> Result<(), TenantError> {
         match self.context.log.read_manifest(&open.name).await {
             Ok(Some(manifest))
                 if manifest.epoch == open.tenant.get_log().get_epoch()

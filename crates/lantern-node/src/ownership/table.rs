@@ -33,6 +33,10 @@ pub(crate) struct OpenTenant {
     pub query_cancellation: CancellationToken,
     pub activity: Mutex<Activity>,
     pub(super) use_tracker: UseTracker,
+    /// The reads of [`super::Ownership::verify_manifest`] that have started, and the last one's index and result.
+    pub(super) manifest_read_count: AtomicU64,
+    pub(super) last_manifest_check:
+        tokio::sync::Mutex<Option<(u64, Result<(), lantern_tenant::TenantError>)>>,
     /// Whether its last owner had not released it.
     pub(super) is_recovered: bool,
     /// The tenant counts as open until its memory is freed.

@@ -4,7 +4,7 @@
 //! change names the incarnation, and the drop generation, that it found when it began. The SDKs
 //! look those up once for all attempts of a call. For other clients, the receiving node does.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lantern_api::{
@@ -14,6 +14,7 @@ use lantern_api::{
 use lantern_runtime::Timestamp;
 use lantern_tenant::STALE_GENERATION_KEY;
 use serde::Deserialize;
+use tokio::sync::OnceCell;
 
 use super::{Router, deadlines::Arrival};
 use crate::{
@@ -25,6 +26,15 @@ use crate::{
 
 /// How often a change starts again because a deletion or a conflicting change followed its lookup.
 const MAX_LOOKUP_COUNT: u32 = 3;
+
+const DEPOSITION_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Clone)]
+pub(super) struct DepositionCheck {
+    pause_count: u64,
+    start_time: Duration,
+    lookup: Arc<OnceCell<()>>,
+}
 
 impl Router {
     /// Executes a request here or on the tenant's owner. It always ends with a reply.
@@ -45,13 +55,11 @@ impl Router {
                 Effect::Change { .. } => {
                     return Box::pin(self.deliver_with_generation(request, arrival)).await;
                 }
-                // The lookup makes a deposed owner drop the tenant. Otherwise the request would
-                // get an unknown outcome in an incarnation that was deleted during the pause.
                 Effect::Request
-                    if (self.may_be_abandoned(arrival) || !self.context.cluster.holds_lease())
+                    if (arrival.may_be_retransmitted || !self.context.cluster.holds_lease())
                         && self.ownership.contains_tenant(&request.tenant) =>
                 {
-                    Box::pin(self.deliver_request(create_lookup(&request), arrival)).await;
+                    Box::pin(self.detect_deposition(&request, arrival)).await;
                 }
                 _ => {}
             }
@@ -63,6 +71,25 @@ impl Router {
             Some(body) => NodeReply { owner: reply.owner, ..create_query_timeout(&body).into() },
             None => reply,
         }
+    }
+
+    /// Makes a deposed owner drop the tenant of `request`, which would otherwise get an unknown outcome in
+    /// an incarnation that was deleted meanwhile. An overload also ends the lease, so a tenant's requests
+    /// share one lookup until the next pause, for up to [`DEPOSITION_CHECK_INTERVAL`].
+    async fn detect_deposition(&self, request: &NodeRequest, arrival: Arrival) {
+        let (pause_count, now) =
+            (self.pauses.sample_clocks().pause_count, self.context.runtime.now());
+        let is_current = |check: &DepositionCheck| {
+            check.pause_count == pause_count && now < check.start_time + DEPOSITION_CHECK_INTERVAL
+        };
+        let check = self.deposition_checks.find_value(&request.tenant).filter(is_current);
+        let check = check.unwrap_or_else(|| {
+            let check = DepositionCheck { pause_count, start_time: now, lookup: Arc::default() };
+            self.deposition_checks.insert_value(&request.tenant, check.clone());
+            check
+        });
+        let look_up = async || drop(self.deliver_request(create_lookup(request), arrival).await);
+        check.lookup.get_or_init(look_up).await;
     }
 
     async fn deliver_with_generation(&self, request: NodeRequest, arrival: Arrival) -> NodeReply {

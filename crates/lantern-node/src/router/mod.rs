@@ -41,6 +41,7 @@ pub(crate) struct Router {
     /// The last known incarnations of other nodes' tenants, each with the pause count when it was
     /// learned. A wrong entry costs one round trip, or an unknown outcome if the owner fails during it.
     incarnations: BoundedMap<(Epoch, u64)>,
+    deposition_checks: BoundedMap<fencing::DepositionCheck>,
     pauses: Arc<PauseCounter>,
     detached_attempts: DetachedAttempts,
     /// This router, for the tasks that it starts.
@@ -62,6 +63,7 @@ impl Router {
             ownership,
             executor,
             incarnations: BoundedMap::default(),
+            deposition_checks: BoundedMap::default(),
             pauses,
             detached_attempts: DetachedAttempts::default(),
             handle: handle.clone(),

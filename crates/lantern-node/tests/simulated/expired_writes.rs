@@ -259,3 +259,25 @@ async fn node_that_keeps_pausing_for_seconds_accepts_a_new_commit() {
     let reply = write_value(&cluster, other, "new").await;
     assert_eq!(reply.status, 200, "{reply:?}");
 }
+
+#[lantern_virtual_time::test]
+async fn requests_that_check_the_manifest_share_its_reads() {
+    for operation in [Commit, GetGeneration] {
+        let (cluster, owner, _) = start_cluster(1).await;
+        let process = cluster.get_node(owner).process;
+        process.pause();
+        sleep_seconds(8).await;
+        process.resume();
+        let count_reads = || cluster.get_metrics(owner).bucket.requests.get;
+        let initial_count = count_reads();
+        let send_request = async |index: u64| {
+            sleep(Duration::from_micros(500) * index as u32).await;
+            let body = create_commit(&index.to_string());
+            cluster.send_request(owner, TENANT, operation.clone(), &body).await.unwrap().status
+        };
+        let statuses = futures::future::join_all((0..2000).map(&send_request)).await;
+        assert!(statuses.iter().all(|status| *status == 200));
+        let read_count = count_reads() - initial_count;
+        assert!(read_count < 100, "{read_count} reads for 2,000 requests of {operation:?}");
+    }
+}
