@@ -133,12 +133,13 @@ impl Permit {
             () = wait_for_timeout => Err(ErrorKind::Timeout.into()),
         };
         self.monitor.report_slow_transfer();
+        let now = self.monitor.bucket.0.runtime.now();
         match result.as_ref().err().map(|error| error.kind) {
             None | Some(ErrorKind::Conflict) => self.record_response(),
             Some(ErrorKind::Throttled) => self.release_with(|scheduler| {
                 let budget = scheduler.get_budget(kind);
                 budget.record_response(true);
-                budget.urgent_throttle_count += u64::from(priority <= Priority::Blob);
+                budget.record_throttled_attempt(priority, now);
             }),
             Some(_) => {}
         }

@@ -54,7 +54,7 @@ fn select_priorities(
         let priority = match (class, demand.kind.is_write()) {
             (_, false) => Priority::from_class(class),
             // The upload of a run must not delay blobs, which hold commits that are being confirmed.
-            (Class::Commit | Class::Checkpoint, true) if demand.priority > Priority::Checkpoint => {
+            (_, true) if !class.is_optional() && demand.priority > Priority::Checkpoint => {
                 Priority::Checkpoint
             }
             (_, true) => continue,

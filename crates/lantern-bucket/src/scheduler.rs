@@ -123,10 +123,13 @@ pub(crate) struct Budget {
     /// See [`crate::takeover_reads`]. Nothing of `deferred_priority` or below is sent.
     pub(crate) takeover_end_time: Option<Duration>,
     pub(crate) deferred_priority: Option<Priority>,
+    /// See [`crate::Bucket::pause_requests`].
+    pub(crate) paused_classes: &'static [Class],
     /// See [`crate::Bucket::stall_reads`].
     pub(crate) stalled_classes: &'static [Class],
     /// The throttled attempts of [`Priority::Blob`] and above, since the start of the process.
     pub(crate) urgent_throttle_count: u64,
+    pub(crate) last_urgent_throttle_time: Option<Duration>,
     request_counts: [usize; Priority::COUNT],
     charged_bytes: [u64; Priority::COUNT],
     /// A moving average of the sizes of whole-object reads, which follows an increase at once.
@@ -136,6 +139,13 @@ pub(crate) struct Budget {
 impl Budget {
     pub(crate) fn record_response(&mut self, is_throttled: bool) {
         self.request_limit.record_response(is_throttled, self.request_counts.iter().sum());
+    }
+
+    pub(crate) fn record_throttled_attempt(&mut self, priority: Priority, now: Duration) {
+        if priority <= Priority::Blob {
+            self.urgent_throttle_count += 1;
+            self.last_urgent_throttle_time = Some(now);
+        }
     }
 
     pub(crate) fn record_transfer(
@@ -180,6 +190,7 @@ impl Budget {
         let competing_bytes = match priority {
             Priority::Log => return own_count < policy.max_concurrency,
             Priority::Segment | Priority::Blob => self.sum_charged_bytes(priority),
+            _ if self.paused_classes.contains(&priority.get_class()) => return false,
             _ if self.stalled_classes.contains(&priority.get_class()) => return false,
             _ if self.deferred_priority.is_some_and(|deferred| priority >= deferred) => {
                 return false;

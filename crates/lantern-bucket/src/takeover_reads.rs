@@ -11,6 +11,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use lantern_scheduler::Class;
 use tokio::time::sleep;
 
 use crate::{Bucket, Priority, RequestKind};
@@ -41,6 +42,22 @@ impl Bucket {
     /// Returns whether the store's read limit is delaying takeovers, so that background reads wait.
     pub fn is_deferring_reads(&self) -> bool {
         self.0.scheduler.lock().get_budget(RequestKind::Get).deferred_priority.is_some()
+    }
+
+    /// Returns whether the store's read limit is delaying reads of the log or of commits now.
+    pub fn are_urgent_reads_throttled(&self) -> bool {
+        let last_time =
+            self.0.scheduler.lock().get_budget(RequestKind::Get).last_urgent_throttle_time;
+        let window = CHECK_INTERVAL * WINDOW_INTERVAL_COUNT as u32;
+        last_time.is_some_and(|time| self.0.runtime.now() <= time + window)
+            && self.get_health().read_throttle_ratio > MAX_THROTTLE_RATIO
+    }
+
+    /// Leaves the reads or the writes of `classes` in their queues, until the next call for that `kind`.
+    pub fn pause_requests(&self, kind: RequestKind, classes: &'static [Class]) {
+        self.update_scheduler(kind, |scheduler| {
+            scheduler.get_budget(kind).paused_classes = classes;
+        });
     }
 
     async fn run_deferral_checks(self) {

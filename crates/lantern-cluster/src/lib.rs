@@ -55,7 +55,8 @@ pub use memory_network::{MemoryNetwork, NetworkConditions};
 pub use plan::{Assignment, HostId, PLAN_KEY, Plan, PlanUpdate, ShardAssignment, parse_run_key};
 pub use planner::{
     ChangeReason, CpuBacklog, CpuUsage, LARGE_OBJECT_DIVISOR, MAX_PLANNED_UTILIZATION,
-    MovingAverage, NodeLoad, Planner, RoleChange, TenantLoad, select_sharded_runs,
+    MAX_SMALL_TENANT_BYTES, MovingAverage, NodeLoad, Planner, RoleChange, TenantLoad,
+    select_sharded_runs,
 };
 pub use probe::PeerReport;
 pub use protocol::{Channel, Envelope, PeerMessage, VersionRange};

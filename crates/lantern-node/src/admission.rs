@@ -9,8 +9,8 @@
 //! as a retry. Its excess is refused for the log or the checkpoints, where that does save work.
 //!
 //! Admission also watches the CPU queue for a [`CpuBacklog`] of the whole node. The planner then moves
-//! tenants away. If checkpoints lag meanwhile, the node first gives up what it can do without: warming
-//! pauses, and checkpoints take the CPU time of queries. Refusing commits comes last, because their
+//! tenants away. If checkpoints lag meanwhile, the node first gives up what it can do without, as
+//! [`crate::commit_pressure`] describes. Refusing commits comes last, because their
 //! retries take the CPU time that would end the backlog, and it happens before a commit is parsed.
 
 use std::{
@@ -34,7 +34,12 @@ use lantern_tenant::{Tenant, TenantError};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use crate::{NodeRequest, context::NodeContext, memory::REQUEST_OVERHEAD_BYTES};
+use crate::{
+    NodeRequest,
+    commit_pressure::{CommitPressure, PressureReports},
+    context::NodeContext,
+    memory::REQUEST_OVERHEAD_BYTES,
+};
 
 /// A larger body takes more than about 0.2 ms to parse and encode, so it leaves the I/O threads.
 pub(crate) const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
@@ -54,10 +59,6 @@ const MIN_BACKLOG_TIME: Duration = Duration::from_secs(3);
 /// A timer is about 1 ms late on idle I/O threads, and was 11 to 64 ms late on saturated ones.
 const MIN_BACKLOG_TIMER_DELAY: Duration = Duration::from_millis(5);
 
-/// Checkpoints count as lagging for this long after a commit has found them so, which spans the pause
-/// of a client that was refused.
-const CHECKPOINT_LAG_HOLD_TIME: Duration = Duration::from_secs(2);
-
 pub(crate) struct Admission {
     context: Arc<NodeContext>,
     cpu: CpuScheduler,
@@ -66,10 +67,10 @@ pub(crate) struct Admission {
     scheduling_delay_micros: AtomicU64,
     /// The size of a tenant's memtables above which its commits are refused.
     max_memtable_bytes: u64,
-    /// Whether a commit has found its tenant above half of that size or of its share, since the
-    /// latest sample.
-    has_checkpoint_lag: AtomicBool,
+    pub pressure_reports: PressureReports,
     cpu_backlog: Mutex<CpuBacklog>,
+    /// Whether commits have been at risk for [`MIN_BACKLOG_TIME`], for lack of any resource.
+    has_lasting_risk: AtomicBool,
 }
 
 pub(crate) fn classify_body(body_bytes: usize) -> TaskSize {
@@ -90,7 +91,8 @@ impl Admission {
                 .memory
                 .limit_tenant_options(context.options.tenant.clone())
                 .max_memtable_bytes,
-            has_checkpoint_lag: false.into(),
+            pressure_reports: PressureReports::default(),
+            has_lasting_risk: false.into(),
             cpu_backlog: Mutex::default(),
             context,
             free_log_bytes: u64::MAX.into(),
@@ -106,6 +108,14 @@ impl Admission {
         *self.cpu_backlog.lock()
     }
 
+    /// Like [`Self::get_cpu_backlog`], but also counts checkpoints that lack something other than CPU time.
+    pub fn get_overload(&self) -> CpuBacklog {
+        match self.has_lasting_risk.load(Relaxed) {
+            true => CpuBacklog::Checkpoints,
+            false => self.get_cpu_backlog(),
+        }
+    }
+
     pub fn set_free_log_bytes(&self, free_bytes: u64) {
         self.free_log_bytes.store(free_bytes, Relaxed);
     }
@@ -116,10 +126,18 @@ impl Admission {
         let budget = self.context.tenant_context.get_ledger().get_memtable_budget();
         let (held_bytes, free_bytes) =
             (tenant.get_memtable_bytes(), self.free_log_bytes.load(Relaxed));
-        if held_bytes > self.max_memtable_bytes / 2
-            || budget.check_share(2 * held_bytes, free_bytes).is_err()
-        {
-            self.has_checkpoint_lag.store(true, Relaxed);
+        let exceeds_limit = |byte_count| {
+            byte_count > self.max_memtable_bytes
+                || budget.check_share(byte_count, free_bytes).is_err()
+        };
+        if exceeds_limit(2 * held_bytes) {
+            self.pressure_reports.record_lag();
+            tenant.prioritize_checkpoint();
+            // A bulk load always fills the memtable, and its large commits wait for space.
+            if body_bytes <= MAX_INLINE_BODY_BYTES && exceeds_limit(held_bytes / 9 * 10) {
+                let name = tenant.get_log().get_tenant();
+                self.pressure_reports.record_risk(TenantKey::from_name(name.as_str()));
+            }
         }
         // The tenant decides whether a large commit waits for space instead.
         if held_bytes > self.max_memtable_bytes && body_bytes <= MAX_INLINE_BODY_BYTES {
@@ -198,17 +216,23 @@ impl Admission {
 
     fn sample_cpu_backlog(&self, times: &mut BacklogTimes, timer_delay: Duration) {
         let (now, usage) = (self.context.runtime.now(), self.cpu.get_usage());
-        let classes = [Class::Commit, Class::Query, Class::Checkpoint];
-        let has_waiters = classes.iter().any(|class| usage[*class as usize].queue_length > 0);
-        times.queue_start_time = has_waiters.then(|| times.queue_start_time.unwrap_or(now));
-        if self.has_checkpoint_lag.swap(false, Relaxed) {
-            times.lag_end_time = now + CHECKPOINT_LAG_HOLD_TIME;
-        }
+        let is_waiting = |class: Class| usage[class as usize].queue_length > 0;
         // One saturated connection delays the timers, although it keeps only one thread busy.
         let has_io_backlog = timer_delay >= MIN_BACKLOG_TIMER_DELAY
             || self.context.runtime.count_backlogged_io_threads() > 0;
         times.io_start_time = has_io_backlog.then(|| times.io_start_time.unwrap_or(now));
-        self.cpu.set_checkpoint_priority(now < times.lag_end_time);
+        let are_writes_waiting =
+            Class::ALL.into_iter().any(|class| !class.is_optional() && is_waiting(class));
+        let pressure = &mut times.pressure;
+        pressure.add_sample(&self.pressure_reports, are_writes_waiting || has_io_backlog, now);
+        pressure.configure_schedulers(&self.cpu, self.context.cache.get_bucket(), now);
+        // Refused queries are not in the CPU queue.
+        let has_waiters =
+            are_writes_waiting || is_waiting(Class::Query) || pressure.needs_all_cores(now);
+        times.queue_start_time = has_waiters.then(|| times.queue_start_time.unwrap_or(now));
+        times.risk_start_time =
+            pressure.has_risk(now).then(|| times.risk_start_time.unwrap_or(now));
+        self.has_lasting_risk.store(has_lasted(times.risk_start_time, now), Relaxed);
         *self.cpu_backlog.lock() = times.classify_backlog(now);
     }
 }
@@ -217,18 +241,21 @@ impl Admission {
 struct BacklogTimes {
     /// Since this time, every sample has found a task waiting for a core.
     queue_start_time: Option<Duration>,
-    /// Checkpoints count as lagging until this time.
-    lag_end_time: Duration,
+    pressure: CommitPressure,
+    /// Since this time, commits have been at risk.
+    risk_start_time: Option<Duration>,
     /// Since this time, every sample has found a backlog on the I/O threads, which delays commits.
     io_start_time: Option<Duration>,
 }
 
+fn has_lasted(start_time: Option<Duration>, now: Duration) -> bool {
+    start_time.is_some_and(|time| now >= time + MIN_BACKLOG_TIME)
+}
+
 impl BacklogTimes {
     fn classify_backlog(&self, now: Duration) -> CpuBacklog {
-        let has_lasted =
-            |start: Option<Duration>| start.is_some_and(|time| now >= time + MIN_BACKLOG_TIME);
-        match (has_lasted(self.queue_start_time), now < self.lag_end_time) {
-            _ if has_lasted(self.io_start_time) => CpuBacklog::Checkpoints,
+        match (has_lasted(self.queue_start_time, now), self.pressure.has_lag(now)) {
+            _ if has_lasted(self.io_start_time, now) => CpuBacklog::Checkpoints,
             (false, _) => CpuBacklog::None,
             (true, false) => CpuBacklog::Requests,
             (true, true) => CpuBacklog::Checkpoints,

@@ -19,6 +19,7 @@ mod admission;
 mod backoff;
 mod bounded_map;
 mod collection;
+mod commit_pressure;
 mod context;
 mod encoding;
 mod errors;

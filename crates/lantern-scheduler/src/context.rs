@@ -22,6 +22,11 @@ impl Class {
     pub const ALL: [Self; Self::COUNT] =
         [Self::Log, Self::Commit, Self::Query, Self::Checkpoint, Self::Warming, Self::Merge];
 
+    /// Returns whether commits can go on without the work of this class.
+    pub fn is_optional(self) -> bool {
+        matches!(self, Self::Query | Self::Warming | Self::Merge)
+    }
+
     /// Returns the value of the `class` label in metrics.
     pub fn get_name(self) -> &'static str {
         ["log", "commit", "query", "checkpoint", "warming", "merge"][self as usize]

@@ -23,6 +23,17 @@ pub enum TaskSize {
     Bulk,
 }
 
+/// How checkpoints share the cores with queries, warming and merges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CheckpointPriority {
+    /// By the weights of their classes.
+    Fair,
+    /// Checkpoints precede all other work on three quarters of the cores.
+    Urgent,
+    /// In addition, new queries are refused, and merges get only cores that no other work needs.
+    Exclusive,
+}
+
 /// What one class uses of the CPU.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CpuUsage {
@@ -55,14 +66,13 @@ impl CpuScheduler {
     }
 
     /// Returns whether a request should be admitted, which it is unless tasks of the same tenant,
-    /// class and size have a persistent backlog.
+    /// class and size have a persistent backlog, or it is a query during [`CheckpointPriority::Exclusive`].
     pub fn admit_task(&self, context: WorkContext, size: TaskSize) -> bool {
         self.threads.admit_task(GroupKey::new(context, size))
     }
 
-    /// While `is_urgent` is set, checkpoints precede all other work on three quarters of the cores.
-    pub fn set_checkpoint_priority(&self, is_urgent: bool) {
-        self.threads.set_checkpoint_priority(is_urgent);
+    pub fn set_checkpoint_priority(&self, priority: CheckpointPriority) {
+        self.threads.set_checkpoint_priority(priority);
     }
 
     /// Counts `cpu_time` of work that has run outside the queue towards the share of `context`.

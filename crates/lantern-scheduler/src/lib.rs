@@ -20,7 +20,7 @@ mod time_slice;
 
 pub use backlog::Backlog;
 pub use context::{Class, TenantKey, WorkContext};
-pub use cpu::{CpuScheduler, CpuUsage, TaskSize};
+pub use cpu::{CheckpointPriority, CpuScheduler, CpuUsage, TaskSize};
 pub use cpu_times::CpuTimes;
 pub use joined_futures::ExclusiveSection;
 pub use memory::{

@@ -49,9 +49,9 @@ impl InheritedClasses {
         self.mask & class.get_mask() != 0
     }
 
-    /// Returns whether a checkpoint or a commit waits for the work.
+    /// Returns whether a checkpoint, a commit or a handover waits for the work.
     pub fn has_writer(&self) -> bool {
-        self.contains(Class::Checkpoint) || self.contains(Class::Commit)
+        Class::ALL.into_iter().any(|class| !class.is_optional() && self.contains(class))
     }
 
     pub fn is_empty(&self) -> bool {

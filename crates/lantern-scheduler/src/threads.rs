@@ -25,8 +25,8 @@ use lantern_runtime::{Inheritor, Pool, Runtime};
 use parking_lot::Mutex;
 
 use crate::{
-    Backlog, Class, ClassWeights, CpuTimes, CpuUsage, Eligibility, FairQueue, InheritedClasses,
-    QueueKey, TaskSize, TenantKey, WorkContext, cpu_times::CpuMeter,
+    Backlog, CheckpointPriority, Class, ClassWeights, CpuTimes, CpuUsage, Eligibility, FairQueue,
+    InheritedClasses, QueueKey, TaskSize, TenantKey, WorkContext, cpu_times::CpuMeter,
 };
 
 /// Commits and queries are equal, so that one tenant's commits leave half of the pool to the queries
@@ -80,12 +80,12 @@ impl GroupKey {
     }
 
     /// Returns the class in which a task is queued while `waiters` wait for it. Commits and checkpoints
-    /// keep theirs, since neither is ever deferred for another class.
+    /// keep theirs, except for a handover: that must not get only an equal share among hundreds of tenants.
     fn select_queue_class(self, waiters: &InheritedClasses) -> Class {
-        [Class::Commit, Class::Checkpoint, Class::Query]
+        [Class::Log, Class::Commit, Class::Checkpoint, Class::Query]
             .into_iter()
             .find(|class| waiters.contains(*class))
-            .filter(|_| matches!(self.class, Class::Query | Class::Warming | Class::Merge))
+            .filter(|class| self.class.is_optional() || *class == Class::Log)
             .unwrap_or(self.class)
     }
 
@@ -145,9 +145,9 @@ struct PoolState {
     long_poll_count: usize,
     /// The running tasks of each class.
     running_class_counts: [usize; Class::COUNT],
-    /// Whether checkpoints precede all other classes. A higher weight would not achieve that: a poll
+    /// Lets checkpoints precede other classes. A higher weight would not achieve that: a poll
     /// is charged at its end, so a class wins several threads before its virtual time advances.
-    are_checkpoints_urgent: bool,
+    checkpoint_priority: CheckpointPriority,
     /// Queries have used up their reserved CPU time until this time.
     query_debt_end_time: Duration,
     /// Whether a waiting query has been deferred for the I/O threads since the last check.
@@ -220,7 +220,7 @@ impl PoolThreads {
             groups: BTreeMap::new(),
             long_poll_count: 0,
             running_class_counts: [0; Class::COUNT],
-            are_checkpoints_urgent: false,
+            checkpoint_priority: CheckpointPriority::Fair,
             query_debt_end_time: Duration::ZERO,
             has_deferred_query: false,
             spawned_count: 0,
@@ -236,12 +236,15 @@ impl PoolThreads {
 
     pub fn admit_task(&self, key: GroupKey) -> bool {
         let mut state = self.state.lock();
+        if key.class == Class::Query && state.checkpoint_priority == CheckpointPriority::Exclusive {
+            return false;
+        }
         let group = state.groups.get_mut(&key);
         group.is_none_or(|group| group.backlog.admit_task(self.runtime.now()))
     }
 
-    pub fn set_checkpoint_priority(&self, is_urgent: bool) {
-        self.state.lock().are_checkpoints_urgent = is_urgent;
+    pub fn set_checkpoint_priority(self: &Arc<Self>, priority: CheckpointPriority) {
+        self.update_state(|state, _| state.checkpoint_priority = priority);
     }
 
     pub fn charge_cpu_time(&self, tenant: TenantKey, class: Class, cpu_time: Duration) {
@@ -325,7 +328,11 @@ impl PoolThreads {
         state.has_deferred_query |= !admits_query && queue.count_items(Class::Query) > 0;
         let admits_merge = (!has_queries && io_thread_count == 0)
             || get_running_count(Class::Merge) < self.core_count.div_ceil(MERGE_CORE_DIVISOR);
-        let prefers_checkpoint = state.are_checkpoints_urgent
+        let admits_merge = admits_merge
+            && (state.checkpoint_priority < CheckpointPriority::Exclusive
+                || (running_count + io_thread_count < self.core_count
+                    && queue.count_items(Class::Checkpoint) == 0));
+        let prefers_checkpoint = state.checkpoint_priority >= CheckpointPriority::Urgent
             && get_running_count(Class::Checkpoint)
                 < self.core_count - self.core_count / RESERVED_CORE_DIVISOR;
         let get_eligibility = |key: QueueKey, task: &Arc<TaskState>| {
@@ -343,7 +350,7 @@ impl PoolThreads {
         };
         let checkpoint = prefers_checkpoint.then(|| {
             queue.pop_eligible(|key, task| match key.class {
-                Class::Checkpoint => get_eligibility(key, task),
+                Class::Log | Class::Checkpoint => get_eligibility(key, task),
                 _ => Eligibility::SkipClass,
             })
         });

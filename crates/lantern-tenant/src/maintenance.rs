@@ -111,9 +111,6 @@ impl Maintenance {
     /// Fails if checkpoints lag too far to accept another record.
     pub fn check_backlog(self: &Arc<Self>, memtable_bytes: u64) -> Result<()> {
         let options = self.scope.get_options();
-        if memtable_bytes > options.max_memtable_bytes / 2 {
-            self.checkpointer.donate_commit_class();
-        }
         let error = match self.checkpointer.get_run_count() {
             Err(failure) => failure,
             Ok(run_count)

@@ -144,14 +144,15 @@ impl Tenant {
         verify_corruption(&self.engine.log, result).await
     }
 
-    /// Runs `operation` in a task that nothing cancels, and then stops the tenant. Its commits wait meanwhile.
+    /// Runs `operation` in a task that nothing cancels, and then stops the tenant. Its commits wait meanwhile,
+    /// as in a takeover, so it has the class of one.
     async fn end_epoch<T: Send + 'static>(
         &self,
         operation: impl Future<Output = T> + Send + 'static,
     ) -> T {
         let engine = self.engine.clone();
         let run = Box::pin(async move {
-            let result = run_in_class(Class::Commit, Box::pin(operation)).await;
+            let result = run_in_class(Class::Log, Box::pin(operation)).await;
             engine.stop();
             result
         });

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use lantern_api::{Epoch, TenantName};
 use serde::{Deserialize, Serialize};
 
+use super::MAX_PLANNED_UTILIZATION;
 use crate::HostId;
 
 /// The time of one request on the I/O threads, with the transfers of its data. No task is charged
@@ -80,12 +81,24 @@ impl CpuUsage {
 }
 
 impl NodeLoad {
-    /// Returns the cores that are available to its tenants if `idle_cores` are idle.
-    pub(super) fn count_available_cores(&self, idle_cores: f64) -> f64 {
+    /// Returns the cores that further tenants may take. It is negative if the node should take none.
+    pub fn count_spare_cores(&self) -> f64 {
+        match self.backlog {
+            CpuBacklog::None => MAX_PLANNED_UTILIZATION * self.core_count - self.count_used_cores(),
+            _ => f64::NEG_INFINITY,
+        }
+    }
+
+    fn count_used_cores(&self) -> f64 {
         let owner_loads = (self.tenants.iter())
             .map(|tenant| [tenant.write_cores, tenant.query_cores, tenant.request_rate]);
         let reader_loads = self.reader_cores.iter().map(|(_, cores)| [0.0, *cores, 0.0]);
-        let used_cores = CpuUsage::count_used_cores(owner_loads.chain(reader_loads));
+        CpuUsage::count_used_cores(owner_loads.chain(reader_loads))
+    }
+
+    /// Returns the cores that are available to its tenants if `idle_cores` are idle.
+    pub(super) fn count_available_cores(&self, idle_cores: f64) -> f64 {
+        let used_cores = self.count_used_cores();
         CpuUsage::new(used_cores, used_cores + idle_cores, self.core_count).available_cores
     }
 }

@@ -37,7 +37,7 @@ use std::{
 pub use history::MovingAverage;
 use lantern_api::TenantName;
 pub use load::{CpuBacklog, CpuUsage, LARGE_OBJECT_DIVISOR, NodeLoad, TenantLoad};
-pub use moves::MAX_PLANNED_UTILIZATION;
+pub use moves::{MAX_PLANNED_UTILIZATION, MAX_SMALL_TENANT_BYTES};
 pub use shards::select_sharded_runs;
 
 use self::{history::History, model::ClusterModel, tenant::TenantModel};

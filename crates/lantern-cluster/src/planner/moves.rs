@@ -38,6 +38,10 @@ pub const MAX_PLANNED_UTILIZATION: f64 = 0.8;
 /// A node has no idle time above this recent utilization, which a [`CpuBacklog`] implies.
 const SATURATED_UTILIZATION: f64 = 0.98;
 
+/// A node whose commits are at risk does not know how much more its clients would send. So each step
+/// sheds tenants down to this fraction of what it now does, as far as other nodes are less busy.
+const URGENT_STOP_UTILIZATION: f64 = 0.5;
+
 /// A saturation that lasts for more rounds than this is not noise. Then, and at once if checkpoints
 /// lag or a successor has a backlog, a target needs to be less busy only by the second factor.
 const MAX_NOISE_ROUND_COUNT: u32 = 40 / 2;
@@ -73,7 +77,7 @@ const MAX_TARGET_COUNT: usize = 8;
 
 /// A tenant above either of these delays many requests at once, and moves only as a last resort.
 const MAX_SMALL_TENANT_CPU: f64 = 0.04;
-const MAX_SMALL_TENANT_BYTES: u64 = 512 << 20;
+pub const MAX_SMALL_TENANT_BYTES: u64 = 512 << 20;
 
 /// A node that has returned gets tenants for this fraction of its CPU in each round. With its cold
 /// memory, they take about twice their usual CPU time at first.
@@ -247,7 +251,9 @@ impl MovePlanner<'_> {
     /// Returns whether the source has the imbalance if its roles take `load`.
     fn needs_move(&self, load: Resources) -> bool {
         let utilization = self.cluster.nodes[self.source].get_fractions(load);
+        let is_urgent = self.cluster.nodes[self.source].backlog == CpuBacklog::Checkpoints;
         let threshold = match (self.imbalance, self.is_continued) {
+            (Imbalance::Overload, _) if is_urgent => URGENT_STOP_UTILIZATION,
             // A steady load that has only lost idle cores to other processes waits for a backlog.
             (Imbalance::Overload, false)
                 if utilization.cpu <= MAX_PLANNED_UTILIZATION
@@ -312,8 +318,12 @@ impl MovePlanner<'_> {
                 (has_gain, MAX_MEAN_FILL)
             }
         };
-        let has_cache = !target.is_cold
-            && target.pending_download < MAX_PENDING_DOWNLOAD
+        // After a restart on empty disks, a cold source has no cache that its tenants could lose.
+        let ignores_downloads = self.imbalance == Imbalance::Overload
+            && source.is_cold
+            && source.backlog != CpuBacklog::None;
+        let has_cache = (ignores_downloads
+            || (!target.is_cold && target.pending_download < MAX_PENDING_DOWNLOAD))
             && result.cache <= max_fill * self.fill_scale;
         // Commits need no cache, and their refusal is worse than slow queries.
         let protects_commits =

@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use lantern_cluster::HostId;
 use tokio::time::{sleep, timeout};
 
-use super::Placement;
+use super::{Placement, drain_targets::SpareCores};
 use crate::{message::MoveReadiness, ownership::OpenTenant};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(21);
@@ -29,13 +29,14 @@ impl Placement {
         let mut has_pins = false;
         let hand_over_all = async {
             self.prepare_last_node().await;
+            let spare_cores = self.fetch_spare_cores().await;
             while !self.ownership.is_empty() {
                 has_pins |= self
                     .ownership
                     .list_open()
                     .iter()
                     .any(|open| open.tenant.get_statistics().has_pins);
-                self.drain_open_tenants(warming_deadline).await;
+                self.drain_open_tenants(warming_deadline, &spare_cores).await;
                 sleep(Duration::from_millis(20)).await;
             }
         };
@@ -84,7 +85,7 @@ impl Placement {
         owners.len() == 1 && local_count > 1
     }
 
-    async fn drain_open_tenants(&self, warming_deadline: Duration) {
+    async fn drain_open_tenants(&self, warming_deadline: Duration, spare_cores: &SpareCores) {
         let uses_standbys = !self.has_single_successor();
         let drain_tenant = async |open: Arc<OpenTenant>| {
             let (now, view) = (self.context.runtime.now(), self.context.cluster.get_view());
@@ -94,7 +95,8 @@ impl Placement {
                 .find_index_host(&open.name, self.context.get_local().id)
                 .filter(|_| uses_standbys)
                 .or(view.choose_home(open.name.as_str()));
-            let mut target = target.filter(|_| is_active).cloned();
+            let mut target = (target.filter(|_| is_active))
+                .map(|peer| self.choose_drain_target(&open, peer, &view, spare_cores));
             let max_wait = warming_deadline.saturating_sub(now);
             if let Some(peer) = &target
                 && self.prepare_target(&open, peer, max_wait).await == MoveReadiness::Declined
@@ -105,7 +107,10 @@ impl Placement {
             let _ = open.tenant.prepare_release_with_throttling().await;
             self.move_tenant(open, target).await;
         };
-        let drains: Vec<_> = self.ownership.list_open().into_iter().map(&drain_tenant).collect();
+        // The busiest tenants get the spare cores of their standbys.
+        let mut tenants = self.ownership.list_open();
+        self.sort_by_falling_load(&mut tenants);
+        let drains: Vec<_> = tenants.into_iter().map(&drain_tenant).collect();
         stream::iter(drains).buffer_unordered(DRAIN_CONCURRENCY).count().await;
     }
 }

@@ -65,8 +65,9 @@ impl LoadMeter {
         times.push_front(duration.max(MIN_CALIBRATION_TIME));
     }
 
-    /// Samples the CPU time of `tenants`, each with its request rate, and forgets all others.
-    pub fn sample_tenants(&self, tenants: BTreeMap<TenantName, f64>) {
+    /// Samples the CPU time of `tenants`, each with its request rate, and forgets all others. Returns the
+    /// tenant whose writes have taken over half of the cores, and more than those of all others.
+    pub fn sample_tenants(&self, tenants: BTreeMap<TenantName, f64>) -> Option<TenantKey> {
         let now = self.context.runtime.now();
         let cpu_times = self.context.tenant_context.get_cpu_scheduler().take_cpu_times();
         let latest_spare_seconds = self.context.runtime.read_spare_cpu_seconds();
@@ -75,8 +76,10 @@ impl LoadMeter {
         let interval = now.saturating_sub(std::mem::replace(sample_time, now)).max(SAMPLE_INTERVAL);
         averages.retain(|tenant, _| tenants.contains_key(tenant));
         let mut samples = Vec::with_capacity(tenants.len());
+        let mut write_loads = Vec::with_capacity(tenants.len());
         for (tenant, latest_rate) in tenants {
-            let times = cpu_times.get(&TenantKey::from_name(tenant.as_str()));
+            let key = TenantKey::from_name(tenant.as_str());
+            let times = cpu_times.get(&key);
             let get_cores = |class: Class| {
                 times.map_or(0.0, |times| times[class as usize].div_duration_f64(interval))
             };
@@ -90,6 +93,8 @@ impl LoadMeter {
             write_average.add_sample(sample[0], WRITE_SAMPLE_COUNT);
             query_average.add_sample(sample[1], QUERY_SAMPLE_COUNT);
             rate_average.add_sample(sample[2], WRITE_SAMPLE_COUNT);
+            let write_load = [write_cores as f32, 0.0, latest_rate as f32];
+            write_loads.push((key, CpuUsage::count_used_cores([write_load].into_iter())));
             samples.push(sample.map(|value| value as f32));
         }
         if let Some((previous, current)) =
@@ -105,6 +110,9 @@ impl LoadMeter {
             (available_cores.get_or_insert_default())
                 .add_sample(used_cores + idle_cores, CAPACITY_SAMPLE_COUNT);
         }
+        let total_cores = (write_loads.iter().map(|(_, cores)| cores).sum::<f64>())
+            .max(self.context.runtime.get_core_count() as f64);
+        write_loads.into_iter().find(|(_, cores)| *cores > total_cores / 2.0).map(|(key, _)| key)
     }
 
     /// Returns the cores that `tenant` uses here for writes and for queries, and its request rate.

@@ -8,6 +8,7 @@
 mod cache_contents;
 mod checkpoints;
 mod drain;
+mod drain_targets;
 mod host_tracker;
 mod load_meter;
 mod merge_outputs;
@@ -50,7 +51,10 @@ const MIN_RESIDENCE_TIME: Duration = Duration::from_secs(20);
 const MAX_MOVED_IDLE_TIME: Duration = Duration::from_secs(30);
 
 /// Concurrent handovers share the CPU of a busy owner, and each holds its tenant's requests meanwhile.
-const MAX_HANDOVER_COUNT: usize = 3;
+const MAX_HANDOVER_COUNT: u32 = 3;
+
+/// An overloaded node already fails requests, and has to hand over hundreds of tenants within seconds.
+const MAX_URGENT_HANDOVER_COUNT: u32 = 16;
 
 enum MoveState {
     Running,
@@ -85,6 +89,7 @@ pub(crate) struct Placement {
     load_meter: LoadMeter,
     moves: Mutex<BTreeMap<TenantName, MoveState>>,
     host_failures: Mutex<HostFailures>,
+    /// Has the product of the two limits, so that a handover takes as many permits as the other limit.
     handover_permits: Semaphore,
     checkpoints: Arc<Checkpoints>,
     merge_outputs: Mutex<MergeOutputs>,
@@ -110,7 +115,9 @@ impl Placement {
             ownership,
             moves: Mutex::default(),
             host_failures: Mutex::default(),
-            handover_permits: Semaphore::new(MAX_HANDOVER_COUNT),
+            handover_permits: Semaphore::new(
+                (MAX_HANDOVER_COUNT * MAX_URGENT_HANDOVER_COUNT) as usize,
+            ),
             merge_outputs: Mutex::default(),
             announcements: Mutex::default(),
             warming_request: Notify::new(),

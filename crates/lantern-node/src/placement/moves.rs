@@ -6,9 +6,13 @@ use bytes::Bytes;
 use lantern_api::TenantName;
 use lantern_cluster::{CpuBacklog, Peer};
 use lantern_runtime::Pool;
-use tokio::time::timeout;
+use lantern_scheduler::{Class, run_in_class};
+use tokio::time::{sleep, timeout};
 
-use super::{MIN_RESIDENCE_TIME, MoveState, Placement, WarmingStatus, checkpoints::Checkpoint};
+use super::{
+    MAX_HANDOVER_COUNT, MAX_URGENT_HANDOVER_COUNT, MIN_RESIDENCE_TIME, MoveState, Placement,
+    WarmingStatus, checkpoints::Checkpoint,
+};
 use crate::{
     message::{Message, MoveReadiness},
     ownership::{Acquisition, Intent, OpenTenant},
@@ -36,6 +40,12 @@ const RELEASE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(8);
 /// A node whose checkpoints lag waits no longer than this for a target's cache.
 const URGENT_WARMING_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Replaces [`WARMING_TIMEOUT`] on a node whose requests wait for its cores.
+const BACKLOG_WARMING_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A move that waits for its target's cache checks this often whether the node has become overloaded.
+const OVERLOAD_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 impl Placement {
     /// Starts each move of the plan that has not been started yet.
     pub(super) fn start_planned_moves(self: &Arc<Self>) {
@@ -43,11 +53,14 @@ impl Placement {
         moves.retain(
             |_, state| !matches!(state, MoveState::Failed { retry_time } if *retry_time <= now),
         );
-        for (tenant, _) in self.context.cluster.get_view().plan.iterate_moves() {
-            if !moves.contains_key(tenant)
-                && let Some(target) = self.find_move_target(tenant)
-                && let Some(open) = self.ownership.find_open(tenant)
-            {
+        let view = self.context.cluster.get_view();
+        let new_moves =
+            view.plan.iterate_moves().filter(|(tenant, _)| !moves.contains_key(*tenant));
+        let mut tenants =
+            Vec::from_iter(new_moves.filter_map(|(tenant, _)| self.ownership.find_open(tenant)));
+        self.sort_by_falling_load(&mut tenants);
+        for open in tenants {
+            if let Some(target) = self.find_move_target(&open.name) {
                 moves.insert(open.name.clone(), MoveState::Running);
                 self.context.runtime.spawn(self.clone().run_planned_move(open, target));
             }
@@ -64,29 +77,40 @@ impl Placement {
 
     async fn run_planned_move(self: Arc<Self>, open: Arc<OpenTenant>, target: Peer) {
         let run_bytes = open.tenant.get_statistics().run_bytes;
-        let max_wait = match self.admission.get_cpu_backlog() {
-            CpuBacklog::Checkpoints => URGENT_WARMING_TIMEOUT,
-            _ => WARMING_TIMEOUT + Duration::from_secs(run_bytes / MIN_WARMING_BYTES_PER_SECOND),
-        };
+        let download_time = Duration::from_secs(run_bytes / MIN_WARMING_BYTES_PER_SECOND);
         // The plan may change, or a cursor be opened, while the target is warming.
         let is_planned = || {
             self.is_movable(&open) && self.find_move_target(&open.name).as_ref() == Some(&target)
         };
         let readiness = match is_planned() {
-            true => self.prepare_target(&open, &target, max_wait).await,
+            true => tokio::select! {
+                biased;
+                readiness = self.prepare_target(&open, &target, WARMING_TIMEOUT + download_time) => readiness,
+                () = self.wait_for_overload_timeout(download_time) => {
+                    MoveReadiness::Incomplete { is_downloading: true, missing_bytes: u64::MAX }
+                }
+            },
             false => MoveReadiness::Declined,
         };
         let is_prepared = match readiness {
             MoveReadiness::Warm => true,
             MoveReadiness::Declined => false,
             // The plan spreads data that exceeds all caches, and misses are better than refusals.
-            _ => self.get_excess_bytes() > 0 || self.is_short_of_cpu(),
+            _ => self.get_excess_bytes() > 0 || self.is_overloaded(),
         };
-        let _permit = self.handover_permits.acquire().await;
+        let permit_count =
+            if self.is_overloaded() { MAX_HANDOVER_COUNT } else { MAX_URGENT_HANDOVER_COUNT };
+        let _permit = self.handover_permits.acquire_many(permit_count).await;
+        let preparation = async {
+            match self.is_overloaded() {
+                true => run_in_class(Class::Log, open.tenant.prepare_release()).await,
+                false => open.tenant.prepare_release().await,
+            }
+        };
         // The release reports an error. Without CPU time, checkpoints stay slow until a tenant leaves.
         let is_prepared = is_prepared
             && is_planned()
-            && (timeout(RELEASE_PREPARATION_TIMEOUT, open.tenant.prepare_release()).await.is_ok()
+            && (timeout(RELEASE_PREPARATION_TIMEOUT, preparation).await.is_ok()
                 || self.is_short_of_cpu());
         let is_planned = is_planned();
         let has_moved =
@@ -100,6 +124,23 @@ impl Placement {
             true => self.moves.lock().remove(&open.name),
             false => self.moves.lock().insert(open.name.clone(), MoveState::Failed { retry_time }),
         };
+    }
+
+    /// Completes once an overloaded node should stop waiting for a target that needs `download_time`.
+    async fn wait_for_overload_timeout(&self, download_time: Duration) {
+        let start_time = self.context.runtime.now();
+        let get_timeout = || match self.admission.get_overload() {
+            CpuBacklog::Checkpoints => URGENT_WARMING_TIMEOUT,
+            CpuBacklog::Requests => BACKLOG_WARMING_TIMEOUT + download_time,
+            CpuBacklog::None => Duration::MAX,
+        };
+        while self.context.runtime.now().saturating_sub(start_time) < get_timeout() {
+            sleep(OVERLOAD_CHECK_INTERVAL).await;
+        }
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.admission.get_overload() != CpuBacklog::None
     }
 
     fn is_short_of_cpu(&self) -> bool {

@@ -39,7 +39,9 @@ impl Placement {
                 let activity = open.activity.lock();
                 (open.name.clone(), activity.latest_commit_rate + activity.latest_query_rate)
             });
-            self.load_meter.sample_tenants(read_tenants.chain(open_tenants).collect());
+            let dominant_tenant =
+                self.load_meter.sample_tenants(read_tenants.chain(open_tenants).collect());
+            self.admission.pressure_reports.set_dominant_tenant(dominant_tenant);
             self.start_planned_moves();
             sleep(SAMPLE_INTERVAL).await;
         }
@@ -131,7 +133,7 @@ impl Placement {
         tracing::info!(%tenant, reason = ChangeReason::NAMES[*reason as usize], "changed a role");
     }
 
-    async fn fetch_load_report(&self, peer: &Peer) -> Option<LoadReport> {
+    pub(super) async fn fetch_load_report(&self, peer: &Peer) -> Option<LoadReport> {
         if peer == self.context.get_local() {
             return self.create_load_report();
         }
@@ -170,7 +172,7 @@ impl Placement {
             core_count: self.measure_cpu_usage().available_cores,
             core_speed: self.load_meter.find_core_speed()?,
             cache_bytes: self.context.cache.get_capacity(),
-            backlog: self.admission.get_cpu_backlog(),
+            backlog: self.admission.get_overload(),
             queried_cold_bytes: self.warming_status.borrow().queried_cold_bytes,
             tenants: tenants.iter().map(|open| self.measure_tenant(open, &view)).collect(),
             reader_cores: reader_cores.collect(),

@@ -40,6 +40,8 @@ pub struct TestCluster {
     pub options: NodeOptions,
     /// Whether those nodes get the store's time.
     pub has_date_header: bool,
+    /// The simulated CPU time of each poll on those nodes.
+    pub poll_time: Duration,
     /// The classes whose reads those nodes never send.
     pub stalled_read_classes: &'static [Class],
     /// Adds faults to the transports of those nodes.
@@ -81,6 +83,7 @@ impl TestCluster {
             runtime: Runtime::new_simulated(seed + 2),
             options,
             has_date_header: true,
+            poll_time: Duration::ZERO,
             stalled_read_classes: &[],
             wrap_transport: |transport| transport,
             nodes: Arc::default(),
@@ -101,6 +104,7 @@ impl TestCluster {
     async fn start_node(&self, index: usize) {
         let (address, seed) = (get_address(index), self.runtime.random_u64());
         let process = SimulatedProcess::new(seed);
+        process.set_poll_time(self.poll_time);
         process.set_unix_time(self.runtime.get_unix_time());
         let runtime = process.get_runtime();
         let mut store = self.store.create_client(&seed.to_string());

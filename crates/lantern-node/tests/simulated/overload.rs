@@ -1,6 +1,7 @@
 //! One tenant wants more CPU time than its node has. Each poll takes 1 ms on one of two cores.
 
 mod checkpoint_lag;
+mod relief;
 mod stalled_reads;
 mod surge;
 

@@ -215,16 +215,15 @@ async fn reader_that_is_partitioned_from_the_bucket_fails_no_request() {
 
 #[lantern_virtual_time::test]
 async fn draining_reader_answers_queries_until_it_has_moved_its_tenants() {
-    // The clients need three nodes, and the drain and its moves take CPU time of all nodes.
-    let tenant = HotTenant::start(5).await;
-    let (cluster, reader) = (&tenant.cluster, (tenant.owner + 1) % 5);
-    // The drain has to checkpoint and move about a fifth of these.
+    let tenant = HotTenant::start(4).await;
+    let (cluster, reader) = (&tenant.cluster, (tenant.owner + 1) % 4);
+    // The drain has to checkpoint and move about a quarter of these.
     let create_tenant = async |index| {
         let name = format!("small{index}");
         cluster.create_tenant(0, &name).await;
         assert_eq!(cluster.commit_row(0, &name, "row").await.status, 200);
     };
-    join_all((0..125).map(create_tenant)).await;
+    join_all((0..100).map(create_tenant)).await;
     let get_query_count = || cluster.get_metrics(reader).reader_queries_total;
     let drain_reader = async {
         sleep_seconds(1).await;

@@ -43,6 +43,11 @@ impl Tenant {
         }
     }
 
+    /// Lets the running or the next checkpoint read in the class of commits, which soon have to wait for it.
+    pub fn prioritize_checkpoint(&self) {
+        self.engine.checkpointer.donate_commit_class();
+    }
+
     /// Starts to apply the confirmed records, which narrows [`Self::estimate_key_download`].
     pub fn request_apply(&self) {
         self.engine.maintenance.start_apply();

@@ -87,6 +87,17 @@ fn node_whose_checkpoints_lag_sheds_its_other_tenants_even_to_cold_caches() {
 }
 
 #[test]
+fn cold_node_with_a_backlog_sheds_tenants_to_idle_nodes_that_are_cold_too() {
+    let mut cluster = ModelCluster::start_steady(0.5);
+    let host = cluster.tenants[2999].1;
+    let tenant_count = cluster.count_tenants(host);
+    cluster.queried_cold_bytes = CACHE_BYTES / 5;
+    cluster.backlogs.insert(host, CpuBacklog::Requests);
+    cluster.run_rounds(3);
+    assert!(cluster.count_tenants(host) < tenant_count);
+}
+
+#[test]
 fn zone_that_returns_after_its_roles_were_replaced_gets_them_back_from_a_new_planner() {
     let mut cluster = ModelCluster::start_steady(0.7);
     let (plan, zone) = (cluster.plan.clone(), BTreeSet::from([0, 3, 6, 9, 12].map(HostId)));

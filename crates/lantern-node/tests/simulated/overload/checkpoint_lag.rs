@@ -30,7 +30,7 @@ fn create_commit(index: u32) -> Value {
 }
 
 /// Sends `rate` commits or scans a second for a minute. Returns the fraction that was refused.
-async fn offer_load(cluster: &TestCluster, is_commit: bool, rate: u32) -> f64 {
+async fn offer_load(cluster: &TestCluster, tenants: &[&str], is_commit: bool, rate: u32) -> f64 {
     let send_request = async |index: u32| {
         sleep(Duration::from_secs(index.into()) / rate).await;
         let (operation, body) = match is_commit {
@@ -39,7 +39,7 @@ async fn offer_load(cluster: &TestCluster, is_commit: bool, rate: u32) -> f64 {
                 (Query, json!({"min_position": 0, "queries": [{"type": "scan", "limit": 50}]}))
             }
         };
-        let tenant = TENANTS[index as usize % TENANTS.len()];
+        let tenant = tenants[index as usize % tenants.len()];
         let reply = cluster.send_request(0, tenant, operation, &body).await.unwrap();
         assert!([200, 429].contains(&reply.status), "{reply:?}");
         reply.status
@@ -53,10 +53,30 @@ async fn backlog_of_queries_causes_no_refused_commit() {
     let cluster = start_cluster().await;
     // The checkpoints need over half of the CPU time, which is more than their fair share.
     cluster.get_node(0).process.set_poll_time(Duration::from_millis(2));
-    let (commit_refusals, query_refusals) =
-        tokio::join!(biased; offer_load(&cluster, true, 300), offer_load(&cluster, false, 40));
+    let (commit_refusals, query_refusals) = tokio::join!(biased; offer_load(&cluster, &TENANTS, true, 300), offer_load(&cluster, &TENANTS, false, 40));
     assert_eq!(commit_refusals, 0.0);
     assert!((0.3..0.8).contains(&query_refusals), "{query_refusals}");
+}
+
+/// Offers more commits to `writers` than the node can checkpoint, beside scans of `readers`. Returns the
+/// fraction of those that was refused.
+async fn offer_excess_commits(writers: &[&str], readers: &[&str]) -> f64 {
+    let cluster = start_cluster().await;
+    cluster.get_node(0).process.set_poll_time(Duration::from_millis(2));
+    let (commit_refusals, query_refusals) = tokio::join!(biased; offer_load(&cluster, writers, true, 600), offer_load(&cluster, readers, false, 5));
+    assert!(commit_refusals > 0.1, "{commit_refusals}");
+    query_refusals
+}
+
+#[lantern_virtual_time::test]
+async fn node_that_refuses_commits_for_lack_of_cpu_time_serves_no_queries() {
+    let query_refusals = offer_excess_commits(&TENANTS, &TENANTS).await;
+    assert!(query_refusals > 0.9, "{query_refusals}");
+}
+
+#[lantern_virtual_time::test]
+async fn excess_commits_of_one_tenant_refuse_no_query_of_another() {
+    assert_eq!(offer_excess_commits(&TENANTS[..1], &TENANTS[1..]).await, 0.0);
 }
 
 #[lantern_virtual_time::test]

@@ -16,6 +16,7 @@ const NODE_COUNT: usize = 4;
 const TENANT_COUNT: u32 = 40;
 const QUERIES_PER_SECOND: u32 = 40;
 const COMMITS_PER_SECOND: u32 = 10;
+const SURGE_FACTOR: u32 = 3;
 
 /// This is 1% of the measured queries.
 const MAX_FAILURE_COUNT: usize = 16;
@@ -87,9 +88,9 @@ impl Workload {
     }
 }
 
-/// Multiplies the query rate by `surge_factor` for 40 s, allows 30 s at the normal rate for recovery,
+/// Multiplies the query rate by [`SURGE_FACTOR`] for 40 s, allows 30 s at the normal rate for recovery,
 /// and returns how many queries of the next 40 s fail. Each phase awaits all of its replies.
-async fn count_failures_after_surge(seed: u64, surge_factor: u32) -> usize {
+async fn count_failures_after_surge(seed: u64) -> usize {
     let directory = tempfile::tempdir().unwrap();
     let options = NodeOptions {
         is_rebalancing_enabled: true,
@@ -107,7 +108,7 @@ async fn count_failures_after_surge(seed: u64, surge_factor: u32) -> usize {
     let max_reads_per_second = 80.0;
     cluster.store.set_profile(FaultProfile { max_reads_per_second, ..FaultProfile::STANDARD });
     workload.count_failed_queries(10, QUERIES_PER_SECOND).await;
-    workload.count_failed_queries(40, surge_factor * QUERIES_PER_SECOND).await;
+    workload.count_failed_queries(40, SURGE_FACTOR * QUERIES_PER_SECOND).await;
     workload.count_failed_queries(30, QUERIES_PER_SECOND).await;
     let failure_count = workload.count_failed_queries(40, QUERIES_PER_SECOND).await;
     (0..NODE_COUNT).for_each(|index| cluster.kill_node(index));
@@ -117,17 +118,12 @@ async fn count_failures_after_surge(seed: u64, surge_factor: u32) -> usize {
 #[test]
 #[expect(clippy::disallowed_methods, reason = "each thread runs a separate simulation")]
 fn queries_succeed_30_seconds_after_a_surge_on_full_caches() {
-    // The load is near the capacity. A seed whose control fails says nothing about the surge.
-    let check_seed = async |seed| match count_failures_after_surge(seed, 1).await {
-        ..=MAX_FAILURE_COUNT => Some((seed, count_failures_after_surge(seed, 3).await)),
-        _ => None,
-    };
+    let check_seed = async |seed| (seed, count_failures_after_surge(seed).await);
     // A lasting overload showed on a quarter of all seeds, and any change of timing alters which.
     let threads = Vec::from_iter((1..=40).map(|seed| {
         std::thread::spawn(move || lantern_virtual_time::run_with_seed(seed, check_seed(seed)))
     }));
-    let results = Vec::from_iter(threads.into_iter().filter_map(|thread| thread.join().unwrap()));
-    assert!(!results.is_empty(), "the control failed with every seed");
+    let results = Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()));
     assert!(
         results.iter().all(|(_, failure_count)| *failure_count <= MAX_FAILURE_COUNT),
         "failed queries by seed: {results:?}"
