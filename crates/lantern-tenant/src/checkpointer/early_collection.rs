@@ -33,10 +33,10 @@ impl Checkpointer {
 
     async fn collect_earlier_orphans(self: Arc<Self>) -> Result<()> {
         self.wait_unless_overdue(EARLY_COLLECTION_DELAY).await;
-        // The tenants of one takeover share their listings within this time.
+        // The tenants of one takeover share the listing of the first whose random delay ends.
         let max_delay = match self.overdue.is_cancelled() {
             true => Duration::ZERO,
-            false => EARLY_COLLECTION_DELAY,
+            false => EARLY_COLLECTION_DELAY.mul_f64(self.scope.get_runtime().random_fraction()),
         };
         match list_earlier_objects(&self.scope, max_delay).await {
             Ok(sizes) if !sizes.is_empty() => self.delete_orphans(sizes, true).await,
