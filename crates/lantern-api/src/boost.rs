@@ -22,13 +22,13 @@ pub struct Boost {
     #[serde(deserialize_with = "crate::deserialize_verbatim")]
     pub origin: Value,
     /// In the unit of the field, which for timestamps is seconds.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "crate::serialize_finite")]
     pub half_life: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(inline)]
     pub function: Option<BoostFunction>,
     /// The weight of `function`; the default is 1.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "crate::serialize_finite")]
     pub weight: Option<f64>,
 }
 

@@ -33,7 +33,7 @@ pub struct PageRankQuery {
     #[schema(nullable = false)]
     pub filter: Option<Filter>,
     /// Continues until the result's `error_bound` is at most this.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "crate::serialize_finite")]
     pub max_error: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,

@@ -203,9 +203,9 @@ pub struct VectorQuery {
     #[serde(default, skip_serializing_if = "is_default")]
     pub exact: bool,
     /// This side finds no row at a greater distance.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "crate::serialize_finite")]
     pub max_distance: Option<f64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "crate::serialize_finite")]
     pub weight: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub candidates: Option<usize>,
@@ -237,9 +237,9 @@ pub struct TextQuery {
     #[serde(default, skip_serializing_if = "is_default")]
     pub fuzzy: bool,
     /// This side finds no row with a lower BM25 score.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "crate::serialize_finite")]
     pub min_score: Option<f64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "crate::serialize_finite")]
     pub weight: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub candidates: Option<usize>,

@@ -19,7 +19,7 @@ pub struct Diversify {
     /// The vector field in which rows are compared with each other.
     pub field: String,
     /// From 0, for the most diversity, to 1, which changes nothing; the default is 0.5.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "crate::serialize_finite")]
     pub lambda: Option<f64>,
     /// The rows to reorder. The default is the largest `candidates` of a side, or 100.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -28,7 +28,7 @@ use crate::{
     hedging::MAX_HEDGE_COUNT,
     probes::Probes,
     session::{ClockSamples, TenantSession},
-    tenant::{QUERY_TIMEOUT_MARGIN, encode_body},
+    tenant::{QUERY_TIMEOUT_MARGIN, encode_query},
 };
 
 /// Everything but the unreserved characters of RFC 3986. `Url` itself would remove a tab or a line break.
@@ -188,7 +188,7 @@ impl Client {
         request: &MultiTenantRequest,
     ) -> Result<MultiTenantResponse, Error> {
         let mut call = self.create_call(Method::POST, vec!["v1", "query"]);
-        (call.kind, call.body) = (CallKind::Query, encode_body(request));
+        (call.kind, call.body) = (CallKind::Query, encode_query(request)?);
         call.timeout = call.timeout.max(request.get_timeout() + QUERY_TIMEOUT_MARGIN);
         let response: MultiTenantResponse = self.send(call).await?;
         for (name, position) in &response.positions {

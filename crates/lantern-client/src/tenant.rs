@@ -242,7 +242,7 @@ impl TenantClient {
     /// nodes' clocks do, and costs a bucket round trip.
     pub async fn query_unchanged(&self, request: &QueryRequest) -> Result<QueryResponse, Error> {
         let mut call = self.create_call(Method::POST, &["query"]);
-        call.body = encode_body(request);
+        call.body = encode_query(request)?;
         call.timeout = call.timeout.max(request.get_timeout() + QUERY_TIMEOUT_MARGIN);
         call.kind = CallKind::Query;
         let response: QueryResponse = self.client.send(call).await?;
@@ -435,6 +435,12 @@ fn check_path_segment(parameter_name: &str, value: &str) -> Result<(), Error> {
     Ok(())
 }
 
-pub(crate) fn encode_body(request: &impl Serialize) -> Bytes {
+fn encode_body(request: &impl Serialize) -> Bytes {
     serde_json::to_vec(request).expect("request types have only string keys").into()
+}
+
+/// Fails if an option of a query is NaN or infinite.
+pub(crate) fn encode_query(request: &impl Serialize) -> Result<Bytes, Error> {
+    let body = serde_json::to_vec(request);
+    Ok(body.map_err(|error| Error::Configuration(error.to_string()))?.into())
 }

@@ -12,3 +12,17 @@ mod verbatim;
 pub use stored::*;
 pub use text::*;
 pub use verbatim::*;
+
+/// Serializes an optional number of a request. `serde_json` would write NaN and infinity as null,
+/// which a node reads as an absent option.
+pub(crate) fn serialize_finite<S: serde::Serializer>(
+    number: &Option<f64>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    match number {
+        Some(number) if !number.is_finite() => Err(serde::ser::Error::custom(format!(
+            "an option of a query is {number}, but must be finite"
+        ))),
+        _ => serde::Serialize::serialize(number, serializer),
+    }
+}

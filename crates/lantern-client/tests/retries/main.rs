@@ -505,3 +505,31 @@ async fn every_character_of_a_path_parameter_reaches_the_node() {
     tenant.get_request_status("a\t\r\n /%2e?#\\é-_.~").await.unwrap();
     assert_eq!(*requests.lock(), ["a%09%0D%0A%20%2F%252e%3F%23%5C%C3%A9-_.~"]);
 }
+
+#[tokio::test]
+async fn query_with_a_non_finite_option_is_not_sent() {
+    type GetOption = fn(&mut lantern_api::SearchQuery) -> &mut Option<f64>;
+    let options: [GetOption; 5] = [
+        |search| &mut search.vector.as_mut().unwrap().max_distance,
+        |search| &mut search.vector.as_mut().unwrap().weight,
+        |search| &mut search.text.as_mut().unwrap().min_score,
+        |search| &mut search.text.as_mut().unwrap().weight,
+        |search| &mut search.diversify.as_mut().unwrap().lambda,
+    ];
+    let search = json!({
+        "vector": {"field": "v", "value": [1]},
+        "text": {"field": "body", "query": "seal"},
+        "diversify": {"field": "v"},
+    });
+    let reply = (200, json!({"position": 9, "results": []}).to_string().into());
+    let tenant = create_tenant(ClientOptions::new([start_server(vec![reply]).await.0]));
+    for get_option in options {
+        for number in [f64::NAN, f64::INFINITY, f64::NEG_INFINITY] {
+            let mut search = serde_json::from_value(search.clone()).unwrap();
+            *get_option(&mut search) = Some(number);
+            let request = QueryRequest { queries: vec![search.into()], ..Default::default() };
+            let message = tenant.query(request).await.unwrap_err().to_string();
+            assert!(message.contains(&format!("is {number}, but must be finite")), "{message}");
+        }
+    }
+}
