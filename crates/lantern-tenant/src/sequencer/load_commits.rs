@@ -19,13 +19,19 @@ use lantern_api::{
 };
 use lantern_runtime::AbortOnDrop;
 use lantern_scheduler::{Class, MemoryAccount, MemoryUse, Reservation, TaskSize};
-use tokio::{sync::OwnedSemaphorePermit, time::sleep};
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, sleep},
+};
 
 use super::{SequencedCommit, Sequencer, load_fence::Ticket};
 use crate::error::{Result, TenantError};
 
 /// Commits with higher tickets wait this long for a refused commit whose sender does not answer.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A sender that has answered too late gets the time that it took in addition, up to this total. The
+/// commits that wait for it must still meet their deadlines.
+const MAX_RESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
 /// A confirmation that waits behind other uploads can miss its reservation, and is then refused again.
 /// For this long, that needs no further upload, which would keep the sender's link saturated.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
@@ -42,6 +48,9 @@ struct HeldCommit {
 /// The state of one refusal. The refusals of a commit's confirmations share its [`HeldCommit`].
 pub(super) struct Hold {
     commit: Option<Arc<HeldCommit>>,
+    /// Only a sender that has received this refusal knows its `renewed_ticket`.
+    renewed_ticket: String,
+    refusal_time: Instant,
     _memory: Reservation,
     /// It owns the reservation in the queue, and removes this hold after [`HOLD_TIMEOUT`].
     _expiry_task: AbortOnDrop<()>,
@@ -144,13 +153,14 @@ impl Sequencer {
         let (renewed_ticket, reservation) =
             self.load_fence.renew_ticket(Ticket::parse_text(ticket_text), &request_id);
         let token = format!("{:032x}", runtime.random_u128());
+        let reservation_timeout = self.compute_reservation_timeout(&request_id, ticket_text);
         let expiry = {
             let (sequencer, request_id, token) =
                 (Arc::downgrade(self), request_id.clone(), token.clone());
             async move {
-                sleep(RESERVATION_TIMEOUT).await;
+                sleep(reservation_timeout).await;
                 drop(reservation);
-                sleep(HOLD_TIMEOUT - RESERVATION_TIMEOUT).await;
+                sleep(HOLD_TIMEOUT - reservation_timeout).await;
                 if let Some(sequencer) = sequencer.upgrade() {
                     sequencer.remove_hold(&request_id, &token);
                 }
@@ -160,6 +170,8 @@ impl Sequencer {
         let mut holds = self.holds.lock();
         let hold = Hold {
             commit,
+            renewed_ticket: renewed_ticket.to_string(),
+            refusal_time: Instant::now(),
             _memory: self.record_memory(HOLD_OVERHEAD_BYTES),
             _expiry_task: runtime.spawn(expiry).abort_on_drop(),
         };
@@ -173,6 +185,16 @@ impl Sequencer {
             .with_outcome(Outcome::Refused)
             .with_detail("load_ticket", renewed_ticket.to_string());
         if is_held { error.with_detail("confirmation_token", token) } else { error }
+    }
+
+    /// Returns how long other loads wait for the commit `request_id`, which is refused with `ticket_text`.
+    fn compute_reservation_timeout(&self, request_id: &str, ticket_text: &str) -> Duration {
+        let holds = self.holds.lock();
+        let response_time = (holds.get(request_id).into_iter().flat_map(BTreeMap::values))
+            .filter(|hold| hold.renewed_ticket == ticket_text)
+            .map(|hold| hold.refusal_time.elapsed())
+            .min();
+        (RESERVATION_TIMEOUT + response_time.unwrap_or_default()).min(MAX_RESERVATION_TIMEOUT)
     }
 
     fn remove_hold(&self, request_id: &str, token: &str) {

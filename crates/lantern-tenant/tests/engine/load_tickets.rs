@@ -346,22 +346,52 @@ async fn refusal_beyond_the_budget_of_held_commits_has_a_reservation_but_no_toke
     assert_eq!(owner.read_rows().await, json!({"a": {"revision": 2}}));
 }
 
-#[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: ")]
-async fn load_completes_although_each_confirmation_takes_six_seconds() {
+/// Answers each refusal of a commit after `delay_seconds`, while another load commits. Without
+/// `sends_confirmation` it uploads the commit again, as the SDKs of 0.3.0 do. Returns the number of
+/// answers, or `None` if the commit is still refused at the SDKs' limit.
+async fn count_slow_answers(delay_seconds: u64, sends_confirmation: bool) -> Option<usize> {
     let owner = Owner::create().await;
-    let (commit, mut confirmation) = hold_commit(&owner, write_revision(1)).await;
-    for _ in 1..32 {
+    let (mut commit, mut confirmation) = hold_commit(&owner, write_revision(1)).await;
+    for count in 1..32 {
+        commit["load_ticket"] = confirmation["load_ticket"].clone();
         let (_, result) = tokio::join!(run_load(&owner, json!([])), async {
-            sleep_seconds(6).await;
-            owner.send(confirmation.clone()).await
+            sleep_seconds(delay_seconds).await;
+            owner.send(if sends_confirmation { &confirmation } else { &commit }.clone()).await
         });
         if result.is_ok() {
-            return;
+            return Some(count);
         }
-        confirmation = create_confirmation(&commit, &get_api_error(result));
+        let refusal = get_api_error(result);
+        assert_eq!(refusal.code, ErrorCode::PreconditionFailed);
+        confirmation = create_confirmation(&commit, &refusal);
     }
-    panic!("known issue: each confirmation misses its reservation");
+    None
+}
+
+#[lantern_virtual_time::test]
+async fn load_completes_although_each_confirmation_takes_six_seconds() {
+    assert_eq!(count_slow_answers(6, true).await, Some(2));
+}
+
+#[lantern_virtual_time::test]
+async fn load_completes_although_each_second_upload_takes_19_seconds() {
+    assert_eq!(count_slow_answers(19, false).await, Some(2));
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: ")]
+async fn load_completes_although_each_second_upload_takes_21_seconds() {
+    let answer_count = count_slow_answers(21, false).await;
+    assert!(answer_count.is_some(), "known issue: each upload misses the longest reservation");
+}
+
+#[lantern_virtual_time::test]
+async fn late_copy_of_a_refused_commit_does_not_extend_its_reservation() {
+    let owner = Owner::create().await;
+    let (commit, _) = hold_commit(&owner, write_revision(1)).await;
+    sleep_seconds(15).await;
+    send_refused_commit(&owner, &commit).await;
+    timeout(Duration::from_secs(6), run_load(&owner, write_revision(2))).await.unwrap();
 }
 
 /// A network that delays, duplicates and cancels requests, between loads and successive owners.
