@@ -5,9 +5,11 @@ import contextlib
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from test_failover import COMMITTED, DISCONNECT, serve_replies
 
 from commit_proxy import start_commit_proxy
 from lantern_client import AsyncClient, Client, Transaction, _batches
@@ -38,6 +40,32 @@ def test_call_leaves_a_paused_node_behind_a_load_balancer_within_seconds(cluster
         finally:
             call_ended.set()
         assert proxy.forward_request is forward_request, "no attempt reached the proxy"
+
+
+@contextlib.contextmanager
+def serve_after_lost_copies(lost_count, **options):
+    """Yields the URL of a server that answers a commit only after `lost_count` copies of it."""
+    call_ended = threading.Event()
+    replies = [lambda path, body: call_ended.wait(2 * TIMEOUT_SECONDS) and DISCONNECT] * lost_count
+    with serve_replies(*replies, *[COMMITTED] * 10, **options) as (url, _), contextlib.ExitStack() as cleanup:
+        cleanup.callback(call_ended.set)
+        yield url
+
+
+def test_commit_takes_under_10_seconds_although_three_copies_reach_a_paused_node(create_client):
+    with serve_after_lost_copies(3) as url:
+        assert create_client(url, timeout=10).get_tenant("notes").commit(Transaction().delete("a")) == COMMITTED[1]
+
+
+def test_commit_is_hedged_although_every_probe_reaches_a_paused_node(create_client):
+    with serve_after_lost_copies(4, answer_probe=lambda: time.sleep(3) or 200) as url:
+        assert create_client(url, timeout=11).get_tenant("notes").commit(Transaction().delete("a")) == COMMITTED[1]
+
+
+def test_large_commit_on_a_long_path_is_hedged(create_client):
+    with serve_after_lost_copies(1, answer_probe=lambda: time.sleep(0.03) or 200) as url:
+        transaction = Transaction().upsert("a", {"text": "x" * (1 << 20)})
+        assert create_client(url, timeout=30).get_tenant("notes").commit(transaction) == COMMITTED[1]
 
 
 @contextlib.contextmanager

@@ -4,7 +4,8 @@ import http from "node:http";
 import https from "node:https";
 import tls from "node:tls";
 
-import { HedgeSchedule, isUsableHedgeStatus, MAX_HEDGE_COUNT } from "./hedging.js";
+import { HEDGE_CHECK_INTERVAL_MS, HedgeSchedule, isUsableHedgeStatus, MAX_HEDGE_COUNT, PADDING_HEADERS } from "./hedging.js";
+import type { ProbeResult } from "./hedging.js";
 
 const CONNECT_TIMEOUT_MS = 2000;
 // A paused or partitioned node does not answer `/healthz`. Probing it while a reply is outstanding fails the request
@@ -25,10 +26,13 @@ export interface Request {
   body?: Buffer;
   /** The time for which the request asks the node to hold its reply. */
   waitMs?: number;
+  isQuery?: boolean;
   /** Receives the status of each probe that is answered while the reply is outstanding. */
   recordProbeStatus?: (status: number) => void;
   /** Runs when a hedge is sent. One of the two copies then has no reply, and may take effect. */
   recordHedge?: () => void;
+  /** Runs when a new connection is ready for the request. */
+  recordConnection?: () => void;
 }
 
 export interface Reply {
@@ -50,14 +54,11 @@ export class TransportError extends Error {
 /** The cause of a `TransportError` when the attempt's timeout passed. */
 export class TimeoutError extends Error {}
 
-interface ProbeResult {
-  status: number;
-  durationMs: number;
-}
-
 /** What an attempt needs of its pool while it is slow. */
 interface Monitor {
+  createSchedule: () => HedgeSchedule;
   probeNode: () => Promise<ProbeResult | undefined>;
+  sendPaddedProbe: () => Promise<ProbeResult | undefined>;
   /** Sends the request again. Returns `undefined` if too many hedges are running. */
   sendHedge: (signal: AbortSignal) => Promise<Reply> | undefined;
 }
@@ -68,6 +69,8 @@ export class ConnectionPool {
   /** A long poll holds its connection, so it must not count toward the limit of the other calls. */
   readonly #longPollAgents: Record<"http" | "https", http.Agent>;
   readonly #probes = new Map<string, Promise<ProbeResult | undefined>>();
+  /** By URL, when a probe last got no reply. */
+  readonly #failureTimes = new Map<string, number>();
   #hedgeCount = 0;
 
   constructor(caCertificates: string | undefined) {
@@ -93,7 +96,13 @@ export class ConnectionPool {
       const options = { ...this.#tlsOptions, agent: false, signal };
       return exchangeMessages(url, request, options, timerMs).finally(() => this.#hedgeCount--);
     };
-    return exchangeMessages(url, request, { agent }, timerMs, { probeNode: () => this.#probeNode(url), sendHedge });
+    return exchangeMessages(url, request, { agent }, timerMs, {
+      createSchedule: () =>
+        new HedgeSchedule(request.body?.length ?? 0, request.waitMs ?? 0, request.isQuery ?? false, this.#failureTimes.get(url)),
+      probeNode: () => this.#probeNode(url),
+      sendPaddedProbe: () => this.#sendProbe(url, PADDING_HEADERS),
+      sendHedge,
+    });
   }
 
   close(): void {
@@ -104,20 +113,29 @@ export class ConnectionPool {
   #probeNode(url: string): Promise<ProbeResult | undefined> {
     let probe = this.#probes.get(url);
     if (!probe) {
-      const [request, startTime] = [{ method: "GET", path: "/healthz", headers: {} }, performance.now()];
-      probe = exchangeMessages(url, request, { ...this.#tlsOptions, agent: false }, PROBE_TIMEOUT_MS)
-        .then(({ status }) => ({ status, durationMs: performance.now() - startTime }))
-        .catch(() => undefined)
-        .finally(() => this.#probes.delete(url));
+      probe = this.#sendProbe(url, {}).then((result) => {
+        this.#probes.delete(url);
+        if (!result) this.#failureTimes.set(url, performance.now());
+        return result;
+      });
       this.#probes.set(url, probe);
     }
     return probe;
+  }
+
+  /** The duration excludes the handshakes, which take further round trips. */
+  #sendProbe(url: string, headers: Record<string, string>): Promise<ProbeResult | undefined> {
+    let startTime = performance.now();
+    const request = { method: "GET", path: "/healthz", headers, recordConnection: () => (startTime = performance.now()) };
+    return exchangeMessages(url, request, { ...this.#tlsOptions, agent: false }, PROBE_TIMEOUT_MS)
+      .then(({ status }) => ({ status, durationMs: performance.now() - startTime }))
+      .catch(() => undefined);
   }
 }
 
 function exchangeMessages(
   url: string,
-  { method, path, headers, body, waitMs = 0, recordProbeStatus }: Request,
+  { method, path, headers, body, recordProbeStatus, recordConnection }: Request,
   options: https.RequestOptions,
   timeoutMs: number,
   monitor?: Monitor,
@@ -151,24 +169,31 @@ function exchangeMessages(
         request.destroy();
         resolve(reply);
       };
-      const checkNode = async (): Promise<void> => {
-        const probe = await monitor.probeNode();
-        if (!probe) return failWithMessage("the node does not answer /healthz");
-        recordProbeStatus?.(probe.status);
+      let hedgeTimer: NodeJS.Timeout | undefined;
+      const checkSchedule = async (): Promise<void> => {
+        if (wasSent && hedgeSchedule?.needsPaddedProbe()) hedgeSchedule.recordPaddedProbe(await monitor.sendPaddedProbe());
         if (isSettled) return;
-        probeTimer.refresh();
-        if (!wasSent || !hedgeSchedule?.isDue(probe.durationMs)) return;
+        hedgeTimer?.refresh();
+        if (!wasSent || !hedgeSchedule?.isDue()) return;
         hedgeController?.abort();
         hedgeController = new AbortController();
         const hedge = monitor.sendHedge(hedgeController.signal);
         if (hedge) hedgeSchedule.recordHedge();
         hedge?.then(acceptHedgeReply, () => undefined);
       };
+      const checkNode = async (): Promise<void> => {
+        if (!hedgeTimer) timers.push((hedgeTimer = setTimeout(() => void checkSchedule(), HEDGE_CHECK_INTERVAL_MS)));
+        const probe = await monitor.probeNode();
+        if (!probe) return failWithMessage("the node does not answer /healthz");
+        recordProbeStatus?.(probe.status);
+        hedgeSchedule?.recordProbe(probe.durationMs);
+        if (!isSettled) probeTimer.refresh();
+      };
       const probeTimer = setTimeout(() => void checkNode(), PROBE_INTERVAL_MS);
       timers.push(probeTimer);
     }
     request.on("socket", (socket) => {
-      hedgeSchedule = new HedgeSchedule(body?.length ?? 0, waitMs);
+      hedgeSchedule = monitor?.createSchedule();
       // A connection that passes directly from one request to a queued one does not set `reusedSocket`.
       wasSent = !socket.connecting;
       if (wasSent) return;
@@ -177,6 +202,7 @@ function exchangeMessages(
       socket.once(usesTls ? "secureConnect" : "connect", () => {
         wasSent = true;
         clearTimeout(connectTimer);
+        recordConnection?.();
       });
     });
     request.on("error", failAttempt);

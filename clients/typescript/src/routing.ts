@@ -207,7 +207,7 @@ export class Router {
   }
 
   async #sendAttempt(
-    { method, path, waitMs, session, batchTenant, getHeaders }: Call,
+    { method, path, waitMs, isQuery, session, batchTenant, getHeaders }: Call,
     body: Buffer,
     url: string,
     timeoutMs: number,
@@ -217,7 +217,7 @@ export class Router {
     try {
       const [headers, sendTime] = [Object.assign({}, this.headers, getHeaders?.()), performance.now()];
       if (expectedDatabaseId) headers["lantern-database"] = expectedDatabaseId;
-      const request = { method, path, body, headers, waitMs, ...observers };
+      const request = { method, path, body, headers, waitMs, isQuery, ...observers };
       const reply = await (batchTenant === undefined
         ? this.pool.sendRequest(url, request, timeoutMs)
         : this.#batcher.sendCommit(url, { tenant: batchTenant, ownerUrl: session?.ownerUrl, request, timeoutMs }));

@@ -239,6 +239,32 @@ test("a hedge is repeated, and its abort ends the call", async (context) => {
   await assert.rejects(new Client(url, { timeoutMs }).getTenant("notes").commit(new Transaction()), AbortedError);
 });
 
+/** Commits to a server that answers probes after `probeMs`, and the commit only after `lostCount` copies of it. */
+async function commitAfterLostCopies(context, transaction, { lostCount, probeMs, timeoutMs }) {
+  let copyCount = 0;
+  const server = createServer(async (request, response) => {
+    await text(request).catch(() => undefined);
+    if (request.url === "/healthz") await sleep(probeMs);
+    if (request.method === "GET") response.end(JSON.stringify(LOOKUP_REPLY[1]));
+    else if (++copyCount > lostCount) response.end(JSON.stringify(COMMITTED[1]));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const client = new Client(`http://127.0.0.1:${server.address().port}`, { timeoutMs });
+  assert.deepEqual(await client.getTenant("notes").commit(transaction), COMMITTED[1]);
+}
+
+test("a commit takes under 10 seconds although three copies reach a paused node", (context) =>
+  commitAfterLostCopies(context, new Transaction(), { lostCount: 3, probeMs: 0, timeoutMs: 10_000 }));
+
+test("a commit is hedged although every probe reaches a paused node", (context) =>
+  commitAfterLostCopies(context, new Transaction(), { lostCount: 4, probeMs: 3000, timeoutMs: 11_000 }));
+
+test("a large commit on a long path is hedged", (context) => {
+  const transaction = new Transaction().upsert("a", { text: "x".repeat(1 << 20) });
+  return commitAfterLostCopies(context, transaction, { lostCount: 1, probeMs: 30, timeoutMs: 30_000 });
+});
+
 test("the refusal of a hedge is unknown", async (context) => {
   const { url } = await serveReplies(context, [new Promise(() => {}), createError(403, "refused")]);
   const commit = new Client(url, { timeoutMs }).getTenant("notes").commit(new Transaction());

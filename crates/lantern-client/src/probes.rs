@@ -7,6 +7,8 @@ use parking_lot::Mutex;
 use reqwest::{StatusCode, Url};
 use tokio::time::Instant;
 
+use crate::hedging::{PADDING_HEADER_BYTES, PADDING_HEADERS, SUSPICION_PERIOD};
+
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -18,11 +20,20 @@ pub(crate) struct ProbeResult {
     pub(crate) status: Option<StatusCode>,
 }
 
-/// The last probe of each URL, which concurrent requests share.
 #[derive(Default)]
-pub(crate) struct Probes(Mutex<HashMap<Url, Arc<tokio::sync::Mutex<Option<ProbeResult>>>>>);
+pub(crate) struct Probes {
+    /// The last probe of each URL, which concurrent requests share.
+    last_results: Mutex<HashMap<Url, Arc<tokio::sync::Mutex<Option<ProbeResult>>>>>,
+    /// When a probe of each URL last got no reply.
+    failure_times: Mutex<HashMap<Url, Instant>>,
+}
 
 impl Probes {
+    pub(crate) fn is_suspect(&self, health_url: &Url) -> bool {
+        let failure_time = self.failure_times.lock().get(health_url).copied();
+        failure_time.is_some_and(|time| time.elapsed() < SUSPICION_PERIOD)
+    }
+
     /// Waits for [`PROBE_INTERVAL`], and then returns a recent probe of `health_url`.
     pub(crate) async fn wait_for_probe(
         &self,
@@ -30,7 +41,7 @@ impl Probes {
         health_url: &Url,
     ) -> ProbeResult {
         tokio::time::sleep(PROBE_INTERVAL).await;
-        let last_result = self.0.lock().entry(health_url.clone()).or_default().clone();
+        let last_result = self.last_results.lock().entry(health_url.clone()).or_default().clone();
         let mut last_result = last_result.lock().await;
         match *last_result {
             Some(result) if result.end_time.elapsed() < PROBE_INTERVAL => result,
@@ -39,6 +50,9 @@ impl Probes {
                 let probe = http_client.get(health_url.clone()).timeout(PROBE_TIMEOUT);
                 let status = probe.send().await.ok().map(|reply| reply.status());
                 let end_time = Instant::now();
+                if status.is_none() {
+                    self.failure_times.lock().insert(health_url.clone(), end_time);
+                }
                 *last_result.insert(ProbeResult {
                     end_time,
                     duration: end_time - start_time,
@@ -47,4 +61,16 @@ impl Probes {
             }
         }
     }
+}
+
+/// Returns the duration of a padded probe if it succeeds. A rejection can precede the end of its upload.
+pub(crate) async fn send_padded_probe(
+    http_client: &reqwest::Client,
+    health_url: &Url,
+) -> Option<Duration> {
+    // HTTP/2 does not compress this letter.
+    let (padding, start_time) = ("X".repeat(PADDING_HEADER_BYTES), Instant::now());
+    let probe = http_client.get(health_url.clone()).timeout(PROBE_TIMEOUT);
+    let probe = PADDING_HEADERS.into_iter().fold(probe, |probe, name| probe.header(name, &padding));
+    probe.send().await.ok()?.status().is_success().then(|| start_time.elapsed())
 }

@@ -13,7 +13,7 @@ from typing import Any
 
 import aiohttp
 
-from ._hedging import MAX_HEDGE_COUNT, HedgeSchedule, is_usable_hedge_status
+from ._hedging import HEDGE_CHECK_SECONDS, MAX_HEDGE_COUNT, PADDING_HEADERS, HedgeSchedule, is_usable_hedge_status
 from ._routing import (
     CONNECT_TIMEOUT_SECONDS,
     MAX_IDLE_SECONDS,
@@ -77,6 +77,8 @@ class Attempt:
     timeout: asyncio.Timeout
     # Absent while the attempt waits for a connection.
     hedge_schedule: HedgeSchedule | None = None
+    # It starts the hedges, and exists once the attempt is slow.
+    hedge_timer: asyncio.Task[None] | None = None
     hedge: asyncio.Task[None] | None = None
     hedge_reply: Reply | None = None
 
@@ -103,6 +105,8 @@ class EventLoopPool:
         self._attempts: defaultdict[str, set[Attempt]] = defaultdict(set)
         self._hedges: set[asyncio.Task[None]] = set()
         self._monitors: dict[str, asyncio.Task[None]] = {}
+        # By URL, when a probe last got no reply.
+        self._failure_times: dict[str, float] = {}
 
     async def send_request(self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float) -> Reply:
         if url not in self._monitors:
@@ -114,7 +118,7 @@ class EventLoopPool:
                 self._attempts[url].add(attempt)
                 # A long poll holds its connection, so it must not count toward the limit of the other calls.
                 async with contextlib.nullcontext() if call.wait_seconds else self._semaphore:
-                    attempt.hedge_schedule = HedgeSchedule(call.body, call.wait_seconds)
+                    attempt.hedge_schedule = HedgeSchedule(call, self._failure_times.get(url))
                     return await attempt.exchange_messages(self._get_session())
         except (aiohttp.ClientError, OSError) as error:
             if attempt.hedge_reply:
@@ -122,8 +126,8 @@ class EventLoopPool:
             raise TransportError(error, was_sent=bool(attempt.hedge) or not _is_connecting.get()) from error
         finally:
             self._attempts[url].discard(attempt)
-            if attempt.hedge:
-                attempt.hedge.cancel()
+            for task in filter(None, [attempt.hedge_timer, attempt.hedge]):
+                task.cancel()
 
     async def create_finalizer(self) -> AsyncGenerator[None, None]:
         """Closes the pool when the generator is closed. `asyncio.run` does that before it closes its loop."""
@@ -133,7 +137,8 @@ class EventLoopPool:
             await self._close_connections()
 
     async def _close_connections(self) -> None:
-        tasks, self._monitors = [*self._monitors.values(), *self._hedges], {}
+        timers = [attempt.hedge_timer for attempts in self._attempts.values() for attempt in attempts]
+        tasks, self._monitors = [*self._monitors.values(), *filter(None, timers), *self._hedges], {}
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
@@ -167,36 +172,47 @@ class EventLoopPool:
                 return
             if earlier_attempts.isdisjoint(attempts):
                 continue
-            start_time = time.monotonic()
-            status = await self._probe_node(url)
+            for attempt in earlier_attempts & attempts:
+                if attempt.hedge_schedule and not attempt.hedge_timer:
+                    attempt.hedge_timer = asyncio.create_task(self._start_hedges(attempt, attempt.hedge_schedule))
+            status, seconds = await self._probe_node(url, {})
+            if status is None:
+                self._failure_times[url] = time.monotonic()
             for attempt in attempts:
                 if status is None:
                     attempt.expire_timeout()
-                else:
-                    attempt.call.record_probe_status(status)
-                    self._start_due_hedge(attempt, time.monotonic() - start_time)
+                    continue
+                attempt.call.record_probe_status(status)
+                if attempt.hedge_schedule:
+                    attempt.hedge_schedule.record_probe(seconds)
 
-    async def _probe_node(self, url: str) -> int | None:
-        """Returns the status of the reply, if there is one."""
-        try:
+    async def _probe_node(self, url: str, headers: Mapping[str, str]) -> tuple[int | None, float]:
+        """Returns the status of the reply, if there is one, and the duration of the probe in seconds."""
+        start_time, status = time.monotonic(), None
+        with contextlib.suppress(aiohttp.ClientError, OSError):
             async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                async with self._get_session().get(f"{url}/healthz", allow_redirects=False) as response:
+                async with self._get_session().get(
+                    f"{url}/healthz", headers=headers, allow_redirects=False
+                ) as response:
                     await response.read()
-        except (aiohttp.ClientError, OSError):
-            return None
-        return response.status
+            status = response.status
+        return status, time.monotonic() - start_time
 
-    def _start_due_hedge(self, attempt: Attempt, probe_seconds: float) -> None:
-        if not attempt.hedge_schedule or not attempt.hedge_schedule.is_due(probe_seconds):
-            return
-        if attempt.hedge:
-            attempt.hedge.cancel()
-        if len(self._hedges) < MAX_HEDGE_COUNT:
-            attempt.hedge_schedule.record_hedge()
-            attempt.call.has_hedge = True
-            attempt.hedge = asyncio.create_task(self._send_hedge(attempt))
-            self._hedges.add(attempt.hedge)
-            attempt.hedge.add_done_callback(self._hedges.discard)
+    async def _start_hedges(self, attempt: Attempt, schedule: HedgeSchedule) -> None:
+        while True:
+            await asyncio.sleep(HEDGE_CHECK_SECONDS)
+            if schedule.needs_padded_probe():
+                schedule.record_padded_probe(*await self._probe_node(attempt.url, PADDING_HEADERS))
+            if not schedule.is_due():
+                continue
+            if attempt.hedge:
+                attempt.hedge.cancel()
+            if len(self._hedges) < MAX_HEDGE_COUNT:
+                schedule.record_hedge()
+                attempt.call.has_hedge = True
+                attempt.hedge = asyncio.create_task(self._send_hedge(attempt))
+                self._hedges.add(attempt.hedge)
+                attempt.hedge.add_done_callback(self._hedges.discard)
 
     async def _send_hedge(self, attempt: Attempt) -> None:
         """Uses a session of its own, because the idle connections of the shared one may be dead too."""

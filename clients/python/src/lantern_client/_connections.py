@@ -14,7 +14,7 @@ from collections.abc import Callable, Mapping
 from typing import Any, cast
 from urllib.parse import urlsplit
 
-from ._hedging import MAX_HEDGE_COUNT, HedgeSchedule, is_usable_hedge_status
+from ._hedging import HEDGE_CHECK_SECONDS, MAX_HEDGE_COUNT, PADDING_HEADERS, HedgeSchedule, is_usable_hedge_status
 from ._routing import (
     CONNECT_TIMEOUT_SECONDS,
     MAX_IDLE_SECONDS,
@@ -30,12 +30,15 @@ _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
 
 class MonitoredSocket(io.RawIOBase):
-    """The socket of one exchange. Each interval without progress calls `probe_node`, which may raise."""
+    """The socket of one exchange. While it makes no progress, it calls `check_exchange`, which may raise.
 
-    def __init__(self, connection: socket.socket, deadline: float, probe_node: Callable[[], None]) -> None:
+    That function gets the time of the last progress.
+    """
+
+    def __init__(self, connection: socket.socket, deadline: float, check_exchange: Callable[[float], None]) -> None:
         self._connection = connection
         self._deadline = deadline
-        self._probe_node = probe_node
+        self._check_exchange = check_exchange
 
     def sendall(self, data: bytes) -> None:
         remainder = memoryview(data)
@@ -52,13 +55,14 @@ class MonitoredSocket(io.RawIOBase):
         return io.BufferedReader(self)
 
     def _transfer_bytes(self, operation: Callable[[Any], int], buffer: Any) -> int:
+        start_time = time.monotonic()
         while (remaining_seconds := self._deadline - time.monotonic()) > 0:
-            self._connection.settimeout(min(PROBE_INTERVAL_SECONDS, remaining_seconds))
+            self._connection.settimeout(min(HEDGE_CHECK_SECONDS, remaining_seconds))
             try:
                 return operation(buffer)
             except TimeoutError:
-                if remaining_seconds > PROBE_INTERVAL_SECONDS:
-                    self._probe_node()
+                if remaining_seconds > HEDGE_CHECK_SECONDS:
+                    self._check_exchange(start_time)
         raise TimeoutError("the timeout has passed")
 
 
@@ -67,10 +71,9 @@ class Hedge:
 
     def __init__(self) -> None:
         self.reply: Reply | None = None
-        self.has_ended = threading.Event()
         self.is_cancelled = False
 
-    def check_cancellation(self) -> None:
+    def check_cancellation(self, _progress_time: float) -> None:
         if self.is_cancelled:
             raise ConnectionAbortedError("the hedge was cancelled")
 
@@ -83,20 +86,37 @@ class ConnectionPool:
         # Each has the time at which it became idle.
         self._idle_connections: defaultdict[tuple[int, str], list[tuple[socket.socket, float]]] = defaultdict(list)
         self._hedge_permits = threading.Semaphore(MAX_HEDGE_COUNT)
+        # By URL, when a probe last got no reply.
+        self._failure_times: dict[str, float] = {}
 
     def send_request(self, url: str, call: Call[Any], headers: Mapping[str, str], deadline: float) -> Reply:
         """Makes one attempt. Raises `TransportError` if neither it nor a hedge gets a reply."""
-        schedule = HedgeSchedule(call.body, call.wait_seconds)
+        schedule = HedgeSchedule(call, self._failure_times.get(url))
         hedge: Hedge | None = None
+        probe_end_time = 0.0
 
-        def check_attempt() -> None:
+        def check_hedge(_progress_time: float) -> None:
             nonlocal hedge
-            if not (hedge and hedge.reply):
-                probe_seconds = self._probe_node(url, call, deadline)
-                if schedule.is_due(probe_seconds) and not (hedge and hedge.reply):
-                    hedge = self._replace_hedge(hedge, schedule, url, call, headers, deadline)
             if hedge and hedge.reply:
                 raise ConnectionAbortedError("the hedge has a reply")
+            if schedule.is_due():
+                hedge = self._replace_hedge(hedge, schedule, url, call, headers, deadline)
+
+        def check_attempt(progress_time: float) -> None:
+            nonlocal probe_end_time
+            if time.monotonic() - max(progress_time, probe_end_time) >= PROBE_INTERVAL_SECONDS:
+                status, seconds = self._probe_node(url, {}, deadline, check_hedge)
+                if status is None:
+                    if seconds >= PROBE_TIMEOUT_SECONDS:
+                        self._failure_times[url] = time.monotonic()
+                    raise TimeoutError("the node does not answer /healthz")
+                call.record_probe_status(status)
+                schedule.record_probe(seconds)
+                if schedule.needs_padded_probe():
+                    schedule.record_padded_probe(*self._probe_node(url, PADDING_HEADERS, deadline, check_hedge))
+                probe_end_time = time.monotonic()
+            if probe_end_time:
+                check_hedge(progress_time)
 
         try:
             return self._exchange_messages(url, call, headers, deadline, check_attempt)
@@ -122,7 +142,7 @@ class ConnectionPool:
         headers: Mapping[str, str],
         deadline: float,
     ) -> Hedge | None:
-        """Cancels `old_hedge`, starts another if a permit is free, and gives that one probe interval to finish."""
+        """Cancels `old_hedge`, and starts another if a permit is free."""
         if old_hedge:
             old_hedge.is_cancelled = True
         if not self._hedge_permits.acquire(blocking=False):
@@ -131,7 +151,6 @@ class ConnectionPool:
 
         def send_hedge() -> None:
             with contextlib.suppress(TransportError), contextlib.ExitStack() as cleanup:
-                cleanup.callback(hedge.has_ended.set)
                 cleanup.callback(self._hedge_permits.release)
                 reply = self._exchange_messages(url, call, headers, deadline, hedge.check_cancellation, is_hedge=True)
                 hedge.reply = reply if is_usable_hedge_status(reply.status) else None
@@ -139,19 +158,18 @@ class ConnectionPool:
         schedule.record_hedge()
         call.has_hedge = True
         threading.Thread(target=send_hedge, name="lantern-hedge", daemon=True).start()
-        hedge.has_ended.wait(min(PROBE_INTERVAL_SECONDS, deadline - time.monotonic()))
         return hedge
 
-    def _probe_node(self, url: str, call: Call[Any], deadline: float) -> float:
-        """Returns the duration of the probe in seconds. Raises `TimeoutError` if it gets no reply."""
+    def _probe_node(
+        self, url: str, headers: Mapping[str, str], deadline: float, check_exchange: Callable[[float], None]
+    ) -> tuple[int | None, float]:
+        """Returns the status of the reply, if there is one, and the duration of the probe in seconds."""
         probe: Call[Any] = Call("GET", "/healthz", PROBE_TIMEOUT_SECONDS)
-        start_time = time.monotonic()
-        try:
-            reply = self._exchange_messages(url, probe, {}, min(deadline, start_time + probe.timeout), lambda: None)
-        except TransportError as error:
-            raise TimeoutError("the node does not answer /healthz") from error
-        call.record_probe_status(reply.status)
-        return time.monotonic() - start_time
+        start_time, status = time.monotonic(), None
+        with contextlib.suppress(TransportError):
+            deadline = min(deadline, start_time + probe.timeout)
+            status = self._exchange_messages(url, probe, headers, deadline, check_exchange).status
+        return status, time.monotonic() - start_time
 
     def _exchange_messages(
         self,
@@ -159,7 +177,7 @@ class ConnectionPool:
         call: Call[Any],
         headers: Mapping[str, str],
         deadline: float,
-        probe_node: Callable[[], None],
+        check_exchange: Callable[[float], None],
         *,
         is_hedge: bool = False,
     ) -> Reply:
@@ -173,7 +191,7 @@ class ConnectionPool:
         try:
             parts = urlsplit(url)
             protocol = http.client.HTTPConnection(parts.netloc)
-            protocol.sock = MonitoredSocket(connection, deadline, probe_node)
+            protocol.sock = MonitoredSocket(connection, deadline, check_exchange)
             was_fully_sent = False
             # A node can refuse a large request and close the connection before it has read the body.
             with contextlib.suppress(ConnectionError, ssl.SSLEOFError):

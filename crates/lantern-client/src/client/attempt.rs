@@ -1,16 +1,19 @@
 //! Sends one attempt of a call to one URL, hedges it while it is slow, and decodes its reply.
 
-use std::{pin::Pin, time::Duration};
+use std::time::Duration;
 
 use lantern_api::{ApiError, CLOCK_HEADER, ClockSample, DATABASE_HEADER, ErrorResponse, Outcome};
+use parking_lot::Mutex;
 use reqwest::{StatusCode, Url, header};
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{Call, Client, join_url, parse_url};
 use crate::{
     Error,
-    hedging::{HedgeSchedule, is_usable_hedge_status},
+    changes::CallKind,
+    hedging::{HEDGE_CHECK_INTERVAL, HedgeSchedule, is_usable_hedge_status},
+    probes::{PROBE_INTERVAL, send_padded_probe},
     session::FollowedOwner,
 };
 
@@ -71,31 +74,57 @@ impl Client {
             std::future::pending().await
         };
         let monitor_attempt = async {
-            let health_url = join_url(base_url, &["healthz"]);
-            let mut schedule = HedgeSchedule::new(call.body.len(), call.wait_time);
-            let mut hedge: Option<Pin<Box<_>>> = None;
-            loop {
-                let has_hedge = hedge.is_some();
-                let probe = tokio::select! {
-                    biased;
-                    result = async { hedge.as_mut().expect("has_hedge is true").await }, if has_hedge => {
-                        return result;
+            let health_url = &join_url(base_url, &["healthz"]);
+            let (probes, probe_pool) = (&self.0.probes, self.0.pools.get_probe_pool());
+            let schedule = Mutex::new(HedgeSchedule::new(
+                call.body.len(),
+                call.wait_time,
+                matches!(call.kind, CallKind::Query),
+                probes.is_suspect(health_url),
+            ));
+            let AttemptEvents { has_reached_node, has_hedge } = events;
+            let run_probes = async {
+                loop {
+                    let probe = probes.wait_for_probe(probe_pool, health_url).await;
+                    let Some(status) = probe.status else { return };
+                    // A proxy without a reachable node answers a probe with a 5xx `status`.
+                    *has_reached_node |= !status.is_server_error();
+                    schedule.lock().record_probe(probe.duration);
+                }
+            };
+            let wait_until_due = || async {
+                loop {
+                    sleep(HEDGE_CHECK_INTERVAL).await;
+                    if schedule.lock().needs_padded_probe() {
+                        let duration = send_padded_probe(probe_pool, health_url).await;
+                        schedule.lock().record_padded_probe(duration);
                     }
-                    probe = self.0.probes.wait_for_probe(self.0.pools.get_probe_pool(), &health_url) => probe,
-                };
-                let Some(status) = probe.status else {
+                    if schedule.lock().is_due() {
+                        return;
+                    }
+                }
+            };
+            let run_hedges = async {
+                sleep(PROBE_INTERVAL).await;
+                loop {
+                    wait_until_due().await;
+                    while let Ok(permit) = self.0.hedge_permits.try_acquire() {
+                        schedule.lock().record_hedge();
+                        *has_hedge = true;
+                        tokio::select! {
+                            biased;
+                            result = Box::pin(send_hedge(permit)) => return result,
+                            () = wait_until_due() => {}
+                        }
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                result = run_hedges => result,
+                () = run_probes => {
                     let cause = "the node does not answer /healthz".into();
-                    return Err(AttemptFailure::from_transport(base_url, Outcome::Unknown, cause));
-                };
-                // A proxy without a reachable node answers a probe with a 5xx `status`.
-                events.has_reached_node |= !status.is_server_error();
-                if schedule.is_due(probe.duration) {
-                    drop(hedge.take());
-                    if let Ok(permit) = self.0.hedge_permits.try_acquire() {
-                        schedule.record_hedge();
-                        events.has_hedge = true;
-                        hedge = Some(Box::pin(send_hedge(permit)));
-                    }
+                    Err(AttemptFailure::from_transport(base_url, Outcome::Unknown, cause))
                 }
             }
         };

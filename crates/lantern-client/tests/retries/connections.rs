@@ -79,6 +79,47 @@ async fn refusal_of_a_hedge_is_unknown() {
     );
 }
 
+/// Commits to a server that answers probes after `probe_delay`, and the commit only after
+/// `lost_count` copies of it.
+async fn commit_after_lost_copies(
+    transaction: Transaction,
+    lost_count: usize,
+    probe_delay: Duration,
+    timeout: Duration,
+) {
+    let (url, socket) = reserve_closed_port();
+    let copy_count = Arc::new(AtomicUsize::new(0));
+    let answer_commit = async move |_body: String| {
+        if copy_count.fetch_add(1, Relaxed) < lost_count {
+            std::future::pending::<()>().await;
+        }
+        create_commit_reply().1
+    };
+    let answer_probe = axum::routing::get(move || tokio::time::sleep(probe_delay));
+    let router = create_router().route("/healthz", answer_probe).fallback(answer_commit);
+    tokio::spawn(axum::serve(socket.listen(16).unwrap(), router).into_future());
+    let tenant = create_tenant(ClientOptions { timeout, ..ClientOptions::new([url]) });
+    tenant.commit(&transaction.into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn commit_takes_under_10_seconds_although_three_copies_reach_a_paused_node() {
+    commit_after_lost_copies(Transaction::new(), 3, Duration::ZERO, Duration::from_secs(10)).await;
+}
+
+#[tokio::test]
+async fn commit_is_hedged_although_every_probe_reaches_a_paused_node() {
+    let (probe_delay, timeout) = (Duration::from_secs(60), Duration::from_secs(11));
+    commit_after_lost_copies(Transaction::new(), 4, probe_delay, timeout).await;
+}
+
+#[tokio::test]
+async fn large_commit_on_a_long_path_is_hedged() {
+    let transaction = Transaction::new().delete("x".repeat(1 << 20).as_str());
+    let (probe_delay, timeout) = (Duration::from_millis(30), Duration::from_secs(30));
+    commit_after_lost_copies(transaction, 1, probe_delay, timeout).await;
+}
+
 /// Commits `transaction` to a server that answers the first request after 6 s, later ones with
 /// `hedge_error`, and probes after `probe_delay`. Returns the number of requests.
 async fn count_requests_of_slow_commit(
