@@ -29,5 +29,25 @@ The commit and the checkpoint behind a blocked connection finish within the 6 s 
 ## Costs
 
 - A healthy call that takes over 3 s is sent again. A query then runs twice. Commits, compactions, restores and copies join the first copy by their request id.
-- The bound is loose on a long path, since TCP usually has many packets in flight. A 1 MiB commit gets no hedge within 30 s at a round trip time of 30 ms.
 - The relay has no packet loss. A connection in exponential backoff can be slower than the bound.
+
+## Quick hedges and padded probes
+
+A load balancer without health checks sends a third of all copies to one paused node of three. No schedule bounds that; it can only make a long call unlikely. The shares below are calculated for random routing.
+
+| Option | Commits over 10 s | Verdict |
+|---|---|---|
+| A constant 2 s between hedges | Over 0.5% | Each probe that reaches the paused node still costs 2 s without a copy, and every slow query restarts forever |
+| A hedge after each answered probe, also in a retry | 0.5% | The same pauses |
+| Hedges instead of probes | | A client with the nodes' URLs would no longer leave a paused node |
+| **A hedge each second, beside the probes, until 8 s** | Under 0.1% | Chosen. For 10 s after a failed probe, the first one follows after 1 s |
+
+In three runs behind nginx, with one of three nodes paused for 30 s and a busy machine, the slowest of 1,198 commits of the four clients took 8.1 s. In a fourth run without Rust it took 9.2 s.
+
+For a large request, a small probe cannot tell a long path from a slow link: both answer in tens of milliseconds. A cap on the delay, or a short trial hedge, would send uploads twice on the slow link.
+A probe with a body measures nothing, because a node answers `/healthz` without reading it. Headers must be read, so a probe with 14 KiB of them measures ten packets. If a proxy rejects it, the old bound applies.
+
+- A healthy write that takes 8 s is sent up to seven times, where it was sent three times. The limit of 16 hedges for a client stays.
+- A write that needs over a second and loses its progress with its connection can end later than before, if its first attempt is lost.
+- Queries keep the doubling schedule, so one whose attempt and two hedges reach the paused node still takes 12 s.
+- A request of 1 KiB or more gets no hedge before a probe of its attempt has been answered.

@@ -36,7 +36,7 @@ Times were not compared, because only the old node was a release build.
 | New Python SDK | 163 | 126 |
 
 Concurrent loads of one tenant invalidate each other's tickets, so most of their commits need a confirmation, and they wait for the slowest sender's round trip and for each other's evaluations.
-A late commit of a stopped load delays them by 5 s. A load whose every confirmation takes over 5 s still fails beside other loads: `load_completes_although_each_confirmation_takes_six_seconds`.
+A late commit of a stopped load delays them by 5 s. A sender that answers later than that [gets more time](bugs/slow-confirmation-starved-a-load.md).
 
 ## Test changes
 

@@ -233,8 +233,10 @@ def test_late_commit_of_a_load_has_no_effect_after_a_takeover(private_cluster):
 
 @pytest.mark.parametrize(("load_count", "expected_attempt_count"), [(0, 1), (1, 2), (2, 3)])
 def test_load_completes_although_other_loads_overtake_its_commit(
-    create_client, tenant, delaying_proxy, load_count, expected_attempt_count
+    create_client, tenant, delaying_proxy, load_count, expected_attempt_count, monkeypatch
 ):
+    # The number of hedges before the reservation ends would depend on the machine's speed.
+    monkeypatch.setattr("lantern_client._hedging.HEDGE_DELAY_SECONDS", TIMEOUT_SECONDS)
     attempt_bodies = []
 
     def run_other_load(body):
@@ -255,7 +257,8 @@ def test_late_commit_of_a_repeatedly_overtaken_load_overwrites_no_row(create_cli
     def run_other_load(body):
         attempt_bodies.append(body)
         tenant.load([{"id": "other"}])
-        return len(attempt_bodies) == 5
+        # The second confirmation stays in the proxy. A hedge repeats the body of its attempt.
+        return list(dict.fromkeys(attempt_bodies)).index(body) == 2
 
     delaying_proxy.is_delayed = run_other_load
     fail_load(create_client(delaying_proxy.url).get_tenant(tenant.name))

@@ -119,7 +119,9 @@ class ConnectionPool:
                 check_hedge(progress_time)
 
         try:
-            return self._exchange_messages(url, call, headers, deadline, check_attempt)
+            reply = self._exchange_messages(url, call, headers, deadline, check_attempt)
+            # The hedge may have had its reply since the last check.
+            return hedge.reply if hedge and hedge.reply else reply
         except TransportError:
             if hedge and hedge.reply:
                 return hedge.reply
