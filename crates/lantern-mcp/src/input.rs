@@ -20,6 +20,7 @@ struct RequestHeader {
 }
 
 /// Returns standard input, with each request that cannot be parsed replaced.
+#[allow(clippy::disallowed_methods, reason = "a command-line tool runs in no simulation")]
 pub(crate) fn open_input() -> impl AsyncRead {
     let (reader, mut writer) = tokio::io::duplex(PIPE_BYTES);
     // The end of the task, also after an error, closes the pipe and so ends the server.
