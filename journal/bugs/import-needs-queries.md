@@ -5,8 +5,7 @@
 **Cause.** [The check for deleted records](resumed-import-omitted-deleted-rows.md) and [the lookup of legacy ids](generated-ids-changed-in-a-grown-file.md) are queries. Without them, rows would be missing or stored twice.
 
 **Fix.** Under that quota, a commit with only preconditions tests the expected versions, and its error gives the first that differs. An edge has no precondition. Its import resumes if its own
-positions are consecutive and nothing has been written since. Otherwise no call can tell whether an edge was deleted, and the error asks for `--restart`:
-`test_import_of_edges_is_resumed_beside_another_writer_without_queries` is an expected failure.
+positions are consecutive and nothing has been written since. Otherwise it [probes its edges](edge-import-needed-queries.md).
 
 Comparing `commit_count` with its value at the start was rejected. Every import would first measure the tenant's usage, and any other writer would prevent the resumption of rows too.
 

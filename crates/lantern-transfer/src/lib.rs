@@ -6,6 +6,7 @@ mod arguments;
 mod batch;
 mod commit_window;
 mod declarations;
+mod edge_probes;
 mod export;
 mod export_file;
 mod export_parquet;
