@@ -16,7 +16,6 @@ import numpy as np
 import pytest
 
 from lantern_client import AbortedError, Client, RefusedError, Transaction, UnknownOutcomeError
-from lantern_client._sessions import TenantSession
 from local_cluster import TIMEOUT_SECONDS, start_cluster
 
 
@@ -183,7 +182,7 @@ def test_each_unpin_at_one_position_removes_a_pin(proxy, tenant, other):
         assert tenant.unpin_snapshot(position) == {"position": position}
         assert other.list_snapshots()["snapshots"] == []
     with ThreadPoolExecutor(4) as executor:
-        list(executor.map(other.unpin_snapshot, [other.pin_snapshot()["position"] for _ in range(4)]))
+        list(executor.map(other.unpin_snapshot, [other.pin_snapshot()["id"] for _ in range(4)]))
     assert other.list_snapshots()["snapshots"] == []
 
 
@@ -425,7 +424,7 @@ def test_copy_fails_after_its_source_has_aborted_the_request_id(other):
 @pytest.mark.parametrize("ttls", [(3600, 600), (600, 3600)])
 def test_unpin_refuses_a_position_whose_pins_expire_at_different_times(other, ttls):
     pins = {ttl_seconds: other.pin_snapshot(ttl_seconds) for ttl_seconds in ttls}
-    with pytest.raises(ValueError, match="expire at different times"):
+    with pytest.raises(ValueError, match="several pins"):
         other.unpin_snapshot(pins[600]["position"])
     assert len(other.list_snapshots()["snapshots"]) == 2
     other.unpin_snapshot(pins[600]["id"])
@@ -437,35 +436,28 @@ def test_unpin_keeps_the_renewed_pin_of_another_caller(other, method_name):
     first_pin, second_pin = other.pin_snapshot(600), other.pin_snapshot(600)
     assert first_pin["position"] == second_pin["position"]
     renewed_pin = getattr(other, method_name)(pin_id=second_pin["id"], ttl_seconds=7200)
-    with pytest.raises(ValueError, match="expire at different times"):
+    with pytest.raises(ValueError, match="several pins"):
         other.unpin_snapshot(first_pin["position"])
     other.unpin_snapshot(first_pin["id"])
     assert other.list_snapshots()["snapshots"] == [renewed_pin]
 
 
-def test_unpin_ignores_a_pin_that_expired_before_the_next_one(other):
-    expired_pin = other.pin_snapshot(1)
-    while other.list_snapshots()["snapshots"]:
-        time.sleep(0.1)
-    assert other.pin_snapshot(3600)["position"] == expired_pin["position"]
-    other.unpin_snapshot(expired_pin["position"])
+def test_unpin_keeps_the_pin_of_another_caller_with_the_same_ttl(other):
+    first_pin, second_pin = other.pin_snapshot(600), other.pin_snapshot(600)
+    with pytest.raises(ValueError, match="several pins"):
+        other.unpin_snapshot(second_pin["position"])
+    other.unpin_snapshot(second_pin["id"])
+    assert other.list_snapshots()["snapshots"] == [first_pin]
+    other.unpin_snapshot(first_pin["position"])
     assert other.list_snapshots()["snapshots"] == []
 
 
-def test_unpin_accepts_pins_with_one_ttl_that_start_minutes_apart():
-    session = TenantSession("/tenant")
-    for pin_id, expires_at in [("first", 1000), ("second", 1300)]:
-        session.add_snapshot_pin({"id": pin_id, "position": 7, "expires_at": expires_at}, 600)
-    session.record_pin_renewal({"id": "first", "position": 7, "expires_at": 1500}, 600)
-    assert [session.take_snapshot_pin(7).id for _ in range(2)] == ["second", "first"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a position does not identify the caller's pin")
 def test_late_unpin_keeps_the_pin_of_another_caller(other):
     expired_pin = other.pin_snapshot(1)
     while other.list_snapshots()["snapshots"]:
         time.sleep(0.1)
     time.sleep(1)
     later_pin = other.pin_snapshot(3600)
-    other.unpin_snapshot(expired_pin["position"])
+    with pytest.raises(ValueError, match="several pins"):
+        other.unpin_snapshot(expired_pin["position"])
     assert other.list_snapshots()["snapshots"] == [later_pin]

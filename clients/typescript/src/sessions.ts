@@ -1,12 +1,9 @@
 /** What a client has learned about tenants and about the nodes' clocks. */
 
-import type { Pin } from "./types.js";
-
 export const MAX_PENDING_REQUEST_COUNT = 100_000;
 const MAX_CLOCK_SAMPLE_COUNT = 32;
 const MAX_PINNED_POSITION_COUNT = 1024;
-/** Pins of one position are interchangeable if they have one TTL, or expire within this time of each other. */
-const MAX_PIN_EXPIRY_DIFFERENCE_SECONDS = 60;
+const MAX_PIN_COUNT_PER_POSITION = 1024;
 
 /** The request ids that are in flight or have an unknown outcome, each with the incarnation that it was sent to. */
 export type PendingRequests = Map<string, number>;
@@ -38,15 +35,8 @@ export interface TenantSession {
   pendingRequests: PendingRequests;
   /** By request id, the names of the targets of this tenant's copies. */
   copyTargets?: Map<string, string>;
-  /** By position, the remaining pins of `pinSnapshot`. An empty list stays. */
-  snapshotPinIds?: Map<number, SnapshotPin[]>;
-}
-
-interface SnapshotPin {
-  id: string;
-  expiresAt: number;
-  /** The TTL of the call that set `expiresAt`. */
-  ttlSeconds: number;
+  /** By position, the ids of `pinSnapshot` that have not been unpinned, also expired ones. An empty list stays. */
+  snapshotPinIds?: Map<number, string[]>;
 }
 
 /** Sets `key`, and removes the oldest entry if `map` then has more than `maxSize`. */
@@ -63,45 +53,28 @@ export function addCopyTarget(session: TenantSession, requestId: string, target:
   insertBounded((session.copyTargets ??= new Map<string, string>()), requestId, target, MAX_PENDING_REQUEST_COUNT);
 }
 
-/** Adds `pin`, and removes those of its position that had expired before its creation. */
-export function addSnapshotPin(session: TenantSession, pin: Pin, ttlSeconds: number): void {
-  const [position, expiresAt] = [pin.position, Number(pin.expires_at)];
-  const pins = (session.snapshotPinIds ??= new Map<number, SnapshotPin[]>());
+export function addSnapshotPin(session: TenantSession, position: number, pinId: string): void {
+  const pins = (session.snapshotPinIds ??= new Map<number, string[]>());
   const pinIds = pins.get(position) ?? [];
-  const unexpiredPins = pinIds.filter((other) => other.expiresAt + ttlSeconds >= expiresAt);
-  pinIds.splice(0, pinIds.length, ...unexpiredPins, { id: pin.id, expiresAt, ttlSeconds });
+  if (pinIds.length < MAX_PIN_COUNT_PER_POSITION) pinIds.push(pinId);
   const unpinnedEntry = pins.size >= MAX_PINNED_POSITION_COUNT && [...pins].find(([, ids]) => ids.length === 0);
   if (unpinnedEntry) pins.delete(unpinnedEntry[0]);
   insertBounded(pins, position, pinIds, MAX_PINNED_POSITION_COUNT);
 }
 
-/** Removes and returns the pin at `position` that expires first, if any. It throws if the choice matters. */
-export function takeSnapshotPin(session: TenantSession, position: number): SnapshotPin | undefined {
-  const pins = session.snapshotPinIds?.get(position);
-  if (!pins) throw new RangeError(`this client has not pinned position ${position}; pass the pin's id to deletePin`);
-  const [firstPin] = pins.sort((left, right) => left.expiresAt - right.expiresAt);
-  if (!firstPin) return undefined;
-  const isDistinct = ({ expiresAt, ttlSeconds }: SnapshotPin): boolean =>
-    ttlSeconds !== firstPin.ttlSeconds && expiresAt - firstPin.expiresAt > MAX_PIN_EXPIRY_DIFFERENCE_SECONDS;
-  if (pins.some(isDistinct)) {
-    throw new RangeError(`this client's pins at position ${position} expire at different times; pass a pin's id`);
-  }
-  return pins.shift();
+/** Returns the id of the only pin at `position`, or `undefined` if it has been unpinned. */
+export function findSnapshotPin(session: TenantSession, position: number): string | undefined {
+  const pinIds = session.snapshotPinIds?.get(position);
+  if (!pinIds) throw new RangeError(`this client has not pinned position ${position}; pass the pin's id to deletePin`);
+  if (pinIds.length > 1) throw new RangeError(`this client has several pins at position ${position}; pass the pin's id`);
+  return pinIds[0];
 }
 
 export function removeSnapshotPin(session: TenantSession, pinId: string): void {
   for (const pins of session.snapshotPinIds?.values() ?? []) {
-    const index = pins.findIndex(({ id }) => id === pinId);
+    const index = pins.indexOf(pinId);
     if (index >= 0) pins.splice(index, 1);
   }
-}
-
-/** Updates the expiry of `renewedPin`, if that is a remaining pin of `pinSnapshot`. Returns `renewedPin`. */
-export function recordPinRenewal(session: TenantSession, renewedPin: Pin, ttlSeconds: number): Pin {
-  const pin = session.snapshotPinIds?.get(renewedPin.position)?.find(({ id }) => id === renewedPin.id);
-  const expiresAt = Number(renewedPin.expires_at);
-  if (pin && pin.expiresAt < expiresAt) Object.assign(pin, { expiresAt, ttlSeconds });
-  return renewedPin;
 }
 
 /** Readings of the nodes' clocks. A query echoes them, so that an owner notices if its own clock has stopped. */

@@ -9,7 +9,7 @@ import { runLoad, startSource } from "./loading.js";
 import type { LoadEdgesOptions, LoadOptions, LoadProgress, Records } from "./loading.js";
 import { checkOptions, checkOptionsObject, limitArgumentCounts, type OptionTypes } from "./options.js";
 import { type Call, type Router } from "./routing.js";
-import { addCopyTarget, addSnapshotPin, recordPinRenewal, removeSnapshotPin, takeSnapshotPin } from "./sessions.js";
+import { addCopyTarget, addSnapshotPin, findSnapshotPin, removeSnapshotPin } from "./sessions.js";
 import type { PendingRequests, TenantGeneration, TenantSession } from "./sessions.js";
 import { generateRequestId, Transaction } from "./transaction.js";
 import type * as api from "./types.js";
@@ -266,15 +266,13 @@ export class Tenant {
   async #putPin(path: string, ttlSeconds: number, needsPinUuid: boolean): Promise<api.Pin> {
     const body = encodeJson({ ttl_seconds: ttlSeconds });
     const timeoutMs = this.#client.maintenanceTimeoutMs;
-    const pin = await this.#sendChange<api.Pin>("PUT", path, { body, timeoutMs, needsPinUuid });
-    return recordPinRenewal(this.#session, pin, ttlSeconds);
+    return this.#sendChange<api.Pin>("PUT", path, { body, timeoutMs, needsPinUuid });
   }
 
   /** Makes a pin last at least `ttlSeconds` from now. Fails with `snapshot_expired` if it is gone. */
   async renewPin(pinId: string, ttlSeconds = 3600): Promise<api.Pin> {
     const body = encodeJson({ ttl_seconds: ttlSeconds });
-    const pin = await this.#sendChange<api.Pin>("POST", `${formatPinPath(pinId)}/renew`, { body });
-    return recordPinRenewal(this.#session, pin, ttlSeconds);
+    return this.#sendChange<api.Pin>("POST", `${formatPinPath(pinId)}/renew`, { body });
   }
 
   /** Removes a pin, if it exists. */
@@ -287,7 +285,7 @@ export class Tenant {
   /** Like `createPin` with a new id. Pass the `id` of the result to `unpinSnapshot`. */
   async pinSnapshot(ttlSeconds = 3600): Promise<api.Pin> {
     const pin = await this.#putPin("/pins/_snapshot_", ttlSeconds, true);
-    addSnapshotPin(this.#session, pin, ttlSeconds);
+    addSnapshotPin(this.#session, pin.position, pin.id);
     return pin;
   }
 
@@ -298,19 +296,12 @@ export class Tenant {
 
   /** Removes the pin `pinId`. Only an id tells apart two pins at one position. */
   unpinSnapshot(pinId: string): Promise<{ id: string }>;
-  /**
-   * Undoes this client's earliest-expiring `pinSnapshot` at `position`. It fails if another pin there has a different
-   * TTL and lasts over a minute longer.
-   */
+  /** Undoes this client's only `pinSnapshot` at `position`. It fails if there are several. */
   unpinSnapshot(position: number): Promise<api.PositionResponse>;
   async unpinSnapshot(position: string | number): Promise<{ id: string } | api.PositionResponse> {
     if (typeof position === "string") return this.deletePin(position);
-    const pin = takeSnapshotPin(this.#session, position);
-    if (pin === undefined) return { position };
-    await this.deletePin(pin.id).catch((error: unknown) => {
-      this.#session.snapshotPinIds?.get(position)?.unshift(pin);
-      throw error;
-    });
+    const pinId = findSnapshotPin(this.#session, position);
+    if (pinId !== undefined) await this.deletePin(pinId);
     return { position };
   }
 

@@ -10,7 +10,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client, RefusedError, Transaction, UnknownOutcomeError } from "lantern-client";
 
-import { addSnapshotPin, recordPinRenewal, takeSnapshotPin } from "../dist/sessions.js";
 import { startCluster, timeoutMs } from "./cluster.js";
 
 const cluster = await startCluster(2);
@@ -160,7 +159,7 @@ test("each unpin at one position removes a pin", async (context) => {
   proxy.refuses = false;
   await tenant.unpinSnapshot(position);
   const pins = [await tenant.pinSnapshot(), await tenant.pinSnapshot()];
-  await Promise.all(pins.map((pin) => tenant.unpinSnapshot(pin.position)));
+  await Promise.all(pins.map((pin) => tenant.unpinSnapshot(pin.id)));
   assert.deepEqual((await other.listSnapshots()).snapshots, []);
 });
 
@@ -347,7 +346,7 @@ test("an unpin refuses a position whose pins expire at different times", async (
   const { other } = await createHandles(context);
   const longPin = await other.pinSnapshot(3600);
   const shortPin = await other.pinSnapshot(600);
-  await assert.rejects(other.unpinSnapshot(shortPin.position), /expire at different times/);
+  await assert.rejects(other.unpinSnapshot(shortPin.position), /several pins/);
   assert.equal((await other.listSnapshots()).snapshots.length, 2);
   await other.unpinSnapshot(shortPin.id);
   assert.deepEqual((await other.listSnapshots()).snapshots, [longPin]);
@@ -379,25 +378,20 @@ for (const methodName of ["renewPin", "createPin"]) {
     const firstPin = await other.pinSnapshot(600);
     const { id } = await other.pinSnapshot(600);
     const renewedPin = await (methodName === "renewPin" ? other.renewPin(id, 7200) : other.createPin(7200, id));
-    await assert.rejects(other.unpinSnapshot(firstPin.position), /expire at different times/);
+    await assert.rejects(other.unpinSnapshot(firstPin.position), /several pins/);
     await other.unpinSnapshot(firstPin.id);
     assert.deepEqual((await other.listSnapshots()).snapshots, [renewedPin]);
   });
 }
 
-test("an unpin ignores a pin that expired before the next one", async (context) => {
-  const { other } = await createHandles(context);
-  const { position } = await other.pinSnapshot(1);
-  while ((await other.listSnapshots()).snapshots.length > 0) await sleep(100);
-  assert.equal((await other.pinSnapshot(3600)).position, position);
-  await other.unpinSnapshot(position);
-  assert.deepEqual((await other.listSnapshots()).snapshots, []);
-});
-
-test("an unpin accepts pins with one TTL that start minutes apart", () => {
-  const session = {};
-  addSnapshotPin(session, { id: "first", position: 7, expires_at: 1000 }, 600);
-  addSnapshotPin(session, { id: "second", position: 7, expires_at: 1300 }, 600);
-  recordPinRenewal(session, { id: "first", position: 7, expires_at: 1500 }, 600);
-  assert.deepEqual([takeSnapshotPin(session, 7).id, takeSnapshotPin(session, 7).id], ["second", "first"]);
+test("an unpin by position keeps the pin of another caller, whether the first has expired or has the same TTL", async (context) => {
+  for (const ttlSeconds of [1, 3600]) {
+    const { other } = await createHandles(context);
+    const firstPin = await other.pinSnapshot(ttlSeconds);
+    while (ttlSeconds === 1 && (await other.listSnapshots()).snapshots.length > 0) await sleep(100);
+    const laterPin = await other.pinSnapshot(3600);
+    await assert.rejects(other.unpinSnapshot(firstPin.position), /several pins/);
+    await other.unpinSnapshot(firstPin.id);
+    assert.deepEqual((await other.listSnapshots()).snapshots, [laterPin]);
+  }
 });

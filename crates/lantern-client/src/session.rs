@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_api::{ClockEcho, ClockSample, Epoch, PinnedSnapshot, Position, TenantName};
-use parking_lot::Mutex;
 use reqwest::Url;
 use tokio::time::Instant;
 
@@ -11,8 +10,7 @@ use crate::Error;
 
 const MAX_PENDING_REQUEST_COUNT: usize = 100_000;
 const MAX_PINNED_POSITION_COUNT: usize = 1024;
-/// Pins of one position are interchangeable if they have one TTL, or expire within this time of each other.
-const MAX_PIN_EXPIRY_DIFFERENCE_SECONDS: u64 = 60;
+const MAX_PIN_COUNT_PER_POSITION: usize = 1024;
 const MAX_CLOCK_SAMPLE_COUNT: usize = 32;
 
 /// The `Lantern-Owner` and the `Lantern-Database` of a reply.
@@ -20,14 +18,6 @@ const MAX_CLOCK_SAMPLE_COUNT: usize = 32;
 pub(crate) struct FollowedOwner {
     pub(crate) url: Url,
     pub(crate) database_id: String,
-}
-
-/// A pin of `pin_snapshot`, with the TTL of the call that set its expiry.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct SnapshotPin {
-    pub(crate) expires_at: u64,
-    pub(crate) id: String,
-    pub(crate) ttl_seconds: u64,
 }
 
 /// What the client has learned about one tenant.
@@ -44,16 +34,16 @@ pub(crate) struct TenantSession {
     pub(crate) pending_requests: BTreeMap<String, Epoch>,
     /// The targets of this tenant's copies, by request id.
     pub(crate) copy_targets: BTreeMap<String, TenantName>,
-    /// The remaining pins of `pin_snapshot`. An empty set stays.
-    pub(crate) snapshot_pin_ids: BTreeMap<Position, BTreeSet<SnapshotPin>>,
+    /// The ids of `pin_snapshot` that have not been unpinned, also expired ones. An empty set stays.
+    pub(crate) snapshot_pin_ids: BTreeMap<Position, BTreeSet<String>>,
 }
 
 impl TenantSession {
-    /// Adds `pin`, and removes those of `position` that had expired before its creation.
-    pub(crate) fn add_snapshot_pin(&mut self, position: Position, pin: SnapshotPin) {
-        let pins = self.snapshot_pin_ids.entry(position).or_default();
-        pins.retain(|other| other.expires_at >= pin.expires_at.saturating_sub(pin.ttl_seconds));
-        pins.insert(pin);
+    pub(crate) fn add_snapshot_pin(&mut self, position: Position, pin_id: String) {
+        let pin_ids = self.snapshot_pin_ids.entry(position).or_default();
+        if pin_ids.len() < MAX_PIN_COUNT_PER_POSITION {
+            pin_ids.insert(pin_id);
+        }
         if self.snapshot_pin_ids.len() > MAX_PINNED_POSITION_COUNT {
             let entry = self.snapshot_pin_ids.iter().min_by_key(|(_, ids)| !ids.is_empty());
             let evicted_position = *entry.expect("the map is not empty").0;
@@ -62,22 +52,19 @@ impl TenantSession {
     }
 
     pub(crate) fn remove_snapshot_pin(&mut self, pin_id: &str) {
-        self.snapshot_pin_ids.values_mut().for_each(|pins| pins.retain(|pin| pin.id != pin_id));
+        self.snapshot_pin_ids.values_mut().for_each(|pins| pins.retain(|id| id != pin_id));
     }
 
-    /// Updates `expires_at` of `pin_id`, if that is a remaining pin of `pin_snapshot`.
-    pub(crate) fn record_pin_renewal(
-        &mut self,
-        pin_id: &str,
-        reply: &PinnedSnapshot,
-        ttl_seconds: u64,
-    ) {
-        if let Some(pins) = self.snapshot_pin_ids.get_mut(&reply.position)
-            && let Some(pin) = pins.iter().find(|pin| pin.id == pin_id).cloned()
-            && pin.expires_at < reply.expires_at
-        {
-            pins.remove(&pin);
-            pins.insert(SnapshotPin { expires_at: reply.expires_at, id: pin.id, ttl_seconds });
+    /// Returns the id of the only pin at `position`, or `None` if it has been unpinned.
+    pub(crate) fn find_snapshot_pin(&self, position: Position) -> Result<Option<String>, Error> {
+        match self.snapshot_pin_ids.get(&position) {
+            None => Err(Error::Configuration(format!(
+                "this client has not pinned position {position}; pass the pin's id to delete_pin"
+            ))),
+            Some(pin_ids) if pin_ids.len() > 1 => Err(Error::Configuration(format!(
+                "this client has several pins at position {position}; pass the pin's id"
+            ))),
+            Some(pin_ids) => Ok(pin_ids.first().cloned()),
         }
     }
 
@@ -101,8 +88,8 @@ impl TenantSession {
 #[derive(Clone, Copy, Debug)]
 pub enum PinSelector<'a> {
     Id(&'a str),
-    /// The earliest-expiring pin that this client's `pin_snapshot` has created at this position.
-    /// It is an error if another one there has a different TTL and lasts over a minute longer.
+    /// The only pin that this client's `pin_snapshot` has created at this position. It is an error
+    /// if several have not been unpinned.
     Position(Position),
 }
 
@@ -121,46 +108,6 @@ impl From<Position> for PinSelector<'_> {
 impl<'a> From<&'a PinnedSnapshot> for PinSelector<'a> {
     fn from(pin: &'a PinnedSnapshot) -> Self {
         pin.id.as_deref().map_or(Self::Position(pin.position), Self::Id)
-    }
-}
-
-/// Keeps a pin from concurrent unpins. Dropping it returns `pin_id` to the session.
-pub(crate) struct PinRemoval<'a> {
-    session: &'a Mutex<TenantSession>,
-    position: Position,
-    pub(crate) pin: Option<SnapshotPin>,
-}
-
-impl<'a> PinRemoval<'a> {
-    pub(crate) fn take_earliest_expiring_pin(
-        session: &'a Mutex<TenantSession>,
-        position: Position,
-    ) -> Result<Self, Error> {
-        let mut locked_session = session.lock();
-        let ids = locked_session.snapshot_pin_ids.get_mut(&position).ok_or_else(|| {
-            Error::Configuration(format!(
-                "this client has not pinned position {position}; pass the pin's id to delete_pin"
-            ))
-        })?;
-        if let Some(first) = ids.first()
-            && ids.iter().any(|pin| {
-                pin.ttl_seconds != first.ttl_seconds
-                    && pin.expires_at - first.expires_at > MAX_PIN_EXPIRY_DIFFERENCE_SECONDS
-            })
-        {
-            return Err(Error::Configuration(format!(
-                "this client's pins at position {position} expire at different times; pass a pin's id"
-            )));
-        }
-        Ok(Self { session, position, pin: ids.pop_first() })
-    }
-}
-
-impl Drop for PinRemoval<'_> {
-    fn drop(&mut self) {
-        if let Some(pin) = self.pin.take() {
-            self.session.lock().snapshot_pin_ids.entry(self.position).or_default().insert(pin);
-        }
     }
 }
 

@@ -18,11 +18,8 @@ use reqwest::Method;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Client, Error, PinSelector, QueryPages,
-    changes::CallKind,
-    client::Call,
-    generate_request_id,
-    session::{PinRemoval, SnapshotPin, TenantSession},
+    Client, Error, PinSelector, QueryPages, changes::CallKind, client::Call, generate_request_id,
+    session::TenantSession,
 };
 
 /// A query's own `timeout_ms` must expire before the call does, so that the error names it.
@@ -291,12 +288,7 @@ impl TenantClient {
         ttl_seconds: u64,
     ) -> Result<PinnedSnapshot, Error> {
         check_path_segment("pin_id", pin_id)?;
-        self.send_pin_call(
-            pin_id,
-            self.create_pin_call(&["pins", pin_id], ttl_seconds),
-            ttl_seconds,
-        )
-        .await
+        self.client.send(self.create_pin_call(&["pins", pin_id], ttl_seconds)).await
     }
 
     /// Like [`Self::create_pin`], with a new id that starts with `prefix`. Returns that id too.
@@ -323,18 +315,7 @@ impl TenantClient {
         check_path_segment("pin_id", pin_id)?;
         let call = self.create_call(Method::POST, &["pins", pin_id, "renew"]);
         let body = encode_body(&PinRequest { ttl_seconds });
-        self.send_pin_call(pin_id, Call { body, ..call }, ttl_seconds).await
-    }
-
-    async fn send_pin_call(
-        &self,
-        pin_id: &str,
-        call: Call<'_>,
-        ttl_seconds: u64,
-    ) -> Result<PinnedSnapshot, Error> {
-        let pin = self.client.send(call).await?;
-        self.session.lock().record_pin_renewal(pin_id, &pin, ttl_seconds);
-        Ok(pin)
+        self.client.send(Call { body, ..call }).await
     }
 
     /// Removes a pin, if it exists.
@@ -348,8 +329,7 @@ impl TenantClient {
     /// Like [`Self::create_pin`] with a new id. Pass the result to [`Self::unpin_snapshot`].
     pub async fn pin_snapshot(&self, ttl_seconds: u64) -> Result<PinnedSnapshot, Error> {
         let (pin_id, pin) = self.create_single_use_pin(SNAPSHOT_PIN_PREFIX, ttl_seconds).await?;
-        let snapshot_pin = SnapshotPin { expires_at: pin.expires_at, id: pin_id, ttl_seconds };
-        self.session.lock().add_snapshot_pin(pin.position, snapshot_pin);
+        self.session.lock().add_snapshot_pin(pin.position, pin_id);
         Ok(pin)
     }
 
@@ -360,16 +340,14 @@ impl TenantClient {
 
     /// Removes the pin that `pin` selects. Only an id tells apart two pins at one position.
     pub async fn unpin_snapshot<'a>(&self, pin: impl Into<PinSelector<'a>>) -> Result<(), Error> {
-        let position = match pin.into() {
-            PinSelector::Id(pin_id) => return self.delete_pin(pin_id).await,
-            PinSelector::Position(position) => position,
+        let pin_id = match pin.into() {
+            PinSelector::Id(pin_id) => Some(pin_id.to_owned()),
+            PinSelector::Position(position) => self.session.lock().find_snapshot_pin(position)?,
         };
-        let mut removal = PinRemoval::take_earliest_expiring_pin(&self.session, position)?;
-        if let Some(pin) = &removal.pin {
-            self.delete_pin(&pin.id).await?;
+        match pin_id {
+            Some(pin_id) => self.delete_pin(&pin_id).await,
+            None => Ok(()),
         }
-        removal.pin = None;
-        Ok(())
     }
 
     fn create_maintenance_call<'a>(&'a self, route: &'a str) -> Call<'a> {

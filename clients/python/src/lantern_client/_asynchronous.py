@@ -67,19 +67,17 @@ class AsyncClient(BaseClient, AsyncInterface):
             return await self._send_attempts(call.follow_error(error))
 
     async def _send_attempts(self, call: Call[T]) -> T:
-        with RetryState(self._router, call, self.timeout) as state:
-            while True:
-                while lookup := state.create_lookup():
-                    try:
-                        state.set_generation(await self._send(lookup))
-                    except LanternError as error:
-                        state.handle_lookup_error(error)
-                url, headers = state.prepare_attempt(self._headers)
+        state = RetryState(self._router, call, self.timeout)
+        while True:
+            while lookup := state.create_lookup():
                 try:
-                    arguments = url, call, headers, state.deadline
-                    reply = (
-                        await self._batcher.send_commit(*arguments) if self._batcher.can_combine(url, call) else None
-                    )
-                    return state.decode_reply(reply or await self._pool.send_request(*arguments))
-                except (AttemptError, TransportError) as failure:
-                    await asyncio.sleep(state.get_retry_delay(failure))
+                    state.set_generation(await self._send(lookup))
+                except LanternError as error:
+                    state.handle_lookup_error(error)
+            url, headers = state.prepare_attempt(self._headers)
+            try:
+                arguments = url, call, headers, state.deadline
+                reply = await self._batcher.send_commit(*arguments) if self._batcher.can_combine(url, call) else None
+                return state.decode_reply(reply or await self._pool.send_request(*arguments))
+            except (AttemptError, TransportError) as failure:
+                await asyncio.sleep(state.get_retry_delay(failure))

@@ -355,9 +355,7 @@ class BaseTenant:
     @define_method
     def renew_pin(self, pin_id: str, ttl_seconds: int = 3600) -> Call[Pin]:
         """Makes a pin last at least `ttl_seconds` from now. Fails with `snapshot_expired` if it is gone."""
-        call = self._create_call("POST", f"{format_pin_path(pin_id)}/renew", encode_json({"ttl_seconds": ttl_seconds}))
-        call.record_reply = lambda pin: self._session.record_pin_renewal(pin, ttl_seconds)
-        return call
+        return self._create_call("POST", f"{format_pin_path(pin_id)}/renew", encode_json({"ttl_seconds": ttl_seconds}))
 
     @define_method
     def delete_pin(self, pin_id: str) -> Call[DeletedPin]:
@@ -368,7 +366,7 @@ class BaseTenant:
     def pin_snapshot(self, ttl_seconds: int = 3600) -> Call[Pin]:
         """Like `create_pin` with a new id. Pass the `id` of the result to `unpin_snapshot`."""
         call = self._create_pin_call("/pins/_snapshot_", ttl_seconds, needs_uuid=True)
-        call.record_reply = lambda pin: self._session.add_snapshot_pin(pin, ttl_seconds)
+        call.record_reply = lambda pin: self._session.add_snapshot_pin(pin["position"], pin["id"])
         return call
 
     @define_method
@@ -378,24 +376,21 @@ class BaseTenant:
 
     @define_method
     def unpin_snapshot(self, position: str | int) -> Call[dict[str, Any]]:
-        """Removes a pin by its id, or else this client's earliest-expiring `pin_snapshot` at a position.
+        """Removes a pin by its id, or else this client's only `pin_snapshot` at a position.
 
-        Only an id tells apart two pins at one position, so the position raises `ValueError` if they have
-        different TTLs and expire over a minute apart. The result has the `id` or the `position`.
+        A position with several such pins raises `ValueError`. The result has the `id` or the `position`.
         """
         if isinstance(position, str):
             return self._create_pin_deletion(position)
-        pin = self._session.take_snapshot_pin(position)
+        # A repeated unpin names a new id, which no pin has.
+        pin_id = self._session.find_snapshot_pin(position) or generate_request_id()
 
         def record_reply(reply: dict[str, Any]) -> None:
-            del reply["id"]
+            self._session.remove_snapshot_pin(reply.pop("id"))
             reply["position"] = position
 
-        # A repeated unpin names a new id, which no pin has.
-        call = self._create_call("DELETE", format_pin_path(pin.id if pin else generate_request_id()))
+        call = self._create_call("DELETE", format_pin_path(pin_id))
         call.record_reply = record_reply
-        if pin:
-            call.record_failure = lambda: self._session.restore_snapshot_pin(position, pin)
         return call
 
     @define_method
@@ -437,7 +432,6 @@ class BaseTenant:
         call = self._create_call("PUT", path, encode_json({"ttl_seconds": ttl_seconds}))
         call.needs_pin_uuid = needs_uuid
         call.timeout = self._client.maintenance_timeout
-        call.record_reply = lambda pin: self._session.record_pin_renewal(pin, ttl_seconds)
         return call
 
     def _create_maintenance_call(self, path: str, body: bytes = b"", kind: CallKind = "maintenance") -> Call[Any]:

@@ -4,7 +4,7 @@ import random
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Generic, Literal, Self, TypeVar, cast
+from typing import Any, Generic, Literal, TypeVar, cast
 from urllib.parse import urlsplit
 
 import orjson
@@ -66,8 +66,6 @@ class Call(Generic[T]):
     source_path: str | None = None
     # Receives the body of the successful reply.
     record_reply: Callable[[dict[str, Any]], None] | None = None
-    # Runs if the call fails or is cancelled.
-    record_failure: Callable[[], None] | None = None
     # Returns the call that replaces this one if its error names the target of a copy.
     create_target_call: "Callable[[str], Call[T]] | None" = None
     # The fields whose arrays `body` has as base64. Unless all are vector fields, `encode_for_schema` replaces `body`.
@@ -200,13 +198,6 @@ class RetryState(Generic[T]):
         if call.generation:
             _, self._drop_generation, self._incarnation = self._vector_fields = call.generation
         self._needs_lookup = self._incarnation is None or not call.array_fields <= self._get_vector_fields().names
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
-        if error_type and self._call.record_failure:
-            self._call.record_failure()
 
     def create_lookup(self) -> Call[dict[str, Any]] | None:
         """Returns the call whose reply `set_generation` needs before the next attempt, if there is one."""

@@ -1,18 +1,15 @@
 """What a client has learned about tenants and about the nodes' clocks."""
 
-import bisect
 import math
 import threading
 import time
 from collections import OrderedDict
-from collections.abc import Mapping
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 MAX_PENDING_REQUEST_COUNT = 100_000
 MAX_CLOCK_SAMPLE_COUNT = 32
 MAX_PINNED_POSITION_COUNT = 1024
-# Pins of one position are interchangeable if they have one TTL, or expire within this time of each other.
-MAX_PIN_EXPIRY_DIFFERENCE_SECONDS = 60
+MAX_PIN_COUNT_PER_POSITION = 1024
 
 
 class PendingRequests(OrderedDict[str, int]):
@@ -39,14 +36,6 @@ class FollowedOwner(NamedTuple):
     database_id: str
 
 
-class SnapshotPin(NamedTuple):
-    """A pin of `pin_snapshot`, with the TTL of the call that set its expiry."""
-
-    expires_at: int
-    id: str
-    ttl_seconds: int
-
-
 class TenantSession:
     """What a client has learned about one tenant."""
 
@@ -62,8 +51,8 @@ class TenantSession:
         self.pending_requests = PendingRequests()
         # By request id, the names of the targets of this tenant's copies.
         self.copy_targets: OrderedDict[str, str] = OrderedDict()
-        # By position, the remaining pins of `pin_snapshot`, sorted. An empty list stays.
-        self.snapshot_pin_ids: dict[int, list[SnapshotPin]] = {}
+        # By position, the ids of `pin_snapshot` that have not been unpinned, also expired ones. An empty list stays.
+        self.snapshot_pin_ids: dict[int, list[str]] = {}
         self._lock = threading.Lock()
 
     def observe_position(self, position: int) -> None:
@@ -78,12 +67,11 @@ class TenantSession:
         if len(self.copy_targets) > MAX_PENDING_REQUEST_COUNT:
             self.copy_targets.popitem(last=False)
 
-    def add_snapshot_pin(self, reply: Mapping[str, Any], ttl_seconds: int) -> None:
-        """Adds the pin in `reply`, and removes those of its position that had expired before its creation."""
+    def add_snapshot_pin(self, position: int, pin_id: str) -> None:
         with self._lock:
-            pins = self.snapshot_pin_ids.setdefault(reply["position"], [])
-            pins[:] = [pin for pin in pins if pin.expires_at + ttl_seconds >= reply["expires_at"]]
-            bisect.insort(pins, SnapshotPin(reply["expires_at"], reply["id"], ttl_seconds))
+            pin_ids = self.snapshot_pin_ids.setdefault(position, [])
+            if len(pin_ids) < MAX_PIN_COUNT_PER_POSITION:
+                pin_ids.append(pin_id)
             if len(self.snapshot_pin_ids) > MAX_PINNED_POSITION_COUNT:
                 _, evicted_position = min((bool(ids), other) for other, ids in self.snapshot_pin_ids.items())
                 del self.snapshot_pin_ids[evicted_position]
@@ -91,39 +79,16 @@ class TenantSession:
     def remove_snapshot_pin(self, pin_id: str) -> None:
         with self._lock:
             for pins in self.snapshot_pin_ids.values():
-                pins[:] = [pin for pin in pins if pin.id != pin_id]
+                pins[:] = [other_id for other_id in pins if other_id != pin_id]
 
-    def record_pin_renewal(self, reply: Mapping[str, Any], ttl_seconds: int) -> None:
-        """Updates `expires_at` of the pin in `reply`, if that is a remaining pin of `pin_snapshot`."""
-        with self._lock:
-            pins = self.snapshot_pin_ids.get(reply["position"], [])
-            renewed_pin = SnapshotPin(reply["expires_at"], reply["id"], ttl_seconds)
-            pins[:] = sorted(
-                renewed_pin if pin.id == renewed_pin.id and pin.expires_at < renewed_pin.expires_at else pin
-                for pin in pins
-            )
-
-    def take_snapshot_pin(self, position: int) -> SnapshotPin | None:
-        """Returns the pin at `position` that expires first, or `None` if all have been taken.
-
-        It fails if the choice matters, because the pin that remains could outlast its caller's TTL.
-        """
+    def find_snapshot_pin(self, position: int) -> str | None:
+        """Returns the id of the only pin at `position`, or `None` if it has been unpinned."""
         with self._lock:
             if (pin_ids := self.snapshot_pin_ids.get(position)) is None:
                 raise ValueError(f"this client has not pinned position {position}; pass the pin's id to delete_pin")
-            if any(
-                pin.ttl_seconds != pin_ids[0].ttl_seconds
-                and pin.expires_at - pin_ids[0].expires_at > MAX_PIN_EXPIRY_DIFFERENCE_SECONDS
-                for pin in pin_ids
-            ):
-                raise ValueError(
-                    f"this client's pins at position {position} expire at different times; pass a pin's id"
-                )
-            return pin_ids.pop(0) if pin_ids else None
-
-    def restore_snapshot_pin(self, position: int, pin: SnapshotPin) -> None:
-        with self._lock:
-            bisect.insort(self.snapshot_pin_ids.setdefault(position, []), pin)
+            if len(pin_ids) > 1:
+                raise ValueError(f"this client has several pins at position {position}; pass the pin's id")
+            return pin_ids[0] if pin_ids else None
 
 
 class ClockSamples:

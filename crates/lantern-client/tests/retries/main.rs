@@ -417,39 +417,20 @@ async fn each_unpin_at_one_position_names_its_own_pin() {
 }
 
 #[tokio::test]
-async fn unpin_keeps_the_pin_that_expires_last_and_refuses_a_difference_of_over_a_minute() {
+async fn unpin_refuses_a_position_with_several_pins() {
     let lookup = create_json_reply(json!({"incarnation": 1, "drop_generation": 0}));
-    let replies = [120, 60, 60, 59].map(|expires_at| {
-        [
-            lookup.clone(),
-            create_json_reply(json!({"id": "", "position": 7, "expires_at": expires_at})),
-        ]
-    });
-    let (tenant, requests) = start_recording_server(replies.concat()).await;
-    tenant.pin_snapshot(120).await.unwrap();
-    tenant.unpin_snapshot(tenant.pin_snapshot(60).await.unwrap().position).await.unwrap();
-    let result = tenant.unpin_snapshot(tenant.pin_snapshot(59).await.unwrap().position).await;
-    assert!(result.unwrap_err().to_string().contains("expire at different times"));
-    let requests = requests.lock();
-    assert_eq!((&requests[5], requests.len()), (&requests[3], 8));
-}
-
-#[tokio::test]
-async fn unpin_ignores_an_expired_pin_and_accepts_one_ttl_that_starts_minutes_apart() {
-    let lookup = create_json_reply(json!({"incarnation": 1, "drop_generation": 0}));
-    let replies = [10, 1000, 1300, 0, 0].map(|expires_at| {
-        let pin = json!({"id": "", "position": 7, "expires_at": expires_at});
-        [lookup.clone(), create_json_reply(pin)]
-    });
-    let (tenant, requests) = start_recording_server(replies.concat()).await;
-    for ttl_seconds in [2, 600, 600] {
+    // The first pin is equal to the second, expires earlier, or has expired before its creation.
+    for (expires_at, ttl_seconds) in [(1000, 600), (700, 600), (500, 60), (10, 2)] {
+        let replies = [expires_at, 1000].map(|expires_at| {
+            let pin = json!({"id": "", "position": 7, "expires_at": expires_at});
+            [lookup.clone(), create_json_reply(pin)]
+        });
+        let (tenant, requests) = start_recording_server(replies.concat()).await;
         tenant.pin_snapshot(ttl_seconds).await.unwrap();
+        let result = tenant.unpin_snapshot(tenant.pin_snapshot(600).await.unwrap().position).await;
+        assert!(result.unwrap_err().to_string().contains("several pins"));
+        assert_eq!(requests.lock().len(), 4);
     }
-    for _ in 0..2 {
-        tenant.unpin_snapshot(lantern_api::Position(7)).await.unwrap();
-    }
-    let requests = requests.lock();
-    assert_eq!([&requests[7], &requests[9]], [&requests[3], &requests[5]]);
 }
 
 #[tokio::test]
@@ -470,24 +451,6 @@ async fn pin_id_has_the_time_of_the_lookup_and_selects_its_own_pin() {
     let requests = requests.lock();
     assert_eq!([&requests[5], &requests[7]], [&requests[1], &requests[3]]);
     assert_ne!(requests[1], requests[3]);
-}
-
-#[tokio::test]
-async fn unpin_keeps_the_renewed_pin_of_another_caller() {
-    let lookup = create_json_reply(json!({"incarnation": 1, "drop_generation": 0}));
-    let replies = [90, 60, 120, 0].map(|expires_at| {
-        let pin = json!({"id": "", "position": 7, "expires_at": expires_at});
-        [lookup.clone(), create_json_reply(pin)]
-    });
-    let (tenant, requests) = start_recording_server(replies.concat()).await;
-    let position = tenant.pin_snapshot(90).await.unwrap().position;
-    tenant.pin_snapshot(60).await.unwrap();
-    let second_request = requests.lock()[3].clone();
-    let second_id = second_request.split(['/', ' ']).find(|part| part.starts_with("_snapshot_"));
-    tenant.renew_pin(second_id.unwrap(), 120).await.unwrap();
-    tenant.unpin_snapshot(position).await.unwrap();
-    let requests = requests.lock();
-    assert_eq!(requests[7], requests[1]);
 }
 
 #[tokio::test]
