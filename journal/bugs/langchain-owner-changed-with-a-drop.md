@@ -9,6 +9,6 @@
 **Tests.** `test_langchain_store_keeps_its_documents_after_a_drop_of_its_vector_field` and `test_langchain_deletion_keeps_the_documents_of_another_store` failed before the fix.
 
 **Rows of 0.4.0.** Nothing in them names the store after a drop, and a deletion by filter still took them for its own. To keep them would undo [an earlier fix](langchain-delete-kept-rows-without-vector.md), so that deletion now raises `ValueError`
-and changes nothing. A tenant that has never dropped a field has no such row, and gets no error. The third case of the second test deleted the other store's document before this.
+and changes nothing. A tenant that has never dropped a field has no such row. It gets the error only after a change of its settings or a pending declaration, which a lookup cannot tell from a drop. The third case of the second test deleted the other store's document before this.
 
 **Cost.** Each row has one more field.

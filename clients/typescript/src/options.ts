@@ -47,14 +47,14 @@ type MethodName<T> = { [Key in keyof T]: T[Key] extends (...values: never[]) => 
 
 /**
  * Makes each method of `prototype` fail for more arguments than `maxCounts` gives, which JavaScript would ignore.
- * The index and the array that `Array.prototype.map` passes after an element do not count.
+ * The index and the array that `map` or `Array.from` passes after an element do not count.
  */
 export function limitArgumentCounts<T extends object>(prototype: T, maxCounts: Record<NonNullable<MethodName<T>>, number>): void {
   for (const [name, maxCount] of Object.entries<number>(maxCounts)) {
     const method = prototype[name as keyof T] as (...values: unknown[]) => unknown;
     const isAsync = method.constructor.name === "AsyncFunction";
     function callMethod(this: T, ...values: unknown[]): unknown {
-      const isArrayCallback = maxCount === 1 && typeof values[1] === "number" && Array.isArray(values[2]);
+      const isArrayCallback = maxCount === 1 && typeof values[1] === "number" && (values.length === 2 || Array.isArray(values[2]));
       const count = values.findLastIndex((value) => value !== undefined) + 1;
       if (count <= maxCount || isArrayCallback) return method.apply(this, values);
       const error = new TypeError(`${name} got ${count} arguments, but takes at most ${maxCount}`);

@@ -65,4 +65,5 @@ test("every method rejects surplus arguments", async () => {
     }
   }
   assert.equal(["notes"].map(client.getTenant, client)[0].name, "notes");
+  assert.equal(Array.from(["notes"], client.getTenant, client)[0].name, "notes");
 });

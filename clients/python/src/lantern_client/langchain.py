@@ -379,7 +379,8 @@ class LanternVectorStore(VectorStore):
             if drop_generation and (rows := sample_rows(self._tenant, {"$and": [selection, has_no_owner]}, 1)):
                 raise ValueError(
                     f"filter matches the row {rows[0]['id']!r}, which has no vector and may have been another store's "
-                    "before a field was dropped; pass the ids to delete, or add this store's documents again"
+                    "if a field was dropped, which a change of settings resembles; "
+                    "pass the ids to delete, or add this store's documents again"
                 )
             alternatives.append(has_no_owner)
         return {"$and": [selection, {"$or": alternatives}]}

@@ -8,7 +8,7 @@ import functools
 import operator
 import re
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 from llama_index.core.vector_stores.types import FilterCondition, FilterOperator, MetadataFilter, MetadataFilters
 
@@ -34,6 +34,16 @@ MISSING_DOCUMENT_ID = "None"
 LIST_KEYS_FIELD = "_list_keys"
 
 
+class ScalarMatch(NamedTuple):
+    """The rows whose value of `key`, or an element of it, matches the positive form of a scalar operator."""
+
+    key: str
+    path: str
+    filter: Filter
+    # Whether the operator excludes these rows, so that they are in no result.
+    is_negated: bool
+
+
 class FilterConversion:
     """The `filter` that equals `filters` for the rows that pass `check_rows`.
 
@@ -51,8 +61,7 @@ class FilterConversion:
         self._scalar_conditions = [condition for condition, _ in conditions]
         # The paths that `check_rows` reads.
         self.checked_paths = list({f"{field}.{condition.key}": None for condition, _ in conditions})
-        # These match the rows in which a scalar operator would match an element of a list.
-        self.list_filters = [self._create_list_filter(condition, is_negated) for condition, is_negated in conditions]
+        self.scalar_matches = [self._create_scalar_match(condition, is_negated) for condition, is_negated in conditions]
         # The key and the timestamps of each condition that `candidate_filter` compares by instant.
         self._timestamp_operands: list[tuple[str, set[str]]] = []
         self.candidate_filter = self._convert_filters(self._filters, is_exact=False)
@@ -82,17 +91,10 @@ class FilterConversion:
                         f"{condition.key!r} is one in the node {row['id']!r}; use contains, any or all"
                     )
 
-    def _create_list_filter(self, condition: MetadataFilter, is_negated: bool) -> Filter:
-        """Rows of release 0.4.0 have no `LIST_KEYS_FIELD`, and `$elemMatch` must read each that matches `condition`.
-
-        Only a negated condition needs that, because the rows that it excludes are in no result for `check_rows`.
-        """
+    def _create_scalar_match(self, condition: MetadataFilter, is_negated: bool) -> ScalarMatch:
         path = f"{self._field}.{condition.key}"
         matches = _create_positive_filter(path, condition.operator, _get_values(condition), is_exact=False)
-        alternatives: list[Filter] = [{LIST_KEYS_FIELD: condition.key}]
-        if is_negated:
-            alternatives.append({LIST_KEYS_FIELD: {"$exists": False}, path: {"$elemMatch": {"$exists": True}}})
-        return {"$or": [{"$and": [matches, alternative]} for alternative in alternatives]}
+        return ScalarMatch(condition.key, path, matches, is_negated)
 
     def _convert_filters(self, filters: MetadataFilters | MetadataFilter, *, is_exact: bool) -> Filter:
         """An empty list of filters matches every row."""
