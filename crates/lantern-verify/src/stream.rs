@@ -189,12 +189,12 @@ impl Scanner<'_> {
         let packs = packs.filter(|end_slot| *end_slot > trim).collect();
         scan.unused_damage = check_packs(self.bucket, self.id, packs).await?;
         let key = self.id.get_end_record_key();
-        // The search for the end has reported a record that the store never returns.
-        if let Ok(Some(object)) = read_object(self.bucket, &key).await?
-            && let Err(error) = decode_end_record(self.id, &object.bytes)
-        {
-            scan.unused_damage.push(Finding::from_decode_error(key, error));
-        }
+        scan.unused_damage.extend(match read_object(self.bucket, &key).await? {
+            Ok(object) => (object
+                .and_then(|object| decode_end_record(self.id, &object.bytes).err()))
+            .map(|error| Finding::from_decode_error(key, error)),
+            Err(finding) => Some(finding),
+        });
         if trim == Slot(0) && first_slot > trim && self.is_trim_lost().await? {
             let problem = "it is missing, although the first segment of its stream is gone";
             scan.unused_damage.push(Finding::new_invalid(self.id.get_trim_key(), problem));
