@@ -14,12 +14,7 @@ MEMORY_LIMIT_MIB = 128
 MAX_RESIDENT_RATIO = 1.15
 
 
-class MemoryLimitExceededError(Exception):
-    pass
-
-
 @pytest.mark.skipif(sys.platform != "linux", reason="the test reads /proc")
-@pytest.mark.xfail(strict=True, raises=MemoryLimitExceededError, reason="a merge and the executable exceed the limit")
 def test_merge_stays_within_the_smallest_memory_limit(tmp_path: Path) -> None:
     generator = random.Random(1)
     with (
@@ -41,5 +36,4 @@ def test_merge_stays_within_the_smallest_memory_limit(tmp_path: Path) -> None:
         tenant.compact()
         status = Path(f"/proc/{cluster.pids[cluster.urls[0]]}/status").read_text()
     peak_mib = max(map(int, re.findall(r"Vm(?:HWM|RSS):\s+(\d+) kB", status))) / 1024
-    if peak_mib > MAX_RESIDENT_RATIO * MEMORY_LIMIT_MIB:
-        raise MemoryLimitExceededError(f"the node had {peak_mib:.0f} MiB resident")
+    assert peak_mib <= MAX_RESIDENT_RATIO * MEMORY_LIMIT_MIB

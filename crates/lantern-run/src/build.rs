@@ -60,6 +60,8 @@ pub struct BuildOptions {
     pub word_paths: Vec<String>,
     /// The vector codes that may be buffered before they are written.
     pub max_code_buffer_bytes: usize,
+    /// The objects that may be filled and uploaded at once. Below 96 MiB, they are smaller.
+    pub max_output_buffer_bytes: usize,
     /// The output references each row file of its inputs whose dead fraction is at most this value.
     /// With `None` it shares no object with them, inherits no quantizer, and so keeps none of their dead data.
     pub max_dead_file_fraction: Option<f64>,
@@ -76,6 +78,7 @@ impl BuildOptions {
             replace_outcome: |_| None,
             word_paths: Vec::new(),
             max_code_buffer_bytes: usize::MAX,
+            max_output_buffer_bytes: usize::MAX,
             max_dead_file_fraction: None,
             write_version: lantern_api::RELEASE_0_4_WRITE_VERSION,
         }
@@ -223,7 +226,12 @@ async fn build_sections(
     let read_options = options.destination.get_read_options();
     let size_hint = measure_inputs(request_inputs).0.saturating_add(measure_inputs(data_inputs).1);
     let inputs = &Vec::from_iter(data_inputs.iter().map(BuildInput::omit_dead_run));
-    let writer = &mut RunWriter::new(store.clone(), options.destination.clone(), size_hint);
+    let writer = &mut RunWriter::new(
+        store.clone(),
+        options.destination.clone(),
+        size_hint,
+        options.max_output_buffer_bytes,
+    );
     let mut summary = PartSummary::default();
     let mut maps = OrdinalMaps::default();
 

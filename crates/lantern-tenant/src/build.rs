@@ -6,8 +6,12 @@ use lantern_scheduler::{Class, MemoryUse, TaskSize, WorkContext};
 use lantern_snapshot::{MergeOutput, PartId, PartStatistics};
 
 use crate::{
-    error::Result, memory::estimate_build_memory, merges::MergeSize, record::redact_outcome,
-    scope::TenantScope, view::View,
+    error::Result,
+    memory::{estimate_build_memory, get_output_buffer_bytes},
+    merges::MergeSize,
+    record::redact_outcome,
+    scope::TenantScope,
+    view::View,
 };
 
 /// See [`BuildOptions::max_dead_file_fraction`], which must be `None` for the parts of another tenant.
@@ -47,6 +51,7 @@ pub(crate) async fn merge_parts(
         replace_outcome: redact_outcome,
         word_paths,
         max_code_buffer_bytes: max_buffer_bytes as usize,
+        max_output_buffer_bytes: get_output_buffer_bytes(max_buffer_bytes) as usize,
         max_dead_file_fraction,
         write_version: scope.get_context().get_write_version(),
     };

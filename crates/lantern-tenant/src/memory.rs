@@ -210,12 +210,18 @@ fn count_byte_pairs(bytes: &[u8], predicate: impl Fn(u8, u8) -> bool) -> usize {
     bytes.chunks(128).zip(bytes.get(1..).unwrap_or_default().chunks(128)).map(count_chunk).sum()
 }
 
+/// Returns the memory for the objects of one build. A checkpoint and a merge run however full the ledger
+/// is, so each gets half of [`MemoryLedger::get_max_build_buffer_bytes`].
+pub(crate) fn get_output_buffer_bytes(max_buffer_bytes: u64) -> u64 {
+    MAX_OUTPUT_BUFFER_BYTES.min(max_buffer_bytes / 2)
+}
+
 /// Returns the memory that building one run from `part_ids` takes.
 pub(crate) async fn estimate_build_memory(
     snapshot: &Snapshot,
     part_ids: &[PartId],
     indexes_words: bool,
-    max_code_buffer_bytes: u64,
+    max_buffer_bytes: u64,
 ) -> Result<u64, RunError> {
     let (mut working_bytes, mut output_bytes) = (0, 0u64);
     let (mut row_count, mut row_bytes, mut file_count) = (0, 0u64, 0);
@@ -247,10 +253,9 @@ pub(crate) async fn estimate_build_memory(
             }
         };
     }
-    working_bytes +=
-        estimate_vector_buffer_bytes(schema, row_count, row_bytes, max_code_buffer_bytes)
-            + estimate_analysis_bytes(unindexed_bytes)
-            + lantern_run::estimate_extra_batch_bytes(file_count);
+    working_bytes += estimate_vector_buffer_bytes(schema, row_count, row_bytes, max_buffer_bytes)
+        + estimate_analysis_bytes(unindexed_bytes)
+        + lantern_run::estimate_extra_batch_bytes(file_count);
     working_bytes += if indexes_words { estimate_word_buffer_bytes(row_bytes) } else { 0 };
-    Ok(working_bytes + output_bytes.min(MAX_OUTPUT_BUFFER_BYTES))
+    Ok(working_bytes + output_bytes.min(get_output_buffer_bytes(max_buffer_bytes)))
 }

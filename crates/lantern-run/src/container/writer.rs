@@ -23,6 +23,7 @@ const MAX_OBJECT_BYTES: Threshold = Threshold::new(16 << 20, 1024..=32_768);
 /// With the two being filled, a build buffers at most six objects. Four uploads at 90 MB/s
 /// keep up with a merge on one core.
 const MAX_CONCURRENT_UPLOADS: usize = 4;
+const BUFFERED_OBJECT_COUNT: usize = MAX_CONCURRENT_UPLOADS + 2;
 /// Merging this many bytes of edges, the slowest section, takes about 0.3 ms.
 const YIELD_INTERVAL_BYTES: u64 = 32 << 10;
 const MAX_INLINE_HEADER_BYTES: Threshold = Threshold::new(32 << 10, 1..=16);
@@ -82,6 +83,8 @@ impl ObjectBuffer {
 pub struct RunWriter {
     store: RunStore,
     destination: Destination,
+    /// Objects end before [`MAX_OBJECT_BYTES`] if this is less.
+    max_object_bytes: usize,
     /// By [`BlockKind`], as is `byte_counts`.
     buffers: [ObjectBuffer; 3],
     byte_counts: [u64; 3],
@@ -98,12 +101,19 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
-    /// `size_hint` estimates the size of the run, to avoid reallocation.
-    pub fn new(store: RunStore, destination: Destination, size_hint: u64) -> Self {
+    /// `size_hint` estimates the size of the run, to avoid reallocation. The objects that are being
+    /// filled and uploaded take at most `max_buffer_bytes` together.
+    pub fn new(
+        store: RunStore,
+        destination: Destination,
+        size_hint: u64,
+        max_buffer_bytes: usize,
+    ) -> Self {
         let size_hint = size_hint.saturating_add(size_hint / 2);
         Self {
             store,
             destination,
+            max_object_bytes: max_buffer_bytes / BUFFERED_OBJECT_COUNT,
             buffers: Default::default(),
             byte_counts: [0; 3],
             size_hints: [size_hint / 4, size_hint, 0],
@@ -180,6 +190,10 @@ impl RunWriter {
         Ok(BlockAddress { offset: PAYLOAD_BASE + address.offset, ..address })
     }
 
+    fn exceeds_object_size(&self, byte_count: usize) -> bool {
+        MAX_OBJECT_BYTES.is_exceeded_by(byte_count) || byte_count > self.max_object_bytes
+    }
+
     async fn append_block(
         &mut self,
         kind: BlockKind,
@@ -189,14 +203,15 @@ impl RunWriter {
         if length > i32::MAX as usize {
             return Err(RunError::TooLarge(DecodeError("block exceeds 2 GiB")));
         }
-        if MAX_OBJECT_BYTES.is_exceeded_by(self.buffers[kind as usize].bytes.len() + length) {
+        if self.exceeds_object_size(self.buffers[kind as usize].bytes.len() + length) {
             Box::pin(self.finish_object(&[kind])).await?;
         }
         let (buffer, offset) = (&mut self.buffers[kind as usize], self.byte_counts[kind as usize]);
         if buffer.bytes.is_empty() {
             // A run that has filled an object is large, whatever its hint.
             let capacity = if offset == 0 { self.size_hints[kind as usize] } else { u64::MAX };
-            buffer.bytes.reserve(capacity.min(MAX_OBJECT_BYTES.get_value() as u64) as usize);
+            let max_bytes = MAX_OBJECT_BYTES.get_value().min(self.max_object_bytes);
+            buffer.bytes.reserve(capacity.min(max_bytes as u64) as usize);
             buffer.bytes.extend_from_slice(OBJECT_PREFIX);
         }
         let address =
@@ -299,7 +314,7 @@ impl RunWriter {
         encode_header(&self.locations, &mut header_block);
         let header = self.write_block(&header_block).await?;
         // Caches keep, evict and distribute objects of one kind more simply, but each costs a PUT.
-        if MAX_OBJECT_BYTES.is_exceeded_by(self.get_byte_count() as usize) {
+        if self.exceeds_object_size(self.get_byte_count() as usize) {
             self.finish_object(&[BlockKind::Payload]).await?;
         }
         self.finish_object(&[BlockKind::Index, BlockKind::Payload]).await?;
