@@ -3,6 +3,8 @@
 //! Each of a filter's operators may test each of a row's values, which takes seconds. So the
 //! evaluation keeps its state in an explicit stack, and can yield after any test.
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use lantern_api::{ApiError, ELEMENT_PATH, Filter};
 use lantern_index::attribute::{Condition, collect_path_values};
 use lantern_run::DecodeError;
@@ -37,15 +39,18 @@ struct Frame<'a> {
 }
 
 impl<'a> ValueFilter<'a> {
-    pub fn new(filter: &'a Filter) -> Result<Self, ApiError> {
+    /// Returns `None` if there is no `filter`.
+    pub async fn new(filter: Option<&'a Filter>) -> Result<Option<Self>, ApiError> {
+        let Some(filter) = filter else { return Ok(None) };
         let mut _reservation = MemoryAccount::get_current().record_bytes(0);
-        Ok(Self { root: Operator::compile_filter(filter, &mut _reservation)?, _reservation })
+        let root = Operator::compile_filter(filter, &mut _reservation).await?;
+        Ok(Some(Self { root, _reservation }))
     }
 
     /// Compiles `{path: {"$elemMatch": filter}}`.
-    pub fn for_elements(path: &'a str, filter: &'a Filter) -> Result<Self, ApiError> {
+    pub async fn for_elements(path: &'a str, filter: &'a Filter) -> Result<Self, ApiError> {
         let mut _reservation = MemoryAccount::get_current().record_bytes(0);
-        let root = Operator::compile_element_match(path, filter, &mut _reservation)?;
+        let root = Operator::compile_element_match(path, filter, &mut _reservation).await?;
         Ok(Self { root, _reservation })
     }
 
@@ -81,27 +86,46 @@ impl<'a> ValueFilter<'a> {
 }
 
 impl<'a> Operator<'a> {
-    fn compile_filter(filter: &'a Filter, memory: &mut Reservation) -> Result<Self, ApiError> {
-        let mut compile_members = |members: &'a [Filter]| -> Result<_, _> {
-            members.iter().map(|member| Self::compile_filter(member, memory)).collect()
-        };
-        Ok(match filter {
-            Filter::And(members) => Self::And(compile_members(members)?),
-            Filter::Or(members) => Self::Or(compile_members(members)?),
-            Filter::Not(negated) => Self::Not(Self::compile_filter(negated, memory)?.into()),
-            Filter::Field { path, condition } => {
-                memory.grow(estimate_condition_bytes(condition))?;
-                Self::Field(path, compile_condition(condition).into())
-            }
-            Filter::ElementMatch { path, filter } => {
-                Self::compile_element_match(path, filter, memory)?
-            }
-            // Validation has refused these.
-            Filter::TextMatch { .. } | Filter::Reachable(_) => Self::Or(Vec::new()),
-        })
+    fn compile_filter<'m>(
+        filter: &'a Filter,
+        memory: &'m mut Reservation,
+    ) -> BoxFuture<'m, Result<Self, ApiError>>
+    where
+        'a: 'm,
+    {
+        async move {
+            Ok(match filter {
+                Filter::And(members) => Self::And(Self::compile_members(members, memory).await?),
+                Filter::Or(members) => Self::Or(Self::compile_members(members, memory).await?),
+                Filter::Not(negated) => {
+                    Self::Not(Self::compile_filter(negated, memory).await?.into())
+                }
+                Filter::Field { path, condition } => {
+                    memory.grow(estimate_condition_bytes(condition))?;
+                    Self::Field(path, compile_condition(condition).await.into())
+                }
+                Filter::ElementMatch { path, filter } => {
+                    Self::compile_element_match(path, filter, memory).await?
+                }
+                // Validation has refused these.
+                Filter::TextMatch { .. } | Filter::Reachable(_) => Self::Or(Vec::new()),
+            })
+        }
+        .boxed()
     }
 
-    fn compile_element_match(
+    async fn compile_members(
+        members: &'a [Filter],
+        memory: &mut Reservation,
+    ) -> Result<Vec<Self>, ApiError> {
+        let mut operators = Vec::new();
+        for member in members {
+            operators.push(Self::compile_filter(member, memory).await?);
+        }
+        Ok(operators)
+    }
+
+    async fn compile_element_match(
         path: &'a str,
         filter: &'a Filter,
         memory: &mut Reservation,
@@ -109,7 +133,7 @@ impl<'a> Operator<'a> {
         let needs_object = !filter.tests_element_itself();
         Ok(Self::Element {
             path,
-            filter: Self::compile_filter(filter, memory)?.into(),
+            filter: Self::compile_filter(filter, memory).await?.into(),
             needs_object,
         })
     }

@@ -69,6 +69,14 @@ fn get_successor(key: &[u8]) -> Vec<u8> {
     [key, &[0]].concat()
 }
 
+fn merge_sorted<T: Ord>(items: &mut Vec<T>, other_items: Vec<T>) {
+    items.extend(other_items);
+    record_steps(2 * items.len());
+    // The stable sort finds the two sorted runs, and merges them.
+    items.sort();
+    items.dedup();
+}
+
 /// Sorted, disjoint, non-empty ranges.
 #[derive(Clone, Debug, Default)]
 pub struct KeyRanges(Vec<KeyRange>);
@@ -145,6 +153,15 @@ impl Condition {
                 .any(|text| Timestamp::parse(text.as_bytes()).is_some()),
             ..Self::default()
         }
+    }
+
+    /// Adds the values of `other`. Both must come from [`Self::for_values`]. It takes linear time.
+    pub fn add_values(&mut self, other: Self) {
+        merge_sorted(&mut self.certain.0, other.certain.0);
+        merge_sorted(&mut self.uncertain.0, other.uncertain.0);
+        merge_sorted(&mut self.exact.0, other.exact.0);
+        merge_sorted(&mut self.composites, other.composites);
+        self.compares_instants |= other.compares_instants;
     }
 
     /// `$gt` and `$gte`, which match values of the bound's type only.

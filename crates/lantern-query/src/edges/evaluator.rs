@@ -17,11 +17,11 @@ pub(crate) struct FieldEvaluator<'a> {
 
 impl<'a> FieldEvaluator<'a> {
     /// Returns `None` if the fields of edges are not needed.
-    pub fn compile_options(
+    pub async fn compile_options(
         filter: Option<&'a Filter>,
         weight_path: Option<&'a str>,
     ) -> Result<Option<Box<dyn EdgeEvaluator + 'a>>, ApiError> {
-        let filter = filter.map(ValueFilter::new).transpose()?;
+        let filter = ValueFilter::new(filter).await?;
         let reads_fields = filter.is_some() || weight_path.is_some();
         Ok(reads_fields.then(|| Box::new(Self { filter, weight_path }) as _))
     }

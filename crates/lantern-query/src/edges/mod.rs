@@ -37,7 +37,7 @@ pub(crate) async fn run_edges(
         (sources, targets) => (Direction::Outgoing, sources, targets),
     };
     let (label, filter) =
-        (query.label.as_deref(), query.edge_filter.as_ref().map(ValueFilter::new).transpose()?);
+        (query.label.as_deref(), ValueFilter::new(query.edge_filter.as_ref()).await?);
     let selection = &EdgeSelection { execution, direction, nodes, label, neighbors, filter };
     // One more edge shows whether another page exists.
     let needed_count = page.limit + 1;

@@ -67,7 +67,8 @@ impl<'a> Graph<'a> {
         rows.sort_unstable();
         rows.dedup();
         let evaluator =
-            FieldEvaluator::compile_options(query.edge_filter.as_ref(), query.weight.as_deref())?;
+            FieldEvaluator::compile_options(query.edge_filter.as_ref(), query.weight.as_deref())
+                .await?;
         Ok(Self {
             execution,
             query,

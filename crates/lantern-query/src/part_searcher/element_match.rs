@@ -54,7 +54,7 @@ pub(super) async fn select_element_matches(
     mut add_match: impl FnMut(RowLocation),
 ) -> Result<(), ApiError> {
     let _timer = StageTimer::start("rows");
-    let filter = ValueFilter::for_elements(path, filter)?;
+    let filter = ValueFilter::for_elements(path, filter).await?;
     let mut reader = snapshot.create_row_reader(candidates, &[]);
     while let Some(batch) = reader.read_batch().await? {
         for (location, row) in batch {

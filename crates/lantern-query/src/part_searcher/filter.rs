@@ -10,9 +10,9 @@ use lantern_api::{ApiError, Comparison, Filter, ID_FIELD, NodeSet, Reachable, VE
 use lantern_index::attribute::{Condition, KeyRange};
 use lantern_run::attribute::{ValueSets, find_rows, find_rows_with_vector};
 use lantern_run::{PartData, QUERY_READ_OPTIONS, RunError, TenantSchema};
-use lantern_scheduler::{MemoryAccount, yield_if_due};
+use lantern_scheduler::{MemoryAccount, yield_after_steps, yield_if_due};
 use lantern_snapshot::{Part, RowLocation};
-use lantern_threshold::Threshold;
+use lantern_threshold::{Threshold, record_steps};
 use serde_json::Value;
 
 use super::element_match::find_element_matches;
@@ -29,6 +29,9 @@ const OPERAND_BYTES: usize = 1024;
 const LIST_VALUE_BYTES: usize = 256;
 /// A node of the B-tree of a JSON object. It has up to 11 members, and usually at least 6.
 const MAP_NODE_BYTES: usize = 640;
+/// Encoding and sorting one scalar of `$in` takes about this many steps, and a batch about a millisecond.
+const COMPILED_VALUE_STEPS: usize = 25;
+const MAX_COMPILED_VALUE_COUNT: Threshold = Threshold::new(4096, 1..=2);
 const ID_BATCH_SIZE: Threshold = Threshold::new(4096, 1..=2);
 
 /// The group of parts on which a filter is evaluated. A [`RowSet`] here has only their bitmaps.
@@ -263,8 +266,11 @@ async fn evaluate_conditions<'a>(
     }
     let byte_count = conditions.iter().copied().map(estimate_condition_bytes).sum();
     let _reservation = MemoryAccount::get_current().reserve_bytes(byte_count)?;
-    let conditions: Vec<_> = conditions.into_iter().map(compile_condition).collect();
-    find_rows_in_parts(scope, path, &conditions).await
+    let mut compiled_conditions = Vec::new();
+    for condition in conditions {
+        compiled_conditions.push(compile_condition(condition).await);
+    }
+    find_rows_in_parts(scope, path, &compiled_conditions).await
 }
 
 async fn find_rows_in_parts<'a>(
@@ -334,11 +340,30 @@ pub(crate) fn estimate_condition_bytes(condition: &lantern_api::Condition) -> us
     }
 }
 
-pub(crate) fn compile_condition(condition: &lantern_api::Condition) -> Condition {
+/// Compiles halves of `values` and merges them, so that it can yield.
+fn compile_values(values: &[Value]) -> BoxFuture<'_, Condition> {
+    async move {
+        if !MAX_COMPILED_VALUE_COUNT.is_exceeded_by(values.len()) {
+            record_steps(COMPILED_VALUE_STEPS * values.len());
+            yield_after_steps().await;
+            return Condition::for_values(values);
+        }
+        let (first_half, second_half) = values.split_at(values.len() / 2);
+        let (mut condition, other) =
+            (compile_values(first_half).await, compile_values(second_half).await);
+        yield_if_due().await;
+        condition.add_values(other);
+        yield_if_due().await;
+        condition
+    }
+    .boxed()
+}
+
+pub(crate) async fn compile_condition(condition: &lantern_api::Condition) -> Condition {
     use lantern_api::Condition::{Compare, Equal, Exists, In, Prefix};
     match condition {
         Equal(value) => Condition::for_values(std::slice::from_ref(value)),
-        In(values) => Condition::for_values(values),
+        In(values) => compile_values(values).await,
         Exists => Condition::for_presence(),
         Prefix(prefix) => Condition::for_prefix(prefix),
         Compare(comparison, value) => match comparison {

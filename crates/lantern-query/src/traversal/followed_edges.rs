@@ -47,7 +47,7 @@ impl<'a> FollowedEdges<'a> {
             nodes: Some(nodes),
             label: step.definition.label.as_deref(),
             neighbors,
-            filter: step.definition.edge_filter.as_ref().map(ValueFilter::new).transpose()?,
+            filter: ValueFilter::new(step.definition.edge_filter.as_ref()).await?,
         };
         for &direction in get_directions(step.definition.direction) {
             selection.direction = direction;

@@ -153,7 +153,7 @@ async fn prepare_traversal<'a>(
     let mut steps = Vec::with_capacity(definitions.len());
     for (definition, (matching_rows, ())) in definitions.iter().zip(filters) {
         let edge_evaluator =
-            FieldEvaluator::compile_options(definition.edge_filter.as_ref(), None)?;
+            FieldEvaluator::compile_options(definition.edge_filter.as_ref(), None).await?;
         steps.push(Step { execution, definition, matching_rows, visible_rows, edge_evaluator });
     }
 

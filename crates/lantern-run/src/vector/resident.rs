@@ -16,7 +16,7 @@ use lantern_cache::{ReadOptions, ResidentTable, Retention};
 use lantern_index::codec::DecodeError;
 use lantern_index::prefetch::prefetch;
 use lantern_index::vector::{CoarseList, FineMatch, RowPositions};
-use lantern_scheduler::yield_if_due;
+use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
 
 use super::VectorIndex;
 use crate::{BlockAddress, QUERY_READ_OPTIONS, Run, RunError};
@@ -26,6 +26,9 @@ const READ_OPTIONS: ReadOptions = ReadOptions { retain_in_memory: false, ..QUERY
 
 /// [`VectorIndex::load_all_lists`] reads this many lists at once.
 const LOADED_LIST_BATCH_SIZE: usize = 8;
+
+/// A request reads pages ahead only while it holds less than its memory limit divided by this number.
+const READ_AHEAD_MEMORY_DIVISOR: u64 = 4;
 
 pub(super) struct ResidentCodes {
     lists: ResidentTable<Arc<CoarseList>>,
@@ -50,7 +53,47 @@ impl ResidentCodes {
 /// The pages that one query has loaded from one run. It holds them, since the table may evict them
 /// before they are used.
 #[derive(Default)]
-pub struct LoadedPages(BTreeMap<usize, Bytes>);
+pub struct LoadedPages {
+    pages: BTreeMap<usize, Bytes>,
+    page_memory: Vec<Reservation>,
+    /// Covers the coarse codes that were loaded with them.
+    list_memory: Vec<Reservation>,
+}
+
+fn reserve_blocks(addresses: impl Iterator<Item = BlockAddress>) -> Result<Reservation, RunError> {
+    let byte_count = addresses.map(|address| address.length as usize).sum();
+    let reservation = MemoryAccount::get_current().reserve_bytes(byte_count);
+    reservation.map_err(|error| RunError::MemoryRefused(error.into()))
+}
+
+impl LoadedPages {
+    /// Frees the pages if the request holds half of its memory limit. They can be read again.
+    fn limit_memory(&mut self) {
+        let account = MemoryAccount::get_current();
+        if account.get_bytes() > account.get_max_request_bytes() / 2 {
+            (self.pages, self.page_memory) = Default::default();
+        }
+    }
+
+    /// Reserves `pages`, which the query may not need, or returns none of them if memory is short.
+    /// It then reads those that it needs in further round trips, and gets the same result.
+    fn reserve_read_ahead(
+        &mut self,
+        pages: Vec<(usize, BlockAddress)>,
+    ) -> Vec<(usize, BlockAddress)> {
+        let account = MemoryAccount::get_current();
+        let byte_count: u64 = pages.iter().map(|(_, address)| u64::from(address.length)).sum();
+        let max_bytes = account.get_max_request_bytes() / READ_AHEAD_MEMORY_DIVISOR;
+        if !pages.is_empty()
+            && account.get_bytes() + byte_count <= max_bytes
+            && let Ok(reservation) = account.reserve_bytes(byte_count as usize)
+        {
+            self.page_memory.push(reservation);
+            return pages;
+        }
+        Vec::new()
+    }
+}
 
 impl VectorIndex {
     /// Returns the coarse codes of each of `list_indexes` that is resident.
@@ -73,7 +116,9 @@ impl VectorIndex {
             list_indexes.iter().flat_map(|&index| self.chunks.get_chunk_indexes(index));
         let chunk_indexes = Vec::from_iter(chunk_indexes);
         let addresses = chunk_indexes.iter().map(|&index| self.chunks.get_chunk(index).coarse);
+        loaded_pages.list_memory.push(reserve_blocks(addresses.clone())?);
         let pages = self.find_uncached_pages(run, &chunk_indexes, loaded_pages);
+        let pages = loaded_pages.reserve_read_ahead(pages);
         self.read_with_pages(run, addresses.collect(), &pages, loaded_pages).await
     }
 
@@ -190,7 +235,7 @@ impl VectorIndex {
         for vector in matches {
             let (page_index, range) = self.chunks.locate_code(vector.code_address);
             if page_index != previous_index {
-                match pages.get(page_index).or_else(|| loaded_pages.0.get(&page_index)) {
+                match pages.get(page_index).or_else(|| loaded_pages.pages.get(&page_index)) {
                     Some(bytes) => (previous_index, page) = (page_index, bytes),
                     None => return Ok(false),
                 }
@@ -210,6 +255,7 @@ impl VectorIndex {
         list_indexes: &[u32],
         loaded_pages: &mut LoadedPages,
     ) -> Result<(), RunError> {
+        loaded_pages.limit_memory();
         let mut pages = Vec::new();
         {
             let resident_pages = self.resident.pages.read();
@@ -217,22 +263,22 @@ impl VectorIndex {
                 matches.iter().map(|vector| self.chunks.locate_code(vector.code_address))
             {
                 if let Some(page) = resident_pages.get(page_index) {
-                    loaded_pages.0.insert(page_index, page.clone());
-                } else if !loaded_pages.0.contains_key(&page_index) {
+                    loaded_pages.pages.insert(page_index, page.clone());
+                } else if !loaded_pages.pages.contains_key(&page_index) {
                     let address = self.chunks.locate_page(page_index);
                     pages.push((page_index, address.ok_or_else(|| report_truncation(run))?));
                 }
             }
         }
+        pages.sort_unstable();
         pages.dedup();
+        loaded_pages.page_memory.push(reserve_blocks(pages.iter().map(|page| page.1))?);
         if !pages.iter().all(|&(_, address)| run.is_block_cached(address)) {
             let chunk_indexes =
                 list_indexes.iter().flat_map(|&index| self.chunks.get_chunk_indexes(index));
-            pages.extend(self.find_uncached_pages(
-                run,
-                &Vec::from_iter(chunk_indexes),
-                loaded_pages,
-            ));
+            let other_pages =
+                self.find_uncached_pages(run, &Vec::from_iter(chunk_indexes), loaded_pages);
+            pages.extend(loaded_pages.reserve_read_ahead(other_pages));
             pages.sort_unstable();
             pages.dedup();
         }
@@ -253,7 +299,7 @@ impl VectorIndex {
             }
         }
         pages.retain(|(index, address)| {
-            !loaded_pages.0.contains_key(index) && !run.is_block_cached(*address)
+            !loaded_pages.pages.contains_key(index) && !run.is_block_cached(*address)
         });
         let resident_pages = self.resident.pages.read();
         pages.retain(|&(index, _)| !resident_pages.contains(index));
@@ -273,7 +319,7 @@ impl VectorIndex {
         let mut blocks = run.read_blocks(&addresses, READ_OPTIONS).await?;
         for (&(index, _), page) in pages.iter().zip(blocks.drain(block_count..)) {
             loaded_pages
-                .0
+                .pages
                 .insert(index, run.insert_resident_block(&self.resident.pages, index, page));
         }
         Ok(blocks)

@@ -160,7 +160,7 @@ pub async fn run_with_capacity(
 
 /// Commits `operations`, and describes each of `cases` that exceeds its slice or its reservation on the
 /// memtable, on a run or on shards.
-pub async fn find_violations(schema: Value, operations: Vec<Value>, cases: &[Case]) -> Vec<String> {
+async fn find_violations(schema: Value, operations: Vec<Value>, cases: &[Case]) -> Vec<String> {
     let owner = Owner::create_with(TenantOptions::default()).await;
     owner.tenant.update_schema(parse(schema)).await.unwrap();
     owner.commit(operations.into()).await;

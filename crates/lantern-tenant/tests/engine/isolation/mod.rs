@@ -3,12 +3,13 @@
 //! Each test stores one extreme shape of data, and sends the requests that multiply its cost. A new
 //! query option or operation needs a case for each shape that it reads.
 
+mod cold_scans;
 mod harness;
 mod held_snapshots;
 
 use serde_json::{Value, json};
 
-use self::harness::{Case, check_cases, find_violations, run_with_capacity};
+use self::harness::{Case, check_cases, run_with_capacity};
 use crate::support::{repeat_field, upsert};
 
 fn create_rows(row_count: usize, create_fields: impl Fn(usize) -> Value) -> Vec<Value> {
@@ -431,15 +432,26 @@ async fn requests_on_a_hub_stay_within_their_budgets() {
     check_cases(json!({}), create_star(5000, json!({"a": 0})), &cases).await;
 }
 
-/// Parsing a request and compiling one operand take one poll each, whose length is linear in their size.
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: ")]
 async fn request_of_several_megabytes_stays_within_its_budgets() {
     let filter = json!({"a": {"$in": Vec::from_iter(0..500_000)}});
-    let cases = [Case::for_query("$in", json!({"type": "edges", "edge_filter": filter}))];
-    let violations = find_violations(json!({}), create_star(1, json!({})), &cases).await;
-    let is_known =
-        |violation: &String| violation.contains("one poll took 1") && violation.ends_with("ms");
-    assert!(violations.iter().all(is_known), "{violations:?}");
-    assert!(violations.is_empty(), "known issue: a poll of 100 to 200 ms: {violations:?}");
+    let query = json!({"type": "edges", "edge_filter": filter});
+    let cases = [
+        Case::for_query("$in", query).with_timeout(1000),
+        Case::for_query("count", json!({"type": "count", "filter": filter})).with_timeout(1000),
+    ];
+    check_cases(json!({}), create_star(1, json!({})), &cases).await;
+}
+
+/// Parsing takes one poll, whose length is linear in the size of the request.
+#[test]
+#[should_panic(expected = "known issue: ")]
+fn request_of_millions_of_values_is_parsed_within_its_time_budget() {
+    let filter = json!({"a": {"$in": vec!["a"; 3_000_000]}});
+    let body = json!({"queries": [{"type": "count", "filter": filter}]}).to_string();
+    let start_time = crate::heap::read_work_clock();
+    let _request: lantern_api::QueryRequest = lantern_api::parse_request(body.as_bytes()).unwrap();
+    let duration_ms = (crate::heap::read_work_clock() - start_time).as_millis();
+    assert!(duration_ms < 500, "{duration_ms} ms");
+    assert!(duration_ms <= 100, "known issue: parsing took {duration_ms} ms");
 }
