@@ -1,4 +1,5 @@
-//! Chooses the cursor to evict, among those of all tenants of a node, when the ledger needs memory.
+//! Chooses the cursor to evict, among those of all tenants of a node, when the ledger needs memory
+//! or the cursors exceed their limit.
 
 use std::{
     sync::{Arc, Weak},
@@ -51,7 +52,7 @@ impl CursorRegistry {
     }
 
     /// Weighs idle time by size, so that small cursors and running scans are the last to go.
-    fn evict_snapshot(&self) -> Option<()> {
+    pub fn evict_snapshot(&self) -> Option<()> {
         let any_tenant = self.0.lock().iter().find_map(Weak::upgrade)?;
         let now = any_tenant.get_runtime().now();
         if !any_tenant.is_node_limit_exceeded() {

@@ -33,7 +33,8 @@ struct CursorSnapshot {
     checkpoint_position: Position,
 }
 
-/// A tenant evicts its older cursors once those of the others have this multiple of its limit.
+/// Once the cursors of the other tenants have this multiple of a tenant's limit, its further cursors
+/// evict the largest and idlest of the node.
 const NODE_LIMIT_FACTOR: u64 = 8;
 
 struct CursorSnapshots {
@@ -62,17 +63,11 @@ impl CursorSnapshots {
         loop {
             self.update_charge();
             let Some((key, last_use_time)) = self.find_oldest() else { return removed_views };
-            // Only the ledger evicts a tenant's last cursor, or those that add little to it.
+            // Only the registry evicts a tenant's last cursor.
             // Two memtables of any size fit, so that a checkpoint between two pages ends no cursor.
             let max_bytes = options.max_cursor_memory_bytes;
-            let other_bytes = self
-                .ledger
-                .get_bytes(MemoryUse::Cursor)
-                .saturating_sub(self.reservation.get_bytes());
-            let exceeds_node_limit = other_bytes >= max_bytes.saturating_mul(NODE_LIMIT_FACTOR)
-                && self.reservation.get_bytes() > self.find_newest_bytes() + max_bytes / 64;
-            let exceeds_memory = self.snapshots.len() > 1
-                && (exceeds_node_limit || self.sum_bytes(max_bytes / 5 * 2) > max_bytes);
+            let exceeds_memory =
+                self.snapshots.len() > 1 && self.sum_bytes(max_bytes / 5 * 2) > max_bytes;
             if now.saturating_sub(last_use_time) <= options.cursor_retention
                 && self.snapshots.len() <= options.max_cursor_snapshot_count
                 && !exceeds_memory
@@ -81,6 +76,15 @@ impl CursorSnapshots {
             }
             removed_views.extend(self.snapshots.remove(&key).map(|snapshot| snapshot.view));
         }
+    }
+
+    /// A tenant's newest cursor does not count, nor do those that add little to it.
+    fn exceeds_node_limit(&self, options: &TenantOptions) -> bool {
+        let (own_bytes, max_bytes) =
+            (self.reservation.get_bytes(), options.max_cursor_memory_bytes);
+        let other_bytes = self.ledger.get_bytes(MemoryUse::Cursor).saturating_sub(own_bytes);
+        other_bytes >= max_bytes.saturating_mul(NODE_LIMIT_FACTOR)
+            && own_bytes > self.find_newest_bytes() + max_bytes / 64
     }
 
     fn update_charge(&mut self) {
@@ -199,6 +203,8 @@ impl Cursors {
     fn remove_expired_views(&self) {
         let now = self.scope.get_runtime().now();
         let _removed_views = self.state.lock().remove_expired(now, self.scope.get_options());
+        let exceeds_node_limit = || self.state.lock().exceeds_node_limit(self.scope.get_options());
+        while exceeds_node_limit() && self.scope.get_context().cursors.evict_snapshot().is_some() {}
     }
 
     async fn run_expiry(self: Arc<Self>) -> Result<()> {

@@ -58,7 +58,6 @@ async fn several_damaged_tenants_leave_space_for_a_large_commit_of_a_neighbour()
 }
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: ")]
 async fn idle_cursors_of_other_tenants_expire_before_a_recent_one() {
     let mut options = create_options(Layout::Shared);
     options.tenant.max_cursor_memory_bytes = 10_000;
@@ -83,9 +82,34 @@ async fn idle_cursors_of_other_tenants_expire_before_a_recent_one() {
     }
     let query = json!({"queries": [{"type": "scan", "limit": 1, "cursor": cursors[1]}]});
     let reply = send_request("active", TenantOperation::Query, query).await;
-    assert_ne!(
-        reply["error"]["code"], "snapshot_expired",
-        "known issue: the recent cursor expired"
-    );
     assert!(reply["error"].is_null(), "{reply}");
+    // A cursor at the present position needs no snapshot of its own.
+    cluster.commit_row(0, "idle", "c").await;
+    let query = json!({"queries": [{"type": "scan", "limit": 1, "cursor": cursors[0]}]});
+    let reply = send_request("idle", TenantOperation::Query, query).await;
+    assert_eq!(reply["error"]["code"], "snapshot_expired");
+}
+
+#[lantern_virtual_time::test]
+async fn every_retained_position_is_replayed_within_the_memory_of_one_request() {
+    let mut options = NodeOptions { memory_limit: 24 << 20, ..create_options(Layout::Shared) };
+    options.tenant.default_retention = std::time::Duration::from_secs(7 * 86_400);
+    let cluster = TestCluster::start(1, options).await;
+    cluster.create_tenant(0, "lab").await;
+    let mut positions = Vec::new();
+    for index in 0..200 {
+        let fields = json!({"batch": index, "note": "x".repeat(200)});
+        let create_upsert =
+            |id| json!({"op": "upsert", "id": format!("{index}-{id}"), "fields": fields});
+        let operations = Vec::from_iter((0..300).map(create_upsert));
+        let commit = json!({"request_id": index.to_string(), "operations": operations});
+        let reply = cluster.send_request(0, "lab", TenantOperation::Commit, &commit).await.unwrap();
+        positions.push(reply.body["position"].as_u64().unwrap_or_else(|| panic!("{reply:?}")));
+        sleep_seconds(1).await;
+    }
+    for (index, position) in positions.into_iter().enumerate().step_by(7) {
+        let query = json!({"at_position": position, "queries": [{"type": "count"}]});
+        let reply = cluster.send_request(0, "lab", TenantOperation::Query, &query).await.unwrap();
+        assert_eq!(reply.body["results"][0]["count"], 300 * (index + 1), "{reply:?}");
+    }
 }

@@ -9,7 +9,7 @@ use lantern_scheduler::{MemoryAccount, Reservation};
 use lantern_snapshot::Change;
 use serde::{Deserialize, Serialize};
 
-use super::ROOT_REPLAY_COST;
+use super::{ROOT_REPLAY_COST, thinning::is_root_due};
 use crate::record::{
     RecordHeader, add_time_range, decode_header, decode_record, set_timestamp, split_timestamp,
     visit_effect_fields,
@@ -95,6 +95,10 @@ impl Archive {
         (self.base_position.0 + 1..).map(Position).zip(&self.records)
     }
 
+    pub fn into_records(self) -> impl Iterator<Item = (Position, Bytes)> {
+        (self.base_position.0 + 1..).map(Position).zip(self.records)
+    }
+
     /// Removes and returns the records up to `position`.
     pub fn split_until(&mut self, position: Position) -> Self {
         let record_count = position.0.saturating_sub(self.base_position.0) as usize;
@@ -171,8 +175,8 @@ impl UnarchivedRecords {
     }
 
     /// Only a checkpoint can become a root, and the memtable's size does not bound the replay.
-    pub fn needs_checkpoint(&self) -> bool {
-        ROOT_REPLAY_COST.is_reached_by(self.replay_cost as usize / 2)
+    pub fn needs_checkpoint(&self, scope: &TenantScope) -> bool {
+        is_root_due(scope, self.replay_cost / 2)
     }
 
     /// Returns the records after `start` up to `end`, or `None` if some were not kept.

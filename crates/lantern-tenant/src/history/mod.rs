@@ -251,7 +251,7 @@ impl History {
         self.tail.records.extend(records);
 
         let tail_bytes = self.tail.count_bytes();
-        if ROOT_REPLAY_COST.is_reached_by(self.replay_cost as usize)
+        if thinning::is_root_due(scope, self.replay_cost)
             || MAX_REPLAY_ARCHIVE_COUNT.is_reached_by(self.replay_archive_count as usize)
             || self.get_root_due_time_ms().is_some_and(|time_ms| time_ms <= now_ms)
         {
@@ -324,7 +324,7 @@ impl History {
             self.archive_tail(scope)
         )?;
         self.object_bytes += value.get_object_size();
-        self.thin_roots();
+        self.thin_roots(scope);
         let leaf = Entry { replay_cost, ..root.create_leaf(value)? };
         self.roots.push_leaf(scope, leaf, thinning::RECENT_ROOT_COUNT.get_value()).await?;
         self.tail = Archive::new(root.position, root.schema);

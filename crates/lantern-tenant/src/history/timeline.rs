@@ -11,6 +11,7 @@ use super::{
     archive::{Archive, DECODED_EFFECT_BYTES, decode_reserved_record, get_record_time_ms},
     index::Entry,
     store::ValueReader,
+    thinning::get_max_replay_cost,
 };
 use crate::{
     error::Result,
@@ -223,8 +224,8 @@ impl<'a> Timeline<'a> {
             &state,
         )?;
         let records = archives.iter().flat_map(Archive::iterate_records);
-        let records = Vec::from_iter(records.take_while(|record| record.0 <= position));
-        if records.len() as u64 != position.0 - root.position.0 {
+        let record_count = records.take_while(|record| record.0 <= position).count();
+        if record_count as u64 != position.0 - root.position.0 {
             let message = format!(
                 "the history lacks records between positions {} and {position}",
                 root.position
@@ -232,14 +233,19 @@ impl<'a> Timeline<'a> {
             return Err(ApiError::new(ErrorCode::Corruption, message).into());
         }
         let (mut changes, mut batch_memory, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
+        // Each archive is freed with its last record, so that the copies take its memory.
+        let records = archives.into_iter().flat_map(Archive::into_records).take(record_count);
+        let max_batch_bytes = get_max_replay_cost(self.scope) / 2;
         for (record_position, record) in records {
             // A row of the view must not keep its whole archive in memory.
-            let record = bytes::Bytes::copy_from_slice(record);
+            let record = bytes::Bytes::copy_from_slice(&record);
             let (change, memory) = decode_reserved_record(record_position, &record)?;
             batch_bytes += memory.get_bytes();
             batch_memory.push(memory);
             changes.push(Change { request: None, ..change });
-            if REPLAY_BATCH_BYTES.is_reached_by(batch_bytes as usize) || record_position == position
+            if REPLAY_BATCH_BYTES.is_reached_by(batch_bytes as usize)
+                || batch_bytes >= max_batch_bytes
+                || record_position == position
             {
                 view.snapshot = view.snapshot.apply(&changes).await?;
                 let applied_bytes = changes.drain(..).map(estimate_applied_bytes).sum();
@@ -263,8 +269,9 @@ fn estimate_applied_bytes(change: Change) -> usize {
     sizes.sum()
 }
 
-/// An archive takes its size twice while it is replayed.
+/// The archive that is being replayed takes its size twice.
 fn reserve_archives(leaves: &[Entry]) -> Result<Reservation, ApiError> {
-    let byte_count: u64 = leaves.iter().map(|leaf| leaf.value.get_size()).sum();
-    MemoryAccount::get_current().reserve_bytes(2 * byte_count as usize)
+    let sizes = leaves.iter().map(|leaf| leaf.value.get_size());
+    let byte_count = sizes.clone().sum::<u64>() + sizes.max().unwrap_or(0);
+    MemoryAccount::get_current().reserve_bytes(byte_count as usize)
 }

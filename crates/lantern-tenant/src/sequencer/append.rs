@@ -56,7 +56,7 @@ impl Sequencer {
         let options = self.scope.get_options();
         if state.get_backlog_bytes() >= options.checkpoint_bytes
             || budget.needs_checkpoint(state.get_memtable_bytes())
-            || state.get_unarchived_records().needs_checkpoint()
+            || state.get_unarchived_records().needs_checkpoint(&self.scope)
         {
             self.maintenance.start_checkpoint();
         }
