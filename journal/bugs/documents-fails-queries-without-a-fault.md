@@ -1,0 +1,17 @@
+# `documents` fails queries without a fault (open)
+
+**Found by** the benchmark. `lantern bench documents --seed 1` on two nodes failed 4% of its queries and 3 commits.
+
+**Trace.** I ran it twice on a development build and a busy machine, with `--nodes 2 --bulk-rows 200000`, which gives caches of 336 MiB and 733 reads a second.
+
+| Run | Failed commits | Failed of 42,020 queries | Of those, the bulk-loaded tenant's | Refusals by `bucket_reads` and by `cpu` |
+|---|---|---|---|---|
+| 1 | 0 | 4,084 | 238 | 31,621 and 5,272 |
+| 2, with a build on the same cores | 0 | 6,691 | 968 | 4,914 and 48,316 |
+
+In the second run, `lantern_cache_excess_bytes` rose steadily to 490 MiB on each node. The bucket served 560 to 590 GETs a second on average over both runs. So the queried data exceeds both caches, and its misses exceed the bucket's read limit.
+
+The bulk-loaded tenant gets 5% of the queries, but the other tenants had 86 to 94% of the failures. By reading, that follows from the order of `CacheUse`: all indexes, then the payload of cache homes, and only then the payload of undivided tenants,
+whatever their query rates. So the large tenant evicts the payload of its neighbours.
+
+**Not fixed.** Payload should get space by its queries for each byte across those classes. A cache home does not know its tenant's query rate, so the plan would have to carry it. I did not try that.
