@@ -113,6 +113,25 @@ impl Filter {
         }
     }
 
+    /// Returns a copy that has the result of `replace` for each `$reachable` outside another one.
+    #[must_use]
+    pub fn replace_traversals<'a>(
+        &'a self,
+        replace: &mut impl FnMut(&'a Reachable) -> Self,
+    ) -> Self {
+        let mut replace_members = |members: &'a [Self]| {
+            members.iter().map(|member| member.replace_traversals(replace)).collect()
+        };
+        match self {
+            Self::And(members) => Self::And(replace_members(members)),
+            Self::Or(members) => Self::Or(replace_members(members)),
+            Self::Not(negated) => Self::Not(negated.replace_traversals(replace).into()),
+            Self::Reachable(reachable) => replace(reachable),
+            // Validation has refused `$reachable` within `$elemMatch`.
+            Self::Field { .. } | Self::TextMatch { .. } | Self::ElementMatch { .. } => self.clone(),
+        }
+    }
+
     /// Returns whether `{}` occurs at any depth, also in the steps of `$reachable`.
     pub fn contains_empty_filter(&self) -> bool {
         match self {

@@ -6,6 +6,7 @@ mod field_updates;
 pub(crate) mod later_records;
 mod matching_updates;
 mod provisional_matches;
+mod reached_rows;
 mod read_cache;
 mod read_set;
 
@@ -415,11 +416,14 @@ impl Evaluation<'_, '_> {
                     _ => find_provisional_matches(snapshot, filter, max_rows).boxed().await?,
                 };
                 if let Some(cache) = &mut self.cache {
-                    cache.insert_matches(index, &ids);
+                    cache.insert_matches(index, filter, snapshot, &ids).boxed().await;
                 }
                 ids
             }
         };
+        if let Some(cache) = self.cache.as_mut().filter(|_| filter.reads_edges()) {
+            cache.record_traversal_matches(index, &ids);
+        }
         self.affected.push(ids.len() as u64);
         Ok((snapshot.clone(), ids))
     }

@@ -245,14 +245,61 @@ async fn slow_search_after_another_operation_finishes_while_its_rows_are_written
     assert_eq!(reply.body["affected"], json!([ROW_COUNT - 1 + earlier_count]));
 }
 
+fn create_traversal(step: Value) -> Value {
+    json!({"$reachable": {"start": {"ids": ["0"]}, "steps": [step]}})
+}
+
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: ")]
 async fn slow_search_with_a_traversal_finishes_while_its_rows_are_written() {
     let fixture = create_uncached_rows_with_fields(json!({"items": [{"x": 1, "y": 1}]})).await;
-    let traversal =
-        json!({"$reachable": {"start": {"ids": ["0"]}, "steps": [{"direction": "out"}]}});
+    let traversal = create_traversal(json!({"direction": "out"}));
     let filter = json!({"$or": [create_row_filter(), traversal]});
     let operations = json!([{"op": "delete_where", "filter": filter, "max_rows": 2 * ROW_COUNT}]);
+    let (reply, positions) = retry_slow_search(&fixture, operations).await;
+    assert_eq!(reply.status, 200, "{reply:?}");
+    let position = reply.body["position"].as_u64().unwrap();
+    let earlier_count = positions.iter().filter(|other| **other < position).count();
+    assert_eq!(reply.body["affected"], json!([ROW_COUNT + earlier_count]));
+}
+
+/// While the first evaluation runs, the traversal gains two rows and loses one, and none of them is written.
+#[lantern_virtual_time::test]
+async fn slow_search_follows_the_edges_that_change_during_its_evaluation() {
+    let is_reached = create_traversal(json!({"direction": "out"}));
+    let delete_rows =
+        |filter: Value| json!({"op": "delete_where", "filter": filter, "max_rows": 2 * ROW_COUNT});
+    let unmatched_filter = json!({"$not": {"$or": [{"$not": create_row_filter()}, is_reached]}});
+    let cases = [
+        vec![delete_rows(unmatched_filter)],
+        vec![delete_rows(is_reached), delete_rows(create_row_filter())],
+    ];
+    for operations in cases {
+        let fixture = create_uncached_rows_with_fields(json!({"items": [{"x": 1, "y": 1}]})).await;
+        let change_edge = |name: &str, target: &str| json!({"op": name, "source": "0", "label": "cites", "target": target});
+        fixture.commit_operations([change_edge("upsert_edge", "3001")]).await;
+        let change_edges = async {
+            sleep_seconds(2).await;
+            let changes =
+                [("delete_edges", "3001"), ("upsert_edge", "3002"), ("upsert_edge", "3003")];
+            fixture.commit_operations(changes.map(|(name, id)| change_edge(name, id))).await;
+        };
+        let ((reply, positions), ()) =
+            tokio::join!(retry_slow_search(&fixture, json!(operations)), change_edges);
+        assert_eq!(reply.status, 200, "{reply:?}");
+        let position = reply.body["position"].as_u64().unwrap();
+        let earlier_count = positions.iter().filter(|other| **other < position).count();
+        let expected = [2, ROW_COUNT - 2 + earlier_count];
+        assert_eq!(reply.body["affected"], json!(expected[2 - operations.len()..]));
+    }
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: ")]
+async fn slow_traversal_finishes_while_its_rows_are_written() {
+    let fixture = create_uncached_rows_with_fields(json!({"items": [{"x": 1, "y": 1}]})).await;
+    let filter = create_traversal(json!({"direction": "out", "filter": create_row_filter()}));
+    let operations = json!([{"op": "delete_where", "filter": filter, "max_rows": 2 * ROW_COUNT}]);
     let (reply, _) = retry_slow_search(&fixture, operations).await;
+    assert!([200, 429, 504].contains(&reply.status), "{reply:?}");
     assert_eq!(reply.status, 200, "known issue: {reply:?}");
 }

@@ -52,7 +52,11 @@ fn run_traversals<'a>(
     visibility: Visibility,
 ) -> BoxFuture<'a, Result<FilterResolution, ApiError>> {
     let mut traversals = Vec::new();
-    let rewritten_filter = Some(replace_reachable(filter, &mut traversals));
+    let rewritten_filter = Some(filter.replace_traversals(&mut |reachable| {
+        let start = NodeSet::Query(traversals.len());
+        traversals.push(reachable);
+        Filter::Reachable(Reachable { start, steps: Vec::new() })
+    }));
     let run_traversal = move |(index, reachable): (usize, &'a Reachable)| async move {
         let rows = find_reachable_rows(execution, reachable, visibility).await?;
         let compress = |rows: &fixedbitset::FixedBitSet| {
@@ -85,25 +89,5 @@ fn has_reachable(filter: &Filter) -> bool {
         Filter::Not(negated) => has_reachable(negated),
         Filter::Reachable(_) => true,
         Filter::Field { .. } | Filter::TextMatch { .. } | Filter::ElementMatch { .. } => false,
-    }
-}
-
-/// Appends each `$reachable` of `filter` to `traversals`, and returns a copy that has their indexes.
-fn replace_reachable<'a>(filter: &'a Filter, traversals: &mut Vec<&'a Reachable>) -> Filter {
-    let mut replace_members = |members: &'a [Filter]| {
-        members.iter().map(|member| replace_reachable(member, traversals)).collect()
-    };
-    match filter {
-        Filter::And(members) => Filter::And(replace_members(members)),
-        Filter::Or(members) => Filter::Or(replace_members(members)),
-        Filter::Not(negated) => Filter::Not(replace_reachable(negated, traversals).into()),
-        Filter::Reachable(reachable) => {
-            let start = NodeSet::Query(traversals.len());
-            traversals.push(reachable);
-            Filter::Reachable(Reachable { start, steps: Vec::new() })
-        }
-        Filter::Field { .. } | Filter::TextMatch { .. } | Filter::ElementMatch { .. } => {
-            filter.clone()
-        }
     }
 }

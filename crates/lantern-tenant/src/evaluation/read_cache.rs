@@ -4,11 +4,11 @@
 //! rows exceed the block cache, the second evaluation would be as slow as the first, and under steady
 //! writes no evaluation would ever be current.
 //!
-//! Up to the first filter with `$reachable`, the state of a row before each operation depends only on its
-//! stored version and on the request. So whatever such an operation has read about a row stays valid until a later
-//! record writes that row or changes the schema. The cache holds three such things: the rows that an
-//! operation rewrites, the values that it computes from a row, and the matches of its filter.
-//! It only saves reads. The evaluation itself always runs in full, and it needs no entry.
+//! The state of a row before each operation depends only on its stored version, on the request, and on which
+//! earlier filters with `$reachable` match it. So whatever an operation has read about a row stays valid until a later
+//! record writes that row or changes the schema, or until such a filter starts or ceases to match it. The cache holds three
+//! such things: the rows that an operation rewrites, the values that it computes from a row, and the matches of its filter.
+//! It only saves reads. The evaluation itself always runs in full, traversals included, and it needs no entry.
 
 use std::{sync::Arc, time::Duration};
 
@@ -20,11 +20,13 @@ use lantern_run::{Row, VectorField};
 use lantern_runtime::Runtime;
 use lantern_scheduler::{MemoryAccount, Reservation, yield_if_due};
 use lantern_snapshot::{Change, Effect, RowBatchReader, RowLocation, Snapshot};
+use tokio::time::timeout;
 
 use super::{
     ReadSet, collect_vector_fields, has_filter,
-    later_records::{apply_to_empty_snapshot, get_filter, get_row_ids},
+    later_records::{apply_to_empty_snapshot, get_row_ids},
     locate_matching_rows,
+    reached_rows::ReachedRows,
 };
 use crate::{error::Result, record::decode_record};
 
@@ -33,6 +35,10 @@ pub(crate) const MIN_SLOW_EVALUATION_TIME: Duration = Duration::from_millis(500)
 
 /// The cache takes at most this fraction of the memory that one request may use.
 const MEMORY_DIVISOR: u64 = 4;
+
+/// Matches are not cached if their traversals take more than this fraction of the evaluation so far,
+/// because the next evaluation would not be much quicker.
+const TRAVERSAL_TIME_DIVISOR: u32 = 4;
 
 /// The size of an entry, without its id and its value.
 const ENTRY_BYTES: usize = 96;
@@ -67,11 +73,12 @@ impl CachedValue for Arc<str> {
     }
 }
 
-/// The result of a filter without `$reachable`.
+/// The result of a filter.
 struct Matches {
     ids: Vec<String>,
     /// The rows that later records have written. Each may have started or ceased to match.
     changed_ids: HashSet<String>,
+    reached_rows: ReachedRows,
 }
 
 pub(crate) struct ReadCache {
@@ -80,12 +87,13 @@ pub(crate) struct ReadCache {
     start_time: Duration,
     /// Every entry is valid at this position.
     position: Position,
-    /// The index of the first operation with `$reachable`. Nothing is cached for later ones.
-    max_operation_index: usize,
     rows: Entries<Arc<Row>>,
     values: Entries<Arc<str>>,
     /// By the index of their operation.
     matches: HashMap<usize, Matches>,
+    /// The last matches of each filter with `$reachable`, however quick it was. The entries of later
+    /// operations depend on them.
+    traversal_matches: HashMap<usize, (HashSet<String>, Reservation)>,
     memory: Reservation,
 }
 
@@ -93,17 +101,14 @@ impl ReadCache {
     /// Returns an empty cache, or `None` if `request` has no filter.
     pub fn new(request: &CommitRequest, runtime: &Runtime) -> Option<Box<Self>> {
         has_filter(request).then(|| {
-            let mut filters = request.operations.iter().map(get_filter);
-            let edge_filter_index =
-                filters.position(|filter| filter.is_some_and(Filter::reads_edges));
             Box::new(Self {
                 runtime: runtime.clone(),
                 start_time: runtime.now() + MIN_SLOW_EVALUATION_TIME,
                 position: Position(0),
-                max_operation_index: edge_filter_index.unwrap_or(usize::MAX),
                 rows: Entries::default(),
                 values: Entries::default(),
                 matches: HashMap::default(),
+                traversal_matches: HashMap::default(),
                 memory: MemoryAccount::get_current().record_bytes(0),
             })
         })
@@ -141,18 +146,38 @@ impl ReadCache {
         }
         let changed_ids: HashSet<&str> =
             iterate_effects().flat_map(get_row_ids).map(|id| id.as_str()).collect();
-        for id in &changed_ids {
-            self.rows.values_mut().for_each(|entries| _ = entries.remove(*id));
-            self.values.values_mut().for_each(|entries| _ = entries.remove(*id));
-        }
-        let byte_count: usize = changed_ids.iter().map(|id| ENTRY_BYTES + id.len()).sum();
+        self.invalidate_rows(&changed_ids, 0);
+        Ok(())
+    }
+
+    /// Makes the operations from `first_index` on read the rows `ids` again.
+    fn invalidate_rows(&mut self, ids: &HashSet<&str>, first_index: usize) {
+        remove_entries(&mut self.rows, ids, first_index);
+        remove_entries(&mut self.values, ids, first_index);
+        let byte_count: usize = ids.iter().map(|id| ENTRY_BYTES + id.len()).sum();
         if !self.reserve_bytes(byte_count * self.matches.len()) {
             self.matches.clear();
         }
-        for matches in self.matches.values_mut() {
-            matches.changed_ids.extend(changed_ids.iter().map(|id| id.to_string()));
+        for (_, matches) in self.matches.iter_mut().filter(|(index, _)| **index >= first_index) {
+            matches.changed_ids.extend(ids.iter().map(|id| id.to_string()));
         }
-        Ok(())
+    }
+
+    /// Call with the matches of each filter with `$reachable`. Another commit can change those without
+    /// writing the rows, which then enter the later operations in another state.
+    pub(super) fn record_traversal_matches(&mut self, operation_index: usize, ids: &[String]) {
+        let ids = HashSet::from_iter(ids.iter().cloned());
+        if let Some((old_ids, _)) = self.traversal_matches.remove(&operation_index) {
+            let changed_ids = ids.symmetric_difference(&old_ids).map(String::as_str).collect();
+            self.invalidate_rows(&changed_ids, operation_index + 1);
+        } else {
+            self.rows.retain(|index, _| *index <= operation_index);
+            self.values.retain(|index, _| *index <= operation_index);
+            self.matches.retain(|index, _| *index <= operation_index);
+        }
+        if let Ok(memory) = MemoryAccount::get_current().reserve_bytes(count_id_bytes(&ids)) {
+            self.traversal_matches.insert(operation_index, (ids, memory));
+        }
     }
 
     /// Returns the sorted ids that `filter` matches in `snapshot`, if the operation has cached matches.
@@ -163,9 +188,16 @@ impl ReadCache {
         filter: &Filter,
         snapshot: &Snapshot,
     ) -> Result<Option<Vec<String>>, ApiError> {
-        let Some(Matches { mut ids, changed_ids }) = self.matches.remove(&operation_index) else {
+        let Some(Matches { mut ids, mut changed_ids, reached_rows: old_reached_rows }) =
+            self.matches.remove(&operation_index)
+        else {
             return Ok(None);
         };
+        let Some(reached_rows) = ReachedRows::run_traversals(snapshot, filter).await else {
+            return Ok(None);
+        };
+        changed_ids.extend(reached_rows.iterate_differences(&old_reached_rows).cloned());
+        let filter = &*reached_rows.resolve_filter(filter, &changed_ids);
         ids.retain(|id| !changed_ids.contains(id));
         let mut changed_ids = Vec::from_iter(changed_ids.iter().map(String::as_str));
         changed_ids.sort_unstable();
@@ -179,16 +211,33 @@ impl ReadCache {
             ids.extend(find_matching_rows(&rows, filter, usize::MAX).await?);
         }
         ids.sort_unstable();
-        let matches = Matches { ids: ids.clone(), changed_ids: HashSet::default() };
-        self.matches.insert(operation_index, matches);
+        if self.reserve_bytes(
+            reached_rows.count_bytes().saturating_sub(old_reached_rows.count_bytes()),
+        ) {
+            let matches =
+                Matches { ids: ids.clone(), changed_ids: HashSet::default(), reached_rows };
+            self.matches.insert(operation_index, matches);
+        }
         Ok(Some(ids))
     }
 
-    pub(super) fn insert_matches(&mut self, operation_index: usize, ids: &[String]) {
+    /// `ids` are the matches of `filter` in `snapshot`.
+    pub(super) async fn insert_matches(
+        &mut self,
+        operation_index: usize,
+        filter: &Filter,
+        snapshot: &Snapshot,
+        ids: &[String],
+    ) {
+        let Some(excess_time) = self.runtime.now().checked_sub(self.start_time) else { return };
+        let time_limit = (MIN_SLOW_EVALUATION_TIME + excess_time) / TRAVERSAL_TIME_DIVISOR;
+        let traversals = timeout(time_limit, ReachedRows::run_traversals(snapshot, filter));
+        let Ok(Some(reached_rows)) = traversals.await else { return };
         let byte_count =
             ids.iter().fold(ENTRY_BYTES, |sum, id| sum + size_of::<String>() + id.len());
-        if operation_index < self.max_operation_index && self.reserve_bytes(byte_count) {
-            let matches = Matches { ids: ids.to_vec(), changed_ids: HashSet::default() };
+        if self.reserve_bytes(byte_count + reached_rows.count_bytes()) {
+            let matches =
+                Matches { ids: ids.to_vec(), changed_ids: HashSet::default(), reached_rows };
             self.matches.insert(operation_index, matches);
         }
     }
@@ -200,6 +249,16 @@ impl ReadCache {
             && self.memory.get_bytes() + byte_count as u64 <= max_bytes
             && self.memory.grow(byte_count).is_ok()
     }
+}
+
+fn remove_entries<T>(entries: &mut Entries<T>, ids: &HashSet<&str>, first_index: usize) {
+    for (_, entries) in entries.iter_mut().filter(|(index, _)| **index >= first_index) {
+        ids.iter().for_each(|id| _ = entries.remove(*id));
+    }
+}
+
+pub(super) fn count_id_bytes(ids: &HashSet<String>) -> usize {
+    ids.iter().map(|id| ENTRY_BYTES + id.len()).sum()
 }
 
 /// Returns a value for each of a list of rows, and reads only the rows that have no cached one.
@@ -248,7 +307,6 @@ impl<'a, T: CachedValue> CachedReader<'a, T> {
         let (_, row) = self.batch.next().expect("the reader returns a row for each location");
         let (id, value) = (row.id.clone(), convert_row(row)?);
         if let Some(cache) = cache
-            && self.operation_index <= cache.max_operation_index
             && cache.reserve_bytes(ENTRY_BYTES + id.len() + value.count_bytes())
         {
             let entries = T::select_entries(cache).entry(self.operation_index).or_default();

@@ -11,7 +11,8 @@ use super::{Sequencer, decisions::Base};
 use crate::{
     error::Result,
     evaluation::{
-        ReadSet, collect_read_ids, collect_vector_fields, has_filter, prefetch_filtered_rows,
+        ReadCache, ReadSet, collect_read_ids, collect_vector_fields, has_filter,
+        prefetch_filtered_rows,
     },
     view::View,
 };
@@ -23,8 +24,10 @@ impl Sequencer {
         request: &'a CommitRequest,
         base: &Base,
         conflict_count: u32,
+        cache: Option<&ReadCache>,
     ) -> Result<ReadSet<'a>> {
-        if conflict_count == 0 && has_filter(request) {
+        // The prefetch would read all rows again that `cache` spares the evaluation.
+        if conflict_count == 0 && cache.is_some_and(ReadCache::is_empty) {
             prefetch_filtered_rows(request, &base.view.snapshot).boxed().await;
         }
         let ids = collect_read_ids(request);

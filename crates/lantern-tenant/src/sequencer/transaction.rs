@@ -59,7 +59,9 @@ impl Sequencer {
                     let runtime = self.scope.get_runtime();
                     let start_time =
                         (conflict_count == 0 && has_filter(request)).then(|| runtime.now());
-                    let mut reads = self.collect_reads(request, &base, conflict_count).await?;
+                    let mut reads = self
+                        .collect_reads(request, &base, conflict_count, cache.as_deref())
+                        .await?;
                     if let Some(cache) = &mut cache {
                         let get_records = |position| {
                             let state = self.head.lock_state();
