@@ -50,7 +50,7 @@ pub use overdue::AttemptMonitor;
 pub use permit::Permit;
 pub use priority::{Priority, SCAN_CONCURRENCY};
 pub use progress::TransferProgress;
-pub use remote::settings::{ConfigurationError, read_store_variables};
+pub use remote::settings::{ConfigurationError, IDENTITY_ENDPOINT_VARIABLE, read_store_variables};
 pub use s3::{S3Backend, S3Credentials, S3Options};
 pub use scheduler::BucketUsage;
 pub use simulated::{Connectivity, FaultProfile, MemoryBucket};

@@ -9,8 +9,8 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum, builder::BoolishValueParser};
 use lantern_api::TenantName;
 use lantern_bucket::{
-    AZURE_SCHEME, AzureBackend, AzureOptions, Backend, Bucket, S3Backend, S3Credentials, S3Options,
-    read_store_variables,
+    AZURE_SCHEME, AzureBackend, AzureOptions, Backend, Bucket, IDENTITY_ENDPOINT_VARIABLE,
+    S3Backend, S3Credentials, S3Options, read_store_variables,
 };
 use lantern_node::{Layout, NodeOptions};
 use lantern_runtime::{Runtime, ThreadPools};
@@ -184,6 +184,7 @@ impl BucketArguments {
     pub fn format_location(&self) -> String {
         let mut variables = read_store_variables("");
         variables.retain(|(name, _)| name.contains("ENDPOINT") || name.ends_with("ACCOUNT_NAME"));
+        variables.retain(|(name, _)| name != IDENTITY_ENDPOINT_VARIABLE);
         variables.sort();
         format!("{} {:?} {variables:?}", self.bucket.trim_end_matches('/'), self.endpoint)
     }

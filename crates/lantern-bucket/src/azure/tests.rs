@@ -3,6 +3,7 @@
 use super::*;
 use crate::{
     Backend, Condition, ErrorKind, Etag, ListRequest,
+    remote::settings::select_store_variables,
     s3::{foreign_response_tests::send_each_method, tests::serve_with_headers},
 };
 
@@ -121,5 +122,35 @@ async fn error_does_not_show_the_shared_access_signature() {
             let text = format!("{error} {error:?}");
             assert!(!text.contains("secret"), "{text}");
         }
+    }
+}
+
+#[tokio::test]
+async fn error_has_the_request_id_and_no_other_text_of_the_message() {
+    let request_id = "602e8a56-701e-0026-1b3f-5a8c0d000000";
+    for (line, expected_suffix) in
+        [(request_id, format!(", request id {request_id}")), ("sig=secret", String::new())]
+    {
+        let body = format!(
+            "<Error><Code>ServerBusy</Code><Message>Text.\nRequestId:{line}\nTime:0</Message></Error>"
+        );
+        let backend = connect_to_mock(503, AZURE_HEADERS, body.leak()).await;
+        let message = backend.get("key", None).await.unwrap_err().to_string();
+        assert!(message.ends_with(&format!("code ServerBusy{expected_suffix}")), "{message}");
+    }
+}
+
+#[test]
+fn platform_sets_the_identity_endpoint_unless_the_user_does() {
+    let (platform, user) = (("IDENTITY_ENDPOINT", "platform"), ("AZURE_MSI_ENDPOINT", "user"));
+    for (environment, expected) in
+        [(&[platform][..], "platform"), (&[platform, user], "user"), (&[user, platform], "user")]
+    {
+        let environment = environment.iter().map(|&(name, value)| (name.into(), value.into()));
+        let settings = merge_settings(select_store_variables(environment, ""), Vec::new(), &[]);
+        let builder = settings.fold(MicrosoftAzureBuilder::new(), |builder, (key, value)| {
+            builder.with_config(key, value)
+        });
+        assert_eq!(builder.get_config_value(&AzureConfigKey::MsiEndpoint).unwrap(), expected);
     }
 }

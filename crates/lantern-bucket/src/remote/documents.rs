@@ -24,6 +24,7 @@ const BINARY_KEY_PREFIXES: [&str; 10] = [
 struct ErrorDocument {
     code: String,
     request_id: Option<String>,
+    message: Option<String>,
 }
 
 /// Returns whether a read of the binary object `key` has returned text that is also declared as text.
@@ -41,8 +42,12 @@ pub(crate) fn parse_error_code(body: &[u8]) -> Option<String> {
 }
 
 /// Returns the `RequestId` of the error document `body`, which the store's support asks for.
+/// S3 has it in an element, and Azure has a UUID in a line of the message.
 pub(crate) fn parse_request_id(body: &[u8]) -> Option<String> {
-    parse_document::<ErrorDocument>(body, "Error")?.request_id.filter(|id| is_error_code(id))
+    let ErrorDocument { request_id, message, .. } = parse_document(body, "Error")?;
+    let find_in_message =
+        || Some(message?.lines().find_map(|line| line.strip_prefix("RequestId:"))?.to_owned());
+    request_id.or_else(find_in_message).filter(|id| is_error_code(&id.replace('-', ".")))
 }
 
 /// Returns whether `text` is a single identifier, which can be shown to a client.

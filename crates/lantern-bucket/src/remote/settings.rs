@@ -1,6 +1,6 @@
 //! Parses the URI, the endpoint and the environment variables that select a store.
 
-use std::str::FromStr;
+use std::{ffi::OsString, str::FromStr};
 
 use object_store::path::Path;
 
@@ -44,14 +44,30 @@ pub(crate) fn check_endpoint(endpoint: &str) -> Result<(), ConfigurationError> {
     }
 }
 
-/// Returns the environment variables `{prefix}AWS_*` and `{prefix}AZURE_*`, without `prefix`.
+/// Azure Container Apps and App Service set this variable to the URL of their managed identity.
+pub const IDENTITY_ENDPOINT_VARIABLE: &str = "IDENTITY_ENDPOINT";
+
+/// Returns the environment variables `{prefix}AWS_*`, `{prefix}AZURE_*` and `{prefix}IDENTITY_ENDPOINT`,
+/// without `prefix`.
 pub fn read_store_variables(prefix: &str) -> Vec<(String, String)> {
-    let variables = std::env::vars_os().filter_map(|(name, value)| {
-        let name = (name.to_str()?.strip_prefix(prefix))
-            .filter(|name| name.starts_with("AWS_") || name.starts_with("AZURE_"))?;
+    select_store_variables(std::env::vars_os(), prefix)
+}
+
+pub(crate) fn select_store_variables(
+    environment: impl Iterator<Item = (OsString, OsString)>,
+    prefix: &str,
+) -> Vec<(String, String)> {
+    let mut variables = Vec::from_iter(environment.filter_map(|(name, value)| {
+        let name = (name.to_str()?.strip_prefix(prefix)).filter(|name| {
+            name.starts_with("AWS_")
+                || name.starts_with("AZURE_")
+                || *name == IDENTITY_ENDPOINT_VARIABLE
+        })?;
         Some((name.to_owned(), value.into_string().ok()?))
-    });
-    variables.collect()
+    }));
+    // The last value of a setting applies, so a user's `AZURE_MSI_ENDPOINT` replaces the platform's URL.
+    variables.sort_by_key(|(name, _)| name != IDENTITY_ENDPOINT_VARIABLE);
+    variables
 }
 
 /// Returns the settings in `variables` and then those in `overrides`, without the names that are no

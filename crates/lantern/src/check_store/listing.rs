@@ -1,4 +1,4 @@
-//! Pages through a few new keys in both of the ways that nodes do.
+//! Pages through a few new keys in each of the ways that nodes do.
 
 use std::time::Duration;
 
@@ -41,5 +41,14 @@ pub(super) async fn check_paging(store: &TestedStore) -> Result<()> {
         "expected the keys {:?}, got {listed_keys:?}; listings must be in byte order, which those of an Azure account with a hierarchical namespace are not",
         &keys[2..]
     );
+    // A page of tenants starts after a directory and has only directories, as this request does.
+    let request = ListRequest {
+        start_after: Some(format!("{}listing-a0", store.prefix)),
+        groups_directories: true,
+        ..ListRequest::new(request.prefix)
+    };
+    let directories = store.bucket.list_page(&request, Priority::Log).await?.directories;
+    let expected = [format!("{}listing/", store.prefix)];
+    ensure!(directories == expected, "expected the directories {expected:?}, got {directories:?}");
     Ok(())
 }

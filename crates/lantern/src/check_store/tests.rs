@@ -15,6 +15,7 @@ enum Defect {
     NonAtomicConditions,
     IgnoredStartAfter,
     RefusedStartAfter,
+    RefusedStartAfterWithDelimiter,
     UnorderedListing,
     /// Lists the content of a directory directly after its name, like Azure's hierarchical namespace.
     HierarchicalOrder,
@@ -54,7 +55,9 @@ impl Backend for DefectiveBackend {
     }
 
     async fn list_page(&self, request: &ListRequest) -> Result<ListPage, BackendError> {
-        if self.1 == Defect::RefusedStartAfter && request.start_after.is_some() {
+        let refuses_start_after = self.1 == Defect::RefusedStartAfter
+            || self.1 == Defect::RefusedStartAfterWithDelimiter && request.groups_directories;
+        if refuses_start_after && request.start_after.is_some() {
             return Err(ErrorKind::Rejected.into());
         }
         if self.1 == Defect::HierarchicalOrder {
@@ -115,6 +118,7 @@ async fn each_defect_fails_its_check() {
         (Defect::NonAtomicConditions, [false, true, true, false]),
         (Defect::IgnoredStartAfter, [false, false, false, true]),
         (Defect::RefusedStartAfter, [false, false, false, true]),
+        (Defect::RefusedStartAfterWithDelimiter, [false, false, false, true]),
         (Defect::UnorderedListing, [false, false, false, true]),
         (Defect::HierarchicalOrder, [false, false, false, true]),
     ] {
