@@ -90,6 +90,22 @@ def test_import_starts_from_the_first_record_in_a_recreated_tenant(importer, ten
     assert importer.count_rows(revision=1) == ROW_COUNT
 
 
+def test_import_that_a_rollback_has_stopped_is_not_resumed(importer, tenant):
+    position = tenant.describe()["position"]
+
+    def roll_back_tenant():
+        importer.proxy.after_commit = lambda: None
+        tenant.restore(position=position)
+
+    importer.proxy.after_commit = roll_back_tenant
+    with pytest.raises(RuntimeError, match="schema_conflict"):
+        importer.run_import("--concurrency=1", "rows.jsonl")
+    with pytest.raises(RuntimeError, match=r"cannot be resumed.*--restart"):
+        importer.run_import("--concurrency=1", "rows.jsonl")
+    importer.run_import("--restart", "rows.jsonl")
+    assert importer.count_rows(revision=1) == ROW_COUNT
+
+
 def test_running_import_does_not_continue_in_a_recreated_tenant(importer, tenant):
     importer.proxy.recreate_tenant_after_commit(tenant)
     with pytest.raises(RuntimeError, match="tenant_not_found"):
