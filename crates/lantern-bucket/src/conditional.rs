@@ -13,6 +13,9 @@ use crate::{
     transfer_check::MAX_CHECKED_BYTES,
 };
 
+/// The start of the keys of all log streams.
+pub const STREAM_PREFIX: &str = "streams/";
+
 /// The final outcome of [`Bucket::compare_and_swap`]. No attempt can take effect afterwards.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CasOutcome {
@@ -285,6 +288,10 @@ impl Bucket {
         let result = self.send(RequestKind::Put, request).await;
         let error = result.as_ref().err().map(|error| error.kind);
         let mut monitor = self.0.monitor.lock();
+        if key.starts_with(STREAM_PREFIX) {
+            let is_throttled = error == Some(ErrorKind::Throttled);
+            monitor.record_stream_put(is_throttled, self.0.runtime.now());
+        }
         if matches!(error, None | Some(ErrorKind::PreconditionFailed | ErrorKind::Conflict)) {
             monitor.uploads.record_success(size);
             // A store may reject a PUT before it has received the body.

@@ -43,7 +43,7 @@ pub use backend::{
 };
 pub use bucket::{Bucket, BucketOptions};
 pub use clock::StoreClock;
-pub use conditional::{CasOutcome, CreateOutcome};
+pub use conditional::{CasOutcome, CreateOutcome, STREAM_PREFIX};
 pub use error::{BackendError, BucketError, ErrorKind};
 pub use monitor::{BucketHealth, BucketMetrics, RequestCounts};
 pub use overdue::AttemptMonitor;

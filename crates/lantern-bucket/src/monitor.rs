@@ -76,9 +76,10 @@ pub struct BucketHealth {
     /// The oldest pending transfer in each direction.
     pub pending_upload: Option<PendingTransfer>,
     pub pending_download: Option<PendingTransfer>,
-    /// The recent fraction of writes that were throttled.
+    /// The recent fraction of the PUTs to log streams that were throttled. The store limits each
+    /// partition separately, so the responses for other keys say nothing about the log.
     pub write_throttle_ratio: f64,
-    /// The same for reads.
+    /// The recent fraction of all reads that were throttled.
     pub read_throttle_ratio: f64,
 }
 
@@ -137,6 +138,10 @@ impl Monitor {
         self.attempts_since_success += 1;
     }
 
+    pub(crate) fn record_stream_put(&mut self, is_throttled: bool, now: Duration) {
+        self.throttle_ratios[1].add_sample(is_throttled, now);
+    }
+
     pub(crate) fn record_hedge(&mut self, kind: RequestKind, size: u64) {
         self.metrics.hedge_count += 1;
         self.metrics.hedged_upload_bytes += if kind == RequestKind::Put { size } else { 0 };
@@ -150,7 +155,9 @@ impl Monitor {
         now: Duration,
     ) {
         let is_throttled = error == Some(ErrorKind::Throttled);
-        self.throttle_ratios[usize::from(kind.is_write())].add_sample(is_throttled, now);
+        if !kind.is_write() {
+            self.throttle_ratios[0].add_sample(is_throttled, now);
+        }
         match error {
             Some(ErrorKind::Throttled) => self.metrics.throttled_count += 1,
             Some(ErrorKind::Timeout | ErrorKind::Unavailable | ErrorKind::Rejected) => {

@@ -3,15 +3,13 @@
 use std::{fmt, ops::Add, str::FromStr};
 
 use lantern_api::{Epoch, Position, TenantName};
+pub use lantern_bucket::STREAM_PREFIX;
 use serde::{Deserialize, Serialize};
 
 use crate::format::MAX_REPEAT_COUNT;
 
 /// The prefix of every manifest key. Nothing else is stored under it.
 pub const MANIFEST_PREFIX: &str = "tenants/";
-
-/// The prefix of every key of every stream.
-pub const STREAM_PREFIX: &str = "streams/";
 
 /// The random, never reused identifier of a stream. Its lowest bit records the layout.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

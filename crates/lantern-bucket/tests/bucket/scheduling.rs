@@ -344,3 +344,16 @@ async fn first_reads_that_saturate_a_slow_link_are_not_delayed_by_their_hedges()
     }
     assert!(slow_runs.is_empty(), "{} slow runs: {slow_runs:?}", slow_runs.len());
 }
+
+#[lantern_virtual_time::test]
+async fn only_the_throttling_of_streams_slows_the_log() {
+    for (prefix, is_log_throttled) in [("runs", false), ("streams", true)] {
+        let (_, [bucket]) =
+            open_nodes(FaultProfile { throttle_probability: 1.0, ..FaultProfile::NONE });
+        let keys = Vec::from_iter((0..100).map(|index| format!("{prefix}/{index}")));
+        let uploads = keys.iter().map(|key| bucket.create_unique(key, "data", Priority::Log));
+        assert!(tokio::time::timeout(Duration::from_secs(1), join_all(uploads)).await.is_err());
+        assert!(bucket.get_metrics().throttled_count >= 100);
+        assert_eq!(bucket.get_health().write_throttle_ratio > 0.25, is_log_throttled, "{prefix}");
+    }
+}
