@@ -38,6 +38,12 @@ Two locks do not inherit: a second `compact` must not promote the first, and nei
 - At first, only a waiting commit made the promoted work download narrow ranges. A replay that a checkpoint waited for then had two whole objects in flight instead of one, one in each class. On a slow link,
   `merges_of_a_successor_follow_the_download_of_the_tail` took 10.1 to 10.8 s with 5 of 12 seeds. With narrow ranges for a waiting checkpoint too, 30 of 30 seeds pass.
 - I expected that the class of checkpoints would do for a deletion. The tester's script then took 12.5 s, because a takeover defers that class for 10 s. It now takes 4.0 s, and the check also stalls that class.
+- An awaited merge first took the one permit with which a checkpoint may exceed the memory ledger. A model tester read that the checkpoints of other tenants would then wait for that whole merge. Such merges now have
+  a permit of their own, so a full ledger can be exceeded by three builds instead of two.
+
+## Result at full size
+
+The same restart failed no commit, where it had failed 21,926. The slowest commit took 29.6 s, of which the nodes were down for 5 to 12 s. That is one run.
 
 ## Cost
 

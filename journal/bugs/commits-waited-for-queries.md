@@ -24,4 +24,4 @@ The last column is one run each of a debug build on a loaded machine. The fifth 
 The second script also refused commits without its graph query, in five of six runs of the old release build on a loaded machine. No lock or download was shared. Queries keep four requests in flight however much the store throttles,
 which kept about two thirds of all reads throttled. The checkpoint needed 30 blocks, and the unluckiest of them went through backoffs of up to 1 s: `marks_ms` was 2 to 6.3 s, while the class of checkpoints had no queue.
 
-A lagging checkpoint now retries with the shorter backoff of commits. While those reads are throttled, [the other classes send none](../overload-order.md).
+A lagging checkpoint now retries with the shorter backoff of commits. While those reads are throttled, [the other classes send none](../overload-order.md). The control then passed five of five runs of a debug build.

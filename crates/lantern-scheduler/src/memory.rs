@@ -7,8 +7,8 @@
 //!   A request never waits while it holds memory, so requests cannot deadlock. One large request of
 //!   each tenant has priority and needs less to stay free, so they do not all refuse each other.
 //! - A build calls [`MemoryLedger::reserve_build`] once, and may wait. One checkpoint and one merge
-//!   may exceed the capacity, so the work that frees memory is never starved. A merge that a
-//!   checkpoint waits for counts as a checkpoint.
+//!   may exceed the capacity, so the work that frees memory is never starved. So may one more
+//!   merge that a checkpoint waits for.
 //! - Confirmed data cannot be refused. [`Reservation::set_bytes`] records it, which leaves less for
 //!   the other two.
 //!
@@ -81,6 +81,8 @@ struct Totals {
     overcommitted_bytes: AtomicU64,
     checkpoint_overcommit: Arc<Semaphore>,
     merge_overcommit: Arc<Semaphore>,
+    /// Is apart from both, so that no checkpoint waits for a merge of another tenant that it does not need.
+    awaited_merge_overcommit: Arc<Semaphore>,
     memtable_budget: memtable_budget::BudgetState,
     evict_entry: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
@@ -113,6 +115,7 @@ impl MemoryLedger {
             overcommitted_bytes: 0.into(),
             checkpoint_overcommit: Arc::new(Semaphore::new(1)),
             merge_overcommit: Arc::new(Semaphore::new(1)),
+            awaited_merge_overcommit: Arc::new(Semaphore::new(1)),
             memtable_budget: Default::default(),
             evict_entry: OnceLock::new(),
         }))
@@ -134,14 +137,18 @@ impl MemoryLedger {
     pub async fn reserve_build(&self, memory_use: MemoryUse, byte_count: u64) -> BuildReservation {
         let mut reservation = self.open_account(TenantKey::NODE, memory_use).record_bytes(0);
         let mut acquisition = pin!(async {
-            if memory_use != MemoryUse::Checkpoint {
-                tokio::select! {
-                    biased;
-                    permit = self.0.merge_overcommit.clone().acquire_owned() => return permit,
-                    () = InheritedClasses::get_current().wait_for_writer() => {}
-                }
+            if memory_use == MemoryUse::Checkpoint {
+                return self.0.checkpoint_overcommit.clone().acquire_owned().await;
             }
-            self.0.checkpoint_overcommit.clone().acquire_owned().await
+            let awaited_acquisition = async {
+                InheritedClasses::get_current().wait_for_writer().await;
+                self.0.awaited_merge_overcommit.clone().acquire_owned().await
+            };
+            tokio::select! {
+                biased;
+                permit = self.0.merge_overcommit.clone().acquire_owned() => permit,
+                permit = awaited_acquisition => permit,
+            }
         });
         while reservation.grow(byte_count as usize).is_err() {
             if let Ok(permit) = tokio::time::timeout(BUILD_POLL_INTERVAL, &mut acquisition).await {

@@ -112,3 +112,17 @@ fn large_requests_that_fill_a_share_grow_one_at_a_time() {
         assert!(reserve_until_refused(&ledger, "b", 1 << 20).len() >= 125);
     }
 }
+
+#[lantern_virtual_time::test]
+async fn merge_that_a_checkpoint_waits_for_runs_at_once_and_delays_no_other_checkpoint() {
+    let ledger = MemoryLedger::new(1000);
+    let reserve_build = |memory_use| {
+        tokio::time::timeout(Duration::from_secs(1), ledger.reserve_build(memory_use, 2000))
+    };
+    let _merge = reserve_build(MemoryUse::Merge).await.unwrap();
+    assert!(reserve_build(MemoryUse::Merge).await.is_err());
+    let awaited_merge =
+        crate::run_in_class(crate::Class::Checkpoint, reserve_build(MemoryUse::Merge));
+    let _awaited_merge = awaited_merge.await.unwrap();
+    assert!(reserve_build(MemoryUse::Checkpoint).await.is_ok());
+}
