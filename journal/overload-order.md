@@ -27,6 +27,8 @@ the CPU among 120 lagging tenants.
 - A node whose commits are at risk sheds half of its load in each step instead of a fifth, because it cannot measure what it refuses.
 - A cold node with a backlog may move tenants to cold nodes. After a restart on empty disks, no target had qualified.
 
+On virtual time, four nodes join two overloaded ones. Before, commits still failed when the test ended 45 s later. Now the last one fails after 12 to 14 s with ten of twelve seeds, and after 27 s with two.
+
 The changes were built together, so I have no figure for each. A handover still has to write its tenant's memtable. With memtables that held about 100 s of checkpoint work, a node was still overloaded after a minute, so relief within 30 s
 needs a memtable budget that the cores can write in much less.
 

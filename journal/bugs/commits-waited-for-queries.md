@@ -17,7 +17,7 @@ The last column is one run each of a debug build on a loaded machine. The fifth 
 
 **Cause.** Shared work kept the class of whoever began it. **Fix.** [Priority inheritance](../priority-inheritance.md). The reads that decide whether a name is unused also had the class of queries, and now have that of commits.
 
-**Tests.** `simulated/overload/stalled_reads.rs` restarts a node that never sends a read of queries, warming or merges. Queries arrive first. Every kind of commit, a declaration, a deletion, a checkpoint and a drain must then finish within 10 s.
+**Tests.** `simulated/overload/stalled_reads.rs` restarts a node that never sends a read of queries, warming or merges. Queries arrive first. Every kind of commit, a declaration, a deletion, a checkpoint and a drain must then finish within 10 s. All ten tests fail without the fix.
 
 ## The control that failed
 

@@ -83,6 +83,6 @@ async fn drain_sends_no_tenant_to_a_node_without_idle_time() {
         drain_node,
     );
     assert!(failure_times.is_empty(), "{failure_times:?}");
-    let open_count = cluster.sum_metric(|metrics| metrics.open_tenant_count as u64);
+    let open_count = cluster.sum_metric(|metrics| metrics.open_tenant_count);
     assert_eq!(open_count, u64::from(TENANT_COUNT) + 1);
 }
