@@ -31,12 +31,14 @@ The read still fails with a retryable error. Only a caller that can do without t
 
 - A probe of a header only adds evidence, so the search passes it as it passes a damaged one.
 - Within a fence, the slot's content is irrelevant if a later segment has the section in question: the search goes on after that segment in either case. Otherwise the error stands, so the fence itself is unchanged.
+- A replay passes a section without a readable copy if the tenant's next record shows no gap in its positions, as it does for a damaged one.
 - An end record is replaced with the ETag from a HEAD. The simulation forbids unconditional PUTs, and that rule stays.
 
 My first version stored the sealer's own slot in the replacement. The model found a loss in 15 steps: the record was sealed at slot 0, that seal is lost, a second sealer that cannot read the record
 stores slot 2, and the old writer confirms both slots. The replacement therefore has no bound at all.
 
 The first version also checked every read that took 2 s, which added about 100 GETs to a tail of 600 segments on a slow link. A check now needs five failed requests.
+At the read limit, the checks then made a restart of all nodes exceed 10 s with 5 of 32 seeds, so a negative result now suspends them for 2 s.
 
 ## The member list
 

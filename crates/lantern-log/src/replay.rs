@@ -82,7 +82,8 @@ impl<'a> Replay<'a> {
         let clip_slots = |slots: &Range<Slot>| slots.start.max(binding.first_slot)..slots.end;
         let unpacked_slots = clip_slots(&(tail.index.end_slot..end_slot));
         // Every tenant's open needs these segments, so no fragment competes with them for the link.
-        let mut reader = TailReader::new(stream, unpacked_slots.clone(), Priority::Segment);
+        let mut reader = TailReader::new(stream, unpacked_slots.clone(), Priority::Segment)
+            .pass_unreadable_sections();
         while tail.index.end_slot > Slot(0) && reader.read_next().await?.is_some() {}
         let mut reads = Vec::new();
         for fragment in tail.find_fragments(&self.manifest.tenant, binding.epoch) {
@@ -185,7 +186,7 @@ impl<'a> Replay<'a> {
         slots: Range<Slot>,
         priority: Priority,
     ) -> Result<(), LogError> {
-        let mut reader = TailReader::new(stream, slots, priority);
+        let mut reader = TailReader::new(stream, slots, priority).pass_unreadable_sections();
         while let Some((slot, section)) = reader.read_next().await? {
             let section = match section {
                 Ok(section) => section,

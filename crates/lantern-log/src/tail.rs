@@ -313,6 +313,8 @@ pub(crate) struct TailReader<'a> {
     priority: Priority,
     /// How many slots directly before `slots` have lost their sections.
     missing_count: u64,
+    /// Whether a section with an unreadable copy and no intact one is returned like a damaged one.
+    passes_unreadable_sections: bool,
 }
 
 impl<'a> TailReader<'a> {
@@ -321,7 +323,19 @@ impl<'a> TailReader<'a> {
         slots: Range<Slot>,
         priority: Priority,
     ) -> Self {
-        Self { stream, slots, priority, missing_count: 0 }
+        Self { stream, slots, priority, missing_count: 0, passes_unreadable_sections: false }
+    }
+
+    /// Only for a caller that reports the error of a section unchanged, and deletes nothing because of it.
+    pub(crate) fn pass_unreadable_sections(self) -> Self {
+        Self { passes_unreadable_sections: true, ..self }
+    }
+
+    fn may_pass_section(&self, slot: Slot) -> bool {
+        let SealedStream { store, id, .. } = &**self.stream;
+        let mut sources = id.iterate_repeating_slots(slot).chain([slot]);
+        self.passes_unreadable_sections
+            && sources.any(|source| store.is_unreadable(&id.get_slot_key(source)))
     }
 
     /// Returns the next slot with its section, or with the corruption found there. Of a long
@@ -353,6 +367,7 @@ impl<'a> TailReader<'a> {
                 Ok(Some(section)) => return Ok(Some((slot, Ok(section)))),
                 Ok(None) => None,
                 Err(error @ LogError::Corruption { .. }) => Some(error),
+                Err(error @ LogError::Bucket(_)) if self.may_pass_section(slot) => Some(error),
                 Err(error) => return Err(error),
             };
             // The trim is published before any deletion, so it explains every legitimate absence.

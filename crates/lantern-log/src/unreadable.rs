@@ -23,11 +23,14 @@ const MAX_CHECK_COUNT: usize = 2;
 pub(crate) struct UnreadableKeys {
     keys: Mutex<BTreeSet<String>>,
     check_permits: Semaphore,
+    /// A check that finds no unreadable object suggests an overload, so none starts before this time.
+    next_check_time: Mutex<Duration>,
 }
 
 impl Default for UnreadableKeys {
     fn default() -> Self {
-        Self { keys: Mutex::default(), check_permits: Semaphore::new(MAX_CHECK_COUNT) }
+        let (keys, next_check_time) = Default::default();
+        Self { keys, check_permits: Semaphore::new(MAX_CHECK_COUNT), next_check_time }
     }
 }
 
@@ -68,9 +71,15 @@ impl Store {
                 sleep(CHECK_INTERVAL).await;
             }
             let _permit = self.unreadable_keys.check_permits.acquire().await;
-            if !self.is_unreadable(key) && self.bucket.is_unreadable(key, Priority::Log).await {
+            let next_check_time = &self.unreadable_keys.next_check_time;
+            if self.is_unreadable(key) || self.runtime.now() < *next_check_time.lock() {
+                continue;
+            }
+            if self.bucket.is_unreadable(key, Priority::Log).await {
                 tracing::warn!(key, "the store does not return this object");
                 self.unreadable_keys.keys.lock().insert(key.to_owned());
+            } else {
+                *next_check_time.lock() = self.runtime.now() + CHECK_INTERVAL;
             }
         }
     }

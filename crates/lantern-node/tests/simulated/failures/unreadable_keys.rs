@@ -40,11 +40,14 @@ async fn unreadable_end_records_or_member_list_delay_no_commit_by_10_seconds() {
     }
 }
 
-/// Kills an owner after 160 commits, of which many share segments. If it has stored at least
-/// `index + 1` segments, the one at `index` from the end is deleted or unreadable. Returns whether
+/// Kills an owner after 160 commits, of which many share segments. The segment at
+/// `index` from the end is deleted or unreadable. Returns whether
 /// the tenant has all its rows within the bound.
 async fn is_recovered_without_segment(index: usize, is_deleted: bool) -> bool {
-    let cluster = TestCluster::start(3, create_options(Layout::Shared)).await;
+    // A pack would make the segments unnecessary.
+    let mut options = create_options(Layout::Shared);
+    options.log.pack_slot_count = 1000;
+    let cluster = TestCluster::start(3, options).await;
     let owner = cluster.create_tenant(0, "lab").await;
     let send_commits = async |client_index: usize| {
         for commit_index in 0..20 {
