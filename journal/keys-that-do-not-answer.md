@@ -47,4 +47,5 @@ its result, and finds the manifest unclaimed, orders that request before any era
 
 It is not cached as a lease, because an erasure with a readable manifest waits out the membership lease before its claim. A second object for the lease would not work beside nodes of 0.4.0, whose erasures would not write it.
 
-Joins, evictions, creations of tenants and a node's first shared stream still need the list.
+That was not enough on MinIO, where a new node could not register its first shared stream, and its tenants waited for 30 s. While only the list does not answer, such a node now opens tenants
+on dedicated streams, which they keep until they are opened again. Joins, evictions and creations of tenants still need the list.

@@ -43,6 +43,17 @@ impl Cluster {
         clocks.all(|(end_time_ms, time_ms)| time_ms < end_time_ms.load(Relaxed))
     }
 
+    /// Completes once this member has lost its lease because the store does not return the member
+    /// list, although it returns other objects.
+    #[lantern_runtime::boxed_future]
+    pub async fn wait_for_list_outage(&self) {
+        let lacks_lease =
+            || !self.holds_lease() && self.get_view().find_member(self.0.local.id).is_some();
+        while !(lacks_lease() && self.verify_database().await.is_ok() && lacks_lease()) {
+            sleep(LEASE_CHECK_INTERVAL).await;
+        }
+    }
+
     /// Completes once the lease holds. An evicted node has to rejoin for that.
     pub async fn wait_for_lease(&self) {
         while !self.holds_lease() {

@@ -410,7 +410,15 @@ impl Ownership {
         // A tenant that cannot checkpoint would pin the tail of all its neighbours.
         let is_shared = self.context.options.get_layout(tenant) == Layout::Shared
             && !self.unavailable.is_corrupt(tenant);
-        Ok(if is_shared { Some(self.shared_stream.ensure_running().await?) } else { None })
+        if !is_shared {
+            return Ok(None);
+        }
+        // A new shared stream must be in the member list, which a dedicated one need not.
+        tokio::select! {
+            biased;
+            stream = self.shared_stream.ensure_running() => stream.map(Some),
+            () = self.context.cluster.wait_for_list_outage() => Ok(None),
+        }
     }
 
     fn record_takeover(&self, previous_owner: NodeId, takeover: TakeoverStatus) {

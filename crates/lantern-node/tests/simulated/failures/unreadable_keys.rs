@@ -25,6 +25,8 @@ async fn unreadable_end_records_or_member_list_delay_no_commit_by_10_seconds() {
     ];
     for (filter_index, layout) in [(0, Layout::Shared), (1, LAYOUTS[0]), (1, LAYOUTS[1])] {
         let (cluster, traffic) = start_loaded_cluster(3, 1, layout).await;
+        // This successor has not registered a shared stream yet.
+        cluster.start_nodes([3]).await;
         sleep_seconds(12).await;
         cluster.store.set_read_filter(filters[filter_index]);
         sleep_seconds(8).await;
