@@ -24,6 +24,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [The link's capacity, and who gets the requests that it saves](link-capacity.md)
 - [What moving bytes costs, and why packs stay at 24 slots](fewer-packs.md)
 - [A restart at the bucket's read limit](restart-at-the-read-limit.md)
+- [A transfer is judged by the bytes that it moves](transfer-progress.md)
+- [Keys that do not answer](keys-that-do-not-answer.md)
 
 ## Commits
 
@@ -113,6 +115,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Shards for a tenant whose index exceeds one cache](shards.md)
 - [The failed requests of the first run of 0.4 at full size](zone-loss-at-full-size.md)
 - [A draining node keeps answering queries](rolling-restart-at-full-size.md)
+- [Sessions on the holders of shards](shard-sessions.md)
+- [Judging a partly failed node](stalls-and-witnesses.md)
 
 ## Scheduling and overload
 
@@ -133,6 +137,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Small commits are not refused for CPU time, and queries yield cores to them](commits-before-queries.md)
 - [Checking the slice and the reservation of every request](request-budgets.md)
 - [Admitting openings and collections](opening-admission.md)
+- [Shared work runs in the classes that wait for it](priority-inheritance.md)
+- [Commits are refused last, and tenants leave an overloaded node](overload-order.md)
 
 ## History and backups
 
@@ -152,7 +158,8 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [The database remembers each replacement](stored-replacements.md)
 - [Collections compare exact keys](exact-collection.md)
 - [A new holder never gets replaced runs](new-holders-get-new-runs.md)
-- [Why four listed leaks remain](remaining-leaks.md)
+- [What remains of four listed leaks](remaining-leaks.md)
+- [Four known issues that lack information](missing-information.md)
 
 ## Clients, import and operations
 
@@ -171,6 +178,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [Request traces](request-traces.md)
 - [Import refuses a file that has a second reading](import-refuses-a-second-reading.md)
 - [One set of rules for the LangChain and LlamaIndex stores](store-ownership.md)
+- [The chart's pod management policy](pod-management-policy.md)
 
 ## Measurements
 
@@ -183,6 +191,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A release build takes 39 CPU-minutes instead of 64](build-time.md)
 - [The customer's load at full size, with 0.4](customer-on-0.4.md)
 - [The fixes of 0.4.1 cost a quarter of the work for each core](cost-of-the-fixes-in-0.4.1.md)
+- [Restarts on empty disks, and one tenant of 50 million rows, with 0.4.1](restarts-and-corpus-at-full-size.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [A release build is timed by the clock](build-wall-time.md)
 - [Profile-guided optimization is a separate build](profile-guided-optimization.md)
@@ -208,3 +217,4 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [A check of the release build](check-of-the-release-build.md)
 - [A check of the earlier releases, and 10,500 new seeds](check-of-releases-and-seeds.md)
 - [Independent checks of the fixes in 0.4.1](check-of-the-fixes-in-0.4.1.md)
+- [Two older scripts that stopped in their set-up](older-scripts-adapted.md)
