@@ -32,7 +32,7 @@ The read still fails with a retryable error. Only a caller that can do without t
 - A probe of a header only adds evidence, so the search passes it as it passes a damaged one.
 - Within a fence, the slot's content is irrelevant if a later segment has the section in question: the search goes on after that segment in either case. Otherwise the error stands, so the fence itself is unchanged.
 - A replay passes a section without a readable copy if the tenant's next record shows no gap in its positions, as it does for a damaged one.
-- An end record is replaced with the ETag from a HEAD. The simulation forbids unconditional PUTs, and that rule stays.
+- An end record is replaced with the ETag from a HEAD, [but only if the writer's reports give another bound](bugs/throttled-end-record-hid-a-loss.md). The simulation forbids unconditional PUTs, and that rule stays.
 
 My first version stored the sealer's own slot in the replacement. The model found a loss in 15 steps: the record was sealed at slot 0, that seal is lost, a second sealer that cannot read the record
 stores slot 2, and the old writer confirms both slots. The replacement therefore has no bound at all.

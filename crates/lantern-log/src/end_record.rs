@@ -73,20 +73,6 @@ impl Store {
         decode_version(stream, self.bucket.get(&stream.get_end_record_key(), Priority::Log).await?)
     }
 
-    /// Like [`Self::read_end_record`], but an unreadable record counts as a damaged one.
-    pub(crate) async fn read_optional_end_record(
-        &self,
-        stream: StreamId,
-    ) -> Result<EndRecordVersion, LogError> {
-        let key = stream.get_end_record_key();
-        match self.read_unless_unreadable(&key, self.read_end_record(stream)).await {
-            Err(LogError::Bucket(_)) if self.is_unreadable(&key) => {
-                Ok(EndRecordVersion { is_unreadable: true, ..Default::default() })
-            }
-            result => result,
-        }
-    }
-
     /// Raises the record of `stream` to at least `min_end`, and seals it if `is_sealed`. A sealed
     /// record stays sealed, and changes only if it has been unreadable.
     pub(crate) async fn raise_end_record(
@@ -142,6 +128,19 @@ impl Store {
 }
 
 impl SealedStream {
+    /// Like [`Store::read_end_record`], but an unreadable record counts as a damaged one if the writer's
+    /// reports give a bound instead. Otherwise it may be intact, and the only evidence of a loss.
+    pub(crate) async fn read_optional_end_record(&self) -> Result<EndRecordVersion, LogError> {
+        let (store, key) = (&self.store, self.id.get_end_record_key());
+        match store.read_unless_unreadable(&key, store.read_end_record(self.id)).await {
+            Err(error @ LogError::Bucket(_)) if store.is_unreadable(&key) => {
+                let version = EndRecordVersion { is_unreadable: true, ..Default::default() };
+                self.has_reported_slot().await.then_some(version).ok_or(error)
+            }
+            result => result,
+        }
+    }
+
     /// Returns whether the seal at `end` has outlasted the writer's [`APPEND_LEASE`]. If so, the
     /// writer confirms no slot from there on, even if the seal is lost later. It is also false if a
     /// peer knows of a later slot. All callers share one check, which starts with the first call.

@@ -44,6 +44,17 @@ impl SealedStream {
         (!Mutation::IgnoreReportedSlot.is_active()).then_some(&**reports)
     }
 
+    /// Returns whether this process or a peer has a report of a confirmed slot.
+    pub(crate) async fn has_reported_slot(&self) -> bool {
+        let Some(reports) = self.find_slot_reports() else { return false };
+        let reported_slot = match reports.get_reported_slot(self.id) {
+            Slot(0) => reports.request_reported_slot(self.id).await,
+            slot => slot,
+        };
+        self.record_min_end(reported_slot);
+        reported_slot > Slot(0)
+    }
+
     /// Asks the peers for their reports, in a task that runs beside the search.
     pub(crate) fn start_report_request(self: &Arc<Self>) {
         let Some(reports) = self.find_slot_reports() else { return };

@@ -234,10 +234,8 @@ impl SealedStream {
 
     #[lantern_runtime::boxed_future]
     async fn find_verified_end(&self, mode: SearchMode) -> Result<StreamEnd, LogError> {
-        let (trim, mut version) = futures::try_join!(
-            self.find_search_start(mode),
-            self.store.read_optional_end_record(self.id)
-        )?;
+        let (trim, mut version) =
+            futures::try_join!(self.find_search_start(mode), self.read_optional_end_record())?;
         let get_min_end = |record: EndRecord| match Mutation::IgnoreRecordedMinEnd.is_active() {
             true => Slot(0),
             false => record.min_end,

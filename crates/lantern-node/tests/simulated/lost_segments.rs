@@ -171,3 +171,21 @@ async fn report_of_an_earlier_stream_is_no_evidence_for_the_next_one() {
     }
     panic!("node{owner} got no tenant");
 }
+
+#[lantern_virtual_time::test]
+async fn throttled_end_record_hides_no_loss_if_it_is_the_only_evidence() {
+    let (cluster, owner) = start_cluster(1).await;
+    sleep_seconds(13).await;
+    lose_newest_segments(&cluster, owner);
+    cluster.store.set_read_filter(|key| !key.starts_with("ends/") || key.ends_with(".probe"));
+    cluster.start_nodes([owner]).await;
+    for _ in 0..3 {
+        let reply = cluster.call_operation(owner, TENANT, Describe).await;
+        assert_ne!(reply.status, 200, "{reply:?}");
+        sleep_seconds(10).await;
+    }
+    cluster.store.set_read_filter(|_| true);
+    sleep_seconds(30).await;
+    let reply = cluster.call_operation(owner, TENANT, Describe).await;
+    assert_eq!(reply.body["error"]["code"], "corruption", "{reply:?}");
+}
