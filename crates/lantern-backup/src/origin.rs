@@ -7,9 +7,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use lantern_api::{Epoch, Position, TenantName};
-use lantern_log::Log;
+use lantern_bucket::ListRequest;
+use lantern_log::{Log, MANIFEST_PREFIX};
 
-use crate::{Database, ManifestObjects};
+use crate::{Database, ManifestObjects, database::PRIORITY};
 
 /// S3 rejects the requests of a host whose clock is further off; other stores may not.
 pub(crate) const MAX_CLOCK_SKEW_MS: u64 = 15 * 60_000;
@@ -17,8 +18,11 @@ pub(crate) const MAX_CLOCK_SKEW_MS: u64 = 15 * 60_000;
 impl Database {
     /// Returns how long a restore into this database waits, because the clocks of this host and of the
     /// store differ. After that time, the earlier clock has passed every position of a lost database
-    /// and is not ahead of the true time, whichever of the two is right. Call it after a request.
-    pub fn compute_restore_delay(&self) -> Result<Duration> {
+    /// and is not ahead of the true time, whichever of the two is right.
+    pub async fn compute_restore_delay(&self) -> Result<Duration> {
+        // Only a successful response gives the store's time, and an empty prefix answers no GET so.
+        let request = ListRequest { max_keys: 1, ..ListRequest::new(MANIFEST_PREFIX) };
+        self.bucket.list_page(&request, PRIORITY).await?;
         let difference = self.log.get_clock_difference();
         ensure!(
             difference <= Duration::from_millis(MAX_CLOCK_SKEW_MS),

@@ -106,7 +106,7 @@ impl Selection {
             let names = Vec::from_iter(tenants.iter().chain(&new_name).cloned());
             offsets.add_manifests(&backup.read_manifests(&names).await?, backup_time_ms);
         }
-        let delay = target.compute_restore_delay()?;
+        let delay = target.compute_restore_delay().await?;
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }

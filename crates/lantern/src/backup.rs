@@ -120,7 +120,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let options = RestoreOptions { tenants, new_name, time_ms, superseded_id: arguments.supersede };
     run_transfer(backup, database, async |source, target, progress| {
         let database_id = target.read_id().await;
-        if let delay_seconds @ 1.. = target.compute_restore_delay()?.as_secs() {
+        if let delay_seconds @ 1.. = target.compute_restore_delay().await?.as_secs() {
             eprintln!(
                 "warning: the clocks of this host and the target's store differ, so the restore waits {delay_seconds} s; correct the wrong one to avoid that"
             );

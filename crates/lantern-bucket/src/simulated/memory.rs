@@ -174,11 +174,18 @@ impl MemoryBucket {
         }
         let request =
             progress.attach_to(self.store.admit_request(&self.client, kind, upload_size)).await?;
+        if kind != RequestKind::Get {
+            self.record_date();
+        }
+        Ok(request)
+    }
+
+    /// The HTTP client takes no `Date` from a 404, so a GET calls this only if it finds its object.
+    fn record_date(&self) {
         if let Some((runtime, clock)) = &self.clocks {
             let date = Duration::from_secs(runtime.get_unix_time().as_secs());
             clock.record_date(date, Duration::ZERO);
         }
-        Ok(request)
     }
 }
 
@@ -216,6 +223,7 @@ impl Backend for MemoryBucket {
         let Range { start, end } = range.clone().unwrap_or(0..u64::MAX);
         let object = self.store.read(request, key, |size| end.min(size).saturating_sub(start));
         let Some(StoredObject { body, etag, size, .. }) = object.await? else { return Ok(None) };
+        self.record_date();
         if !self.read_filter.lock()(key) {
             return Err(ErrorKind::Throttled.into());
         }
