@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use http::{
-    HeaderValue, Uri,
+    HeaderMap, HeaderValue, Uri,
     header::{PROXY_AUTHORIZATION, USER_AGENT},
     uri::Scheme,
 };
@@ -32,6 +32,7 @@ use object_store::{
 use rustls::ClientConfig;
 use tokio::time::{Instant, timeout};
 use tower::{BoxError, ServiceExt, service_fn, util::BoxCloneSyncService};
+use url::Url;
 
 use super::{
     resolver::CachingResolver,
@@ -61,6 +62,7 @@ struct Dialer {
     tcp_connector: HttpConnector<CachingResolver>,
     tls_config: Arc<ClientConfig>,
     proxies: Arc<Matcher>,
+    user_agent: HeaderValue,
 }
 
 impl StoreClient {
@@ -75,6 +77,8 @@ impl StoreClient {
         let (proxies, proxy_authority) = match get_setting(ProxyUrl) {
             Some(url) => {
                 let exclusions = get_setting(ProxyExcludes).unwrap_or_default();
+                // The matcher needs a password to be percent-encoded, but also accepts `host:port`.
+                let url = Url::parse(&url).map_or(url, String::from);
                 let proxies = Matcher::builder().all(url).no(exclusions).build_strict()?;
                 (proxies, get_setting(ProxyCaCertificate))
             }
@@ -87,8 +91,14 @@ impl StoreClient {
         // The connector divides this timeout between the addresses of the host.
         tcp_connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         let proxies = Arc::new(proxies);
-        let dialer =
-            Dialer { tcp_connector, tls_config: Arc::new(tls_config), proxies: proxies.clone() };
+        let user_agent: HeaderValue =
+            get_setting(UserAgent).unwrap_or("lantern".into()).try_into()?;
+        let dialer = Dialer {
+            tcp_connector,
+            tls_config: Arc::new(tls_config),
+            proxies: proxies.clone(),
+            user_agent: user_agent.clone(),
+        };
         let connector = service_fn(move |uri| {
             timeout(CONNECT_TIMEOUT, dialer.clone().connect(uri)).map(|result| result?)
         });
@@ -96,12 +106,12 @@ impl StoreClient {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
             .build(BoxCloneSyncService::new(connector));
-        let user_agent = get_setting(UserAgent).unwrap_or("lantern".into()).try_into()?;
         Ok(Self { client, proxies, user_agent })
     }
 
     /// Sends `request`, and returns once the head of its response has arrived.
     pub(crate) async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        *request.uri_mut() = normalize_uri(request.uri())?;
         request.headers_mut().entry(USER_AGENT).or_insert_with(|| self.user_agent.clone());
         if request.uri().scheme() == Some(&Scheme::HTTP)
             && let Some(proxy) = self.proxies.intercept(request.uri())
@@ -132,6 +142,13 @@ impl StoreClient {
     }
 }
 
+/// Returns `uri` in the form that a signature covers, in which the host is in lower case.
+fn normalize_uri(uri: &Uri) -> Result<Uri, HttpError> {
+    let url = Url::parse(&uri.to_string())
+        .map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
+    String::from(url).try_into().map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))
+}
+
 impl Dialer {
     async fn connect(self, uri: Uri) -> Result<StoreStream, BoxError> {
         let tls_config = self.tls_config.clone();
@@ -152,7 +169,8 @@ impl Dialer {
         if is_forward_proxy {
             return proxy_connector.oneshot(proxy.uri().clone()).await;
         }
-        let mut tunnel = Tunnel::new(proxy.uri().clone(), proxy_connector);
+        let mut tunnel = Tunnel::new(proxy.uri().clone(), proxy_connector)
+            .with_headers(HeaderMap::from_iter([(USER_AGENT, self.user_agent)]));
         if let Some(credentials) = proxy.basic_auth() {
             tunnel = tunnel.with_auth(credentials.clone());
         }

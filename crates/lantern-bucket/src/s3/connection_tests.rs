@@ -104,7 +104,7 @@ async fn proxy_gets_its_credentials_with_a_tunnel_for_tls_and_else_an_absolute_u
         let backend = tests::create_backend(
             AmazonS3Builder::new()
                 .with_endpoint(format!("{scheme}://{store_address}"))
-                .with_proxy_url(format!("http://a:b@{proxy_address}"))
+                .with_proxy_url(format!("http://a:b@^@{proxy_address}\n"))
                 .with_access_key_id("dummy")
                 .with_secret_access_key("dummy"),
         );
@@ -115,6 +115,18 @@ async fn proxy_gets_its_credentials_with_a_tunnel_for_tls_and_else_an_absolute_u
             head.starts_with(&expected_start.replace("127.0.0.1:PORT", &store_address)),
             "{head}"
         );
-        assert!(head.to_lowercase().contains("proxy-authorization: basic ytpi"), "{head}");
+        assert!(head.to_lowercase().contains("proxy-authorization: basic ytpiqf4="), "{head}");
+        assert!(head.to_lowercase().contains("user-agent: "), "{head}");
     }
+}
+
+/// The signature covers the normalized host.
+#[tokio::test]
+async fn host_header_is_in_lower_case() {
+    let (listener, address) = bind_listener();
+    let host = address.replace("127.0.0.1", "localhost");
+    let backend = create_static_backend(&format!("http://{}", host.to_uppercase()));
+    let read_head = async { accept_request(&listener).await.1 };
+    let (_, head) = tokio::join!(backend.get("key", None), read_head);
+    assert!(head.contains(&format!("host: {host}\r\n")), "{head}");
 }
