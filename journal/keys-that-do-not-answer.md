@@ -34,6 +34,9 @@ The read still fails with a retryable error. Only a caller that can do without t
 - A replay passes a section without a readable copy if the tenant's next record shows no gap in its positions, as it does for a damaged one.
 - An end record is replaced with the ETag from a HEAD, [but only if the writer's reports give another bound](bugs/throttled-end-record-hid-a-loss.md). The simulation forbids unconditional PUTs, and that rule stays.
 
+At full size, a read overload made nine healthy objects look unreadable. My guess is that a store at its rate limit answers the first read after each pause, which was always the adjacent key, so the order now alternates.
+A false verdict gives no wrong answer in an intact bucket. For a header or an end record, it removes evidence that only matters if objects are lost too.
+
 My first version stored the sealer's own slot in the replacement. The model found a loss in 15 steps: the record was sealed at slot 0, that seal is lost, a second sealer that cannot read the record
 stores slot 2, and the old writer confirms both slots. The replacement therefore has no bound at all.
 

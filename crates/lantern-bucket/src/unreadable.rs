@@ -49,20 +49,27 @@ impl Bucket {
     pub async fn is_unreadable(&self, key: &str, priority: Priority) -> bool {
         let adjacent_key = format!("{key}.probe");
         let mut remaining_miss_count = MAX_ADJACENT_FAILURE_COUNT;
-        for _ in 0..ROUND_COUNT {
-            if self.try_get_range(&adjacent_key, 0..1, priority).await.is_err() {
-                // A healthy store fails a few requests too.
-                if remaining_miss_count == 0 {
-                    return false;
+        for round_index in 0..ROUND_COUNT {
+            // A store at its rate limit tends to answer the first request after a pause and to
+            // throttle the second, so each key is first in every other round.
+            let keys = if round_index % 2 == 0 {
+                [adjacent_key.as_str(), key]
+            } else {
+                [key, adjacent_key.as_str()]
+            };
+            for probed_key in keys {
+                let result = self.try_get_range(probed_key, 0..1, priority).await;
+                if probed_key == key {
+                    if !result.is_err_and(|error| error.is_retryable()) {
+                        return false;
+                    }
+                } else if result.is_err() {
+                    // A healthy store fails a few requests too.
+                    if remaining_miss_count == 0 {
+                        return false;
+                    }
+                    remaining_miss_count -= 1;
                 }
-                remaining_miss_count -= 1;
-            }
-            if !self
-                .try_get_range(key, 0..1, priority)
-                .await
-                .is_err_and(|error| error.is_retryable())
-            {
-                return false;
             }
             sleep(ROUND_INTERVAL).await;
         }

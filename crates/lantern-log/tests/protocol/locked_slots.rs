@@ -10,10 +10,11 @@ use crate::{gate::Stage, harness::*};
 
 /// The slot has an acknowledged record, and the lock is that of its hedge. No protocol can pass it
 /// (journal/keys-that-do-not-answer.md), so the takeover must only follow the end of the lock.
+/// After 30 s the read itself would time out, and only a node repeats the takeover then.
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: the takeover has waited for a lock of 30s")]
+#[should_panic(expected = "known issue: the takeover has waited for a lock of 20s")]
 async fn locked_slot_blocks_no_takeover() {
-    for lock_duration in [5, 30].map(Duration::from_secs) {
+    for lock_duration in [5, 20].map(Duration::from_secs) {
         let [old, new] = start_nodes(&MemoryBucket::default());
         let log = old.create_tenant("t").await;
         commit_text(&log, "a").await.unwrap();
