@@ -176,6 +176,8 @@ pub(crate) struct PeerState {
     pub has_replied: bool,
     /// It has this node's reports of the streams that had ended in this version of the member list.
     pub reported_list_version: u64,
+    /// Whether its pending probe has outlasted `probe_timeout`. On a congested node it is still reachable then.
+    pub is_silent: bool,
     /// Present while it is unreachable.
     pub outage: Option<Outage>,
     /// Whether it has answered another message since its prober last looked.
@@ -290,6 +292,12 @@ impl Cluster {
     pub fn record_reply(&self, id: NodeId) {
         if let Some(peer) = self.0.state.lock().peers.get_mut(&id) {
             peer.has_other_reply = true;
+        }
+    }
+
+    pub(crate) fn set_silent(&self, id: NodeId, is_silent: bool) {
+        if let Some(peer) = self.0.state.lock().peers.get_mut(&id) {
+            peer.is_silent = is_silent;
         }
     }
 

@@ -51,6 +51,7 @@ pub use member_list::{
     MEMBER_LIST_KEY, MemberListError, NodeId, Peer, check_member_list, decode_write_version,
     encode_initial_member_list, is_initial_member_list,
 };
+pub use membership::MAX_DETECTION_TIME;
 pub use memory_network::{MemoryNetwork, NetworkConditions};
 pub use plan::{Assignment, HostId, PLAN_KEY, Plan, PlanUpdate, ShardAssignment, parse_run_key};
 pub use planner::{

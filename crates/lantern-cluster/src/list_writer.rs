@@ -41,9 +41,10 @@ const PENDING_WRITE_READ_INTERVAL: Duration = Duration::from_millis(400);
 impl Cluster {
     /// Returns the list writer, which may be this node. Release 0.3.0 cannot be one.
     pub(crate) fn find_list_writer(&self) -> Option<Peer> {
-        let view = self.get_view();
+        let (view, silent_ids) = (self.get_view(), self.list_silent_members());
         let member = view.members.iter().find(|member| {
             member.health == Health::Healthy
+                && !silent_ids.contains(&member.peer.id)
                 && member.versions.max >= RELEASE_0_4_WRITE_VERSION
                 && (member.last_reply_time.is_some() || member.peer == self.0.local)
         });

@@ -33,6 +33,12 @@ const CHALLENGE_DELAY_TICK_COUNT: u32 = 1;
 /// A live member clears its challenge after one poll and one write; it gets 2.5 s.
 const CHALLENGE_TIMEOUT_TICK_COUNT: u32 = 10;
 
+/// The longest time from a fault until the takeover starts. That is the case of a challenge: a probe's
+/// interval and timeout of 1.75 s, the challenge's delay and timeout, and a tick for the two writes.
+pub const MAX_DETECTION_TIME: Duration = Duration::from_millis(1750).saturating_add(
+    TICK_INTERVAL.saturating_mul(CHALLENGE_DELAY_TICK_COUNT + CHALLENGE_TIMEOUT_TICK_COUNT + 1),
+);
+
 /// Every member observes the same failures, so the others wait 1 s longer than the list writer.
 const NON_WRITER_TICK_COUNT: u32 = 4;
 
@@ -207,12 +213,29 @@ impl Cluster {
         }
     }
 
+    /// Returns the members that have not answered for `probe_timeout`, if the others are no majority.
+    /// Only a challenge can evict them, so it starts before a congested node counts them as unreachable.
+    pub(crate) fn list_silent_members(&self) -> BTreeSet<NodeId> {
+        let state = self.0.state.lock();
+        let ids = state.list.members.iter().map(|member| member.peer.id);
+        let find_peer = |id: &NodeId| state.peers.get(id);
+        let missing_count = (ids.clone().filter_map(|id| find_peer(&id)))
+            .filter(|peer| peer.is_silent || peer.observation.is_unreachable)
+            .count();
+        let lacks_majority = 2 * missing_count >= state.list.members.len();
+        let is_silent = |id: &NodeId| {
+            find_peer(id).is_some_and(|peer| peer.is_silent && !peer.observation.is_unreachable)
+        };
+        ids.filter(|id| lacks_majority && is_silent(id)).collect()
+    }
+
     fn count_ticks(
         &self,
         view: &ClusterView,
         list: &MemberList,
         counts: &TickCounts,
     ) -> TickCounts {
+        let silent_ids = self.list_silent_members();
         let state = self.0.state.lock();
         let has_bucket = (state.bucket.pending_poll_start)
             .is_none_or(|start| self.0.runtime.now().saturating_sub(start) < POLL_INTERVAL);
@@ -224,6 +247,8 @@ impl Cluster {
                 (Health::Failed, _) => Reason::Failed,
                 (Health::Unreachable, Some(nonce)) => Reason::Challenged { nonce },
                 (Health::Unreachable, None) if is_reached_by_none => Reason::Unreachable,
+                (_, Some(nonce)) if silent_ids.contains(&id) => Reason::Challenged { nonce },
+                (_, None) if silent_ids.contains(&id) => Reason::Unreachable,
                 _ => continue,
             };
             reasons.push((id, reason));
@@ -262,10 +287,12 @@ impl Cluster {
     ) {
         let (local, view) = (&self.0.local, self.get_view());
         let has_other_writer = self.find_list_writer().is_some_and(|writer| writer != *local);
+        let silent_ids = self.list_silent_members();
         let has_held = |id: NodeId, reason: Reason, tick_count: u32| {
             let tick_count = tick_count + if has_other_writer { NON_WRITER_TICK_COUNT } else { 0 };
             id != local.id
-                && view.get_health(id) != Health::Healthy
+                && (view.get_health(id) != Health::Healthy
+                    || (reason == Reason::Unreachable && silent_ids.contains(&id)))
                 && tick_counts.get(&(id, reason)).is_some_and(|count| *count >= tick_count)
         };
         list.evict_members(|member| {
@@ -286,6 +313,7 @@ impl Cluster {
                 .peers
                 .get(&id)
                 .is_some_and(|peer| peer.has_replied && !peer.observation.is_unreachable)
+                && !silent_ids.contains(&id)
         };
         let nonce = list.version;
         for member in &mut list.members {

@@ -284,6 +284,7 @@ impl Cluster {
         let (start_time, mut silent_count) = (self.0.runtime.now(), 0);
         while step * silent_count < self.get_probe_timeout() {
             if let Ok(reply) = timeout(step, &mut reply).await {
+                self.set_silent(peer.id, false);
                 if reply.is_ok() && silent_count >= SLOW_WAKE_UP_COUNT {
                     self.record_slow_reply(peer.id);
                 }
@@ -296,6 +297,7 @@ impl Cluster {
                 return Some(reply.map(|(reply, _)| reply));
             }
             silent_count = if self.take_reply_flag(peer.id) { 1 } else { silent_count + 1 };
+            self.set_silent(peer.id, silent_count >= WAKE_UP_COUNT);
         }
         None
     }

@@ -86,6 +86,7 @@ impl Cluster {
                     has_replied: false,
                     reported_list_version: 0,
                     outage: None,
+                    is_silent: false,
                     has_other_reply: false,
                     probe_request,
                     _prober: self.0.runtime.spawn_critical(Pool::Io, prober).abort_on_drop(),
