@@ -25,6 +25,9 @@ A restore of 42 MB with objects of 16 MiB, on real processes behind `tc tbf` at 
 | Before | Exit 1 after 92 s, `timed out` | 64.6 MB |
 | After | Exit 0 after 74 s | 41.9 MB |
 
+`flush_policy` on the `standard` profile has the same p99 (100 ms) and the same 818 PUTs a second before and after. A node was also run by hand against a TLS endpoint: with a trusted certificate, with
+`AWS_ALLOW_INVALID_CERTIFICATES`, through a CONNECT proxy, and with an untrusted certificate, which it refused.
+
 ## What a count does not tell
 
 The design review proposed one fixed delay for every attempt that has stopped. Each row is a test that failed with a simpler version, or a case that the review had missed.

@@ -1,6 +1,6 @@
 # A saturated link leaves the tail unbounded
 
-**Open.** `takeover_meets_the_bound_after_commits_have_saturated_the_link` is expected to fail.
+This page has the first two attempts. [The third](saturated-link-left-a-long-tail.md) fixed it.
 
 **Found by** a benchmark: with commits at the rate of the link, the tail reached 523 MiB, and commits that read waited 50 s after a failure. The simulated test took 25 s.
 

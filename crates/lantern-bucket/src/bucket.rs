@@ -307,6 +307,18 @@ impl Bucket {
         self.0.monitor.lock().upload_capacity.get_bytes_per_second(now)
     }
 
+    /// Returns whether the link, and not the store, limits large uploads to under 30 MB/s each.
+    pub fn is_link_slow(&self) -> bool {
+        let now = self.0.runtime.now();
+        self.0.monitor.lock().upload_capacity.is_link_slow(now)
+    }
+
+    /// Returns whether the log and the checkpoints need most of a slow link.
+    pub fn is_link_saturated(&self) -> bool {
+        let now = self.0.runtime.now();
+        self.0.monitor.lock().upload_capacity.is_link_saturated(now)
+    }
+
     /// Returns the health of the store as seen by recent requests.
     pub fn get_health(&self) -> BucketHealth {
         let now = self.0.runtime.now();

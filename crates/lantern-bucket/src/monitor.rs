@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use crate::{
     ErrorKind, PendingTransfer, RequestKind,
@@ -108,8 +107,6 @@ pub(crate) struct Monitor {
     pub(crate) uploads: PendingTransfers,
     pub(crate) downloads: PendingTransfers,
     pub(crate) upload_capacity: CapacityEstimate,
-    /// See [`Bucket::get_log_upload_idle_time`](crate::Bucket::get_log_upload_idle_time).
-    pub(crate) log_upload_move_time: Option<Instant>,
     /// Indexed by [`RequestKind::is_write`].
     pub(crate) queueing_delays: [QueueingDelay; 2],
     last_success_time: Duration,
@@ -125,7 +122,6 @@ impl Monitor {
             uploads: PendingTransfers::default(),
             downloads: PendingTransfers::default(),
             upload_capacity: CapacityEstimate::default(),
-            log_upload_move_time: None,
             queueing_delays: Default::default(),
             last_success_time: now,
             attempts_since_success: 0,

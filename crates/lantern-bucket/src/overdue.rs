@@ -197,28 +197,20 @@ impl AttemptMonitor {
     pub(crate) fn report_slow_transfer(&self) {
         let (
             Grant { demand, size, .. },
-            ProgressState { start_time, last_move_time, last_interval, .. },
+            ProgressState { start_time, last_move_time, last_interval, moved_bytes, .. },
         ) = (self.grant, self.progress.get_state());
+        if demand.kind == RequestKind::Put && size > SMALL_TRANSFER_BYTES {
+            let capacity = &mut self.bucket.0.monitor.lock().upload_capacity;
+            let period =
+                self.grant.start_time..self.grant.start_time + (last_move_time - start_time);
+            capacity.record_delivery(size, moved_bytes, period);
+        }
         // The response to a read moves only after the store's latency, so a small one shows nothing.
         let is_measurable = demand.kind == RequestKind::Put || size > SMALL_TRANSFER_BYTES;
         if is_measurable && last_move_time > start_time + MIN_SLOW_TRANSFER_TIME {
             let mut monitor = self.bucket.0.monitor.lock();
             monitor.queueing_delays[usize::from(demand.kind.is_write())]
                 .record_interval(last_interval, last_move_time);
-            if demand.kind == RequestKind::Put
-                && matches!(demand.priority, Priority::Segment | Priority::Blob)
-            {
-                monitor.log_upload_move_time =
-                    monitor.log_upload_move_time.max(Some(last_move_time));
-            }
         }
-    }
-}
-
-impl Bucket {
-    /// Returns the time since an upload of a segment or a blob that the link limits has moved bytes, or
-    /// [`Duration::MAX`]. An upload that is delivered at once and then gets no response does not count.
-    pub fn get_log_upload_idle_time(&self) -> Duration {
-        self.0.monitor.lock().log_upload_move_time.map_or(Duration::MAX, |time| time.elapsed())
     }
 }

@@ -11,6 +11,10 @@ use crate::{
     scheduler::{BucketUsage, Demand, Grant, Scheduler},
 };
 
+/// No optional PUT is sent while the log takes this share of a slow link. Its packs, runs and archives
+/// need three times as much, and commits wait for those.
+const MAX_SLOW_LINK_LOG_SHARE: f64 = 0.25;
+
 impl Bucket {
     /// Returns the runtime whose clock and executor the attempts use.
     pub fn get_runtime(&self) -> &Runtime {
@@ -64,7 +68,16 @@ impl Bucket {
     pub fn try_acquire_spare_upload_permit(&self, size: u64, priority: Priority) -> Option<Permit> {
         let (demand, now) =
             (Demand::new(RequestKind::Put, priority, Some(size)), self.0.runtime.now());
-        let grant = self.0.scheduler.lock().get_channel(demand.kind).admit_optional(demand, now)?;
+        let max_log_rate = match self.is_link_slow() {
+            true => MAX_SLOW_LINK_LOG_SHARE * self.estimate_upload_capacity(),
+            false => f64::INFINITY,
+        };
+        let mut scheduler = self.0.scheduler.lock();
+        let channel = scheduler.get_channel(demand.kind);
+        if channel.budget.get_log_rate(now) > max_log_rate {
+            return None;
+        }
+        let grant = channel.admit_optional(demand, now)?;
         Some(self.create_permit(grant))
     }
 
@@ -164,6 +177,9 @@ impl Permit {
         let Grant { demand, size, start_time, concurrent_bytes, .. } = self.monitor.grant;
         let (now, progress) =
             (self.monitor.bucket.0.runtime.now(), self.monitor.progress.get_state());
+        if demand.kind == RequestKind::Put && demand.priority <= Priority::Checkpoint {
+            self.monitor.bucket.0.monitor.lock().upload_capacity.record_urgent_upload(size, now);
+        }
         let sample = TransferSample {
             size,
             start_time,

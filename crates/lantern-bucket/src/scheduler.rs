@@ -178,7 +178,7 @@ impl Budget {
         self.charged_bytes[Priority::Segment as usize..=lowest_priority as usize].iter().sum()
     }
 
-    fn get_log_rate(&self, now: Duration) -> f64 {
+    pub(crate) fn get_log_rate(&self, now: Duration) -> f64 {
         let age = now.saturating_sub(self.log_upload_time);
         self.log_rate * (-age.div_duration_f64(LOG_RATE_PERIOD)).exp()
     }

@@ -88,6 +88,8 @@ pub(crate) struct LogContext {
     pub(crate) options: LogOptions,
     pub(crate) counters: Mutex<LogCounters>,
     pub(crate) request_rates: Mutex<RequestRates>,
+    /// See [`Log::set_max_unpacked_bytes`].
+    pub(crate) max_unpacked_bytes: Mutex<u64>,
     pub(crate) tails: TailCache,
     pub(crate) recoveries: Mutex<crate::late_evidence::Recoveries>,
     pub(crate) blob_listing: SharedListing,
@@ -133,6 +135,7 @@ impl Log {
             options,
             counters,
             request_rates,
+            max_unpacked_bytes: Mutex::new(u64::MAX),
             tails,
             recoveries: Mutex::default(),
         }))
@@ -164,6 +167,12 @@ impl Log {
     /// start at once, and no record waits more than a second for its segment.
     pub fn set_request_rates(&self, request_rates: RequestRates) {
         *self.0.request_rates.lock() = request_rates;
+    }
+
+    /// Makes packs stop waiting for a congested link once the segments without one exceed `byte_count`.
+    /// A successor reads those segments whole, with the records that checkpoints already cover.
+    pub fn set_max_unpacked_bytes(&self, byte_count: u64) {
+        *self.0.max_unpacked_bytes.lock() = byte_count;
     }
 
     /// Returns the totals since the start of the process.

@@ -502,6 +502,11 @@ impl StreamQueue {
         start_bytes - end_bytes
     }
 
+    pub(crate) fn get_first_uncovered_slot(&self) -> Slot {
+        let batches = self.tenants.values().filter_map(|queue| queue.uncovered_batches.front());
+        batches.map(|batch| batch.0).min().unwrap_or(self.get_next_slot())
+    }
+
     /// Returns the record bytes and the number of segments from `slot` on, and the age of its segment.
     fn measure_from(&self, slot: Slot, now: Duration) -> (u64, u64, Duration) {
         let segment = self.segments.get(self.get_index(slot));

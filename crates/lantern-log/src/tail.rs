@@ -42,6 +42,10 @@ const MAX_READ_AHEAD: Threshold = Threshold::new(2048, 8..=64);
 /// link the queue then stays short, for the open and the first commits.
 const INITIAL_PAYLOAD_READ_COUNT: usize = 4;
 
+/// That limit stops growing once the reads queue for this long. More of them would not end sooner, and the
+/// responses to a blind write would wait behind them.
+const MAX_PAYLOAD_QUEUEING_DELAY: Duration = Duration::from_millis(100);
+
 /// After this many missing segments in a row, a listing finds the next one. A lost trim can expose
 /// millions of collected slots.
 const MAX_MISSING_READ_COUNT: u64 = 16;
@@ -97,6 +101,7 @@ impl TailCache {
             redaction: Mutex::default(),
             reads: Mutex::default(),
             payload_permits: Semaphore::new(INITIAL_PAYLOAD_READ_COUNT),
+            min_payload_latency: Mutex::new(Duration::MAX),
         };
         streams.entry(id).or_insert_with(|| Arc::new(create_stream())).clone()
     }
@@ -128,6 +133,8 @@ pub(crate) struct SealedStream {
     /// `None` while nothing is retained.
     reads: Mutex<Option<SharedReads>>,
     payload_permits: Semaphore,
+    /// The latency of the fastest read that had such a permit.
+    min_payload_latency: Mutex<Duration>,
 }
 
 /// The pending and the recent downloads from one stream.
@@ -254,8 +261,13 @@ impl SealedStream {
     /// Awaits `read`, which no open has to wait for, within the limit on such reads.
     pub(crate) async fn pace_payload_read<T>(&self, read: impl Future<Output = T>) -> T {
         let _permit = self.payload_permits.acquire().await;
-        let result = read.await;
-        self.payload_permits.add_permits(1);
+        let (start_time, result) = (self.runtime.now(), read.await);
+        let latency = self.runtime.now().saturating_sub(start_time);
+        let min_latency = &mut *self.min_payload_latency.lock();
+        *min_latency = latency.min(*min_latency);
+        if latency < 2 * *min_latency + MAX_PAYLOAD_QUEUEING_DELAY {
+            self.payload_permits.add_permits(1);
+        }
         result
     }
 

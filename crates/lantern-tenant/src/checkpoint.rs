@@ -1,16 +1,18 @@
 //! The snapshots that the manifest holds or is about to hold, and the objects that they name.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use bytes::Bytes;
+use futures::future::{BoxFuture, Shared};
 use lantern_api::{PinnedSnapshot, Position};
 use lantern_bucket::Priority;
-use lantern_runtime::AbortOnDrop;
 use lantern_scheduler::Class;
-use lantern_snapshot::{BaseOptions, MarksBase, MergeOutput, Reservation, list_state_objects};
+use lantern_snapshot::{
+    BaseOptions, MarksBase, MergeOutput, PartId, Reservation, list_state_objects,
+};
 
 use crate::{
     TenantContext,
@@ -67,10 +69,12 @@ pub(crate) fn add_ended_pins(
     hashes
 }
 
-/// The builds of the next checkpoint, which started before the present one was published.
-pub(crate) struct OverlappedFlush {
+/// The builds of a later checkpoint, which run without the lock.
+pub(crate) struct PendingFlush {
     pub view: View,
-    pub builds: AbortOnDrop<Result<Vec<MergeOutput>>>,
+    pub builds: Shared<BoxFuture<'static, Result<Vec<MergeOutput>>>>,
+    /// The runs that it merges with the memtable.
+    pub merged_runs: Vec<PartId>,
     pub start_time: Duration,
     pub _reservation: Reservation,
     /// Keeps the orphan collection away from the outputs.
@@ -91,7 +95,8 @@ pub(crate) struct Checkpoint {
     /// The objects that have been written since the last manifest.
     new_objects: Vec<ObjectSet>,
     schedule: MergeSchedule,
-    pub overlapped_flush: Option<OverlappedFlush>,
+    /// Oldest first.
+    pub pending_flushes: VecDeque<PendingFlush>,
     /// Those of `linked_objects` that the history may name. Only the orphan collection, which reads
     /// the history, deletes them.
     retained_keys: BTreeSet<String>,
@@ -119,7 +124,7 @@ impl Checkpoint {
             schedule: MergeSchedule::new(context, &view),
             view,
             marks_base: None,
-            overlapped_flush: None,
+            pending_flushes: VecDeque::new(),
             is_published: true,
             new_objects: Vec::new(),
             retained_keys: BTreeSet::new(),
@@ -246,7 +251,7 @@ impl Checkpoint {
 
     /// Returns those of `listed_keys` that the manifest does not name: first those that something
     /// holds, then the others. The caller has locked the checkpoint. Every object that a checkpoint
-    /// may come to name is held, and a running merge or an overlapped flush holds the key of its first object.
+    /// may come to name is held, and a running merge or a pending flush holds the key of its first object.
     pub fn partition_unlinked_keys(
         &self,
         registry: &ObjectRegistry,

@@ -18,7 +18,7 @@ use lantern_bucket::Priority;
 use lantern_log::TenantLog;
 use lantern_run::Destination;
 use lantern_runtime::Donation;
-use lantern_scheduler::{Class, PriorityGuard, PriorityMutex};
+use lantern_scheduler::{Class, PriorityGuard, PriorityMutex, SharedWork};
 use lantern_snapshot::{MergeOutput, PartId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -41,6 +41,7 @@ use crate::{
     view::View,
 };
 
+pub(crate) use flush::FlushKind;
 pub(crate) use release::ReleaseKind;
 
 struct Progress {
@@ -83,10 +84,12 @@ pub(crate) struct Checkpointer {
     /// When this epoch started, and the age of the incarnation at that time.
     start_time: Duration,
     start_age: Duration,
-    /// Held while a checkpoint is built or the manifest is written. It precedes the replica's locks.
+    /// Held while runs are installed or the manifest is written. It precedes the replica's locks.
     checkpoint: PriorityMutex<Checkpoint>,
-    /// Is set while commits are about to wait for the holder of `checkpoint`.
-    lag_donation: Mutex<Option<Donation>>,
+    /// The builds of the pending flushes.
+    flush_work: SharedWork,
+    /// Is set while commits are about to wait for the holder of `checkpoint`, and for `flush_work`.
+    lag_donation: Mutex<Option<[Donation; 2]>>,
     progress: Mutex<Progress>,
     /// Is notified while commits wait for space in the memtable.
     full_memtable: Notify,
@@ -157,6 +160,7 @@ impl Checkpointer {
             start_time,
             start_age,
             checkpoint,
+            flush_work: SharedWork::default(),
             lag_donation: Mutex::default(),
             progress,
             full_memtable: Notify::new(),
@@ -175,8 +179,10 @@ impl Checkpointer {
     /// Lets the present or the next checkpoint read in the class of commits, because they are refused
     /// unless it finishes soon.
     pub fn donate_commit_class(&self) {
-        let work = self.checkpoint.get_work();
-        self.lag_donation.lock().get_or_insert_with(|| work.donate_class(Class::Commit));
+        let works = [self.checkpoint.get_work(), &self.flush_work];
+        self.lag_donation
+            .lock()
+            .get_or_insert_with(|| works.map(|work| work.donate_class(Class::Commit)));
     }
 
     pub fn get_published_checkpoint(&self) -> (FeedCheckpoint, ObjectSet) {
@@ -230,6 +236,10 @@ impl Checkpointer {
     }
 
     pub fn set_failure(&self, failure: Option<ApiError>) {
+        // No commit of another tenant may wait for a checkpoint that cannot be written.
+        if failure.is_some() {
+            self.scope.get_tail_share().remove_all_records();
+        }
         self.progress.lock().failure = failure;
     }
 
@@ -270,12 +280,11 @@ impl Checkpointer {
         merges: &[MergeOutput],
     ) -> Result<()> {
         let view = view.replace_parts(self.scope.get_objects(), merges)?;
-        let overlapped = checkpoint.overlapped_flush.as_ref().map(|flush| flush.view.clone());
-        let overlapped = overlapped
-            .map(|view| view.replace_parts(self.scope.get_objects(), merges))
-            .transpose()?;
+        let pending_views = (checkpoint.pending_flushes.iter())
+            .map(|flush| flush.view.clone().replace_parts(self.scope.get_objects(), merges))
+            .collect::<Result<Vec<_>>>()?;
         self.replica.install_merges(merges).await?;
-        if let Some((flush, view)) = checkpoint.overlapped_flush.as_mut().zip(overlapped) {
+        for (flush, view) in checkpoint.pending_flushes.iter_mut().zip(pending_views) {
             flush.view = view;
         }
         checkpoint.set_view(view);
@@ -413,6 +422,7 @@ impl Checkpointer {
         progress.objects = objects;
         drop(progress);
         self.head.lock_state().record_checkpoint(position);
+        self.scope.get_tail_share().remove_records(position);
         *self.lag_donation.lock() = None;
     }
 

@@ -20,7 +20,7 @@ use lantern_snapshot::{Part, ShardCache, Snapshot, get_state_encoding};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::{
-    TenantOptions,
+    TailPacer, TenantOptions,
     counters::Counters,
     cursor_registry::CursorRegistry,
     memory::MEMTABLE_MEMORY_FACTOR,
@@ -97,6 +97,7 @@ pub struct TenantContext {
     pub(crate) tail_downloads: watch::Sender<()>,
     /// The replays that [`Self::wait_for_replay_memory`] has admitted within the budget.
     pub(crate) admitted_replay_count: Arc<AtomicU64>,
+    pub(crate) tail_pacer: Arc<TailPacer>,
     pub(crate) shard_router: Arc<OnceLock<Arc<dyn ShardRouter>>>,
     flush_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
     write_version_source: Arc<dyn Fn() -> u8 + Send + Sync>,
@@ -141,11 +142,17 @@ impl TenantContext {
             indexing_permits: Arc::new(Semaphore::new(core_count.div_ceil(4))),
             tail_downloads: watch::Sender::default(),
             admitted_replay_count: Arc::default(),
+            tail_pacer: Arc::default(),
             shard_router: Arc::default(),
             flush_requests,
             write_version_source: Arc::new(|| 0),
             observed_write_version: Arc::default(),
         }
+    }
+
+    /// Returns the limit on the uncovered records of all tenants.
+    pub fn get_tail_pacer(&self) -> &TailPacer {
+        &self.tail_pacer
     }
 
     /// Makes `source` supply [`Self::get_write_version`].

@@ -142,6 +142,7 @@ impl Engine {
     pub fn stop(&self) {
         self.log.abandon();
         self.scope.cancel_tasks();
+        self.scope.get_tail_share().remove_all_records();
     }
 
     /// Runs `change` in a task of its own. Its failure, also by the end of the epoch, is a refusal

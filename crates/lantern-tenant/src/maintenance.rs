@@ -8,10 +8,7 @@ mod indexing;
 mod release;
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -20,13 +17,13 @@ use lantern_bucket::Priority;
 use lantern_log::TenantLog;
 use lantern_run::needs_request_run;
 use lantern_scheduler::{Class, PriorityGuard};
-use lantern_snapshot::{KeyLookups, PartId, ReplayKind};
+use lantern_snapshot::{KeyLookups, PartId, PartStatistics, ReplayKind};
 use parking_lot::Mutex;
 
 use crate::{
     TenantError,
     checkpoint::Checkpoint,
-    checkpointer::Checkpointer,
+    checkpointer::{Checkpointer, FlushKind},
     error::{Result, verify_corruption},
     head::Head,
     job::Job,
@@ -63,8 +60,6 @@ pub(crate) struct Maintenance {
     pending_merges: PendingMerges,
     /// Held during a compaction. It has the position and the end time of the last one.
     last_compaction: tokio::sync::Mutex<(Position, Duration)>,
-    /// The number of preparations of a release that are delaying commits.
-    throttle_count: AtomicUsize,
     /// Replaces `max_memtable_bytes` while one large record keeps the memtable above that. Else 0.
     raised_backlog_limit: Mutex<u64>,
 }
@@ -92,7 +87,6 @@ impl Maintenance {
             merge_gate: Arc::default(),
             pending_merges: PendingMerges::default(),
             last_compaction: Default::default(),
-            throttle_count: AtomicUsize::new(0),
             raised_backlog_limit: Mutex::default(),
         })
     }
@@ -179,14 +173,19 @@ impl Maintenance {
         self.checkpointer.report_full_memtable();
     }
 
+    /// See [`Checkpointer::donate_commit_class`].
+    pub fn donate_commit_class(&self) {
+        self.checkpointer.donate_commit_class();
+    }
+
     async fn write_checkpoint_with_retries(self: Arc<Self>) -> Result<()> {
         self.wait_for_run_count().await;
         // A large record that filled the memtable must be part of this checkpoint.
         self.log.wait_confirmed(self.log.get_last_position()).await?;
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
-            let result = self.advance_checkpoint(true).await;
-            let result = result.map(|checkpoint| checkpoint.overlapped_flush.is_some());
+            let result = self.advance_checkpoint(FlushKind::Background).await;
+            let result = result.map(|checkpoint| !checkpoint.pending_flushes.is_empty());
             match verify_corruption(&self.log, result).await {
                 Ok(true) => {
                     retry_delay = MIN_RETRY_DELAY;
@@ -215,13 +214,13 @@ impl Maintenance {
 
     /// Publishes a checkpoint of every confirmed record, and returns its position.
     pub async fn write_checkpoint(self: &Arc<Self>) -> Result<Position> {
-        Ok(self.advance_checkpoint(false).await?.get_position())
+        Ok(self.advance_checkpoint(FlushKind::Requested).await?.get_position())
     }
 
-    /// Publishes and returns a checkpoint. For `may_overlap`, see [`Checkpointer::flush_with_overlap`].
+    /// Publishes and returns a checkpoint.
     async fn advance_checkpoint(
         self: &Arc<Self>,
-        may_overlap: bool,
+        kind: FlushKind,
     ) -> Result<PriorityGuard<Checkpoint>> {
         let mut step_start_time = self.scope.get_runtime().now();
         let mut finish_step = || {
@@ -229,12 +228,7 @@ impl Maintenance {
                 std::mem::replace(&mut step_start_time, self.scope.get_runtime().now());
             step_start_time.saturating_sub(start_time).as_millis() as u64
         };
-        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-        let wait_ms = finish_step();
-        match may_overlap {
-            true => self.checkpointer.flush_with_overlap(&mut checkpoint).await?,
-            false => self.checkpointer.flush_memtable(&mut checkpoint).await?,
-        }
+        let mut checkpoint = self.checkpointer.flush_unlocked(kind).await?;
         if !checkpoint.is_published() {
             let build_ms = finish_step();
             checkpoint.encode_snapshot(&self.scope).await?;
@@ -243,7 +237,7 @@ impl Maintenance {
             let (tenant, position) = (self.log.get_tenant(), checkpoint.get_position());
             let manifest_ms = finish_step();
             let run_count = checkpoint.get_view().snapshot.get_part_statistics().len();
-            tracing::debug!(%tenant, %position, run_count, wait_ms, build_ms, marks_ms, manifest_ms, "checkpoint");
+            tracing::debug!(%tenant, %position, run_count, build_ms, marks_ms, manifest_ms, "checkpoint");
         }
         self.start_merges(&mut checkpoint);
         Ok(checkpoint)
@@ -258,6 +252,9 @@ impl Maintenance {
             else {
                 return;
             };
+            if self.must_wait_for_link(&parts, &part_ids) {
+                return;
+            }
             let (Ok(gate_guard), Ok(reservation)) = (
                 self.merge_gate.clone().try_read_owned(),
                 checkpoint.get_view().reserve_parts(&part_ids),
@@ -296,6 +293,16 @@ impl Maintenance {
         }
     }
 
+    /// A long merge would take as much of a saturated link as a checkpoint, for which commits would then
+    /// wait. So it is left to a later checkpoint, unless the tenant has many runs.
+    fn must_wait_for_link(&self, parts: &[PartStatistics], part_ids: &[PartId]) -> bool {
+        let inputs = parts.iter().filter(|part| part_ids.contains(&part.id));
+        let byte_count: u64 = inputs.map(|part| part.summary.byte_count).sum();
+        byte_count > self.scope.get_tail_share().get_short_tail_bytes()
+            && parts.len() < self.scope.get_options().max_run_count / 2
+            && self.scope.get_context().store.cache.get_bucket().is_link_saturated()
+    }
+
     /// Merges the reserved runs `part_ids` of a checkpoint's `view`, and installs the result.
     async fn merge_runs(
         self: &Arc<Self>,
@@ -311,10 +318,10 @@ impl Maintenance {
             .write_run(&view, part_ids, key, Priority::Background, max_dead_file_fraction)
             .await?];
         drop(view);
-        self.measure_merge_output(&merges[0]).await;
+        self.checkpointer.measure_merge_output(&merges[0]).await;
         let mut checkpoint = self.checkpointer.lock_checkpoint().await;
         // This reads only the rows that were patched meanwhile.
-        self.measure_merge_output(&merges[0]).await;
+        self.checkpointer.measure_merge_output(&merges[0]).await;
         let view = checkpoint.get_view().clone();
         self.checkpointer.install_merges(&mut checkpoint, view, &merges).await?;
         drop(merges);

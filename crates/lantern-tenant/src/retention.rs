@@ -8,7 +8,7 @@ use tokio::sync::{Mutex, MutexGuard};
 
 use crate::{
     TenantError,
-    checkpointer::Checkpointer,
+    checkpointer::{Checkpointer, FlushKind},
     cursors::Cursors,
     error::Result,
     head::{Head, HeadState},
@@ -250,8 +250,7 @@ impl Retention {
     }
 
     async fn publish_history(&self) -> Result<()> {
-        let mut checkpoint = self.checkpointer.lock_checkpoint().await;
-        self.checkpointer.flush_memtable(&mut checkpoint).await?;
+        let mut checkpoint = self.checkpointer.flush_unlocked(FlushKind::Requested).await?;
         self.checkpointer
             .publish_checkpoint(&mut checkpoint, self.checkpointer.get_unexpired_pins())
             .await

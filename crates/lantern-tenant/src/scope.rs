@@ -19,7 +19,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     TenantContext, TenantError, TenantOptions, error::Result, objects::ObjectRegistry,
-    timestamp_offset::TimestampOffset, word_paths::WordPaths,
+    tail_pacer::TailShare, timestamp_offset::TimestampOffset, word_paths::WordPaths,
 };
 
 /// A tenant's new rows and runs are prepared for searches for this long after its last search.
@@ -34,6 +34,7 @@ pub(crate) struct TenantScope {
     objects: ObjectRegistry,
     cancellation: CancellationToken,
     word_paths: WordPaths,
+    tail_share: Arc<TailShare>,
     timestamp_offset: TimestampOffset,
     last_search_time: Mutex<Option<Duration>>,
 }
@@ -51,6 +52,7 @@ impl TenantScope {
         let guard = cancellation.clone().drop_guard();
         (
             Arc::new(Self {
+                tail_share: TailShare::new(context.tail_pacer.clone()),
                 context,
                 tenant,
                 tenant_key,
@@ -67,6 +69,10 @@ impl TenantScope {
 
     pub fn get_context(&self) -> &TenantContext {
         &self.context
+    }
+
+    pub fn get_tail_share(&self) -> &Arc<TailShare> {
+        &self.tail_share
     }
 
     pub fn get_options(&self) -> &TenantOptions {

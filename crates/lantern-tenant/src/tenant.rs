@@ -18,7 +18,7 @@ use tokio_util::sync::DropGuard;
 
 pub use self::statistics::TenantStatistics;
 use crate::{
-    Recovery,
+    Recovery, TailReservation,
     checkpointer::ReleaseKind,
     engine::Engine,
     error::{Result, verify_corruption},
@@ -98,9 +98,28 @@ impl Tenant {
         self.engine.maintenance.prepare_release_with_throttling().await
     }
 
-    /// Returns how long the caller must wait before it starts a commit.
-    pub fn get_commit_delay(&self) -> Option<Duration> {
-        self.engine.maintenance.get_commit_delay()
+    /// Like [`Self::prepare_release_with_throttling`], but does nothing if the memtable is small.
+    pub async fn shorten_long_tail(&self) -> Result<()> {
+        self.engine.maintenance.shorten_long_tail().await
+    }
+
+    /// Returns the bytes of the records that this node has appended, and that no checkpoint covers.
+    pub fn get_uncovered_bytes(&self) -> u64 {
+        self.engine.scope.get_tail_share().get_uncovered_bytes()
+    }
+
+    /// Returns whether [`Self::reserve_tail_space`] would return at once.
+    pub fn has_tail_space(&self, body_bytes: usize) -> bool {
+        self.engine.scope.get_tail_share().find_shortage(body_bytes as u64).is_none()
+    }
+
+    /// Waits until the tail has space for a commit, or fails with `overloaded`. The caller keeps the
+    /// result until the commit has its record.
+    pub async fn reserve_tail_space(&self, body_bytes: usize) -> Result<TailReservation> {
+        if !self.has_tail_space(body_bytes) {
+            self.engine.sequencer.wait_for_tail_space(body_bytes as u64).await?;
+        }
+        Ok(self.engine.scope.get_tail_share().reserve_bytes(body_bytes as u64, false))
     }
 
     /// Closes admission, checkpoints and gives the tenant up. This epoch is never served again,

@@ -82,15 +82,14 @@ async fn connection_that_is_much_slower_than_later_ones_gets_a_hedge() {
 }
 
 #[lantern_virtual_time::test]
-async fn only_an_upload_that_the_link_limits_counts_as_moving() {
-    let hanging_store = FaultProfile { held_write_probability: 1.0, ..FaultProfile::STANDARD };
-    for (profile, expected) in [(limit_link(100e3), true), (hanging_store, false)] {
-        let (_, bucket) = open_bucket(profile, 1);
-        tokio::select! {
-            biased;
-            () = sleep(Duration::from_secs(3)) => {}
-            () = upload_object(&bucket, 0, 1 << 20, Priority::Blob) => panic!("the upload has ended"),
-        }
-        assert_eq!(bucket.get_log_upload_idle_time() < Duration::from_secs(1), expected);
+async fn only_the_link_and_not_the_store_makes_a_link_slow() {
+    let mut slow_store = limit_link(0.0);
+    (slow_store.write_latency.min_ms, slow_store.write_latency.max_ms) = (1500.0, 1500.0);
+    let (store, bucket) = open_bucket(slow_store, 1);
+    let cases = [(slow_store, false), (limit_link(12.5e6), true), (limit_link(1e9), false)];
+    for (index, (profile, expected)) in cases.into_iter().enumerate() {
+        store.set_profile(profile);
+        upload_object(&bucket, index, 8 << 20, Priority::Checkpoint).await;
+        assert_eq!(bucket.is_link_slow(), expected, "{profile:?}");
     }
 }

@@ -14,6 +14,9 @@ use crate::{
 /// 64 MiB then takes about 512 reads at most, and the largest tenants add nothing to the packs.
 const MIN_SEPARATE_READ_BYTES: Threshold = Threshold::new(128 << 10, 64..=2048);
 
+/// On a link that allows few unpacked bytes, a smaller section is worth a read too: this many fill them.
+const MAX_UNPACKED_READ_COUNT: u64 = 128;
+
 /// Every index repeats the key hashes, so a fragment keeps them only if they are few, or if it has
 /// this many record bytes for each.
 const MAX_UNCONDITIONAL_HASH_COUNT: Threshold = Threshold::new(64, 1..=4);
@@ -75,6 +78,14 @@ impl PackQueue {
         fragments
     }
 
+    /// Returns the bytes of the records from `first_slot` on, which is the end of a pack.
+    pub(crate) fn count_bytes_from(&self, first_slot: Slot) -> u64 {
+        let new_batches = self.batches.range(self.find_new_batches(first_slot).start..);
+        let fragments = self.fragments.iter().chain(new_batches.map(|(batch, _)| batch));
+        let fragments = fragments.filter(|fragment| fragment.slots.end > first_slot);
+        fragments.map(|fragment| fragment.payload_length).sum()
+    }
+
     /// Returns whether some of the batches before `end_slot` have key hashes, and others do not.
     fn has_mixed_batches(&self, end_slot: Slot) -> bool {
         let batches = self.batches.range(..self.find_new_batches(end_slot).end);
@@ -108,6 +119,7 @@ impl PackQueue {
         is_merge_due: bool,
         pack_bytes: u64,
         mean_section_bytes: u64,
+        max_unpacked_bytes: u64,
     ) -> Vec<StoredRecord> {
         // A takeover waits for a fragment without key hashes, so that is kept apart from the others.
         if self.has_mixed_batches(end_slot) {
@@ -121,7 +133,8 @@ impl PackQueue {
         let new = self.join_batches(first_new_index, end_index);
         let new_bytes = new.as_ref().map_or(0, |new| new.payload_length);
         let read_bytes = MIN_SEPARATE_READ_BYTES.get_value() as u64;
-        let min_batch_bytes = mean_section_bytes.clamp(read_bytes, 2 * read_bytes) / 2;
+        let min_section_bytes = read_bytes.min(max_unpacked_bytes / MAX_UNPACKED_READ_COUNT);
+        let min_batch_bytes = mean_section_bytes.clamp(min_section_bytes, 2 * read_bytes) / 2;
         let fills_segments = (new.as_ref()).is_some_and(|new| {
             new_bytes >= min_batch_bytes * (new.slots.end.0 - new.slots.start.0)
         });

@@ -65,6 +65,18 @@ impl Stream {
             }
         });
     }
+
+    /// Returns the bytes of covered records that a successor would read, because their segments have
+    /// uncovered records too, and no pack.
+    pub fn count_covered_unpacked_bytes(&self) -> u64 {
+        let queue = &mut self.get_writer().state.lock().queue;
+        let (first_slot, end_slot) = (queue.first_unpacked_slot, queue.get_next_slot());
+        let uncovered_bytes: u64 = (queue.iterate_uncovered_tenants())
+            .map(|(_, tenant)| tenant.packs.count_bytes_from(first_slot))
+            .sum();
+        let start_slot = queue.get_first_uncovered_slot().max(first_slot);
+        queue.count_record_bytes(start_slot..end_slot).saturating_sub(uncovered_bytes)
+    }
 }
 
 impl StreamWriter {
@@ -108,22 +120,28 @@ impl StreamWriter {
         plan
     }
 
-    /// Returns the end slot of the next pack, once it is confirmed and the link has spare capacity.
+    /// Returns the end slot of the next pack, once it is confirmed, and the link has spare capacity or
+    /// the unpacked segments have become too large.
     async fn wait_until_pack_is_due(&self) -> Slot {
         let store = &self.log.0.store;
         loop {
             let confirmation = self.confirmation.notified();
-            let (end_slot, first_unconfirmed_slot) = {
+            let (end_slot, first_unconfirmed_slot, unpacked_bytes) = {
                 let queue = &self.state.lock().queue;
                 let start_slot = queue.first_unpacked_slot.max(queue.first_needed_slot);
                 (
                     store.round_to_pack(start_slot) + store.pack_slot_count,
                     queue.first_unconfirmed_slot,
+                    queue.count_record_bytes(
+                        start_slot..queue.first_unconfirmed_slot.max(start_slot),
+                    ),
                 )
             };
             if end_slot > first_unconfirmed_slot {
                 confirmation.await;
-            } else if store.bucket.is_upload_congested() {
+            } else if store.bucket.is_upload_congested()
+                && unpacked_bytes <= *self.log.0.max_unpacked_bytes.lock()
+            {
                 sleep(CONGESTION_POLL_INTERVAL).await;
             } else {
                 return end_slot;
@@ -151,6 +169,7 @@ impl StreamWriter {
         let slot_count = self.log.0.store.pack_slot_count;
         let slots = Slot(end_slot.0 - slot_count)..end_slot;
         let mean_section_bytes = self.state.lock().queue.count_record_bytes(slots) / slot_count;
+        let max_unpacked_bytes = *self.log.0.max_unpacked_bytes.lock();
         let (mut entries, mut pack_bytes) = (Vec::new(), 0);
         for (id, queue) in self.state.lock().queue.iterate_uncovered_tenants() {
             let Some(successor) = successors.get(&id) else { continue };
@@ -160,8 +179,13 @@ impl StreamWriter {
             let group = groups.partition_point(|other| *other < successor) as u32;
             let phase = u64::from(group) * phase_count + id % phase_count;
             let is_merge_due = (pack_number + phase).is_multiple_of(merge_interval);
-            let records =
-                queue.packs.plan_fragment(end_slot, is_merge_due, pack_bytes, mean_section_bytes);
+            let records = queue.packs.plan_fragment(
+                end_slot,
+                is_merge_due,
+                pack_bytes,
+                mean_section_bytes,
+                max_unpacked_bytes,
+            );
             let byte_count: u64 = records.iter().map(StoredRecord::get_encoded_length).sum();
             pack_bytes += byte_count;
             let fragments = queue.packs.list_fragments(end_slot);

@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use lantern_api::{ApiError, CommitRequest, TenantOperation, Validate, check_request_id};
 use lantern_scheduler::{Class, MemoryAccount, Reservation};
 use lantern_tenant::{SequencedCommit, Tenant, TenantError};
@@ -44,7 +43,7 @@ impl Executor {
             && self.admission.find_task_size(body_bytes).is_none()
             && expected_incarnation.is_none_or(|value| value == tenant.get_log().get_incarnation())
             && self.context.cluster.holds_lease()
-            && tenant.get_commit_delay().is_none()
+            && tenant.has_tail_space(body_bytes)
             && self.admission.check_log_space(tenant, body_bytes).is_ok();
         if !is_direct {
             return None;
@@ -60,9 +59,7 @@ impl Executor {
         request: &NodeRequest,
     ) -> Result<Bytes, TenantError> {
         let (admission, tenant) = (&self.admission, &open.tenant);
-        if let Some(delay) = tenant.get_commit_delay() {
-            tokio::time::sleep(delay).boxed().await;
-        }
+        let tail_space = tenant.reserve_tail_space(request.body.len()).await?;
         admission.check_log_space(tenant, request.body.len())?;
         let (commit, _reservation) =
             match admission.admit_body(tenant, Class::Commit, &request.body)? {
@@ -75,6 +72,7 @@ impl Executor {
                     self.spawn_request_task(size, sequence).await?
                 }
             };
+        drop(tail_space);
         self.acknowledge_commit(open, commit).await
     }
 

@@ -101,6 +101,8 @@ impl Ownership {
             let ownership = self.clone();
             self.context.runtime.spawn(async move {
                 tokio::time::sleep(spacing * index).await;
+                // A request that arrives during the release waits for its uploads. The release reports an error.
+                let _ = open.tenant.shorten_long_tail().await;
                 if !open.use_tracker.has_recent_request()
                     && let Some(_transition) = ownership.table.begin_closing(&open)
                     && ownership.run_release(&open, open.tenant.release_idle()).await

@@ -4,17 +4,19 @@
 //! patches. So a tail of small patches of scattered rows can read a thousand times its size. Near a
 //! storage quota, and before write version 5, that holds for all written ids.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
-use super::{Ownership, table::OpenTenant};
-
-/// The download follows that of the tail, within the 10 s of refused writes.
-const MAX_KEY_DOWNLOAD_TIME: Duration = Duration::from_secs(2);
+use super::{Ownership, table::OpenTenant, takeover_budget::DownloadBudget};
 
 impl Ownership {
-    pub(super) fn bound_key_downloads(&self, tenants: &[Arc<OpenTenant>]) {
-        let bytes_per_second = self.context.options.min_link_bytes_per_second;
-        let max_bytes = (bytes_per_second * MAX_KEY_DOWNLOAD_TIME.as_secs_f64()) as u64;
+    /// Returns the most that one successor would download for the records that have been applied.
+    pub(super) fn bound_key_downloads(
+        &self,
+        tenants: &[Arc<OpenTenant>],
+        budget: DownloadBudget,
+    ) -> u64 {
+        let max_bytes =
+            budget.get_max_key_bytes(self.context.tenant_context.get_metrics().memtable_bytes);
         let view = self.context.cluster.get_view();
         let mut estimates_by_successor = BTreeMap::<_, Vec<_>>::new();
         for open in tenants {
@@ -25,12 +27,14 @@ impl Ownership {
                 estimates.or_default().push((estimate, open));
             }
         }
+        let mut max_applied_bytes = 0;
         for mut estimates in estimates_by_successor.into_values() {
+            let mut remaining_bytes: u64 =
+                estimates.iter().map(|(estimate, _)| estimate.applied_bytes).sum();
+            max_applied_bytes = remaining_bytes.max(max_applied_bytes);
             if estimates.iter().map(|(estimate, _)| estimate.max_bytes).sum::<u64>() <= max_bytes {
                 continue;
             }
-            let mut remaining_bytes: u64 =
-                estimates.iter().map(|(estimate, _)| estimate.applied_bytes).sum();
             estimates.sort_by_key(|(estimate, _)| Reverse(estimate.applied_bytes));
             for (estimate, open) in estimates {
                 if remaining_bytes > max_bytes {
@@ -42,5 +46,6 @@ impl Ownership {
                 }
             }
         }
+        max_applied_bytes
     }
 }

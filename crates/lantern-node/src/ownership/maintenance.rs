@@ -11,7 +11,7 @@ use lantern_tenant::TenantError;
 
 use super::{
     Ownership, QUERY_RETENTION, active_tenants::ActiveTenants, idle_release::MIN_IDLE_TIME,
-    table::OpenTenant,
+    table::OpenTenant, takeover_budget::DownloadBudget,
 };
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,9 +37,12 @@ impl Ownership {
             let tenants = active_tenants.update_tenants(self.table.take_opened_tenants());
             tenants.iter().for_each(|open| self.remove_deposed_tenant(open));
             self.report_oldest_record();
-            self.bound_tails(&tenants);
+            let budget = DownloadBudget::new(&self.context);
+            let key_bytes = self.bound_key_downloads(&self.table.list_open(), budget);
+            let stream = self.shared_stream.get_current().filter(|_| budget.is_link_slow);
+            let covered_bytes = stream.map_or(0, |stream| stream.count_covered_unpacked_bytes());
+            self.bound_tails(&tenants, budget.get_tail_limits(key_bytes + covered_bytes));
             self.update_memtable_budget();
-            self.bound_key_downloads(&self.table.list_open());
             if self.has_leased_read.swap(false, Relaxed) {
                 last_renewal_tick = tick + LEASE_RENEWAL_TICK_COUNT;
             }

@@ -18,6 +18,7 @@ mod streams;
 mod table;
 mod tail;
 mod takeover;
+mod takeover_budget;
 mod tombstones;
 mod unavailable;
 mod use_state;

@@ -1,11 +1,11 @@
-//! Bounds the tail of the log, and with it the time of a takeover, by requesting checkpoints.
+//! Bounds the tail of the log, and with it the time of a takeover, by requesting checkpoints. On a
+//! slow link, commits also wait for them.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use lantern_log::{Stream, StreamTail, TenantTail};
 
-use super::{Ownership, table::OpenTenant};
-use crate::context::NodeContext;
+use super::{Ownership, table::OpenTenant, takeover_budget::TailLimits};
 
 /// Every successor reads the segments after the newest pack. They are many only in a dedicated
 /// stream, which has no packs, and while the link has no capacity for packs.
@@ -33,10 +33,6 @@ const MIN_DEDICATED_SHARE: f64 = 1.0 / 32.0;
 /// the bucket uploads concurrently would only wait, each with several times its memtable's memory.
 const MAX_CONCURRENT_CHECKPOINT_COUNT: usize = 64;
 
-/// The part of the 10 s of refused writes that is left for downloading the tail. The detection of
-/// a failure takes seconds, key tables follow the tail, and ranges include gaps.
-const MAX_DOWNLOAD_TIME: Duration = Duration::from_secs(3);
-
 /// Returns how many tenants must be checkpointing now. `fills` says how far back the oldest batch
 /// of each is, as a fraction of the bound, oldest first.
 ///
@@ -63,7 +59,7 @@ impl Ownership {
 
     /// Requests the checkpoints that the tail bound and the memory limit need, and tells
     /// admission how much space is left. `tenants` has every tenant with a dedicated tail.
-    pub(super) fn bound_tails(&self, tenants: &[Arc<OpenTenant>]) {
+    pub(super) fn bound_tails(&self, tenants: &[Arc<OpenTenant>], limits: TailLimits) {
         self.bound_dedicated_tails(tenants);
         let stream = self.shared_stream.get_current().filter(|stream| !stream.is_stopped());
         let tail = stream.as_ref().map(Stream::get_tail).unwrap_or_default();
@@ -74,21 +70,26 @@ impl Ownership {
         let free_tail_bytes =
             stream.map_or(u64::MAX, |stream| self.bound_shared_tail(&stream, &tail));
         let memtable_bytes = self.context.tenant_context.get_metrics().memtable_bytes;
-        self.bound_memtables(&tail, memtable_bytes, self.compute_max_uncovered_bytes());
+        let max_bytes = limits.checkpoint_bytes.min(self.context.options.max_tail_bytes);
+        self.bound_memtables(&tail, memtable_bytes, max_bytes);
+        self.pace_commits(tenants, &limits);
         self.bound_run_headers();
         let free_memtable_bytes =
             self.context.memory.get_memtable_limit().saturating_sub(memtable_bytes);
         self.admission.set_free_log_bytes(free_tail_bytes.min(free_memtable_bytes));
     }
 
-    /// Returns what one successor can download in [`MAX_DOWNLOAD_TIME`], at most `max_tail_bytes`.
-    /// One gets the whole tail if that has few tenants, or if it is this node after a restart.
-    /// Its link is assumed to be as fast as this node's.
-    fn compute_max_uncovered_bytes(&self) -> u64 {
-        let NodeContext { options, cache, .. } = &*self.context;
-        let bytes_per_second =
-            cache.get_bucket().estimate_upload_capacity().max(options.min_link_bytes_per_second);
-        options.max_tail_bytes.min((bytes_per_second * MAX_DOWNLOAD_TIME.as_secs_f64()) as u64)
+    /// Makes commits wait for checkpoints if the link is slow, and starts those of large tenants early.
+    fn pace_commits(&self, tenants: &[Arc<OpenTenant>], limits: &TailLimits) {
+        self.context.log.set_max_unpacked_bytes(limits.max_unpacked_bytes);
+        let pacer = self.context.tenant_context.get_tail_pacer();
+        pacer.set_min_limit(limits.min_link_max_bytes);
+        pacer.set_limit(limits.max_bytes, limits.is_link_slow);
+        for open in tenants {
+            if open.tenant.get_uncovered_bytes() > limits.tenant_checkpoint_bytes {
+                open.tenant.request_checkpoint();
+            }
+        }
     }
 
     /// Returns `tail` as a fraction of the bound that it is closest to, for a stream that has

@@ -53,7 +53,7 @@ async fn restore_of_a_long_replay_fails_no_commit() {
 
 /// Restores a tenant that writes at a third of its link's rate. Returns the duration of the restore,
 /// and the number of failed commits.
-pub async fn restore_under_steady_writes(seed: u64) -> (Duration, usize) {
+async fn restore_under_steady_writes(seed: u64) -> (Duration, usize) {
     let fixture = SlowLinkCluster::start_with_seed(1, 3600, seed).await;
     fixture.limit_links(1).await;
     let position = fixture.call_each_tenant(Describe, json!({})).await["position"].take();
@@ -77,9 +77,54 @@ pub async fn restore_under_steady_writes(seed: u64) -> (Duration, usize) {
 }
 
 #[lantern_virtual_time::test]
-async fn restore_under_steady_writes_ends_within_a_minute() {
-    let (duration, failure_count) = restore_under_steady_writes(crate::harness::read_seed()).await;
-    assert!(duration < Duration::from_secs(60), "{duration:?}, {failure_count} failed commits");
+async fn restore_under_steady_writes_fails_no_commit() {
+    for seed in (crate::harness::read_seed()..).take(4) {
+        let (duration, failure_count) = restore_under_steady_writes(seed).await;
+        assert_eq!(failure_count, 0, "seed {seed}: the restore took {duration:?}");
+        assert!(duration < Duration::from_secs(60), "seed {seed}: {duration:?}");
+    }
+}
+
+/// Returns a cluster whose tenant has a tail that takes over 10 s to checkpoint, and that no bound shortens.
+async fn create_long_tail() -> SlowLinkCluster {
+    let mut fixture = SlowLinkCluster::start(1, 3600).await;
+    fixture.cluster.options.min_link_bytes_per_second *= 8.0;
+    fixture.cluster.options.idle_timeout = Duration::from_secs(10);
+    fixture.limit_links(1).await;
+    fixture.cluster.store.set_profile(FaultProfile::STANDARD);
+    fixture.write_tail(4_000_000).await;
+    let link_bytes_per_second = LINK_BYTES_PER_SECOND;
+    fixture
+        .cluster
+        .store
+        .set_profile(FaultProfile { link_bytes_per_second, ..FaultProfile::STANDARD });
+    fixture
+}
+
+#[lantern_virtual_time::test]
+async fn release_of_an_idle_tenant_with_a_long_tail_delays_no_commit() {
+    let fixture = create_long_tail().await;
+    let uploaded_bytes = fixture.cluster.store.get_statistics().bytes_in;
+    while fixture.cluster.store.get_statistics().bytes_in < uploaded_bytes + 1_000_000 {
+        sleep(Duration::from_millis(100)).await;
+    }
+    let start_time = Instant::now();
+    fixture.commit_operations([create_blind_write()]).await;
+    assert!(start_time.elapsed() < Duration::from_secs(3), "{:?}", start_time.elapsed());
+}
+
+#[lantern_virtual_time::test]
+async fn deletion_of_a_tenant_with_a_long_tail_serves_it_during_the_uploads() {
+    let fixture = create_long_tail().await;
+    let describe_tenant = async {
+        sleep(Duration::from_secs(1)).await;
+        let start_time = Instant::now();
+        fixture.call_each_tenant(Describe, json!({})).await;
+        assert!(start_time.elapsed() < Duration::from_secs(3), "{:?}", start_time.elapsed());
+    };
+    let (reply, ()) =
+        tokio::join!(fixture.cluster.call_operation(0, "tenant0", Delete), describe_tenant);
+    assert_eq!(reply.status, 200, "{reply:?}");
 }
 
 /// On the fixture's own link, the uploads of a checkpoint exceed their timeout and are repeated.

@@ -11,16 +11,6 @@ use tokio::time::{Instant, sleep};
 use crate::harness::{TestCluster, create_commit, create_options};
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: a restore under steady writes")]
-async fn restore_under_steady_writes_fails_no_commit() {
-    // A few seeds pass, so one seed could pass by chance after an unrelated change.
-    for seed in (crate::harness::read_seed()..).take(4) {
-        let (duration, count) = crate::handovers::restore_under_steady_writes(seed).await;
-        assert_eq!(count, 0, "known issue: a restore under steady writes, in {duration:?}");
-    }
-}
-
-#[lantern_virtual_time::test]
 async fn only_node_serves_a_small_tenant_while_its_drain_checkpoints_another() {
     let cluster = TestCluster::start(1, create_options(Layout::Dedicated)).await;
     for tenant in ["small", "large"] {

@@ -153,10 +153,9 @@ async fn measure_outage_after_patch_during_checkpoint(checkpoint_seconds: f64) -
 }
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: ")]
 async fn takeover_reads_no_rows_that_were_patched_during_a_long_checkpoint() {
     let outage = measure_outage_after_patch_during_checkpoint(1.0).await;
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
     let outage = measure_outage_after_patch_during_checkpoint(7.0).await;
-    assert!(outage < MAX_OUTAGE, "known issue: the outage was {outage:?}");
+    assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }

@@ -1,6 +1,6 @@
 //! On a slow link, blind writes resume before the tail has been downloaded.
 
-mod known_issues_congestion;
+mod congested_link;
 
 use std::time::Duration;
 

@@ -176,18 +176,20 @@ async fn tail_bound_falls_after_the_link_has_become_slower() {
     assert!(outage < MAX_OUTAGE, "the outage was {outage:?}");
 }
 
+/// The tail takes 10.8 s to download, and a second successor repeats that; see journal/tail-pacing.md.
 #[lantern_virtual_time::test]
 #[should_panic(expected = "known issue: the outage was")]
 async fn takeover_meets_the_bound_right_after_the_link_has_become_slower() {
     let fixture = limit_links_after_fast_uploads().await;
     fixture.cluster.kill_node(0);
     let outage = fixture.measure_outage(create_reading_write()).await;
+    assert!(outage < Duration::from_secs(40), "the outage exceeds three downloads: {outage:?}");
     assert!(outage < MAX_OUTAGE, "known issue: the outage was {outage:?}");
 }
 
 /// The size up to which a cache downloads a run whole is not divided by 25 like the link and the
 /// data, so with its production value a successor would download every run.
-fn shrink_thresholds() -> ShrunkThresholds {
+pub fn shrink_thresholds() -> ShrunkThresholds {
     ShrunkThresholds::new(Shrinking::All)
 }
 

@@ -1,44 +1,98 @@
 //! Writes the memtable as runs.
 //!
 //! A *flush* reserves the memory parts of a view, builds runs from them, and makes that view with those runs
-//! the checkpoint. It ends with uploads and a manifest write, during which it needs no core. In a bulk load
-//! the memtable is full meanwhile, so no commit uses the cores either.
+//! the checkpoint. The builds run in a task of their own, and need no lock. So other manifest writes go on
+//! during their uploads. Meanwhile the [`PendingFlush`] is kept in the [`Checkpoint`], and its view receives
+//! every merge that is installed. Flushes finish in the order in which they started.
 //!
-//! Therefore, once commits wait for space, a flush starts the builds of the next one from the parts that
-//! have arrived since. That [`OverlappedFlush`] gets only the cores that the older builds leave, because a
-//! tenant's tasks run in the order of their age. It is kept in the [`Checkpoint`], and its view receives
-//! every merge that is installed meanwhile. The next flush completes it before it does anything else.
+//! A flush ends with uploads and a manifest write, during which it needs no core. In a bulk load the
+//! memtable is full meanwhile, so no commit uses the cores either. Therefore, once commits wait for space,
+//! a second flush starts from the parts that have arrived since. It gets only the cores that the older
+//! builds leave, because a tenant's tasks run in the order of their age.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures::future::{join_all, try_join_all};
+use futures::{
+    FutureExt,
+    future::{join_all, try_join_all},
+};
+use lantern_api::SettingKey;
 use lantern_bucket::Priority;
 use lantern_runtime::AbortOnDrop;
-use lantern_scheduler::Class;
+use lantern_scheduler::{Class, PriorityGuard};
 use lantern_snapshot::{MergeOutput, PartId, PartKind, PartStatistics};
 
 use super::Checkpointer;
 use crate::{
     build::group_parts,
-    checkpoint::{Checkpoint, OverlappedFlush},
+    checkpoint::{Checkpoint, PendingFlush},
     error::Result,
     object_keys::create_object_key,
     view::View,
 };
 
+/// The reason for a flush.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum FlushKind {
+    /// The memtable is large. It may end before the confirmed position and leave a second flush pending,
+    /// which the caller must finish soon.
+    Background,
+    /// A caller needs a checkpoint of every confirmed record.
+    Requested,
+    /// The same before a release, so it merges runs only if there are many.
+    Release,
+}
+
 impl Checkpointer {
-    /// Advances `checkpoint` to the confirmed position, without publishing it.
-    pub async fn flush_memtable(self: &Arc<Self>, checkpoint: &mut Checkpoint) -> Result<()> {
-        Box::pin(self.finish_overlapped_flush(checkpoint, false)).await?;
-        Box::pin(self.flush_new_parts(checkpoint, false)).await
+    /// Advances the checkpoint to the confirmed position, and returns it without publishing it. The
+    /// checkpoint is unlocked during the builds.
+    pub async fn flush_unlocked(
+        self: &Arc<Self>,
+        kind: FlushKind,
+    ) -> Result<PriorityGuard<Checkpoint>> {
+        let mut checkpoint = self.lock_checkpoint().await;
+        let (start_position, end_position) =
+            (checkpoint.get_position(), self.log.get_confirmed_position());
+        while checkpoint.get_position() < end_position
+            && (kind != FlushKind::Background || checkpoint.get_position() == start_position)
+        {
+            if checkpoint.pending_flushes.is_empty() {
+                Box::pin(self.start_flush(&mut checkpoint, kind)).await?;
+            }
+            let Some(flush) = checkpoint.pending_flushes.front() else { break };
+            let (builds, is_alone) = (flush.builds.clone(), checkpoint.pending_flushes.len() == 1);
+            drop(checkpoint);
+            // The searches of a bulk load need the idle cores (journal/overlapped-checkpoints.md).
+            let may_overlap =
+                kind == FlushKind::Background && is_alone && !self.scope.is_recently_searched();
+            // The start of the next flush waits for the newest record, which must not delay this one. So
+            // it is cancelled when `builds` has finished.
+            tokio::select! {
+                biased;
+                _ = self.flush_work.wait_for(builds) => {}
+                never = Box::pin(self.overlap_next_flush()), if may_overlap => never,
+            }
+            checkpoint = self.lock_checkpoint().await;
+            // Another caller may have finished it meanwhile.
+            if checkpoint.pending_flushes.front().is_some_and(|flush| flush.builds.peek().is_some())
+            {
+                Box::pin(self.finish_oldest_flush(&mut checkpoint)).await?;
+            }
+        }
+        Ok(checkpoint)
     }
 
-    /// Advances `checkpoint` by one flush, which may end before the confirmed position. If it leaves an
-    /// [`OverlappedFlush`] in `checkpoint`, the caller must flush again soon.
-    pub async fn flush_with_overlap(self: &Arc<Self>, checkpoint: &mut Checkpoint) -> Result<()> {
-        match checkpoint.overlapped_flush {
-            Some(_) => Box::pin(self.finish_overlapped_flush(checkpoint, true)).await,
-            None => Box::pin(self.flush_new_parts(checkpoint, true)).await,
+    /// Like [`Self::flush_unlocked`], for a caller that must hold the lock throughout. No flush is pending afterwards.
+    pub async fn flush_memtable(self: &Arc<Self>, checkpoint: &mut Checkpoint) -> Result<()> {
+        let end_position = self.log.get_confirmed_position();
+        loop {
+            if checkpoint.pending_flushes.is_empty() && checkpoint.get_position() < end_position {
+                Box::pin(self.start_flush(checkpoint, FlushKind::Requested)).await?;
+            }
+            if checkpoint.pending_flushes.is_empty() {
+                return Ok(());
+            }
+            Box::pin(self.finish_oldest_flush(checkpoint)).await?;
         }
     }
 
@@ -47,115 +101,138 @@ impl Checkpointer {
         self.full_memtable.notify_waiters();
     }
 
-    async fn flush_new_parts(
+    /// Starts a second flush once a commit waits for space, and never completes.
+    async fn overlap_next_flush(self: &Arc<Self>) {
+        self.full_memtable.notified().await;
+        // The next flush repeats a step that fails here, and reports the error.
+        if self.log.wait_confirmed(self.log.get_last_position()).await.is_ok() {
+            let mut checkpoint = self.lock_checkpoint().await;
+            if checkpoint.pending_flushes.len() == 1 {
+                let _ = Box::pin(self.start_flush(&mut checkpoint, FlushKind::Background)).await;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Starts the builds of the memory parts that no flush has reserved. While one is pending, it does
+    /// nothing if those parts are small. It reserves nothing before its last await, so it can be cancelled.
+    async fn start_flush(
         self: &Arc<Self>,
         checkpoint: &mut Checkpoint,
-        may_overlap: bool,
+        kind: FlushKind,
     ) -> Result<()> {
-        loop {
-            let (memtable_guard, view) = self.replica.lock_memtable().await?;
-            if view.get_position() == checkpoint.get_position() {
-                return Ok(());
-            }
+        let (_memtable_guard, view) = self.replica.lock_memtable().await?;
+        let (parts, options) = (view.snapshot.get_part_statistics(), self.scope.get_options());
+        let is_new = |part: &&PartStatistics| part.kind != PartKind::Stored && !part.is_reserved;
+        let memory_parts = Vec::from_iter(parts.iter().filter(is_new));
+        let is_first = checkpoint.pending_flushes.is_empty();
+        let byte_count: u64 = memory_parts.iter().map(|part| part.summary.byte_count).sum();
+        if view.get_position() == checkpoint.get_position()
+            || (!is_first && byte_count < options.checkpoint_run_bytes)
+        {
+            return Ok(());
+        }
+        let (mut groups, mut merged_runs) = (self.group_memory_parts(memory_parts), Vec::new());
+        if is_first {
             let record_bytes = view.record_bytes - checkpoint.get_view().record_bytes;
             checkpoint.get_schedule().record_checkpoint(record_bytes);
-            let (parts, start_time) =
-                (view.snapshot.get_part_statistics(), self.scope.get_runtime().now());
-            let memory_parts = parts.iter().filter(|part| part.kind != PartKind::Stored);
-            let mut groups = self.group_memory_parts(memory_parts.collect());
-            let mut merged_runs = Vec::new();
             if let [group] = &mut groups[..] {
-                let record_count = self.head.lock_state().get_record_count();
-                merged_runs = checkpoint.get_schedule().select_inline_runs(
-                    &parts,
-                    record_count,
-                    self.scope.get_options().max_inline_merge_bytes,
-                );
+                merged_runs = self.select_merged_runs(checkpoint, &parts, kind);
                 group.extend(&merged_runs);
             }
-            let _reservation = view.reserve_parts(&groups.concat())?;
-            drop(memtable_guard);
-
-            let builds = self.build_runs(checkpoint, &view, groups).0;
-            match self.complete_builds(checkpoint, view, builds, start_time, may_overlap).await {
-                // A corrupt run that only a merge reads must not stop checkpoints.
-                Err(error)
-                    if error.get_unreadable_data_error().is_some() && !merged_runs.is_empty() =>
-                {
-                    self.log.take_barrier().await?;
-                    self.scope.report_failure("Merge", &error);
-                    checkpoint.get_schedule().exclude_parts(merged_runs);
-                }
-                result => return result,
-            }
         }
-    }
-
-    async fn finish_overlapped_flush(
-        self: &Arc<Self>,
-        checkpoint: &mut Checkpoint,
-        may_overlap: bool,
-    ) -> Result<()> {
-        let Some(flush) = checkpoint.overlapped_flush.take() else { return Ok(()) };
-        self.complete_builds(checkpoint, flush.view, flush.builds, flush.start_time, may_overlap)
-            .await
-    }
-
-    /// Awaits `builds` of the memory parts of `view`, and makes `view` with their runs the checkpoint.
-    async fn complete_builds(
-        self: &Arc<Self>,
-        checkpoint: &mut Checkpoint,
-        view: View,
-        builds: impl Future<Output = Result<Vec<MergeOutput>>>,
-        start_time: Duration,
-        may_overlap: bool,
-    ) -> Result<()> {
-        // The searches of a bulk load need the idle cores (journal/overlapped-checkpoints.md).
-        let may_overlap = may_overlap && !self.scope.is_recently_searched();
-        let mut builds = pin!(builds);
-        let start_next_flush = async {
-            self.full_memtable.notified().await;
-            Box::pin(self.start_overlapped_flush(checkpoint)).await
-        };
-        // The next flush waits for the newest record, which must not delay this one. So its start is
-        // cancelled when `builds` has finished.
-        let (merges, next_flush) = tokio::select! {
-            biased;
-            merges = &mut builds => (merges, Ok(None)),
-            next_flush = start_next_flush, if may_overlap => (builds.await, next_flush),
-        };
-        // The next flush repeats the failed step, and reports the error.
-        checkpoint.overlapped_flush = next_flush.unwrap_or_default();
-        let result = async { self.install_merges(checkpoint, view, &merges?).await }.await;
-        if result.is_ok() {
-            self.progress.lock().memtable_start_time = start_time;
-        } else if checkpoint.overlapped_flush.take().is_some() {
-            self.start_orphan_collection();
-        }
-        result
-    }
-
-    /// Starts the builds of the memory parts that the running flush has not reserved, unless they are small.
-    /// It reserves nothing before its last await, so it can be cancelled.
-    async fn start_overlapped_flush(
-        self: &Arc<Self>,
-        checkpoint: &mut Checkpoint,
-    ) -> Result<Option<OverlappedFlush>> {
-        self.log.wait_confirmed(self.log.get_last_position()).await?;
-        let (_memtable_guard, view) = self.replica.lock_memtable().await?;
-        let mut parts = view.snapshot.get_part_statistics();
-        parts.retain(|part| part.kind != PartKind::Stored && !part.is_reserved);
-        let byte_count: u64 = parts.iter().map(|part| part.summary.byte_count).sum();
-        if byte_count < self.scope.get_options().checkpoint_run_bytes {
-            return Ok(None);
-        }
-        let groups = self.group_memory_parts(parts.iter().collect());
         let _reservation = view.reserve_parts(&groups.concat())?;
         let (builds, keys) = self.build_runs(checkpoint, &view, groups);
         let _outputs = self.scope.get_objects().hold_objects(keys);
-        let builds = self.scope.spawn_task(Class::Log, builds).abort_on_drop();
-        let start_time = self.scope.get_runtime().now();
-        Ok(Some(OverlappedFlush { view, builds, start_time, _reservation, _outputs }))
+        let work = self.flush_work.clone();
+        let builds = self.scope.spawn_task(Class::Log, async move {
+            let _worker = work.add_worker();
+            builds.await
+        });
+        checkpoint.pending_flushes.push_back(PendingFlush {
+            view,
+            builds: builds.abort_on_drop().boxed().shared(),
+            merged_runs,
+            start_time: self.scope.get_runtime().now(),
+            _reservation,
+            _outputs,
+        });
+        Ok(())
+    }
+
+    /// Returns the runs among `parts` that a flush merges with the memtable.
+    fn select_merged_runs(
+        &self,
+        checkpoint: &mut Checkpoint,
+        parts: &[PartStatistics],
+        kind: FlushKind,
+    ) -> Vec<PartId> {
+        // The merge would compete with the download of a tail, which commits wait for.
+        if !self.scope.get_context().tail_downloads.is_closed() {
+            return Vec::new();
+        }
+        let max_bytes = (self.scope.get_options().max_inline_merge_bytes)
+            .min(self.scope.get_tail_share().get_max_inline_merge_bytes());
+        let (schedule, record_count) =
+            (checkpoint.get_schedule(), self.head.lock_state().get_record_count());
+        if kind != FlushKind::Release {
+            return schedule.select_inline_runs(parts, record_count, max_bytes);
+        }
+        schedule.defer_merges();
+        let part_ids = schedule.select_inline_runs(parts, record_count, max_bytes);
+        schedule.resume_merges();
+        part_ids
+    }
+
+    /// Awaits the builds of the oldest pending flush, and makes its view with their runs the checkpoint.
+    /// If a run that it would only have merged is corrupt, it drops the flush instead.
+    async fn finish_oldest_flush(self: &Arc<Self>, checkpoint: &mut Checkpoint) -> Result<()> {
+        let flush = &checkpoint.pending_flushes[0];
+        let (builds, view) = (flush.builds.clone(), flush.view.clone());
+        let install = async {
+            let merges = self.flush_work.wait_for(builds).await?;
+            join_all(merges.iter().map(|merge| self.measure_merge_output(merge))).await;
+            self.install_merges(checkpoint, view, &merges).await
+        };
+        let result = install.await;
+        let flush = checkpoint.pending_flushes.pop_front().expect("the lock is held");
+        let Err(error) = result else {
+            self.progress.lock().memtable_start_time = flush.start_time;
+            return Ok(());
+        };
+        // The view of a later flush needs the runs of this one.
+        if checkpoint.pending_flushes.drain(..).count() > 0 {
+            self.start_orphan_collection();
+        }
+        // A corrupt run that only a merge reads must not stop checkpoints.
+        if error.get_unreadable_data_error().is_none() || flush.merged_runs.is_empty() {
+            return Err(error);
+        }
+        self.log.take_barrier().await?;
+        self.scope.report_failure("Merge", &error);
+        checkpoint.get_schedule().exclude_parts(flush.merged_runs);
+        Ok(())
+    }
+
+    /// Measures the rows of the output of `merge` that were patched after its start, so that its
+    /// installation loses no stored size.
+    pub async fn measure_merge_output(&self, merge: &MergeOutput) {
+        let snapshot = self.replica.get_view().snapshot;
+        if snapshot.get_schema().get_setting(SettingKey::LogicalBytes).is_none()
+            || !snapshot.has_stored_field_sizes()
+        {
+            return;
+        }
+        let (replica, merge) = (self.replica.clone(), merge.clone());
+        let measure = async move {
+            let view = replica.apply_confirmed().await?;
+            Ok(view.snapshot.measure_merge_output(&merge).await?)
+        };
+        // The merge is valid without the sizes.
+        if let Err(error) = self.scope.spawn_task(Class::Checkpoint, measure).abort_on_drop().await
+        {
+            self.scope.report_failure("FieldSizes", &error);
+        }
     }
 
     /// Divides `memory_parts` into the inputs of one run each.

@@ -4,9 +4,7 @@
 
 use std::sync::Arc;
 
-use lantern_api::SettingKey;
 use lantern_scheduler::Class;
-use lantern_snapshot::MergeOutput;
 
 use super::Maintenance;
 use crate::error::Result;
@@ -28,26 +26,5 @@ impl Maintenance {
             }
         };
         self.scope.spawn_task(Class::Log, store).await
-    }
-
-    /// Measures the rows of the output of `merge` that were patched after its start, so that its
-    /// installation loses no stored size.
-    pub(super) async fn measure_merge_output(&self, merge: &MergeOutput) {
-        let snapshot = self.replica.get_view().snapshot;
-        if snapshot.get_schema().get_setting(SettingKey::LogicalBytes).is_none()
-            || !snapshot.has_stored_field_sizes()
-        {
-            return;
-        }
-        let (replica, merge) = (self.replica.clone(), merge.clone());
-        let measure = async move {
-            let view = replica.apply_confirmed().await?;
-            Ok(view.snapshot.measure_merge_output(&merge).await?)
-        };
-        // The merge is valid without the sizes.
-        if let Err(error) = self.scope.spawn_task(Class::Checkpoint, measure).abort_on_drop().await
-        {
-            self.scope.report_failure("FieldSizes", &error);
-        }
     }
 }

@@ -45,6 +45,7 @@ impl Sequencer {
             }
         })?;
         let position = self.log.append(record.clone())?;
+        self.scope.get_tail_share().record_append(position, record.len() as u64);
         self.scope.get_timestamp_offset().add_record(self.scope.get_runtime(), position, &record);
         state
             .add_measured_record(record.clone(), size, request_key)

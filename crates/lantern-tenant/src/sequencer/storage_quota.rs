@@ -8,7 +8,6 @@
 use std::{
     cmp::Reverse,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -31,9 +30,6 @@ const MAX_INDEXING_GROWTH_FACTOR: u64 = 3;
 const MEASUREMENT_START_PERCENT: u64 = 90;
 /// It reads the patched rows unless the dead rows alone take the bound below this percentage.
 const MEASUREMENT_END_PERCENT: u64 = 80;
-
-/// A running checkpoint may delay the manifest write for longer. That then follows the append.
-const FIELD_SIZES_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn has_bulk_patch(record: &[u8]) -> bool {
     measure_expanded_record(record) > record.len() as u64
@@ -186,8 +182,7 @@ impl Sequencer {
             if !growth.is_some_and(|growth| growth.exceeds_quota(quota))
                 && self.replica.get_view().snapshot.has_unstored_field_sizes()
             {
-                let store = self.maintenance.store_field_sizes();
-                tokio::time::timeout(FIELD_SIZES_TIMEOUT, store).await.unwrap_or(Ok(()))?;
+                self.maintenance.store_field_sizes().await?;
             }
         }
         Ok(())

@@ -58,7 +58,8 @@ impl Tenant {
             match scope {
                 ErasureScope::Expired if has_retention => {
                     engine.clean_copy().await.map_err(explain_failed_deletion)?;
-                    engine.clean_restores().await
+                    engine.clean_restores().await?;
+                    engine.maintenance.shorten_long_tail().await.map_err(explain_failed_deletion)
                 }
                 ErasureScope::Tenant => engine.checkpointer.separate_inherited_history().await,
                 ErasureScope::Expired | ErasureScope::Name => Ok(()),

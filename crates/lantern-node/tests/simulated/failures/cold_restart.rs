@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::{
     harness::{TestCluster, create_options, sleep_seconds},
-    known_issues_saturation::{MAX_OUTAGE, create_tenants, create_upsert, measure_commit},
+    saturation::{MAX_OUTAGE, create_tenants, create_upsert, measure_commit},
 };
 
 /// Restarts all nodes with empty caches, under 100 blind writes and 100 queries a second. Returns

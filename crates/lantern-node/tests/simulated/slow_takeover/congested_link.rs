@@ -1,11 +1,9 @@
-//! The test of the congested link on more seeds. It is expected to fail.
+//! The test of the congested link on more seeds.
 
 use super::*;
 
-/// The commits have 80 kB/s. Any change of timing alters which seeds fail: about one in 400 on a
-/// link of 100 kB/s, which may be none of these, and about half at 90 kB/s.
+/// The commits have 80 kB/s, without the headers of their requests.
 #[test]
-#[should_panic(expected = "known issue: ")]
 fn congested_link_fails_no_commit_with_any_seed() {
     let mut failures = Vec::new();
     let cases = [(1..=300, 100e3), (301..=330, 90e3)]
@@ -26,10 +24,6 @@ fn congested_link_fails_no_commit_with_any_seed() {
                 }
             }
         });
-        if seed >= 60 && !failures.is_empty() {
-            break;
-        }
     }
-    assert!(failures.len() < 30, "most seeds fail: {failures:?}");
-    assert!(failures.is_empty(), "known issue: {failures:?}");
+    assert!(failures.is_empty(), "{failures:?}");
 }

@@ -1,5 +1,4 @@
-//! Takeovers under a load that saturates the link. The test asserts the bound of 10 s and is expected
-//! to fail, after a control without the trigger has passed.
+//! Takeovers under a load that saturates the link.
 
 use std::time::Duration;
 
@@ -70,10 +69,9 @@ async fn measure_outage_after_load(interval_ms: u32) -> Duration {
 }
 
 #[lantern_virtual_time::test]
-#[should_panic(expected = "known issue: ")]
 async fn takeover_meets_the_bound_after_commits_have_saturated_the_link() {
     let outage = measure_outage_after_load(16).await;
     assert!(outage < MAX_OUTAGE, "{outage:?}");
     let outage = measure_outage_after_load(2).await;
-    assert!(outage < MAX_OUTAGE, "known issue: a commit took {outage:?}");
+    assert!(outage < MAX_OUTAGE, "a commit took {outage:?}");
 }
