@@ -25,6 +25,7 @@ describes the current product. [`bugs/`](bugs) has one entry for each bug, named
 - [What moving bytes costs, and why packs stay at 24 slots](fewer-packs.md)
 - [A restart at the bucket's read limit](restart-at-the-read-limit.md)
 - [A transfer is judged by the bytes that it moves](transfer-progress.md)
+- [Commits wait for checkpoints on a slow link](tail-pacing.md)
 - [Keys that do not answer](keys-that-do-not-answer.md)
 
 ## Commits
