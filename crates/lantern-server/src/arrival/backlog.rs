@@ -69,6 +69,8 @@ struct BacklogState {
     /// The start of the latest interruption, and the monotonic time until which it is the bound.
     interruption: Option<(Timestamp, Duration)>,
     last_outage: Option<Outage>,
+    /// When the first bytes after `last_outage` were read. Their acknowledgement ends the client's backoff.
+    resumption_time: Option<Timestamp>,
     /// Whether `interruption` lasts until the connection is closed.
     is_expired: bool,
     /// A peer's connection never expires, because its messages carry their own deadlines.
@@ -103,6 +105,7 @@ impl SocketBacklog {
             empty_time: connect_time,
             interruption: None,
             last_outage: None,
+            resumption_time: None,
             is_expired: false,
             is_peer: false,
             buffered_bound: None,
@@ -153,7 +156,9 @@ impl SocketBacklog {
         let Some(interval) = time.monotonic_time.checked_sub(previous_time.monotonic_time) else {
             return;
         };
-        let previous_outage = state.last_outage.filter(|_| !state.is_peer);
+        let is_drained = (state.resumption_time)
+            .is_some_and(|time| previous_time.measure_time_since(time) >= DRAIN_DURATION);
+        let previous_outage = state.last_outage.filter(|_| !state.is_peer && !is_drained);
         match Outage::extend(previous_outage, previous_time, time) {
             None => {
                 state.silent_duration += interval;
@@ -163,7 +168,7 @@ impl SocketBacklog {
             }
             Some(_) if state.is_expired => {}
             Some(outage) => {
-                state.last_outage = Some(outage);
+                (state.last_outage, state.resumption_time) = (Some(outage), None);
                 state.record_interruption(outage.start_time, time);
                 if !state.is_peer && outage.get_duration() >= EXPIRY_DURATION {
                     state.is_expired = true;
@@ -182,6 +187,7 @@ impl SocketBacklog {
             state.progress_duration += silent_duration;
         }
         let end_time = state.empty_time;
+        state.resumption_time.get_or_insert(end_time);
         let start_time = std::mem::replace(&mut state.last_input_time, end_time);
         if std::mem::take(&mut state.has_incomplete_input)
             && end_time.measure_time_since(start_time) >= MIN_STALL_DURATION

@@ -114,6 +114,19 @@ fn client_connection_keeps_its_bound_after_a_long_pause_or_consecutive_ones() {
 }
 
 #[test]
+fn bytes_between_two_pauses_separate_their_outages() {
+    for (has_bytes, expected_ms) in [(false, 5000), (true, 22_000)] {
+        let backlog = SocketBacklog::new(create_timestamp(0));
+        record_samples(&backlog, 0..=5000);
+        record_samples(&backlog, 13_000..=14_000);
+        has_bytes.then(|| record_poll(&backlog, true));
+        record_samples(&backlog, 14_000..=22_000);
+        record_samples(&backlog, 23_200..=24_000);
+        assert_eq!(backlog.get_earliest_arrival(), create_timestamp(expected_ms));
+    }
+}
+
+#[test]
 fn only_a_stall_inside_a_frame_interrupts_a_connection() {
     for (is_incomplete, end_ms, expected_ms) in
         [(true, 24_000, 0), (true, 9000, 10_000), (false, 24_000, 25_000)]
