@@ -8,7 +8,7 @@ use lantern_bucket::Connectivity;
 use lantern_node::{Layout, NodeOptions};
 use serde_json::{Value, json};
 
-use crate::harness::{Reply, TestCluster, create_options, get_address, sleep_seconds};
+use crate::harness::{Reply, TestCluster, create_options, get_address, read_seed, sleep_seconds};
 
 const TENANT: &str = "hot";
 /// A node executes 100 queries a second and admits about 25 at a time, so these clients need three nodes.
@@ -26,6 +26,8 @@ struct HotTenant {
 struct LoadResult {
     query_count: usize,
     refusal_count: usize,
+    /// The part of `refusal_count` with the gate `cpu`.
+    cpu_refusal_count: usize,
     max_query_latency: Duration,
     max_commit_latency: Duration,
 }
@@ -36,9 +38,13 @@ impl HotTenant {
         Self::start_with_options(node_count, create_options(Layout::Shared)).await
     }
 
-    async fn start_with_options(node_count: usize, mut options: NodeOptions) -> Self {
+    async fn start_with_options(node_count: usize, options: NodeOptions) -> Self {
+        Self::start_with_seed(node_count, options, read_seed()).await
+    }
+
+    async fn start_with_seed(node_count: usize, mut options: NodeOptions, seed: u64) -> Self {
         options.tenant.checkpoint_bytes = 4 << 10;
-        let cluster = TestCluster::start(node_count, options).await;
+        let cluster = TestCluster::start_with_seed(node_count, options, seed).await;
         (0..node_count).for_each(|index| cluster.get_node(index).process.set_poll_time(POLL_TIME));
         let owner = cluster.create_tenant(0, TENANT).await;
         let tenant = Self { cluster, owner, acknowledged_position: Cell::new(0) };
@@ -84,7 +90,7 @@ impl HotTenant {
             assert_eq!(reply.body["position"], position, "{reply:?}");
             self.acknowledged_position.set(position);
         };
-        let refusal_count = Cell::new(0);
+        let (refusal_count, cpu_refusal_count) = (Cell::new(0), Cell::new(0));
         let send_query = async || {
             let min_position = self.acknowledged_position.get();
             let request = json!({"queries": [{"type": "count"}], "min_position": 0});
@@ -95,6 +101,8 @@ impl HotTenant {
             let Reply { status, body, .. } = reply.unwrap();
             if status == 429 {
                 refusal_count.update(|count| count + 1);
+                cpu_refusal_count
+                    .update(|count| count + usize::from(body["error"]["gate"] == "cpu"));
                 return tokio::time::sleep(Duration::from_millis(200)).await;
             }
             assert_eq!(status, 200, "{body}");
@@ -111,6 +119,7 @@ impl HotTenant {
         LoadResult {
             query_count: queries.iter().map(Vec::len).sum::<usize>() - refusal_count.get(),
             refusal_count: refusal_count.get(),
+            cpu_refusal_count: cpu_refusal_count.get(),
             max_query_latency: queries.into_iter().flatten().max().unwrap(),
             max_commit_latency: commits.into_iter().max().unwrap(),
         }
@@ -213,10 +222,10 @@ async fn reader_that_is_partitioned_from_the_bucket_fails_no_request() {
     .await;
 }
 
-#[lantern_virtual_time::test]
-async fn draining_reader_answers_queries_until_it_has_moved_its_tenants() {
-    let tenant = HotTenant::start(4).await;
-    let (cluster, reader) = (&tenant.cluster, (tenant.owner + 1) % 4);
+/// Drains one reader under load, and checks that it answers queries meanwhile.
+async fn run_reader_drain(node_count: usize, seed: u64) -> LoadResult {
+    let tenant = HotTenant::start_with_seed(node_count, create_options(Layout::Shared), seed).await;
+    let (cluster, reader) = (&tenant.cluster, (tenant.owner + 1) % node_count);
     // The drain has to checkpoint and move about a quarter of these.
     let create_tenant = async |index| {
         let name = format!("small{index}");
@@ -240,8 +249,33 @@ async fn draining_reader_answers_queries_until_it_has_moved_its_tenants() {
     let (result, query_count) = tokio::join!(tenant.run_load(15), drain_reader);
     println!("{result:?}, {query_count} queries during the drain");
     assert!(query_count > 0);
-    assert_eq!(result.refusal_count, 0);
     assert_eq!(cluster.sum_metric(|metrics| metrics.takeovers_total), 0);
+    result
+}
+
+#[lantern_virtual_time::test]
+async fn draining_reader_answers_queries_until_it_has_moved_its_tenants() {
+    assert_eq!(run_reader_drain(4, read_seed()).await.refusal_count, 0);
+}
+
+/// A quarter of all seeds have refusals, and any change of timing alters which, so the test stops at the
+/// first such seed. Its control is that seed with a fifth node, which leaves spare CPU time.
+#[test]
+#[should_panic(expected = "known issue: the gate cpu refused")]
+fn drain_beside_nodes_at_their_cpu_limit_refuses_no_query_with_any_seed() {
+    const MAX_KNOWN_REFUSAL_COUNT: usize = 20;
+    for seed in 1..=40 {
+        let run_drain = |node_count| {
+            lantern_virtual_time::run_with_seed(seed, run_reader_drain(node_count, seed))
+        };
+        let LoadResult { refusal_count, cpu_refusal_count, .. } = run_drain(4);
+        if refusal_count > 0 {
+            assert_eq!(run_drain(5).refusal_count, 0, "five nodes, seed {seed}");
+            assert_eq!(cpu_refusal_count, refusal_count, "seed {seed}");
+            assert!(refusal_count <= MAX_KNOWN_REFUSAL_COUNT, "{refusal_count}, seed {seed}");
+            panic!("known issue: the gate cpu refused {refusal_count} queries with seed {seed}");
+        }
+    }
 }
 
 #[lantern_virtual_time::test]
