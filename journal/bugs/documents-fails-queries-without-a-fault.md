@@ -15,3 +15,8 @@ The bulk-loaded tenant gets 5% of the queries, but the other tenants had 86 to 9
 whatever their query rates. So the large tenant evicts the payload of its neighbours.
 
 **Not fixed.** Payload should get space by its queries for each byte across those classes. A cache home does not know its tenant's query rate, so the plan would have to carry it. I did not try that.
+
+**Test.** `tenant_that_exceeds_all_caches_evicts_no_rows_of_busier_neighbours` is expected to fail. Two simulated nodes have caches of 24 MiB, and the bucket allows 100 reads a second. Four tenants of 4 MB get 30 queries a second each, and a large one gets one.
+If that has 8 MB, no query of the neighbours fails. If it has 60 MB, `bucket_reads` refuses 1,655 to 1,714 of their 2,400 queries, over eight seeds. Any other failure of theirs fails the test.
+
+My first version had no disk cache, and refused no query. The neighbours' rows stayed in memory there, so the test needs a disk cache and a memory cache that is too small for them.

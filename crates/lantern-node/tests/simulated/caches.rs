@@ -2,6 +2,7 @@
 
 mod absent_hosts;
 mod homes;
+mod known_issues_neighbours;
 mod shards;
 mod standbys;
 
