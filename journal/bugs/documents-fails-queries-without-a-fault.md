@@ -20,3 +20,6 @@ whatever their query rates. So the large tenant evicts the payload of its neighb
 If that has 8 MB, no query of the neighbours fails. If it has 60 MB, `bucket_reads` refuses 1,655 to 1,714 of their 2,400 queries, over eight seeds. Any other failure of theirs fails the test.
 
 My first version had no disk cache, and refused no query. The neighbours' rows stayed in memory there, so the test needs a disk cache and a memory cache that is too small for them.
+
+With `OwnedPayload` ahead of `SharedPayload` in `CacheUse`, the neighbours have no failure in that test, which confirms the cause. I did not keep that order. By reading, it only reverses the bug,
+since rarely queried small tenants would then evict the payload of a busy large one.
