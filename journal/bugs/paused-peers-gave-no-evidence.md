@@ -12,7 +12,7 @@
 | **Name the stream in the manifest, and store a loss record** | Chosen. The takeover is unchanged, and deleting the record gives the operator the tenant with its later commits |
 
 **Fix.** A process remembers for a day which tenants it has recovered up to which slot, and compares that with the reports four times a second. Members send the report of a stream without a writer once to each peer,
-where only new processes got it, and keep it after the stream's collection. `backup` and `verify` report such a tenant too.
+where only new processes got it, and keep it after the stream's collection. `backup` and `verify` report such a tenant too, since [a second fix](backup-ignored-the-loss-record-of-a-released-tenant.md) also a released one.
 
 **Tests.** `restarted_owner_learns_of_lost_segments_although_its_peers_are_paused` was an expected failure, and now has pauses of 3, 30 and 600 s. `late_evidence_of_a_loss_lasts_until_its_record_is_deleted` checks the 10 s, a restart of all nodes and the repair.
 The model has no step for this. It adds no way to open a tenant or to delete an object, and its manifest write deposes the owner like a claim.

@@ -8,14 +8,16 @@
 //! Putting the segments back cannot repair such a tenant, because its positions may have been used
 //! again. An operator who accepts the loss deletes the loss record, and the next open clears the manifest.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
-use lantern_api::{Epoch, TenantName};
+use lantern_api::TenantName;
 use lantern_bucket::{Bucket, Priority};
 
-use crate::{
-    Log, LogError, Manifest, ManifestState, NodeIdentity, Slot, StreamId, store::ManifestWrite,
-};
+use crate::{Log, LogError, Manifest, NodeIdentity, Slot, StreamId, store::ManifestWrite};
 
 /// How long a process remembers the tenants that it has recovered from a stream.
 const RECOVERY_RETENTION: Duration = Duration::from_hours(24);
@@ -26,13 +28,13 @@ pub(crate) type Recoveries = BTreeMap<(StreamId, Slot), RecoveredTenants>;
 #[derive(Default)]
 pub(crate) struct RecoveredTenants {
     expiry_time: Duration,
-    incarnations: BTreeMap<TenantName, Epoch>,
+    /// An undelete starts a new incarnation, so a name stands for its tombstone and later tenants too.
+    names: BTreeSet<TenantName>,
 }
 
 /// A tenant that was opened although `slots` of its earlier stream were lost.
 pub struct LateLoss {
     pub tenant: TenantName,
-    incarnation: Epoch,
     stream: StreamId,
     slots: Range<Slot>,
 }
@@ -59,7 +61,17 @@ impl Log {
         let mut recoveries = self.0.recoveries.lock();
         let tenants = recoveries.entry((stream, end)).or_default();
         tenants.expiry_time = self.0.runtime.now() + RECOVERY_RETENTION;
-        tenants.incarnations.insert(manifest.tenant.clone(), manifest.incarnation);
+        tenants.names.insert(manifest.tenant.clone());
+    }
+
+    /// Makes late evidence about the recoveries of `source` also apply to its copy `target`. If that
+    /// evidence changes the tombstone that reserves `target`, the copy's creation fails.
+    pub fn record_recovered_copy(&self, source: &TenantName, target: &TenantName) {
+        for tenants in self.0.recoveries.lock().values_mut() {
+            if tenants.names.contains(source) {
+                tenants.names.insert(target.clone());
+            }
+        }
     }
 
     /// Returns the recovered tenants whose stream is now known to have been longer. It makes no request.
@@ -70,9 +82,8 @@ impl Log {
         for (&(stream, end), tenants) in recoveries.iter() {
             let slots = end..self.0.tails.get_stream(stream).get_known_min_end();
             if !slots.is_empty() {
-                losses.extend(tenants.incarnations.iter().map(|(tenant, &incarnation)| LateLoss {
+                losses.extend(tenants.names.iter().map(|tenant| LateLoss {
                     tenant: tenant.clone(),
-                    incarnation,
                     stream,
                     slots: slots.clone(),
                 }));
@@ -82,10 +93,10 @@ impl Log {
     }
 
     /// Makes every later open of the tenant of `loss` fail. Returns its owner, which serves it until it
-    /// next reads or writes the manifest. After a success, [`Self::list_late_losses`] omits `loss`.
+    /// next reads or writes the manifest. A tombstone gets the mark too, for an undelete or a copy.
     #[lantern_runtime::boxed_future]
     pub async fn store_late_loss(&self, loss: &LateLoss) -> Result<Option<NodeIdentity>, LogError> {
-        let LateLoss { tenant, incarnation, stream, slots } = loss;
+        let LateLoss { tenant, stream, slots } = loss;
         let store = &self.0.store;
         let text =
             format!("stream {stream} has lost slots {} to {}", slots.start.0, slots.end.0 - 1);
@@ -98,11 +109,9 @@ impl Log {
             Err(LogError::Corruption { .. }) => None,
             result => result?,
         };
-        while let Some(manifest) = current.as_ref().filter(|manifest| {
-            manifest.incarnation == *incarnation
-                && manifest.state != ManifestState::Deleted
-                && manifest.truncated_stream.is_none()
-        }) {
+        while let Some(manifest) =
+            current.as_ref().filter(|manifest| manifest.truncated_stream.is_none())
+        {
             let next = Manifest { truncated_stream: Some(*stream), ..manifest.manifest.clone() };
             match store.write_manifest(Some(manifest), next, Priority::Log).await? {
                 ManifestWrite::Won(written) => {
@@ -112,9 +121,13 @@ impl Log {
                 ManifestWrite::Superseded(foreign) => current = Some(foreign),
             }
         }
-        if let Some(tenants) = self.0.recoveries.lock().get_mut(&(*stream, slots.start)) {
-            tenants.incarnations.remove(tenant);
-        }
         Ok(current.and_then(|stored| stored.manifest.owner))
+    }
+
+    /// Makes [`Self::list_late_losses`] omit `loss`, which must have been stored.
+    pub fn remove_late_loss(&self, loss: &LateLoss) {
+        if let Some(tenants) = self.0.recoveries.lock().get_mut(&(loss.stream, loss.slots.start)) {
+            tenants.names.remove(&loss.tenant);
+        }
     }
 }

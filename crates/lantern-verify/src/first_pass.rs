@@ -117,7 +117,7 @@ async fn check_released_tenant(
     memory: &Semaphore,
 ) -> Result<Option<FinishedName>, BucketError> {
     let Some(Ok(manifest)) = read_manifest(bucket, tenant).await? else { return Ok(None) };
-    if backup_versions.is_reverted(&manifest) {
+    if backup_versions.is_reverted(&manifest) || manifest.truncated_stream.is_some() {
         return Ok(None);
     }
     if manifest.state != ManifestState::Released {

@@ -19,8 +19,8 @@ use lantern_api::{Position, TenantName};
 use lantern_bucket::SCAN_CONCURRENCY;
 use lantern_history::backup::{encode_backup_state, rename_checkpoint_objects};
 use lantern_log::{
-    Manifest, ManifestState, REVERTED_MANIFEST_PROBLEM, StoredManifest, get_manifest_key,
-    has_tenant_objects, is_reverted_manifest,
+    Manifest, ManifestState, REVERTED_MANIFEST_PROBLEM, StoredManifest, check_loss_record,
+    get_manifest_key, has_tenant_objects, is_reverted_manifest,
 };
 use lantern_tenant::ErasureScope;
 
@@ -189,6 +189,10 @@ impl Backup<'_> {
                 !is_reverted_manifest(&self.source.bucket, &manifest, PRIORITY).await?,
                 "object {key} of the source is damaged: {REVERTED_MANIFEST_PROBLEM}"
             );
+            // The backup copies no rows of a deleted tenant.
+            if manifest.state != ManifestState::Deleted {
+                check_loss_record(&self.source.bucket, &manifest).await?;
+            }
             return Ok(Manifest::clone(&manifest));
         }
         ensure!(

@@ -12,8 +12,9 @@ use std::{num::NonZeroU64, pin::pin, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::FutureExt;
 use lantern_api::{
-    ApiError, ClockSample, DEFAULT_TIMEOUT_MS, ErrorCode, Outcome, PinRequest, Position,
-    PositionResponse, QueryRequest, ResolveRequest, Schema, TenantOperation, check_request_id,
+    ApiError, ClockSample, CopyRequest, DEFAULT_TIMEOUT_MS, ErrorCode, Outcome, PinRequest,
+    Position, PositionResponse, QueryRequest, ResolveRequest, Schema, TenantOperation,
+    check_request_id,
 };
 use lantern_runtime::{AbortOnDrop, Timestamp};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
@@ -273,7 +274,8 @@ impl Executor {
                 Ok(Bytes::new())
             }
             TenantOperation::RecordCopy => {
-                let (copy, _reservation) = self.admission.parse_body(request)?;
+                let (copy, _reservation) = self.admission.parse_body::<CopyRequest>(request)?;
+                self.context.log.record_recovered_copy(&open.name, &copy.target);
                 encode_response(&PositionResponse { position: tenant.record_copy(&copy).await? })
             }
             TenantOperation::GetRequest { request_id } => {

@@ -42,7 +42,11 @@ impl Ownership {
                 let _ = timeout(self.context.options.hold_timeout, call).await;
             }
             Ok(None) => {}
-            Err(error) => tracing::warn!(%tenant, %error, "cannot record a loss in the manifest"),
+            Err(error) => {
+                return tracing::warn!(%tenant, %error, "cannot record a loss in the manifest");
+            }
         }
+        // Until it has stopped, the tenant can still be copied.
+        self.context.log.remove_late_loss(&loss);
     }
 }

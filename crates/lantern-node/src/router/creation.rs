@@ -10,7 +10,7 @@ use lantern_api::{
     TenantOperation,
 };
 use lantern_history::{encode_copied_state, run_with_reminders};
-use lantern_log::{Manifest, ManifestState, StoredManifest};
+use lantern_log::{Manifest, ManifestState, StoredManifest, check_loss_record};
 use lantern_scheduler::{Class, MemoryAccount, TaskSize, TenantKey, WorkContext};
 use lantern_tenant::{CopySource, RestorePlan, TenantError, has_history};
 
@@ -43,6 +43,9 @@ impl Router {
             }
             (TenantOperation::Restore, Some(tombstone)) => {
                 let (restore, _reservation) = self.admission.parse_body(request)?;
+                if context.describe_deleted_tenant(&tombstone).is_some() {
+                    check_loss_record(self.context.cache.get_bucket(), &tombstone).await?;
+                }
                 let build =
                     async move { context.encode_undeleted_state(&tombstone, restore).await };
                 match self.run_build(&request.tenant, build).await? {
@@ -160,6 +163,7 @@ impl Router {
     ) -> Result<Creation, TenantError> {
         let (log, context) = (&self.context.log, self.context.tenant_context.clone());
         let manifest = source.manifest.clone();
+        check_loss_record(self.context.cache.get_bucket(), &manifest).await?;
         let target = &copy.target.clone();
         let tombstone = match tombstone {
             Some(tombstone) => tombstone,

@@ -25,6 +25,7 @@ impl Router {
                 request.conditions.incarnation.unwrap_or(manifest.incarnation);
             if manifest.state != ManifestState::Released
                 || manifest.incarnation != expected_incarnation
+                || manifest.truncated_stream.is_some()
             {
                 return None;
             }

@@ -46,7 +46,7 @@ async fn loss_of_a_segment_that_was_acknowledged_just_before_a_crash_is_found() 
 }
 
 /// Kills `owner`, and deletes its three newest segments.
-fn lose_newest_segments(cluster: &TestCluster, owner: usize) {
+pub(crate) fn lose_newest_segments(cluster: &TestCluster, owner: usize) {
     cluster.kill_node(owner);
     let mut keys = cluster.store.inspect_keys("streams/");
     keys.sort_by_key(|key| parse_slot_key(key));

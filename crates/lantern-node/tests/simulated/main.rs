@@ -13,6 +13,7 @@ mod held_requests;
 mod history;
 mod known_issues_routing;
 mod known_issues_takeover;
+mod late_losses;
 mod late_requests;
 mod late_segments;
 mod long_commits;

@@ -18,7 +18,7 @@ pub(crate) async fn verify_tenants(cluster: &TestCluster, names: &[&str]) -> Rep
 }
 
 /// Returns the number of tenants in a new backup, or the error.
-pub(super) async fn back_up_tenants(cluster: &TestCluster) -> Result<usize, String> {
+pub(crate) async fn back_up_tenants(cluster: &TestCluster) -> Result<usize, String> {
     let [source, target] = [&cluster.store, &MemoryBucket::default()]
         .map(|store| Database::new(store.open_bucket(&cluster.runtime), &cluster.runtime));
     let (options, progress) = (BackupOptions::default(), ProgressBar::hidden());

@@ -1,0 +1,163 @@
+//! Late evidence of lost segments reaches a tenant that was released, deleted or copied before it arrived.
+
+use std::time::Duration;
+
+use lantern_api::{
+    RequestConditions,
+    TenantOperation::{self, *},
+};
+use lantern_node::Layout;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::*,
+    tenants::lost_manifests::{back_up_tenants, verify_tenants},
+};
+
+const TENANT: &str = "library";
+const TARGET: &str = "target";
+
+/// A cluster whose only running node has recovered [`TENANT`] without its last commits.
+struct LossScenario {
+    cluster: TestCluster,
+    owner: usize,
+}
+
+impl LossScenario {
+    /// Deletes the three newest segments, and restarts their writer while its peers are paused.
+    async fn start_cluster() -> Self {
+        let mut options = create_options(Layout::Shared);
+        options.tenant.default_retention = Duration::from_hours(1);
+        let cluster = TestCluster::start(3, options).await;
+        let owner = cluster.create_tenant(0, TENANT).await;
+        for index in 0..10 {
+            assert_eq!(cluster.commit_row(owner, TENANT, &format!("row{index}")).await.status, 200);
+        }
+        tokio::time::sleep(Duration::from_millis(400)).await;
+        crate::lost_segments::lose_newest_segments(&cluster, owner);
+        (1..3).for_each(|offset| cluster.get_node((owner + offset) % 3).process.pause());
+        cluster.start_nodes([owner]).await;
+        let scenario = Self { cluster, owner };
+        let position =
+            scenario.call_operation(TENANT, Describe, json!({})).await["position"].take();
+        assert!(position.as_u64().unwrap() < 10, "{position}");
+        scenario
+    }
+
+    /// Resumes the peers, and returns the key of the loss record.
+    async fn deliver_evidence(&self) -> String {
+        (1..3).for_each(|offset| self.cluster.get_node((self.owner + offset) % 3).process.resume());
+        sleep_seconds(3).await;
+        self.cluster.store.inspect_keys("losses/").pop().expect("no loss record was stored")
+    }
+
+    async fn send_request(&self, tenant: &str, operation: TenantOperation, body: Value) -> Value {
+        let conditions = RequestConditions { is_operator: true, ..Default::default() };
+        let reply =
+            self.cluster.send_conditional_request(self.owner, tenant, operation, &body, conditions);
+        reply.await.unwrap().body
+    }
+
+    async fn call_operation(&self, tenant: &str, operation: TenantOperation, body: Value) -> Value {
+        let reply = self.send_request(tenant, operation.clone(), body).await;
+        assert!(reply["error"].is_null(), "{operation:?}: {reply}");
+        reply
+    }
+
+    /// Copies the state of [`TENANT`] at position 5 to [`TARGET`], and returns the error code.
+    async fn copy_tenant(&self) -> Value {
+        let body = json!({"request_id": "copy", "target": TARGET, "position": 5});
+        let operation = CopyFrom { source: TENANT.parse().unwrap() };
+        self.send_request(TARGET, operation, body).await["error"]["code"].take()
+    }
+
+    async fn get_error_code(&self, tenant: &str, operation: TenantOperation) -> Value {
+        self.send_request(tenant, operation, json!({})).await["error"]["code"].take()
+    }
+
+    /// Deletes the loss record `key`, and waits until the nodes have forgotten its error.
+    async fn accept_loss(&self, key: &str) {
+        self.cluster.store.overwrite_object(key, None);
+        sleep_seconds(60).await;
+    }
+}
+
+#[lantern_virtual_time::test]
+async fn backup_and_verify_report_the_loss_record_of_a_released_tenant() {
+    let scenario = LossScenario::start_cluster().await;
+    // A restore releases its tenant.
+    scenario.call_operation(TENANT, Restore, json!({"request_id": "undo", "position": 5})).await;
+    let key = scenario.deliver_evidence().await;
+    let is_reported =
+        verify_tenants(&scenario.cluster, &[]).await.damaged_objects.contains_key(&key);
+    let is_refused =
+        back_up_tenants(&scenario.cluster).await.is_err_and(|text| text.contains(&key));
+    let usage_code = scenario.get_error_code(TENANT, GetUsage).await;
+    assert_eq!((is_reported, is_refused, usage_code), (true, true, "corruption".into()));
+
+    scenario.accept_loss(&key).await;
+    assert!(verify_tenants(&scenario.cluster, &[]).await.damaged_objects.is_empty());
+    assert_eq!(back_up_tenants(&scenario.cluster).await, Ok(1));
+}
+
+#[lantern_virtual_time::test]
+async fn late_evidence_reaches_a_deleted_tenant() {
+    let scenario = LossScenario::start_cluster().await;
+    scenario.call_operation(TENANT, Delete, json!({})).await;
+    let key = scenario.deliver_evidence().await;
+    let undelete = json!({"request_id": "undelete"});
+    assert_eq!(scenario.copy_tenant().await, "corruption");
+    let reply = scenario.send_request(TENANT, Restore, undelete.clone()).await;
+    assert_eq!(reply["error"]["code"], "corruption", "{reply}");
+    assert!(verify_tenants(&scenario.cluster, &[]).await.damaged_objects.contains_key(&key));
+
+    scenario.accept_loss(&key).await;
+    scenario.call_operation(TENANT, Restore, undelete).await;
+    scenario.call_operation(TENANT, Describe, json!({})).await;
+}
+
+#[lantern_virtual_time::test]
+async fn loss_record_of_a_purged_tenant_leaves_its_name_usable() {
+    let scenario = LossScenario::start_cluster().await;
+    scenario.call_operation(TENANT, Delete, json!({"purge": true})).await;
+    scenario.deliver_evidence().await;
+    for names in [&[][..], &[TENANT]] {
+        let report = verify_tenants(&scenario.cluster, names).await;
+        assert!(!report.damaged_objects.keys().any(|key| key.starts_with("losses/")), "{report:?}");
+    }
+    back_up_tenants(&scenario.cluster).await.unwrap();
+    scenario.cluster.create_tenant(scenario.owner, TENANT).await;
+    assert_eq!(scenario.cluster.commit_row(scenario.owner, TENANT, "new").await.status, 200);
+}
+
+#[lantern_virtual_time::test]
+async fn late_evidence_reaches_an_undeleted_tenant() {
+    let scenario = LossScenario::start_cluster().await;
+    scenario.call_operation(TENANT, Delete, json!({})).await;
+    scenario.call_operation(TENANT, Restore, json!({"request_id": "undelete"})).await;
+    scenario.deliver_evidence().await;
+    assert_eq!(scenario.get_error_code(TENANT, Describe).await, "corruption");
+}
+
+#[lantern_virtual_time::test]
+async fn late_evidence_reaches_a_copy() {
+    let scenario = LossScenario::start_cluster().await;
+    assert!(scenario.copy_tenant().await.is_null());
+    let key = scenario.deliver_evidence().await;
+    assert_eq!(scenario.get_error_code(TARGET, Describe).await, "corruption");
+
+    scenario.accept_loss(&key).await;
+    scenario.call_operation(TARGET, Describe, json!({})).await;
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: the recovering process has not seen the copy")]
+async fn late_evidence_reaches_a_copy_of_a_tenant_that_its_recovering_process_no_longer_owns() {
+    let scenario = LossScenario::start_cluster().await;
+    scenario.call_operation(TENANT, Delete, json!({})).await;
+    assert!(scenario.copy_tenant().await.is_null());
+    scenario.deliver_evidence().await;
+    let code = scenario.get_error_code(TARGET, Describe).await;
+    assert!(code.is_null() || code == "corruption", "{code}");
+    assert_eq!(code, "corruption", "known issue: the recovering process has not seen the copy");
+}
