@@ -140,24 +140,37 @@ impl Log {
         let mut seals = listing.seals.iter().copied();
         let false_end = damaged_slot.and_then(|slot| seals.find(|seal| *seal >= slot));
         let end = slots.end.min(false_end.unwrap_or(slots.end));
-        let segments =
-            listing.segments.into_iter().filter(|slot| (slots.start..end).contains(slot));
+        // Late uploads also land below the trim and after the end, where no sweep deletes them yet.
+        let has_true_end = end == slots.end
+            && match self.check_objects_after_end(id, end, &listing, true).await {
+                Err(LogError::Corruption { .. }) => false,
+                result => result.map(|()| true)?,
+            };
+        let segments = listing.segments.into_iter().filter(|slot| *slot < end || has_true_end);
         let packs = listing.packs.into_iter().filter(|end_slot| *end_slot <= end);
         let objects = segments.map(StreamObject::Segment).chain(packs.map(StreamObject::Pack));
         let manifests = tokio::sync::Mutex::default();
         let redactions =
-            Vec::from_iter(objects.map(|object| self.redact_object(id, object, &manifests)));
+            Vec::from_iter(objects.map(|object| self.redact_object(id, object, end, &manifests)));
         stream::iter(redactions).buffer_unordered(MAX_CONCURRENT_OBJECT_COUNT).try_collect().await
     }
 
     /// `manifests` has those that the redaction has read so far, as [`Self::read_manifests`] returns them.
+    /// No batch after `end` was committed, so no checkpoint need ever cover its position. It is
+    /// redacted once its tenant has left the stream.
     async fn redact_object(
         &self,
         id: StreamId,
         object: StreamObject,
+        end: Slot,
         manifests: &tokio::sync::Mutex<BTreeMap<TenantName, Option<Manifest>>>,
     ) -> Result<(), LogError> {
         let (bucket, key) = (&self.0.store.bucket, object.get_key(id));
+        let is_after_end = matches!(object, StreamObject::Segment(slot) if slot > end);
+        let is_unused = |manifest: &Manifest, last_position| {
+            manifest.covers(last_position)
+                || (is_after_end && manifest.binding.is_none_or(|binding| binding.stream != id))
+        };
         let mut current = bucket.get(&key, Priority::Background).await?;
         while let Some(stored) = current {
             let payloads = object.list_payloads(id, &stored.bytes).unwrap_or_default();
@@ -167,7 +180,7 @@ impl Log {
             manifests.extend(self.read_manifests(tenants).await?);
             for Payload { tenant, last_position, range, is_intact } in payloads {
                 match &manifests[&tenant] {
-                    Some(manifest) if manifest.covers(last_position) => {
+                    Some(manifest) if is_unused(manifest, last_position) => {
                         redact_payload(&mut bytes[range]);
                     }
                     _ if is_intact => {}

@@ -35,7 +35,7 @@ impl Log {
         let trim = store.read_trim(id).await?.slot;
         let is_finished = end == Some(trim);
         if is_finished && !Mutation::DeleteAfterContradictedEnd.is_active() {
-            self.check_objects_after_end(id, trim, &listing).await?;
+            self.check_objects_after_end(id, trim, &listing, false).await?;
         }
         self.delete_listed_objects(id, &listing, trim, is_finished).await
     }
@@ -66,12 +66,14 @@ impl Log {
     }
 
     /// Checks that the objects of `listing` after `end` never counted: the seal still exists, and
-    /// neither they nor the manifests of their tenants show that its slot has held a segment.
-    async fn check_objects_after_end(
+    /// neither they nor the manifests of their tenants show that its slot has held a segment. An
+    /// unreadable segment or manifest fails the check, unless `ignores_damage`.
+    pub(crate) async fn check_objects_after_end(
         &self,
         id: StreamId,
         end: Slot,
         listing: &StreamListing,
+        ignores_damage: bool,
     ) -> Result<(), LogError> {
         if listing.segments.iter().chain(&listing.packs).all(|slot| *slot <= end)
             && listing.seals.iter().all(|slot| *slot <= end + id.get_max_repeat_count())
@@ -84,8 +86,11 @@ impl Log {
             let first_index = listing.segments.partition_point(|slot| *slot <= end);
             let (tenants, damage) =
                 self.read_segment_tenants(id, &listing.segments[first_index..]).await?;
-            damage.map_or(Ok(()), Err)?;
+            damage.filter(|_| !ignores_damage).map_or(Ok(()), Err)?;
             for (tenant, manifest) in self.read_manifests(tenants).await? {
+                if manifest.is_none() && ignores_damage {
+                    continue;
+                }
                 let manifest = manifest.ok_or_else(|| {
                     LogError::new_corruption(get_manifest_key(&tenant), "it is unreadable")
                 })?;

@@ -1,12 +1,20 @@
 //! A tenant that cannot be opened keeps no other tenant's erased data in their shared stream.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use futures::future::join_all;
 use lantern_api::TenantOperation::*;
+use lantern_bucket::FaultProfile;
 use lantern_log::{LogOptions, parse_slot_key};
 use serde_json::json;
+use tokio::time::sleep;
 
 use super::{TestTenant, reused_names::ERASURE_SECONDS};
-use crate::{harness::sleep_seconds, tenants::lost_manifests::verify_tenants};
+use crate::{
+    harness::{create_commit, sleep_seconds},
+    tenants::lost_manifests::verify_tenants,
+};
 
 const DAMAGED_ID: &str = "h3Jd8Np5Cs1Yf6Ue";
 const ERASED_ID: &str = "q7Zk2Vx9Lm4Rt8Wb";
@@ -110,4 +118,50 @@ async fn damaged_segment_keeps_no_batch_of_another_tenant() {
     let is_damaged = |key: &String| originals.iter().any(|(other, _)| other == key);
     assert!(keys.iter().all(|key| is_damaged(key) && parse_slot_key(key).is_some()), "{keys:?}");
     assert!(keys.is_empty(), "known issue: a damaged segment is never rewritten");
+}
+
+#[lantern_virtual_time::test]
+async fn damaged_tenant_keeps_no_erased_row_after_the_end_of_its_stream() {
+    for has_late_batches in [false, true] {
+        let tenant = TestTenant::start(0).await;
+        let (cluster, neighbour) = (&tenant.cluster, tenant.with_name("neighbour"));
+        let store = &cluster.store;
+        neighbour.call_operation(PutSchema, json!({})).await;
+        neighbour.upsert_row("first", "text").await;
+        sleep_seconds(1).await;
+        // The uploads of these commits land up to 40 s after the crash, so most are after the fence.
+        let (held_write_probability, max_hold_ms) = (1.0, 40_000.0);
+        let profile = FaultProfile::STANDARD;
+        store.set_profile(FaultProfile { held_write_probability, max_hold_ms, ..profile });
+        let commits = (0..20).map(async |index| {
+            sleep(Duration::from_millis(30 * index)).await;
+            let (name, id) = match has_late_batches && index % 2 == 1 {
+                true => (neighbour.name, index.to_string()),
+                false => (tenant.name, format!("{ERASED_ID}{index}")),
+            };
+            cluster.send_request(0, name, Commit, &create_commit(&id)).await
+        });
+        tokio::join!(join_all(commits), async {
+            sleep(Duration::from_millis(600)).await;
+            cluster.kill_node(0);
+        });
+        store.set_profile(profile);
+        let originals =
+            tenant.replace_objects("tenants/neighbour/manifest", Some("damaged".into()));
+        cluster.start_nodes([0]).await;
+        tenant.call_operation(Delete, json!({"purge": true})).await;
+        sleep_seconds(45).await;
+        assert!(!list_erased_row_keys(&tenant).is_empty());
+        sleep_seconds(ERASURE_SECONDS).await;
+        assert_eq!(list_erased_row_keys(&tenant), [""; 0], "has_late_batches: {has_late_batches}");
+        let report = verify_tenants(cluster, &[]).await;
+        assert_eq!(Vec::from_iter(report.damaged_objects.keys()), [&originals[0].0]);
+
+        // The redacted segments prevent neither the repair nor the collection of their stream.
+        tenant.write_objects(originals);
+        tenant.crash_node().await;
+        assert!(neighbour.list_ids(json!({})).await.as_array().unwrap().contains(&"first".into()));
+        sleep_seconds(ERASURE_SECONDS).await;
+        assert!(!tenant.is_stored("REDACTED"));
+    }
 }
