@@ -20,5 +20,5 @@ section's header: `merge_keeps_the_word_section_of_a_fully_overwritten_run`.
 
 **Still open.** If the header or the request table is damaged, a merge of that run fails until its ids expire. Ids other than UUIDv7 never do, and a restore under such an id must look itself up there.
 Skipping the table would let a retry apply a commit twice. Rebuilding it from the history works only if that reaches back to the run's oldest id, and a run does not record the positions of its ids; that was not built.
-Expected failure: `restore_repairs_damage_at_any_offset_of_a_later_run`.
+Expected failures: `restore_repairs_damage_at_any_offset_of_a_later_run`, whose compaction fails at 13 of 40 offsets, and `restore_without_a_uuid_repairs_damage_at_any_offset_of_a_later_run`, whose restore fails at 11. Nine seeds gave the same offsets.
 A model tester of the fix also saw `copy` fail at 12 of the 40 offsets, and `backup` at 34. That was not traced, and has no test of its own.

@@ -449,6 +449,10 @@ async fn copy_after_a_restore_needs_no_later_run() {
 
 const DAMAGE_STEP_COUNT: usize = 40;
 
+/// The measured numbers of those offsets at which a compaction fails, and a restore whose id is no UUIDv7.
+const MAX_FAILED_COMPACTION_COUNT: usize = 13;
+const MAX_FAILED_RESTORE_COUNT: usize = 11;
+
 /// Returns a new UUIDv7, which needs no lookup in a run.
 fn create_uuid(tenant: &TestTenant) -> String {
     let runtime = &tenant.cluster.runtime;
@@ -456,9 +460,9 @@ fn create_uuid(tenant: &TestTenant) -> String {
     format!("{:08x}-{:04x}-7000-8000-{suffix:012x}", time_ms >> 16, time_ms & 0xffff)
 }
 
-/// Changes the byte at `step` of [`DAMAGE_STEP_COUNT`] offsets in the only run of a tenant, and
-/// restores a state that has only the row "a", and none of that run's.
-async fn restore_before_damaged_run(step: usize, uses_uuids: bool) -> TestTenant {
+/// Changes the byte at `step` of [`DAMAGE_STEP_COUNT`] offsets in the only run of a tenant. Also returns
+/// the position of a state that has only the row "a", and none of that run's.
+async fn start_with_damaged_run(step: usize, uses_uuids: bool) -> (TestTenant, Value) {
     let tenant = TestTenant::start(DAY_SECONDS).await;
     let upsert_row = async |id: &str| {
         let request_id = if uses_uuids { create_uuid(&tenant) } else { id.to_owned() };
@@ -480,6 +484,12 @@ async fn restore_before_damaged_run(step: usize, uses_uuids: bool) -> TestTenant
         }
     }
     tenant.cluster.start_nodes([0]).await;
+    (tenant, position)
+}
+
+/// Restores the position that [`start_with_damaged_run`] returns, under a UUIDv7.
+async fn restore_before_damaged_run(step: usize, uses_uuids: bool) -> TestTenant {
+    let (tenant, position) = start_with_damaged_run(step, uses_uuids).await;
     let request_id = create_uuid(&tenant);
     tenant.call_operation(Restore, json!({"request_id": request_id, "position": position})).await;
     assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]), "step {step}");
@@ -504,11 +514,38 @@ async fn restore_repairs_damage_at_any_offset_of_a_later_run() {
         failed_steps.extend(code.as_str().map(|_| step));
     }
     assert!(
-        failed_steps.len() < DAMAGE_STEP_COUNT,
-        "damage outside the header and the ids is harmless"
+        failed_steps.len() <= MAX_FAILED_COMPACTION_COUNT,
+        "damage outside the header and the ids is harmless: {failed_steps:?}"
     );
     assert!(
         failed_steps.is_empty(),
         "known issue: only the damaged run has its request ids: {failed_steps:?}"
+    );
+}
+
+#[lantern_virtual_time::test]
+#[should_panic(expected = "known issue: the restore looks its id up in the damaged run")]
+async fn restore_without_a_uuid_repairs_damage_at_any_offset_of_a_later_run() {
+    let mut failed_steps = Vec::new();
+    for step in 0..DAMAGE_STEP_COUNT {
+        let (tenant, position) = start_with_damaged_run(step, false).await;
+        let restore = json!({"request_id": "restore", "position": position});
+        let code = tenant.get_error_code(Restore, restore).await;
+        if code == "corruption" {
+            failed_steps.push(step);
+            continue;
+        }
+        assert!(code.is_null(), "step {step}: {code}");
+        assert_eq!(tenant.list_ids(json!({})).await, json!(["a"]), "step {step}");
+        let count = json!({"queries": [{"type": "count", "filter": {"text": "text"}}]});
+        tenant.call_operation(Query, count).await;
+    }
+    assert!(
+        failed_steps.len() <= MAX_FAILED_RESTORE_COUNT,
+        "damage outside the header and the ids is harmless: {failed_steps:?}"
+    );
+    assert!(
+        failed_steps.is_empty(),
+        "known issue: the restore looks its id up in the damaged run: {failed_steps:?}"
     );
 }
