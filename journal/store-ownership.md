@@ -38,7 +38,7 @@ So `category != "x"` would have read every row of that category.
 
 To adopt LlamaIndex's whole-value comparison silently was also wrong: after an upgrade, `delete_nodes(tags != "keep")` would delete the nodes with `["keep"]`, which 0.4.0 kept. Where the two readings differ, the store
 therefore raises an error. It checks all rows that a call would return or delete, and ten matches of each key. If a key has both scalars and lists, that sample can miss a list. The node is then left out, so it is neither exposed nor deleted.
-An exact check with `$elemMatch` took 430 to 650 ms for 100,000 matches, beside 3 ms for the search, so the sample stays and has an expected-failure test.
+An exact check with `$elemMatch` took 430 to 650 ms for 100,000 matches, beside 3 ms for the search, so the sample stayed at first. A negated condition [now pays for the exact check](bugs/llama-index-inequality-omitted-a-restored-list.md).
 Several keys in the graph store's `properties` are an error for the same reason: 0.4.0 required all of them, and LlamaIndex requires one.
 
 `SimplePropertyGraphStore.delete` is no reference. It removes both ends of each triplet, and every node if it gets neither `ids` nor `properties`. The random test uses that store's selection, and applies the deletion itself.

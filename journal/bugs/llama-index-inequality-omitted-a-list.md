@@ -13,3 +13,5 @@
 **Two regressions.** A model tester showed that reading the rows of 0.4.0 took 1.4 s in every search of 400,000 rows, and that a `patch` can write a list without updating `_list_keys`.
 A store object now remembers the position of its last check for each key, and reads only rows with a later `$version`. The first search then took 17.6 s on a cold debug build, and later ones 6 to 66 ms. The sample of ten matches is back beside the marker, so a patched list behind ten other matches is still missed.
 `test_inequality_reads_a_row_of_the_old_release_only_once` and `test_inequality_detects_a_list_that_a_patch_has_written` failed before that.
+
+That cache [failed after a restore](llama-index-inequality-omitted-a-restored-list.md), and is removed together with the sample.

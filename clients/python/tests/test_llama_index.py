@@ -352,10 +352,7 @@ def test_deletion_removes_a_relation_whose_ends_have_no_rows(tenant, selection):
     assert store.get_triplets(relation_names=["has"]) == []
 
 
-BEYOND_SAMPLE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only ten matches are checked")
-
-
-@pytest.mark.parametrize("scalar_count", [9, pytest.param(10, marks=BEYOND_SAMPLE)])
+@pytest.mark.parametrize("scalar_count", [9, 10])
 def test_inequality_detects_a_list_that_a_patch_has_written(tenant, scalar_count):
     store = LanternVectorStore(tenant)
     store.add(
@@ -366,16 +363,14 @@ def test_inequality_detects_a_list_that_a_patch_has_written(tenant, scalar_count
         store.get_nodes(filters=create_filters("tags", "!=", "a"))
 
 
-def test_inequality_reads_a_row_of_the_old_release_only_once(tenant, monkeypatch):
+def test_inequality_detects_a_list_that_a_restore_has_brought_back(tenant):
     store, filters = LanternVectorStore(tenant), create_filters("tags", "!=", "a")
-    store.add([TextNode(id_=f"{index:02}", metadata={"tags": "a"}) for index in range(20)])
+    nodes = [TextNode(id_=f"{index:02}", metadata={"tags": "a"}) for index in range(20)]
+    store.add([*nodes, TextNode(id_="list", metadata={"tags": ["a", "z"]})])
+    tenant.put_settings({"retention_seconds": 3600})
     position = tenant.commit(Transaction().patch_where({"text": {"$exists": True}}, unset=["_list_keys"]))["position"]
+    store.delete_nodes(["list"])
     assert store.get_nodes(filters=filters) == []
-    queries, run_query = [], tenant.query
-    monkeypatch.setattr(tenant, "query", lambda query, **options: queries.append(query) or run_query(query, **options))
-    assert store.get_nodes(filters=filters) == []
-    [element_query] = [str(query) for query in queries if "$elemMatch" in str(query)]
-    assert str({"$gt": position}) in element_query
-    tenant.commit(Transaction().patch("19", {"metadata": {"tags": ["a", "z"]}}))
-    with pytest.raises(ValueError, match="'tags' is one in the node '19'"):
+    tenant.restore(position=position)
+    with pytest.raises(ValueError, match="'tags' is one in the node 'list'"):
         store.get_nodes(filters=filters)

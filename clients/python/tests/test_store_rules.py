@@ -272,3 +272,27 @@ def test_entity_search_fails_if_only_chunks_have_vectors(tenant):
     store.upsert_nodes([EntityNode(name="entity")])
     with pytest.raises(ValueError, match="supports_vector_queries"):
         store.vector_query(query)
+
+
+@pytest.mark.parametrize("other_field", ["image", "dropped"])
+@pytest.mark.parametrize("is_deletion", [False, True])
+def test_langchain_store_keeps_a_document_whose_field_is_declared_during_the_call(
+    tenant, monkeypatch, other_field, is_deletion
+):
+    langchain.LanternVectorStore(tenant, EMBEDDINGS, vector_field="dropped").add_texts(["old"], ids=["shared"])
+    tenant.drop_field("dropped")
+    store, commit = langchain.LanternVectorStore(tenant, EMBEDDINGS), tenant.commit
+
+    def commit_after_other_store(transaction):
+        monkeypatch.setattr(tenant, "commit", commit)
+        other_store = langchain.LanternVectorStore(tenant, EMBEDDINGS, vector_field=other_field)
+        other_store.add_texts(["other"], ids=["shared"])
+        return commit(transaction)
+
+    monkeypatch.setattr(tenant, "commit", commit_after_other_store)
+    if is_deletion:
+        store.delete(["shared"])
+    else:
+        with pytest.raises(ValueError, match="belongs to a row that is not this store's"):
+            store.add_texts(["own"], ids=["shared"])
+    assert {row_id: fields["text"] for row_id, fields in read_fields(tenant).items()} == {"shared": "other"}

@@ -49,14 +49,17 @@ def exclude_other_stores(vector_field: str) -> Filter:
     }
 
 
-def match_orphaned_rows(vector_fields: Collection[str]) -> Filter:
+def match_orphaned_rows(vector_fields: Collection[str], position: int) -> Filter:
     """Returns the filter of the rows of LangChain stores whose vector field is no longer among `vector_fields`.
 
     A store with another vector field may be their successor after a change of the model, or may be unrelated. So it
     replaces and deletes such a row only if a call names its id.
+
+    `vector_fields` are those at `position`. A later row never matches, since its field may have been declared since.
     """
     return {
         "$not": LLAMA_INDEX_ROWS,
+        "$version": {"$lte": position},
         OWNER_FIELD: {"$exists": True, "$nin": sorted(vector_fields)},
         **{name: {"$exists": False} for name in vector_fields},
     }

@@ -7,7 +7,6 @@ declarations that change something, because a `PUT` replaces a pending declarati
 from typing import Any
 
 from ._blocking import Tenant
-from ._sessions import VectorFields
 from .errors import LanternError
 from .types import Schema, TenantDescription, VectorField
 
@@ -26,8 +25,6 @@ class StoreSchema:
         self._cached_generation: tuple[object, ...] = ()
         # Whether the lookup of the last vector search showed a drop of a field, or a change of the tenant's settings.
         self.has_dropped_field = False
-        # The active and pending vector fields, after the lookup that preceded their read.
-        self._cached_names: tuple[VectorFields, set[str]] | None = None
 
     def declare_fields(
         self, vector: VectorField | None, *, language: str | None = None, default_language: str = DEFAULT_LANGUAGE
@@ -60,13 +57,12 @@ class StoreSchema:
 
     def read_vector_fields(self) -> set[str]:
         """Returns the names of the tenant's active and pending vector fields."""
-        return set(self._record_description(self._tenant.describe())["vectors"])
+        return self.read_vector_fields_with_position()[0]
 
-    def load_vector_fields(self, lookup: VectorFields) -> set[str]:
-        """Like `read_vector_fields`, but cached until `lookup` changes, which a pending declaration causes too."""
-        if self._cached_names is None or self._cached_names[0] != lookup:
-            self._cached_names = lookup, self.read_vector_fields()
-        return self._cached_names[1]
+    def read_vector_fields_with_position(self) -> tuple[set[str], int]:
+        """Like `read_vector_fields`, and also returns the position at which the tenant had those fields."""
+        description = self._tenant.describe()
+        return set(self._record_description(description)["vectors"]), description["position"]
 
     def load_active_schema(self) -> Schema:
         """Returns the present schema for a vector search. A lookup, which needs no bucket request, checks the cache."""

@@ -357,7 +357,7 @@ class LanternVectorStore(VectorStore):
         if not writer.commits.generation.generation:
             return self._owner_filter
         try:
-            orphaned_rows = match_orphaned_rows(self._schema.load_vector_fields(writer.commits.generation))
+            orphaned_rows = match_orphaned_rows(*self._schema.read_vector_fields_with_position())
         except LanternError as error:
             if error.code != "forbidden":
                 raise

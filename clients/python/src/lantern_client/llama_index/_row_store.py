@@ -10,7 +10,7 @@ from .._blocking import Tenant
 from .._encoding import describe_operation, encode_json, encode_vector
 from .._load_commits import is_generation_error
 from .._loading import LoadError, LoadProgress
-from .._store_rows import MAX_UPSERT_COUNT, StoreWriter, count_rows, read_rows, sample_rows
+from .._store_rows import MAX_UPSERT_COUNT, StoreWriter, count_rows, read_rows
 from .._store_schema import StoreSchema
 from ..errors import LanternError
 from ..types import Filter, Metric, Row, ScanQuery, SearchQuery
@@ -19,8 +19,6 @@ from ._filters import LIST_KEYS_FIELD, FilterConversion
 TEXT_FIELD = "text"
 VECTOR_FIELD = "embedding"
 TEXT_MODES = (VectorStoreQueryMode.SPARSE, VectorStoreQueryMode.TEXT_SEARCH)
-# A patch can write a list without updating `LIST_KEYS_FIELD`, so this many excluded rows are checked too.
-SAMPLE_ROW_COUNT = 10
 # This is about the size of the LangChain store's default batch with 1,536 dimensions.
 BATCH_BYTES = 4 << 20
 # The base64 of an f32 value has 5.3 bytes.
@@ -37,8 +35,6 @@ class RowStore:
         self._metadata_field = metadata_field
         self._owner_filter = owner_filter
         self._language = language
-        # By path, a position at which no row without `LIST_KEYS_FIELD` had a list there.
-        self._checked_positions: dict[str, int] = {}
         self.schema = StoreSchema(tenant, TEXT_FIELD, VECTOR_FIELD)
         self.schema.declare_fields(None, default_language=language)
 
@@ -68,11 +64,10 @@ class RowStore:
         conversion = FilterConversion(filters, self._metadata_field, implied_paths)
         list_filters: list[Filter] = []
         for key, path, matches, is_negated in conversion.scalar_matches:
-            list_filters.append({"$and": [matches, {LIST_KEYS_FIELD: key}]})
-            if is_negated:
-                conversion.check_rows(sample_rows(self.tenant, self.create_filter(matches), SAMPLE_ROW_COUNT, [path]))
-                if unmarked_lists := self._find_unmarked_lists(path):
-                    list_filters.append({"$and": [matches, unmarked_lists]})
+            # A missed list would omit its node from the result of a negated condition. `LIST_KEYS_FIELD` is absent in
+            # release 0.4.0 and outdated after a patch, so that case uses `$elemMatch`, which reads each excluded row.
+            has_list: Filter = {path: {"$elemMatch": {"$exists": True}}} if is_negated else {LIST_KEYS_FIELD: key}
+            list_filters.append({"$and": [matches, has_list]})
         if list_filters:
             filter = self.create_filter({"$or": list_filters})
             scan: ScanQuery = {"type": "scan", "filter": filter, "select": conversion.checked_paths}
@@ -99,20 +94,6 @@ class RowStore:
             rows, similarities = self._run_search(query, [conversion.filter, *filters])
         conversion.check_rows(rows)
         return rows, similarities
-
-    def _find_unmarked_lists(self, path: str) -> Filter | None:
-        """Returns the filter of the rows of release 0.4.0 with a list at `path`, if there are any.
-
-        Those rows lack `LIST_KEYS_FIELD`, and `$elemMatch` must read each. So it skips those of an earlier check.
-        """
-        filter: Filter = {LIST_KEYS_FIELD: {"$exists": False}, path: {"$elemMatch": {"$exists": True}}}
-        if path in self._checked_positions:
-            filter = {**filter, "$version": {"$gt": self._checked_positions[path]}}
-        reply = self.tenant.query({"type": "scan", "filter": self.create_filter(filter), "select": [], "limit": 1})
-        if reply["results"][0]["rows"]:
-            return filter
-        self._checked_positions[path] = reply["position"]
-        return None
 
     def _add_list_keys(self, fields: dict[str, Any]) -> dict[str, Any]:
         metadata = fields[self._metadata_field]
