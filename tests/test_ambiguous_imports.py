@@ -118,6 +118,16 @@ def test_misspelled_id_key_does_not_make_edges_of_rows(import_text, run_command)
     assert import_text("source,target,label\n1,2,cites\n", "--id-key=pair_id") == {("1", "2"): {}}
 
 
+@pytest.mark.parametrize("row_index", [0, 2])
+def test_generated_id_does_not_hide_a_misspelled_id_key(import_text, run_command, row_index):
+    lines = ["1,Haus,house,correct\n", "2,Haus,house,correct\n"]
+    lines.insert(row_index, "3,Baum,,correct\n")
+    text = "pair_id,source,target,label\n" + "".join(lines)
+    assert "or rows without that key" in get_error(import_text, text, "--id-key=pairid", "--generate-ids")
+    assert not read_records(run_command)
+    assert import_text(text, "--id-key=pair_id", "--generate-ids").keys() == set("123")
+
+
 @pytest.mark.parametrize("key", ["Null", "NAN"])
 def test_repeated_missing_value_in_another_letter_case_merges_no_records(import_text, key):
     assert f'line 4: "{key}" in key column "id"' in get_error(import_text, f"id,a\n{key},1\nb,2\n{key},3\n")

@@ -48,7 +48,7 @@ pub(crate) struct EncodedChunk {
 
 pub(crate) fn encode_chunk(chunk: Chunk, file: &InputFile, dataset: &Dataset) -> EncodedChunk {
     let encode_record = |location, record: Result<Record>| -> Result<EncodedRecord> {
-        let ConvertedRecord { operation, key_hash, legacy_ids } =
+        let ConvertedRecord { operation, key_hash, legacy_ids, .. } =
             convert_record(record?, file, location, dataset)?;
         let is_edge = matches!(operation, Operation::UpsertEdge(_));
         Ok(EncodedRecord {
@@ -139,6 +139,7 @@ impl Batch {
 
 pub(crate) struct ConvertedRecord {
     pub(crate) operation: Operation,
+    pub(crate) has_generated_id: bool,
     key_hash: u64,
     legacy_ids: Vec<String>,
 }
@@ -151,8 +152,11 @@ pub(crate) fn convert_record(
     dataset: &Dataset,
 ) -> Result<ConvertedRecord> {
     let Dataset { arguments, schema, .. } = dataset;
-    let generate_id =
-        |id_fields: &Fields| dataset.id_generator.generate_id(file, location, id_fields);
+    let has_generated_id = std::cell::Cell::new(false);
+    let generate_id = |id_fields: &Fields| {
+        has_generated_id.set(true);
+        dataset.id_generator.generate_id(file, location, id_fields)
+    };
     let mut legacy_ids = Vec::new();
     let mut operation = match record {
         Record::Operation(operation) => check_id_key(operation, arguments.get_id_key())?,
@@ -180,7 +184,12 @@ pub(crate) fn convert_record(
         .try_for_each(|id| check_limit("the length of an id in bytes", id.len(), MAX_ID_BYTES))?;
     check_limit("the size of the record in bytes", row_bytes, MAX_ROW_BYTES)?;
     let key_hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
-    Ok(ConvertedRecord { operation, key_hash, legacy_ids })
+    Ok(ConvertedRecord {
+        operation,
+        has_generated_id: has_generated_id.get(),
+        key_hash,
+        legacy_ids,
+    })
 }
 
 /// An export has its own ids. Fails if `--id-key` names a field that would give its row another.

@@ -104,7 +104,7 @@ pub(crate) fn check_label_flag(dataset: &Dataset) -> Result<()> {
     )
 }
 
-/// With an `--id-key` other than `none`, reads `dataset` until a valid row has been seen. Under a
+/// With an `--id-key` other than `none`, reads `dataset` until a valid row has that key. Under a
 /// misspelled key, the rows of a table with a source, a target and a label would be merged as edges.
 pub(crate) fn check_id_key_flag(dataset: &Dataset) -> Result<()> {
     let arguments = &dataset.arguments;
@@ -118,13 +118,13 @@ pub(crate) fn check_id_key_flag(dataset: &Dataset) -> Result<()> {
         for (location, record) in (chunk.parse_records)() {
             is_settled |= matches!(record, Ok(Record::Operation(_)));
             let record = record.and_then(|record| convert_record(record, file, location, dataset));
-            match record.map(|record| record.operation) {
+            match record {
                 // An edge without fields has no column that could be the id. Its file may repeat the
                 // flags of the file of rows.
-                Ok(Operation::UpsertEdge(edge)) => {
+                Ok(ConvertedRecord { operation: Operation::UpsertEdge(edge), .. }) => {
                     field_name = field_name.take().or_else(|| edge.fields.keys().next().cloned());
                 }
-                Ok(_) => is_settled = true,
+                Ok(row) => is_settled |= !row.has_generated_id,
                 Err(_) => {}
             }
             ensure!(!is_settled, "the check has passed");
@@ -134,9 +134,10 @@ pub(crate) fn check_id_key_flag(dataset: &Dataset) -> Result<()> {
     match field_name.filter(|_| !is_settled) {
         None => Ok(()),
         Some(name) => bail!(
-            "--id-key is {id_key:?}, but all valid records are edges, with fields such as {:?}, so \
+            "--id-key is {id_key:?}, but all valid records are edges, with fields such as {:?}{}, so \
              nothing was imported; correct --id-key if they are rows, or pass --id-key none",
-            abbreviate_text(&name)
+            abbreviate_text(&name),
+            if arguments.generate_ids { ", or rows without that key" } else { "" }
         ),
     }
 }
