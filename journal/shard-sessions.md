@@ -16,7 +16,7 @@ and each evaluated all filters, looked up the postings, and scored all rows of a
 
 The searcher borrows from its snapshot and its caches borrow from the search, so they live in one `async` function, which gets the phases through a channel.
 
-A session is only a cache. A phase names its filters by id, and omits those that the shard has answered a phase with. If the session lacks one, the owner repeats the phase in full.
+A session is only a cache, [with a memory limit](bugs/many-searches-exceeded-the-memory-of-a-session.md). A phase names its filters by id, and omits those that the shard has answered a phase with. If the session lacks one, the owner repeats the phase in full.
 So hedges, failures and expiry need no protocol. A holder shows that it keeps sessions by returning the id; one of 0.4.0 does not, and gets every phase in full.
 
 ## Hedges

@@ -258,6 +258,15 @@ impl<'a> PartSearcher<'a> {
         ((16 << 20) / self.estimate_row_bytes().max(1)).max(32).min(max_size)
     }
 
+    /// Returns the memory that a search with patterns keeps in its [`SearchCache`].
+    pub fn estimate_pattern_bytes(&self) -> usize {
+        let count_rows = |indexes: Range<usize>| -> usize {
+            self.parts[indexes].iter().map(|part| part.get_row_count() as usize).sum()
+        };
+        pattern_search::ROW_BYTES
+            * self.group_parts().into_iter().map(count_rows).max().unwrap_or(0)
+    }
+
     /// Returns the largest mean row size of any part.
     fn estimate_row_bytes(&self) -> usize {
         let summaries = self.parts.iter().map(|part| part.get_data().get_summary());

@@ -32,7 +32,7 @@ use crate::hit::{Hit, keep_best_hits};
 /// The weight of a word in a field that has it only by its pattern.
 const PATTERN_WEIGHT: f64 = 0.5;
 /// A row's score, its frequency of one pattern, and its bits in about eight sets.
-const ROW_BYTES: usize = size_of::<f64>() + 2;
+pub(super) const ROW_BYTES: usize = size_of::<f64>() + 2;
 
 /// One query with patterns in the parts of one searcher.
 pub(super) struct PatternSearch<'a> {

@@ -6,8 +6,9 @@
 //!
 //! A session is only a cache. A new one gives the same reply to a phase that omits nothing.
 
+use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
-use std::sync::OnceLock;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
@@ -19,7 +20,7 @@ use lantern_run::VectorField;
 use lantern_scheduler::{MemoryAccount, yield_after_steps};
 use lantern_snapshot::Snapshot;
 use lantern_threshold::record_steps;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::wire::{
     DecodedFilters, Phase, PhaseRequest, WireFetchReply, WireFilter, WirePrepareReply,
@@ -34,6 +35,10 @@ use crate::part_searcher::{
     TextScoring,
 };
 use crate::vector_search::ScanMode;
+
+/// The node's free memory is divided by this to limit both the idle caches and the running pattern
+/// searches of a session. The limit falls as memory fills, so it also bounds the total of many sessions.
+const FREE_MEMORY_DIVISOR: u64 = 8;
 
 /// Passes phases to its [`PhaseQueue`]. Dropping it ends the task that serves that queue.
 pub struct PhaseSession(mpsc::UnboundedSender<PhaseCall>);
@@ -99,11 +104,14 @@ impl PhaseQueue {
         let mut searcher = PartSearcher::open(snapshot, &budget).await?;
         searcher.fixed_visible_rows = visible_rows;
         let definitions = Vec::from_iter((0..MAX_QUERY_COUNT).map(|_| OnceLock::new()));
+        let max_bytes = MemoryAccount::get_current().get_free_bytes() / FREE_MEMORY_DIVISOR;
+        let permit_count = max_bytes / searcher.estimate_pattern_bytes().max(1) as u64;
         let state = SessionState {
             snapshot,
             searcher: &searcher,
             definitions: &definitions,
-            caches: definitions.iter().map(|_| OnceLock::new()).collect(),
+            caches: Mutex::default(),
+            pattern_permits: Semaphore::new(permit_count.clamp(1, MAX_QUERY_COUNT as u64) as usize),
             filters: DecodedFilters::default(),
         };
         let mut phases = FuturesUnordered::new();
@@ -125,16 +133,30 @@ struct SessionState<'a> {
     searcher: &'a PartSearcher<'a>,
     /// These two are indexed by [`PhaseRequest::search_index`].
     definitions: &'a [OnceLock<Box<OwnedDefinition>>],
-    caches: Vec<OnceLock<Box<SearchCache<'a>>>>,
+    caches: Mutex<BTreeMap<usize, Arc<SearchCache<'a>>>>,
+    /// A phase holds a permit while it scores patterns, which takes memory for each row.
+    pattern_permits: Semaphore,
     filters: DecodedFilters,
 }
 
-fn create_cache((vector, text): &OwnedDefinition) -> Box<SearchCache<'_>> {
+fn create_cache((vector, text): &OwnedDefinition) -> Arc<SearchCache<'_>> {
     let vector = vector.as_ref().map(|(query, mode)| (query, *mode));
     SearchCache::new(SearchDefinition { vector, text: text.as_ref() }).into()
 }
 
-impl SessionState<'_> {
+impl<'a> SessionState<'a> {
+    fn lock_caches(&self) -> MutexGuard<'_, BTreeMap<usize, Arc<SearchCache<'a>>>> {
+        self.caches.lock().expect("no holder of the lock panics")
+    }
+
+    /// Drops the caches that no running phase uses, if the session exceeds its memory limit.
+    fn evict_idle_caches(&self) {
+        let account = MemoryAccount::get_current();
+        if account.get_bytes() > account.get_free_bytes() / FREE_MEMORY_DIVISOR {
+            self.lock_caches().retain(|_, cache| Arc::strong_count(cache) > 1);
+        }
+    }
+
     async fn answer_call(&self, PhaseCall { request, vector_field_ids, mut reply }: PhaseCall) {
         let phase = self.run_request(&request, vector_field_ids.as_ref());
         let result = tokio::select! {
@@ -158,6 +180,17 @@ impl SessionState<'_> {
             .reserve_bytes(request.len() + phase.estimate_filter_bytes())?;
         record_steps(request.len() / 4);
         yield_after_steps().await;
+        let reads_text = matches!(
+            phase,
+            Phase::Prepare { computes_text_statistics: true, .. }
+                | Phase::Score { text: Some(_), .. }
+        );
+        let _permit = match reads_text && text.as_ref().is_some_and(|text| text.has_patterns()) {
+            true => {
+                Some(self.pattern_permits.acquire().await.expect("the semaphore is never closed"))
+            }
+            false => None,
+        };
         let vector = vector.map(|(query, mode)| (query.into_owned(), mode));
         let definition = Box::new((vector, text.map(|text| text.into_owned())));
         let find_own_field = |field: &VectorField| {
@@ -165,12 +198,20 @@ impl SessionState<'_> {
             let own_id = pairs.iter().find(|ids| ids.0 == field.id)?.1;
             self.snapshot.get_schema().vectors.values().find(|own| own.id == own_id).copied()
         };
-        match search_index.filter(|index| *index < self.caches.len()) {
+        match search_index.filter(|index| *index < self.definitions.len()) {
             Some(index) => {
-                let cache = self.caches[index].get_or_init(|| {
-                    create_cache(self.definitions[index].get_or_init(|| definition))
-                });
-                run_phase(self.searcher, cache, &self.filters, phase, &find_own_field).await
+                let definition = self.definitions[index].get_or_init(|| definition);
+                let cache = self
+                    .lock_caches()
+                    .entry(index)
+                    .or_insert_with(|| create_cache(definition))
+                    .clone();
+                // `cache` is in use during both evictions, so a request with one search always keeps it.
+                self.evict_idle_caches();
+                let reply =
+                    run_phase(self.searcher, &cache, &self.filters, phase, &find_own_field).await;
+                self.evict_idle_caches();
+                reply
             }
             None => {
                 let (cache, filters) = (create_cache(&definition), DecodedFilters::default());

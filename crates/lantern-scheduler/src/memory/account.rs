@@ -138,6 +138,11 @@ impl MemoryAccount {
         self.0.as_ref().map_or(u64::MAX, |state| state.ledger.get_max_request_bytes())
     }
 
+    /// Returns the bytes that no account of the ledger holds. The default account has no limit.
+    pub fn get_free_bytes(&self) -> u64 {
+        self.0.as_ref().map_or(u64::MAX, |state| state.ledger.get_free_bytes(0).unwrap_or(0))
+    }
+
     /// Reserves `byte_count`, or fails like [`Reservation::grow`].
     pub fn reserve_bytes(&self, byte_count: usize) -> Result<Reservation, ApiError> {
         let mut reservation = self.record_bytes(0);

@@ -169,3 +169,45 @@ async fn owner_answers_a_query_that_exceeds_the_memory_limit_of_the_holders() {
     tenant.compare_queries(json!([{"type": "count", "filter": create_id_filter(10_000)}])).await;
     assert!(tenant.count_fallbacks() > fallback_count);
 }
+
+#[lantern_virtual_time::test]
+async fn many_prefix_searches_across_tenants_stay_within_the_memory_limit() {
+    let mut cluster = TestCluster::start(1, create_options(Layout::Shared)).await;
+    let send_request = async |cluster: &TestCluster, operation, body: Value| {
+        let reply = cluster.send_request(OWNER, TENANT, operation, &body).await.unwrap();
+        assert!(reply.status < 300, "{reply:?}");
+    };
+    send_request(&cluster, PutSchema, json!({"text": {"body": {}}})).await;
+    for start in (0..40_000).step_by(10_000) {
+        let operations = Vec::from_iter((start..start + 10_000).map(|id| {
+            json!({"op": "upsert", "id": id.to_string(), "fields": {"body": format!("w{}", id % 997)}})
+        }));
+        let commit = json!({"request_id": format!("rows{start}"), "operations": operations});
+        send_request(&cluster, Commit, commit).await;
+    }
+    send_request(&cluster, Checkpoint, json!({})).await;
+    // The scores of one search take 400 kB, so those of all 32 exceed the limit of one request.
+    cluster.options.memory_limit = 16 << 20;
+    cluster.kill_node(OWNER);
+    cluster.start_nodes(OWNER..OWNER + 1).await;
+    sleep_seconds(20).await;
+    let queries = Vec::from_iter((10..42).map(|index| {
+        let text = json!({"field": "body", "query": format!("w{index}"), "prefix": true});
+        json!({"type": "search", "text": text, "limit": 3, "select": []})
+    }));
+    let mut expected = Vec::new();
+    for query in &queries {
+        let request = json!({"queries": [query]});
+        expected.push(ShardedTenant::query_cluster(&cluster, &request).await[0].take());
+    }
+    let body = json!({"tenants": [{"name": TENANT}], "queries": queries}).to_string();
+    let search = MultiTenantSearch::parse(body.as_bytes(), None).unwrap();
+    let (reply, _) = cluster.get_node(OWNER).node.search_tenants(search, None, 0).await.unwrap();
+    let reply: Value = serde_json::from_slice(&reply).unwrap();
+    let list_hits = |results: &Value| {
+        let results = results.as_array().unwrap().iter();
+        let rows = results.flat_map(|result| result["rows"].as_array().unwrap());
+        Vec::from_iter(rows.map(|row| (row["id"].clone(), row["score"].clone())))
+    };
+    assert_eq!(list_hits(&reply["results"]), list_hits(&expected.into()));
+}
