@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lantern_api::{Epoch, RequestConditions, TenantOperation::*};
-use lantern_bucket::Connectivity;
+use lantern_bucket::{Connectivity, FaultProfile};
 use lantern_node::{Layout, NodeRequest};
 use lantern_runtime::SimulatedProcess;
 use serde_json::{Value, json};
@@ -264,6 +264,8 @@ async fn node_that_keeps_pausing_for_seconds_accepts_a_new_commit() {
 async fn requests_that_check_the_manifest_share_its_reads() {
     for operation in [Commit, GetGeneration] {
         let (cluster, owner, _) = start_cluster(1).await;
+        // Only the requests that arrive during a read can share the next one.
+        cluster.store.set_profile(FaultProfile::STANDARD);
         let process = cluster.get_node(owner).process;
         process.pause();
         sleep_seconds(8).await;
