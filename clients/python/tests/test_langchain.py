@@ -399,8 +399,8 @@ def test_late_commit_of_a_repeatedly_overtaken_call_does_not_undo_a_deletion_by_
     def run_other_call(body):
         attempt_bodies.append(body)
         store.add_texts(["lease"], ids=["b"])
-        # The second confirmation stays in the proxy. A hedge repeats the body of its attempt.
-        return list(dict.fromkeys(attempt_bodies)).index(body) == 2
+        # The fourth confirmation stays in the proxy. A hedge repeats the body of its attempt.
+        return list(dict.fromkeys(attempt_bodies)).index(body) == 4
 
     with start_commit_proxy(cluster.urls[0]) as proxy, Client(proxy.url, timeout=TIMEOUT_SECONDS) as client:
         proxy.is_delayed = run_other_call

@@ -257,8 +257,8 @@ def test_late_commit_of_a_repeatedly_overtaken_load_overwrites_no_row(create_cli
     def run_other_load(body):
         attempt_bodies.append(body)
         tenant.load([{"id": "other"}])
-        # The second confirmation stays in the proxy. A hedge repeats the body of its attempt.
-        return list(dict.fromkeys(attempt_bodies)).index(body) == 2
+        # The fourth confirmation stays in the proxy. A hedge repeats the body of its attempt.
+        return list(dict.fromkeys(attempt_bodies)).index(body) == 4
 
     delaying_proxy.is_delayed = run_other_load
     fail_load(create_client(delaying_proxy.url).get_tenant(tenant.name))
