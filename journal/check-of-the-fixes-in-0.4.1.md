@@ -40,3 +40,37 @@ Every tester of a fix found a defect in it or beside it, and several were regres
 | `resumed_owner_accepts_a_new_conditional_commit_to_a_recreated_tenant` | Its first version asserted a regression. It now sends the incarnation, and another test requires the refusal without it, as in 0.4.0 |
 
 Two statements in the manual are weaker. A larger `limit` can find a row that a vector search had missed, and then does not only append. A cold search can take more round trips.
+
+## The fixes of stalls, overload and the remaining losses
+
+Eight more model testers used unchanged binaries. Three tested the build with the fixes above, and five tried to break the later ones.
+
+| Subject | Finds | What held |
+|---|---|---|
+| The record of commits under faults | 4 | The checker detected 11 of 11 planted errors |
+| Clients | 8 | |
+| An operator's tasks | 4 | |
+| Fixes in deadlines, replacements and the stores | 5 | |
+| Fixes in the log, in erasure and in the store's client | 7 | 37,134 commits with unreadable keys, kills and pauses, also beside 0.4.0; 1,171 restores and 430 copies with compactions |
+| Fixes in shards and the SDKs | 4 | About 5,000 requests on shards matched a plain node, and 410 hedged calls had no double effect |
+| Fixes in failure detection and overload | 3 | 18 rounds of random pairs of faults lost no commit and gave no stale read |
+| Fixes in filters and memory | 2, both below 512 MiB | 114 slow commits with traversals matched a serial model in 738 states |
+
+Again most finds were regressions of the fixes. The fixes for the finds of the last four rows have had no further tester, and neither has [the pacing of the tail](tail-pacing.md). No tester ran the console.
+
+Open leads:
+
+- With `--memory-limit 256MiB`, 32 cold vector searches in one request get 413 or 200 by the state of the cache, and resident memory reaches 1.4 to 2.0 times the limit. It was 2.0 to 2.8 times before.
+- A repeated unpin by position may remove another caller's newer pin. It comes from reading the code.
+- On MinIO, a redaction may recreate a trimmed segment. It comes from reading the code too.
+- One stall of 13 s did not recur in seven repeats.
+- `restart_on_empty_disks_meets_the_bound_at_the_read_limit` exceeds 10 s with 1 to 3 of 24 other seeds, where two earlier builds had none. The cause is unknown.
+- The grid of takeovers on slow links took 10.6 and 10.9 s with two of six other seeds.
+
+| Changed test | Verdict of its second reader |
+|---|---|
+| `surge.rs`, the drain of a reader, `bulk_reads_fill_a_link`, `run_that_no_holder_can_read`, `request_of_several_megabytes`, and the tests of pins, hedges and load tickets | As strict or stricter |
+| The two tests of a repeatedly overtaken load | Weaker at first, with two refusals instead of four, and restored |
+| `restore_repairs_damage_at_any_offset_of_a_later_run` | Weaker at first. Its dropped case is an expected failure again, with the measured bounds |
+| `writer_resumes_soon_after_a_slow_store_and_an_outage` | It allows no stall, but runs 250 seeds instead of 1,000 |
+| The test of pipelined writes | It no longer checks the first reply |
