@@ -51,7 +51,7 @@ const MIN_PROGRESS_BYTES: u64 = 64 << 10;
 const MAX_READ_THROTTLE_RATIOS: [f64; 2] = [0.025, 0.1];
 
 /// A larger upload may be slow because of the link, so it is tested only after the second value.
-const MAX_SMALL_UPLOAD_BYTES: u64 = 16 << 10;
+pub(crate) const MAX_SMALL_UPLOAD_BYTES: u64 = 16 << 10;
 const LARGE_UPLOAD_TEST_DELAY: Duration = Duration::from_secs(4);
 
 /// Slow requests belong to one period while at most this time separates them. A node is slow once
@@ -94,7 +94,9 @@ pub(crate) struct BucketState {
     /// wait, so the stall goes on until the node has passed the tests of a witness and this one.
     pub failed_test: Option<TransferTest>,
     /// When the store last accepted an upload, as of the last sample.
-    last_store_time: Duration,
+    pub last_store_time: Duration,
+    /// The result of the running [test for a write outage](crate::write_outage).
+    pub has_write_outage: bool,
     /// The metrics at the latest samples, newest first.
     samples: VecDeque<BucketMetrics>,
     pub witness: WitnessState,

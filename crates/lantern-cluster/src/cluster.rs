@@ -226,6 +226,9 @@ impl Cluster {
         cluster.0.state.lock().tasks = vec![
             runtime.spawn_critical(Pool::Io, cluster.clone().run_poller()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_own_tests()).abort_on_drop(),
+            runtime
+                .spawn_critical(Pool::Io, cluster.clone().run_write_outage_tests())
+                .abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_witness()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_membership()).abort_on_drop(),
             runtime.spawn_critical(Pool::Io, cluster.clone().run_view_updates()).abort_on_drop(),

@@ -38,6 +38,7 @@ mod transport;
 mod upgrade;
 mod view;
 mod witness;
+mod write_outage;
 
 pub use bucket_health::{CommitWait, TransferTest};
 pub use cluster::{Cluster, ClusterError, ClusterOptions};

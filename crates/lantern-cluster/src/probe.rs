@@ -57,6 +57,12 @@ pub struct PeerReport {
     /// Whether its small requests are too slow for a takeover. Release 0.4.0 does not report this.
     #[serde(default, with = "lantern_api::tagged_only")]
     pub is_slow: Option<bool>,
+    /// Whether some writes of its trial have recently succeeded, even if the trial has failed.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub has_timely_writes: bool,
+    /// Whether all of its test writes have failed for seconds, while a peer had timely writes.
+    #[serde(default, with = "lantern_api::tagged_only")]
+    pub has_write_outage: bool,
 }
 
 impl PeerReport {

@@ -153,10 +153,14 @@ impl ClusterView {
                 });
             let has_outage = !observation.is_unreachable
                 && report.bucket_stall.min(report.time_since_bucket_success) >= min_outage;
+            let has_write_outage = !observation.is_unreachable
+                && report.has_write_outage
+                && report.bucket_stall >= min_outage;
             let has_lost_bucket = majority_witness_count
                 > (member_count - 1).min(MAX_SUCCESSOR_COUNT) / 2
                 || single_witness_count > 0
-                || (has_outage && has_reader);
+                || (has_outage && has_reader)
+                || has_write_outage;
             // A node in a minority hears no votes, but losing a tenant shows their result.
             let is_outvoted = observation.was_deposed && reachable_count <= member_count / 2;
             let is_suspected = vote_count > member_count / 2;

@@ -16,7 +16,9 @@ use futures::{StreamExt, stream};
 use lantern_bucket::{MAX_TEST_BYTES, Priority};
 use tokio::time::{sleep, timeout};
 
-use crate::{Cluster, HostId, TransferTest, member_list::MEMBER_LIST_KEY};
+use crate::{
+    Cluster, HostId, TransferTest, member_list::MEMBER_LIST_KEY, write_outage::TimelyWrites,
+};
 
 /// A small request that takes longer is slow.
 pub(crate) const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(500);
@@ -24,8 +26,8 @@ pub(crate) const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(500);
 /// A witness must reach this rate in a larger transfer. It is that of a link of 100 Mbit/s.
 const MIN_BYTES_PER_SECOND: f64 = 12e6;
 
-const ATTEMPT_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_ATTEMPTS_IN_FLIGHT: usize = 16;
+pub(crate) const ATTEMPT_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const MAX_ATTEMPTS_IN_FLIGHT: usize = 16;
 
 /// A witness needs the first number of attempts, and judges the latest ones up to the second.
 const MIN_ATTEMPT_COUNT: usize = 30;
@@ -102,6 +104,7 @@ impl Trial {
 pub(crate) struct WitnessState {
     pub reads: Trial,
     pub writes: Trial,
+    pub timely_writes: TimelyWrites,
     /// Whether this node has made the transfer that its stalled peers wait for.
     has_passed_transfer: bool,
     /// Whether the store throttles this node's reads. A trial would only add to them.
@@ -218,16 +221,31 @@ impl Cluster {
         }
     }
 
-    /// `keys` has the test objects that have yet to be deleted.
+    /// Returns one attempt of a small write. `keys` has the test objects that have yet to be deleted.
+    pub(crate) fn start_test_write<'a>(
+        &'a self,
+        keys: &mut Vec<String>,
+    ) -> impl Future<Output = bool> + use<'a> {
+        if keys.len() >= 2 * DELETION_BATCH_KEY_COUNT {
+            self.delete_test_objects(keys.drain(..DELETION_BATCH_KEY_COUNT).collect());
+        }
+        let key = self.create_test_key();
+        keys.push(key.clone());
+        let payload = Bytes::from_static(b"test");
+        async move { self.0.bucket.try_create(&key, payload, Priority::Log).await.is_ok() }
+    }
+
     async fn run_write_trial(&self, keys: &mut Vec<String>) {
         let start_attempt = || {
-            if keys.len() >= 2 * DELETION_BATCH_KEY_COUNT {
-                self.delete_test_objects(keys.drain(..DELETION_BATCH_KEY_COUNT).collect());
+            let attempt = self.start_test_write(keys);
+            async move {
+                let has_succeeded = attempt.await;
+                if has_succeeded {
+                    let state = &mut self.0.state.lock().bucket.witness;
+                    state.timely_writes.record_success(self.0.runtime.now());
+                }
+                has_succeeded
             }
-            let key = self.create_test_key();
-            keys.push(key.clone());
-            let payload = Bytes::from_static(b"test");
-            async move { self.0.bucket.try_create(&key, payload, Priority::Log).await.is_ok() }
         };
         self.run_trial(|state| &mut state.writes, start_attempt).await;
     }
@@ -240,7 +258,7 @@ impl Cluster {
     }
 
     /// Deletes `keys` once their cancelled uploads have had time to land.
-    fn delete_test_objects(&self, keys: Vec<String>) {
+    pub(crate) fn delete_test_objects(&self, keys: Vec<String>) {
         let bucket = self.0.bucket.clone();
         self.0.runtime.spawn(async move {
             sleep(MAX_HEALTHY_LATENCY).await;

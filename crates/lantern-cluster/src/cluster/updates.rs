@@ -37,6 +37,8 @@ impl Cluster {
             monotonic_time: Some(now),
             read_uptime: state.bucket.witness.reads.measure_uptime(now),
             is_slow: Some(state.bucket.is_slow()),
+            has_timely_writes: state.bucket.witness.timely_writes.has_recent_successes(now),
+            has_write_outage: state.bucket.has_write_outage,
         }
     }
 

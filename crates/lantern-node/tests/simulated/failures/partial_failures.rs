@@ -260,6 +260,42 @@ async fn owner_that_loses_the_bucket_during_a_brownout_of_writes_is_replaced() {
     traffic.finish().await;
 }
 
+/// No witness passes its trials on these stores, although the other nodes commit.
+#[test]
+fn owner_without_a_successful_write_is_replaced_on_a_degraded_store() {
+    let read_latency = Latency { median_ms: 150.0, sigma: 1.0, min_ms: 20.0, max_ms: 1000.0 };
+    let profiles = [
+        Fault::Throttled(0.25).create_profile(),
+        Fault::Throttled(0.35).create_profile(),
+        FaultProfile { read_latency, ..FaultProfile::STANDARD },
+    ];
+    let mut violations = Vec::new();
+    for (index, profile) in profiles.into_iter().enumerate() {
+        for has_working_reads in [false, true] {
+            let seed = 1000 * read_seed() + index as u64;
+            let outage = run_with_seed(seed, async {
+                let (cluster, owner, ingress) =
+                    start_with_one_tenant(create_options(Layout::Shared), seed).await;
+                cluster.store.set_profile(profile);
+                sleep_seconds(6).await;
+                if has_working_reads {
+                    let profile = FaultProfile { held_write_probability: 1.0, ..profile };
+                    owner.store.set_client_profile(Some(profile));
+                } else {
+                    owner.store.set_connectivity(Connectivity::Unreachable);
+                }
+                measure_commit(&cluster, ingress, &[create_upsert(&cluster, 0, 32)]).await
+            });
+            violations.extend(
+                describe_outage(outage).map(|text| {
+                    format!("seed {seed}, has_working_reads {has_working_reads}: {text}")
+                }),
+            );
+        }
+    }
+    assert!(violations.is_empty(), "{violations:#?}");
+}
+
 /// Each of the three nodes is the victim once, so one of them is the planner.
 #[lantern_virtual_time::test]
 async fn flapping_node_regains_no_tenant_for_two_minutes() {

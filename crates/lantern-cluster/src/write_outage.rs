@@ -1,0 +1,87 @@
+//! Detects that none of this node's writes succeeds while some of a peer's do.
+//!
+//! On a store that throttles or is slow, no [witness](crate::witness) passes its trials, but one with
+//! any share of timely writes is still better than a node with none. The number of attempts that rules
+//! out chance is then made by the stalled node. It makes them only while a witness reports timely
+//! writes, so they add no load to an outage of the whole store.
+
+use std::{collections::VecDeque, future::ready, pin::pin, time::Duration};
+
+use futures::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Cluster,
+    bucket_health::MAX_SMALL_UPLOAD_BYTES,
+    witness::{ATTEMPT_INTERVAL, MAX_ATTEMPTS_IN_FLIGHT, MAX_HEALTHY_LATENCY},
+};
+
+/// A witness reports timely writes while this many of its trial have succeeded within this time,
+/// which is longer than the pause after a failed trial.
+const MIN_TIMELY_WRITE_COUNT: usize = 4;
+const TIMELY_WRITE_WINDOW: Duration = Duration::from_millis(2500);
+
+/// This many consecutive failed attempts are an outage. They take longer than [`TIMELY_WRITE_WINDOW`]
+/// and a report, so writes from before an outage of the whole store are no evidence.
+const MIN_FAILED_ATTEMPT_COUNT: usize = 64;
+
+/// The test starts once no upload has succeeded for this long.
+const MIN_TIME_WITHOUT_SUCCESS: Duration = Duration::from_secs(1);
+
+/// The end times of the latest successful attempts of the write trial, newest first.
+#[derive(Default)]
+pub(crate) struct TimelyWrites(VecDeque<Duration>);
+
+impl TimelyWrites {
+    pub fn record_success(&mut self, now: Duration) {
+        self.0.truncate(MIN_TIMELY_WRITE_COUNT - 1);
+        self.0.push_front(now);
+    }
+
+    pub fn has_recent_successes(&self, now: Duration) -> bool {
+        self.0.get(MIN_TIMELY_WRITE_COUNT - 1).is_some_and(|time| now < *time + TIMELY_WRITE_WINDOW)
+    }
+}
+
+impl Cluster {
+    /// A large transfer may fill a slow link and so delay all small writes. While other requests
+    /// succeed, only a witness that makes the same transfer can judge that.
+    fn needs_write_outage_test(&self) -> bool {
+        let has_writing_peer = (self.get_view().members.iter()).any(|member| {
+            member.peer != self.0.local && member.is_reachable && member.report.has_timely_writes
+        });
+        let state = &self.0.state.lock().bucket;
+        has_writing_peer
+            && !state.counted_stall.is_zero()
+            && self.0.runtime.now() >= state.last_store_time + MIN_TIME_WITHOUT_SUCCESS
+            && (state.required_test.is_some_and(|test| test.size <= MAX_SMALL_UPLOAD_BYTES)
+                || self.0.bucket.get_health().time_since_success >= MIN_TIME_WITHOUT_SUCCESS)
+    }
+
+    /// Makes small writes until one succeeds or the test is no longer needed.
+    pub(crate) async fn run_write_outage_tests(self) {
+        loop {
+            sleep(self.0.options.probe_interval).await;
+            if !self.needs_write_outage_test() {
+                continue;
+            }
+            let mut keys = Vec::new();
+            {
+                let ticks = stream::repeat(()).then(|()| sleep(ATTEMPT_INTERVAL));
+                let attempts = (ticks.take_while(|()| ready(self.needs_write_outage_test())))
+                    .map(|()| timeout(MAX_HEALTHY_LATENCY, self.start_test_write(&mut keys)));
+                let mut results = pin!(attempts.buffer_unordered(MAX_ATTEMPTS_IN_FLIGHT));
+                let mut failed_count = 0;
+                while results.next().await.is_some_and(|result| result != Ok(true))
+                    && self.needs_write_outage_test()
+                {
+                    failed_count += 1;
+                    self.0.state.lock().bucket.has_write_outage =
+                        failed_count >= MIN_FAILED_ATTEMPT_COUNT;
+                }
+            }
+            self.0.state.lock().bucket.has_write_outage = false;
+            self.delete_test_objects(keys);
+        }
+    }
+}
