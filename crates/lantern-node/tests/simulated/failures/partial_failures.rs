@@ -261,8 +261,7 @@ async fn owner_that_loses_the_bucket_during_a_brownout_of_writes_is_replaced() {
 }
 
 /// No witness passes its trials on these stores, although the other nodes commit.
-#[test]
-fn owner_without_a_successful_write_is_replaced_on_a_degraded_store() {
+fn list_long_outages_on_degraded_stores(base_seed: u64) -> Vec<String> {
     let read_latency = Latency { median_ms: 150.0, sigma: 1.0, min_ms: 20.0, max_ms: 1000.0 };
     let profiles = [
         Fault::Throttled(0.25).create_profile(),
@@ -272,7 +271,7 @@ fn owner_without_a_successful_write_is_replaced_on_a_degraded_store() {
     let mut violations = Vec::new();
     for (index, profile) in profiles.into_iter().enumerate() {
         for has_working_reads in [false, true] {
-            let seed = 1000 * read_seed() + index as u64;
+            let seed = 1000 * base_seed + index as u64;
             let outage = run_with_seed(seed, async {
                 let (cluster, owner, ingress) =
                     start_with_one_tenant(create_options(Layout::Shared), seed).await;
@@ -293,7 +292,27 @@ fn owner_without_a_successful_write_is_replaced_on_a_degraded_store() {
             );
         }
     }
+    violations
+}
+
+#[test]
+fn owner_without_a_successful_write_is_replaced_on_a_degraded_store() {
+    let violations = list_long_outages_on_degraded_stores(read_seed());
     assert!(violations.is_empty(), "{violations:#?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: hanging writes on a degraded store")]
+fn owner_with_hanging_writes_is_replaced_on_a_degraded_store_with_any_seed() {
+    for base_seed in 0..60 {
+        let violations = list_long_outages_on_degraded_stores(base_seed);
+        let has_hanging_writes = |violation: &String| violation.contains("has_working_reads true");
+        assert!(violations.iter().all(has_hanging_writes), "{violations:#?}");
+        assert!(
+            violations.is_empty(),
+            "known issue: hanging writes on a degraded store: {violations:#?}"
+        );
+    }
 }
 
 /// Each of the three nodes is the victim once, so one of them is the planner.
