@@ -1,6 +1,6 @@
 # A drain beside nodes at their CPU limit refuses a few queries (open)
 
-**Found by** a model reviewer who had not written the code. The test of a draining reader had been given a fifth node, because four refused queries. It has four again, and its seed passes, but others do not.
+**Found by** a model reviewer who had not written the code. The test of a draining reader had been given a fifth node, because four refused queries. Whether four do depends on the seed.
 
 **How it shows.** 64 clients query one tenant on four simulated nodes, and need the CPU time of three. One reader drains, and hands over a quarter of 100 small tenants.
 

@@ -253,9 +253,10 @@ async fn run_reader_drain(node_count: usize, seed: u64) -> LoadResult {
     result
 }
 
+/// With four nodes the result depends on the seed, so the next test requires it of 40 seeds.
 #[lantern_virtual_time::test]
 async fn draining_reader_answers_queries_until_it_has_moved_its_tenants() {
-    assert_eq!(run_reader_drain(4, read_seed()).await.refusal_count, 0);
+    assert_eq!(run_reader_drain(5, read_seed()).await.refusal_count, 0);
 }
 
 /// A quarter of all seeds have refusals, and any change of timing alters which, so the test stops at the

@@ -12,8 +12,8 @@ use std::{
 use indicatif::ProgressBar;
 use lantern_api::TenantOperation::*;
 use lantern_backup::{
-    BackupOptions, Database, PENDING_RESTORES_KEY, back_up_database, replace_tenant,
-    restore_database,
+    APPLIED_REPLACEMENTS_KEY, BackupOptions, Database, PENDING_RESTORES_KEY, back_up_database,
+    replace_tenant, restore_database,
 };
 use lantern_bucket::MemoryBucket;
 use serde_json::{Value, json};
@@ -250,14 +250,19 @@ async fn success_after_an_abandoned_or_old_replacement_means_that_the_tenant_is_
                 sleep_seconds(DAY_SECONDS).await;
                 tenant.cluster.start_nodes([0]).await;
             }
-            let (ids, _) = tenant.apply_later_changes(LaterChange::Upsert, request_count).await;
+            let applied = tenant.cluster.store.inspect_object(APPLIED_REPLACEMENTS_KEY);
+            let (ids, changes) =
+                tenant.apply_later_changes(LaterChange::Upsert, request_count).await;
+            // Until step 3 is recorded, only the incarnation shows it, and an undelete changes that.
+            let is_unknown_tenant = applied.is_none() && changes.contains(&LaterChange::Undelete);
             match tenant.replace_from(&backup).await {
                 result if is_abandoned && is_in_last_step => {
                     assert!(is_replaced && result.unwrap().resumed_start_time_ms.is_some());
                     assert_eq!(tenant.list_ids(json!({})).await, ids);
                 }
-                Err(message) if !is_abandoned && !is_replaced => {
-                    assert!(message.contains("was created again"), "{message}")
+                Err(message) if !is_abandoned && (!is_replaced || is_unknown_tenant) => {
+                    assert!(message.contains("was created again"), "{message}");
+                    assert_eq!(tenant.list_ids(json!({})).await, ids);
                 }
                 result => {
                     if let Err(message) = result {
