@@ -54,6 +54,10 @@ impl Router {
                 }
             }
             (_, tombstone) => {
+                // The new tenant would inherit the history without its mark.
+                if let Some(tombstone) = tombstone.as_ref().filter(|old| has_history(old)) {
+                    check_loss_record(self.context.cache.get_bucket(), tombstone).await?;
+                }
                 let (schema, _reservation) = self.admission.parse_body::<Schema>(request)?;
                 context
                     .encode_created_state(

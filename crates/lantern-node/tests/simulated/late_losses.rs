@@ -117,6 +117,19 @@ async fn late_evidence_reaches_a_deleted_tenant() {
 }
 
 #[lantern_virtual_time::test]
+async fn name_of_a_marked_deleted_tenant_is_reused_only_after_a_purge() {
+    let scenario = LossScenario::start_cluster().await;
+    scenario.call_operation(TENANT, Delete, json!({})).await;
+    scenario.deliver_evidence().await;
+    assert_eq!(scenario.get_error_code(TENANT, PutSchema).await, "corruption");
+    assert_eq!(scenario.copy_tenant().await, "corruption");
+
+    scenario.call_operation(TENANT, Delete, json!({"purge": true})).await;
+    scenario.call_operation(TENANT, PutSchema, json!({})).await;
+    assert_eq!(scenario.cluster.commit_row(scenario.owner, TENANT, "new").await.status, 200);
+}
+
+#[lantern_virtual_time::test]
 async fn loss_record_of_a_purged_tenant_leaves_its_name_usable() {
     let scenario = LossScenario::start_cluster().await;
     scenario.call_operation(TENANT, Delete, json!({"purge": true})).await;
