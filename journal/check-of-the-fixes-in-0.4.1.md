@@ -43,7 +43,7 @@ Two statements in the manual are weaker. A larger `limit` can find a row that a 
 
 ## The fixes of stalls, overload and the remaining losses
 
-Eight more model testers used unchanged binaries. Three tested the build with the fixes above, and five tried to break the later ones.
+Nine more model testers used unchanged binaries. Three tested the build with the fixes above, and six tried to break the later ones.
 
 | Subject | Finds | What held |
 |---|---|---|
@@ -55,8 +55,9 @@ Eight more model testers used unchanged binaries. Three tested the build with th
 | Fixes in shards and the SDKs | 4 | About 5,000 requests on shards matched a plain node, and 410 hedged calls had no double effect |
 | Fixes in failure detection and overload | 3 | 18 rounds of random pairs of faults lost no commit and gave no stale read |
 | Fixes in filters and memory | 2, both below 512 MiB | 114 slow commits with traversals matched a serial model in 738 states |
+| The pacing of the tail, write outages and late evidence | 2 | Pacing refused nothing on healthy, starved or paused nodes. Two records with 17 faults had no violation |
 
-Again most finds were regressions of the fixes. The fixes for the finds of the last four rows have had no further tester, and neither has [the pacing of the tail](tail-pacing.md). No tester ran the console.
+Again most finds were regressions of the fixes. The fixes for the finds in the stores and in the last row have had no further tester. No tester ran the console.
 
 Open leads:
 

@@ -667,7 +667,7 @@ Model testers and a model developer read those that they had not written.
 
 ## Three tests that failed when the fixes of stalls were combined
 
-None of these changes has had a second reader.
+A model tester read these changes. It judged the second acceptable, and the first and the third less strict than before.
 
 - `draining_reader_answers_queries_until_it_has_moved_its_tenants` had four nodes, and passed only by its seed. A change of timing gave that seed one refusal. That is [an open bug](bugs/drain-beside-busy-nodes-refuses-queries.md), whose expected failure runs four nodes with up to 40 seeds. The plain test has five nodes again.
 - `success_after_an_abandoned_or_old_replacement_means_that_the_tenant_is_replaced` failed with five of eight seeds. After a kill between the new manifest and its record, and then an undelete, the rerun refuses and keeps the tenant, as its sibling test requires. The test now accepts that refusal in that state, and also checks the rows after every refusal.

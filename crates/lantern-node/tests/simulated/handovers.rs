@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lantern_api::TenantOperation::*;
-use lantern_bucket::FaultProfile;
+use lantern_bucket::{FaultProfile, simulated::Latency};
 use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -124,6 +124,21 @@ async fn deletion_of_a_tenant_with_a_long_tail_serves_it_during_the_uploads() {
     };
     let (reply, ()) =
         tokio::join!(fixture.cluster.call_operation(0, "tenant0", Delete), describe_tenant);
+    assert_eq!(reply.status, 200, "{reply:?}");
+}
+
+#[lantern_virtual_time::test]
+async fn deletion_under_small_commits_ends_although_no_checkpoint_is_quick() {
+    let fixture = create_long_tail().await;
+    let write_latency = Latency { median_ms: 1600.0, sigma: 0.0, min_ms: 1600.0, max_ms: 1600.0 };
+    fixture.cluster.store.set_profile(FaultProfile { write_latency, ..FaultProfile::NONE });
+    let send_commits = join_all((0..60).map(async |index| {
+        sleep(Duration::from_millis(500) * index).await;
+        let commit = json!({"request_id": index.to_string(), "operations": [create_blind_write()]});
+        fixture.cluster.send_request(0, "tenant0", Commit, &commit).await
+    }));
+    let (reply, _) =
+        tokio::join!(fixture.cluster.call_operation(0, "tenant0", Delete), send_commits);
     assert_eq!(reply.status, 200, "{reply:?}");
 }
 

@@ -253,7 +253,7 @@ async fn run_reader_drain(node_count: usize, seed: u64) -> LoadResult {
     result
 }
 
-/// With four nodes the result depends on the seed, so the next test requires it of 40 seeds.
+/// With four nodes the result depends on the seed, which the next test shows.
 #[lantern_virtual_time::test]
 async fn draining_reader_answers_queries_until_it_has_moved_its_tenants() {
     assert_eq!(run_reader_drain(5, read_seed()).await.refusal_count, 0);
