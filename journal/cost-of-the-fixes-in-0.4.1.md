@@ -18,3 +18,10 @@ The median is 0.76 times that of 0.4.0. The changes were not timed one by one. T
 So the [proven list bounds](list-bounds.md) and the [exact fused ranks](exact-fused-ranks.md) are the likely cause. Their entries have the cost of single queries, which is far higher on an empty cache.
 
 The fixes stay, because the earlier search could miss all ten nearest rows.
+
+## After the fixes of stalls and overload
+
+Three more alternating pairs, with `067627ee`, gave 1,327, 1,343 and 1,322 commits a CPU-second, which is what `600c97a8` gave. So those fixes cost no measurable CPU time. The ratio is 0.71, because 0.4.0 ran faster on this host.
+
+The query p99 may have become worse: 36, 4,139 and 253 ms, where `600c97a8` had 41, 76 and 36. The worst run had 4,518 refusals at the gate `cpu`, 45 timeouts, and five times the GETs of the best one.
+It is not traced. The candidates are a tenant that moved to a cold cache, and [the refusal of queries before commits](overload-order.md).
