@@ -10,9 +10,10 @@ use futures::future::{try_join, try_join_all};
 use lantern_api::{ApiError, Filter};
 use lantern_index::vector::{Candidate, sort_candidates};
 use lantern_snapshot::RowLocation;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, SetOnce};
 
 use crate::execution::Execution;
+use crate::fusion::RerankSelector;
 use crate::hit::{Hit, keep_best_hits};
 use crate::part_searcher::{
     PartSearcher, PrepareReply, PrepareRequest, RowCondition, RowSelection, ScoreReply,
@@ -107,13 +108,17 @@ impl<'a> Coordinator<'a> {
         Ok(self.score_text(scoring).await?.text_hits)
     }
 
-    /// Returns the rows in `selection` that may be among the nearest `limit`, by ascending key.
+    /// Returns the rows in `selection` that may be among the nearest `limit`, by ascending key. See
+    /// [`PrepareRequest::rerank_selector`], which a search with shards ignores.
     pub async fn find_vector_candidates(
         &self,
         selection: &RowSelection<'_>,
         limit: usize,
+        rerank_selector: Option<&SetOnce<RerankSelector>>,
     ) -> Result<Vec<Candidate>, ApiError> {
-        let request = PrepareRequest { vector_limit: Some(limit), ..Default::default() };
+        let rerank_selector = rerank_selector.filter(|_| self.execution.shards.is_empty());
+        let request =
+            PrepareRequest { vector_limit: Some(limit), rerank_selector, ..Default::default() };
         Ok(self.prepare(selection, request).await?.vector_candidates)
     }
 

@@ -93,6 +93,8 @@ impl Side {
 pub(crate) struct RerankSelector {
     vector_side: Side,
     text_side: Side,
+    /// The share bounds of the text side, in order of location.
+    text_bounds: Vec<([Share; 2], RowLocation)>,
 }
 
 impl RerankSelector {
@@ -103,10 +105,30 @@ impl RerankSelector {
             |&(score, row): &(f64, RowLocation)| Hit::new(row.part_index, row.ordinal, score);
         let mut hits = Vec::from_iter(rows.iter().map(create_hit));
         keep_best_hits(&mut hits, candidate_count.max(EXACT_FUSED_ROW_COUNT));
-        Self {
-            vector_side,
-            text_side: Side::new(convert_hits(&hits), Some(weight), candidate_count),
-        }
+        let text_side = Side::new(convert_hits(&hits), Some(weight), candidate_count);
+        let text_bounds = sum_shares(text_side.iterate_share_bounds().collect());
+        Self { vector_side, text_side, text_bounds }
+    }
+
+    /// Returns the rows of the text side, in order of location.
+    pub fn list_text_rows(&self) -> Vec<RowLocation> {
+        self.text_bounds.iter().map(|(_, row)| *row).collect()
+    }
+
+    /// Returns the number of nearest rows that can be among the best [`EXACT_FUSED_ROW_COUNT`] without a share
+    /// of the text side, or 1. `distant_rows` are ascending text rows that are not among that many nearest.
+    pub fn count_leading_rows(&self, distant_rows: &[RowLocation]) -> usize {
+        let text_shares = (self.text_side.iterate_share_bounds())
+            .filter(|(_, row)| distant_rows.binary_search(row).is_ok())
+            .map(|([least, _], _)| least.largest);
+        let text_shares = Vec::from_iter(text_shares.take(EXACT_FUSED_ROW_COUNT));
+        // The row at `index` has a lower score than the nearer rows, and than some of `distant_rows`.
+        let is_outranked = |&index: &usize| {
+            let share = self.vector_side.get_share(index).largest;
+            index + text_shares.iter().filter(|&&other| other > share).count()
+                >= EXACT_FUSED_ROW_COUNT
+        };
+        (1..EXACT_FUSED_ROW_COUNT).find(is_outranked).unwrap_or(EXACT_FUSED_ROW_COUNT)
     }
 
     /// Returns, in order of location, the rows that can be among the best [`EXACT_FUSED_ROW_COUNT`].
@@ -115,12 +137,21 @@ impl RerankSelector {
         &self,
         vector_rows: impl Iterator<Item = (RowLocation, Range<usize>)>,
     ) -> Vec<RowLocation> {
-        let bounds =
-            vector_rows.map(|(row, indexes)| (self.vector_side.get_share_bounds(indexes), row));
-        select_contenders(
-            bounds.chain(self.text_side.iterate_share_bounds()).collect(),
-            EXACT_FUSED_ROW_COUNT,
-        )
+        let mut bounds = Vec::with_capacity(self.text_bounds.len() + vector_rows.size_hint().0);
+        bounds.extend_from_slice(&self.text_bounds);
+        for (row, indexes) in vector_rows {
+            let (shares, key) = (self.vector_side.get_share_bounds(indexes), pack_location(row));
+            match self.text_bounds.binary_search_by_key(&key, |(_, row)| pack_location(*row)) {
+                Ok(index) => {
+                    let (sums, _) = &mut bounds[index];
+                    *sums = [0, 1].map(|bound| sums[bound].add_share(shares[bound]));
+                }
+                Err(_) => bounds.push((shares, row)),
+            }
+        }
+        let mut contenders = select_contenders(&bounds, EXACT_FUSED_ROW_COUNT);
+        contenders.sort_unstable();
+        contenders
     }
 }
 
@@ -152,12 +183,12 @@ fn sum_shares<const N: usize>(
 
 /// Returns, in order of location, the rows that some order of ties puts among the best `limit`.
 pub(crate) fn find_contenders(sides: &[Side; 2], limit: usize) -> Vec<RowLocation> {
-    select_contenders(sides.iter().flat_map(Side::iterate_share_bounds).collect(), limit)
+    let bounds = sum_shares(sides.iter().flat_map(Side::iterate_share_bounds).collect());
+    select_contenders(&bounds, limit)
 }
 
-/// Returns, in order of location, the rows that some shares within `bounds` put among the best `limit`.
-fn select_contenders(bounds: Vec<([Share; 2], RowLocation)>, limit: usize) -> Vec<RowLocation> {
-    let bounds = sum_shares(bounds);
+/// Returns the rows that some shares within `bounds`, which has each row once, put among the best `limit`.
+fn select_contenders(bounds: &[([Share; 2], RowLocation)], limit: usize) -> Vec<RowLocation> {
     let mut least_scores: Vec<f64> =
         bounds.iter().map(|([least, _], _)| least.get_score()).collect();
     let threshold = match limit <= least_scores.len() {

@@ -118,7 +118,10 @@ impl<'a> SearchRanking<'a> {
         // Each of these options can move a row of any fused rank into the result.
         let SearchQuery { boost, limit_per, diversify, .. } = self.query;
         let hit_use = match boost.is_empty() && limit_per.is_none() && diversify.is_none() {
-            true => HitUse::Ranks(&self.rerank_selector),
+            true => HitUse::Ranks {
+                selector: &self.rerank_selector,
+                is_first_page: depth <= EXACT_FUSED_ROW_COUNT,
+            },
             false => HitUse::Results,
         };
         let rank_vectors = vector_side.extend_to_depth(coordinator, allowed, depth, hit_use);

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use futures::FutureExt;
 use lantern_api::{ApiError, Metric, VectorQuery};
 use lantern_index::vector::{Candidate, sort_candidates};
 use lantern_run::VectorField;
@@ -16,11 +17,13 @@ use crate::fusion::RerankSelector;
 use crate::hit::{Hit, keep_best_hits};
 use crate::part_searcher::RowSelection;
 use crate::prefetch::{MAX_PREFETCHED_ROW_COUNT, join_prefetch};
-use crate::vector_search::{ScanMode, parse_query_vector};
+use crate::vector_search::{ScanMode, get_location, parse_query_vector};
 
 /// The ranks of a fused search assume that each key is within this many standard deviations of its
 /// estimate. Two estimates are then in the wrong order only if their difference errs by more than four.
 const FUSED_DEVIATION_COUNT: f64 = 3.0;
+/// The same for an estimate that is compared with an exact key.
+const SINGLE_DEVIATION_COUNT: f64 = 4.0;
 
 /// What the caller does with the hits.
 #[derive(Clone, Copy)]
@@ -28,7 +31,8 @@ pub(crate) enum HitUse<'a> {
     /// It returns them, or may select any of them, so every distance must be exact.
     Results,
     /// It fuses their ranks, so only the distances that decide the best fused rows must be exact.
-    Ranks(&'a SetOnce<RerankSelector>),
+    /// With `is_first_page`, it returns no other rows, so the hits may lack those that do not decide them.
+    Ranks { selector: &'a SetOnce<RerankSelector>, is_first_page: bool },
 }
 
 struct Rerank<'a, 'b> {
@@ -46,7 +50,17 @@ pub(crate) async fn search_vector(
     limit: usize,
     hit_use: HitUse<'_>,
 ) -> Result<Vec<Hit>, ApiError> {
-    let mut candidates = coordinator.find_vector_candidates(allowed, limit).await?;
+    let (selector, is_first_page) = match hit_use {
+        // Only an exact distance proves that a row is within `max_distance`.
+        HitUse::Ranks { selector, is_first_page }
+            if mode == ScanMode::Approximate && query.max_distance.is_none() =>
+        {
+            (Some(selector), is_first_page)
+        }
+        _ => (None, false),
+    };
+    let scan_selector = selector.filter(|_| is_first_page);
+    let mut candidates = coordinator.find_vector_candidates(allowed, limit, scan_selector).await?;
     let (field, vector) = parse_query_vector(coordinator.execution.snapshot.get_schema(), query)?;
     let search = Rerank { coordinator, field };
     if let Some(distance) = query.max_distance {
@@ -54,14 +68,9 @@ pub(crate) async fn search_vector(
             if field.metric == Metric::Euclidean { distance * distance } else { distance };
         candidates.retain(|candidate| candidate.is_exact || candidate.may_reach(max_key));
     }
-    match hit_use {
-        // Only an exact distance proves that a row is within `max_distance`.
-        HitUse::Ranks(selector)
-            if mode == ScanMode::Approximate && query.max_distance.is_none() =>
-        {
-            while rerank_for_fusion(&search, &mut candidates, selector).await? {}
-        }
-        _ => while rerank_candidates(&search, &mut candidates, limit).await? {},
+    match selector {
+        Some(selector) => while rerank_for_fusion(&search, &mut candidates, selector).await? {},
+        None => while rerank_candidates(&search, &mut candidates, limit).await? {},
     }
     let create_hit = |candidate: &Candidate| {
         let score = -vector.convert_to_distance(candidate.key);
@@ -73,10 +82,6 @@ pub(crate) async fn search_vector(
         hits.retain(|hit| -hit.score <= max_distance);
     }
     Ok(hits)
-}
-
-fn get_location(candidate: &Candidate) -> RowLocation {
-    RowLocation { part_index: candidate.part_index as usize, ordinal: candidate.ordinal }
 }
 
 /// Returns the indexes of the estimates that may reach the nearest `limit`.
@@ -100,11 +105,12 @@ async fn rerank_candidates(
     Ok(!indexes.is_empty())
 }
 
-/// Reranks the estimates that can change the best fused rows or their scores, and returns whether there
-/// were any. A second call finds one only if an exact key was outside the range of its estimate.
+/// Reranks the estimates that can change the best fused rows or their scores, and returns whether
+/// another call may find more.
 ///
 /// The range of a candidate's key bounds its rank, and so its fused score. Those bounds select the
-/// *contenders*. A contender's rank is exact once all candidates whose ranges overlap its own are.
+/// *contenders*. A contender's rank is exact once all candidates whose ranges overlap its own are. Without
+/// shards, one call reranks the contenders, and the next one the fewer candidates around their exact keys.
 async fn rerank_for_fusion(
     search: &Rerank<'_, '_>,
     candidates: &mut [Candidate],
@@ -122,12 +128,50 @@ async fn rerank_for_fusion(
     let is_contender =
         |candidate: &&Candidate| contenders.binary_search(&get_location(candidate)).is_ok();
     let contender_ranges = KeyRanges::new(candidates.iter().filter(is_contender).map(get_range));
+    let has_estimated_contender =
+        candidates.iter().filter(is_contender).any(|candidate| !candidate.is_exact);
+    let deviation_count =
+        if has_estimated_contender { FUSED_DEVIATION_COUNT } else { SINGLE_DEVIATION_COUNT };
     let is_decisive = |candidate: &Candidate| {
-        !candidate.is_exact && !contender_ranges.find_overlaps(get_range(candidate)).is_empty()
+        let range = candidate.get_key_range(deviation_count);
+        !candidate.is_exact && !contender_ranges.find_overlaps(range).is_empty()
     };
     let indexes = Vec::from_iter((0..candidates.len()).filter(|&i| is_decisive(&candidates[i])));
-    replace_estimates(search, candidates, &indexes, &contenders).await?;
+    if !search.coordinator.execution.shards.is_empty() {
+        // A further phase would cost more than the reads that it saves.
+        replace_estimates(search, candidates, &indexes, &contenders).await?;
+    } else if has_estimated_contender {
+        let (first_indexes, other_indexes): (Vec<_>, Vec<_>) =
+            indexes.iter().partition(|&&index| is_contender(&&candidates[index]));
+        let other_rows = list_locations(candidates, &other_indexes);
+        // A cold search downloads the vectors of the next call in the same round trip.
+        let prefetch = || search.coordinator.compute_vector_keys(&other_rows, false).map(drop);
+        join_prefetch(replace_estimates(search, candidates, &first_indexes, &contenders), prefetch)
+            .await?;
+    } else if !indexes.is_empty() {
+        let locations = list_locations(candidates, &indexes);
+        let keys = search.coordinator.compute_vector_keys(&locations, false).await?;
+        // Keys within their ranges add no contender, and all candidates around the contenders are exact.
+        let has_outlier = indexes.iter().zip(&keys).any(|(&index, key)| {
+            let [min_key, max_key] = get_range(&candidates[index]);
+            !(min_key..=max_key).contains(key)
+        });
+        set_exact_keys(candidates, &indexes, keys);
+        return Ok(has_outlier);
+    }
     Ok(!indexes.is_empty())
+}
+
+fn list_locations(candidates: &[Candidate], indexes: &[usize]) -> Vec<RowLocation> {
+    indexes.iter().map(|&index| get_location(&candidates[index])).collect()
+}
+
+/// Gives the candidates at `indexes` their exact `keys`, and sorts all.
+fn set_exact_keys(candidates: &mut [Candidate], indexes: &[usize], keys: Vec<f64>) {
+    for (&index, key) in indexes.iter().zip(keys) {
+        candidates[index] = Candidate { key, deviation: 0.0, is_exact: true, ..candidates[index] };
+    }
+    sort_candidates(candidates);
 }
 
 /// The least and the greatest keys of some candidates, each in ascending order.
@@ -161,7 +205,7 @@ async fn replace_estimates(
     if indexes.is_empty() {
         return Ok(());
     }
-    let locations: Vec<_> = indexes.iter().map(|&index| get_location(&candidates[index])).collect();
+    let locations = list_locations(candidates, indexes);
     let caches_fields = !MAX_PREFETCHED_ROW_COUNT.is_exceeded_by(locations.len());
     let mut other_rows = likely_rows.to_vec();
     other_rows.retain(|row| !(caches_fields && locations.contains(row)));
@@ -171,9 +215,6 @@ async fn replace_estimates(
     let keys =
         join_prefetch(search.coordinator.compute_vector_keys(&locations, caches_fields), prefetch)
             .await?;
-    for (&index, key) in indexes.iter().zip(keys) {
-        candidates[index] = Candidate { key, deviation: 0.0, is_exact: true, ..candidates[index] };
-    }
-    sort_candidates(candidates);
+    set_exact_keys(candidates, indexes, keys);
     Ok(())
 }

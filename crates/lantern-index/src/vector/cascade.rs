@@ -6,6 +6,8 @@
 //! | Sign code | 112 | 0.03 | The vectors that their heads do not reject |
 //! | Fine code | 388 | 0.004 | The vectors that their sign codes do not reject |
 //!
+//! In a list that is far beyond the threshold, a [`Screen`] of 8 or 16 bytes replaces the heads.
+//!
 //! The first two steps give a lower bound, which is the estimate less the standard errors of a [`super::Confidence`]. They
 //! reject a vector if that bound exceeds the *threshold* of the [`Shortlist`], a key that enough rows
 //! are known to reach. Only fine codes lower the threshold, and the work of the later steps depends on
@@ -23,9 +25,9 @@ use lantern_threshold::Threshold;
 
 use super::kernels::find_lanes_within;
 use super::list_scan::{FilterBuffer, GroupBounds, PendingRecord, SignMatch};
-use super::query::{BoundFormula, PREFETCH_DISTANCE};
+use super::query::{BoundFormula, PREFETCH_DISTANCE, Thresholds};
 use super::simd::{InstructionSet, dispatch};
-use super::{Candidate, ListQuery, ListScan, RunQuery, Selection, Shortlist};
+use super::{Candidate, ListQuery, ListScan, RunQuery, Screen, Selection, Shortlist};
 use crate::prefetch::prefetch;
 
 /// The seeds are chosen among this many vectors for each row of the shortlist, unless there are fewer.
@@ -42,6 +44,8 @@ const QUEUE_LENGTH_FACTOR: Threshold = Threshold::new(16, 1..=2);
 const DEFERRED_MATCH_FACTOR: usize = 6;
 /// Records are read once there are this many, so that their loads overlap.
 const RECORD_BATCH_SIZE: usize = 128;
+/// The same for the ordinals of the groups that have passed a screen.
+const SCREENED_BATCH_SIZE: usize = 64;
 
 /// A vector whose fine code the cascade needs.
 #[derive(Clone, Copy)]
@@ -54,9 +58,25 @@ pub struct FineMatch {
     offset: f32,
 }
 
+impl FineMatch {
+    #[inline(always)]
+    fn new(scan: &ListScan, scan_index: u32, position: u32) -> Self {
+        let fields = scan.codes.get_fields(position as usize);
+        Self {
+            part_index: scan.part_index,
+            code_address: fields.code_address,
+            ordinal: scan.codes.get_ordinal(position as usize),
+            scan_index,
+            offset: fields.offset,
+        }
+    }
+}
+
 struct ListState<'q> {
     scan: ListScan<'q>,
     sign_formula: BoundFormula,
+    /// The largest standard error of an estimate from a head.
+    head_deviation: f32,
     /// Prepared for the first fine code of the list.
     fine_query: Option<Box<ListQuery>>,
 }
@@ -70,16 +90,25 @@ struct StoredGroup {
     lanes: u32,
 }
 
+/// A group with vectors that have passed a screen, and whose ordinals are being loaded.
+struct ScreenedGroup {
+    scan_index: u32,
+    group_index: u32,
+    /// A bit for each of those vectors.
+    lanes: u32,
+}
+
 /// The scan of one query, across all parts.
 pub struct Cascade<'q> {
     /// A sort key is `key_base + key_unit *` a bound.
     key_base: f64,
     key_unit: f64,
-    /// The capacity of the shortlist.
+    /// The number of rows that size the pool, the seeds and the queue: see [`Self::set_limit`].
     limit: usize,
     lists: Vec<ListState<'q>>,
     has_taken_seeds: bool,
     stored_groups: Vec<StoredGroup>,
+    screened_groups: Vec<ScreenedGroup>,
     pending_records: FilterBuffer<PendingRecord>,
     queue: FilterBuffer<SignMatch>,
     /// The number of matches that are refined next. It doubles, so that the selections are few.
@@ -97,16 +126,37 @@ impl<'q> Cascade<'q> {
             lists: Vec::new(),
             has_taken_seeds: false,
             stored_groups: Vec::new(),
+            screened_groups: Vec::new(),
             pending_records: FilterBuffer::default(),
             queue: FilterBuffer::default(),
             take_count: limit,
         }
     }
 
-    /// Returns the threshold of `shortlist` in the unit of the bounds. A NaN must reject nothing.
-    fn convert_threshold(&self, shortlist: &Shortlist) -> f32 {
-        let threshold = (shortlist.get_threshold() - self.key_base) / self.key_unit;
-        (threshold as f32).next_up().min(f32::INFINITY)
+    /// Tunes the batches for about `limit` needed rows, instead of the capacity of the shortlist. It must be
+    /// positive, and affects only how soon the threshold falls.
+    pub fn set_limit(&mut self, limit: usize) {
+        (self.limit, self.take_count) = (limit, limit);
+    }
+
+    /// Returns `key` in the unit of the bounds. A NaN must reject nothing.
+    fn convert_key(&self, key: f64) -> f32 {
+        (((key - self.key_base) / self.key_unit) as f32).next_up().min(f32::INFINITY)
+    }
+
+    fn convert_thresholds(&self, shortlist: &Shortlist) -> Thresholds {
+        Thresholds {
+            capacity: self.convert_key(shortlist.get_capacity_threshold()),
+            restricted: self.convert_key(shortlist.get_threshold()),
+        }
+    }
+
+    /// Returns the formula for the heads of a list, and the state of that list.
+    fn create_list_state(&self, scan: ListScan<'q>) -> (BoundFormula, ListState<'q>) {
+        let [head_formula, sign_formula] =
+            scan.query.create_list_formulas(&scan.geometry, self.key_base, self.key_unit);
+        let head_deviation = head_formula.get_deviation(scan.codes.get_max_scale());
+        (head_formula, ListState { scan, sign_formula, head_deviation, fine_query: None })
     }
 
     /// Scans a list for the vectors that may belong in `shortlist`, and starts loading `next_list`.
@@ -116,9 +166,10 @@ impl<'q> Cascade<'q> {
         next_list: Option<&ListScan<'q>>,
         shortlist: &Shortlist,
     ) {
-        let (threshold, scan_index) = (self.convert_threshold(shortlist), self.lists.len() as u32);
-        let [head_formula, sign_formula] =
-            scan.query.create_list_formulas(&scan.geometry, self.key_base, self.key_unit);
+        let (thresholds, scan_index) =
+            (self.convert_thresholds(shortlist), self.lists.len() as u32);
+        let (head_formula, list) = self.create_list_state(scan);
+        let (scan, threshold) = (&list.scan, thresholds.get_max_bound(list.head_deviation));
         if !matches!(scan.selection, Selection::Heads) {
             scan.push_allowed_vectors(scan_index, next_list, &mut self.pending_records);
         } else if self.has_taken_seeds {
@@ -154,9 +205,31 @@ impl<'q> Cascade<'q> {
                 },
             );
         }
-        self.lists.push(ListState { scan, sign_formula, fine_query: None });
+        self.lists.push(list);
         if self.pending_records.length >= RECORD_BATCH_SIZE {
-            self.scan_pending_records(threshold);
+            self.scan_pending_records(thresholds);
+        }
+        self.take_count = self.limit;
+    }
+
+    /// Like [`Self::add_list`], with a `screen` from [`ListScan::create_screen`].
+    pub fn add_screened_list(&mut self, scan: ListScan<'q>, screen: Screen, shortlist: &Shortlist) {
+        let (scan_index, start) = (self.lists.len() as u32, self.screened_groups.len());
+        scan.apply_screen(
+            screen,
+            #[inline(always)]
+            |group_index, lanes| {
+                prefetch(&scan.codes.get_ordinals()[group_index]);
+                let group_index = group_index as u32;
+                self.screened_groups.push(ScreenedGroup { scan_index, group_index, lanes });
+            },
+        );
+        if self.screened_groups.len() == start {
+            return;
+        }
+        self.lists.push(self.create_list_state(scan).1);
+        if self.screened_groups.len() >= SCREENED_BATCH_SIZE {
+            self.scan_pending_records(self.convert_thresholds(shortlist));
         }
         self.take_count = self.limit;
     }
@@ -168,7 +241,11 @@ impl<'q> Cascade<'q> {
             || QUEUE_LENGTH_FACTOR.is_reached_by(self.queue.length / self.limit)
     }
 
-    fn scan_pending_records(&mut self, threshold: f32) {
+    fn scan_pending_records(&mut self, thresholds: Thresholds) {
+        for ScreenedGroup { scan_index, group_index, lanes } in self.screened_groups.drain(..) {
+            let (scan, output) = (&self.lists[scan_index as usize].scan, &mut self.pending_records);
+            scan.push_lanes::<true>(scan_index, group_index as usize, lanes, output);
+        }
         let mut records = &*self.pending_records.get_elements();
         if let Some(list) = self.lists.first() {
             list.scan.prefetch_first_records(records);
@@ -177,16 +254,16 @@ impl<'q> Cascade<'q> {
             let count =
                 records.iter().take_while(|record| record.scan_index == first.scan_index).count();
             let list = &self.lists[first.scan_index as usize];
-            list.scan.scan_records(list.sign_formula, threshold, records, count, &mut self.queue);
+            list.scan.scan_records(list.sign_formula, thresholds, records, count, &mut self.queue);
             records = &records[count..];
         }
         self.pending_records.length = 0;
     }
 
-    /// Returns a bound that the seeds among the stored groups reach.
-    fn select_seed_bound(&self) -> f32 {
+    /// Returns a bound that the seeds for `row_count` rows reach, among the stored groups.
+    fn select_seed_bound(&self, row_count: usize) -> f32 {
         const MINIMUM_COUNT: usize = size_of::<GroupBounds>() / size_of::<f32>() / SEED_STRIDE;
-        let seed_count = SEED_FACTOR * self.limit;
+        let seed_count = SEED_FACTOR * row_count;
         if self.stored_groups.len() * MINIMUM_COUNT <= seed_count {
             return f32::INFINITY;
         }
@@ -210,14 +287,16 @@ impl<'q> Cascade<'q> {
         *minimums.as_flattened_mut().select_nth_unstable_by(seed_count, f32::total_cmp).1
     }
 
-    /// Moves the stored vectors with bounds up to `threshold` to the pending records.
-    fn release_stored_vectors(&mut self, threshold: f32) {
+    /// Moves the stored vectors with bounds up to `max_bound` and within `thresholds` to the pending records.
+    fn release_stored_vectors(&mut self, max_bound: f32, thresholds: Thresholds) {
         let instruction_set = InstructionSet::select();
         dispatch(
             #[inline(always)]
             || {
                 for group in &mut self.stored_groups {
-                    let scan = &self.lists[group.scan_index as usize].scan;
+                    let ListState { scan, head_deviation, .. } =
+                        &self.lists[group.scan_index as usize];
+                    let threshold = thresholds.get_max_bound(*head_deviation).min(max_bound);
                     let group_index = group.group_index as usize;
                     let lanes =
                         group.lanes & find_lanes_within(instruction_set, &group.bounds, threshold);
@@ -236,6 +315,63 @@ impl<'q> Cascade<'q> {
         );
     }
 
+    /// Returns a key that `leading_count` rows are known to reach by the sign codes of the lists so far, and one
+    /// for as many rows as `shortlist` holds. Either may be infinite. Call it before [`Self::take_best_matches`].
+    pub fn bound_nearest_keys(
+        &mut self,
+        shortlist: &mut Shortlist,
+        leading_count: usize,
+    ) -> [f64; 2] {
+        shortlist.lower_threshold();
+        let (thresholds, capacity) = (self.convert_thresholds(shortlist), shortlist.get_capacity());
+        self.release_stored_vectors(self.select_seed_bound(capacity), thresholds);
+        self.scan_pending_records(thresholds);
+        let compute_upper_bound = |vector: &SignMatch| {
+            let ListState { scan, sign_formula, .. } = &self.lists[vector.scan_index as usize];
+            let deviation_count = 2.0 * scan.query.confidence.get_sign_deviation_count() + 1.0;
+            let fields = scan.codes.get_fields(vector.position as usize);
+            sign_formula.compute_upper_bound(vector.lower_bound, &fields, deviation_count)
+        };
+        let mut bounds = Vec::from_iter(self.queue.get_elements().iter().map(compute_upper_bound));
+        [leading_count, capacity].map(|row_count| {
+            let bound = match row_count <= bounds.len() {
+                true => *bounds.select_nth_unstable_by(row_count - 1, f32::total_cmp).1,
+                false => f32::INFINITY,
+            };
+            (self.key_base + self.key_unit * f64::from(bound)).min(shortlist.get_threshold())
+        })
+    }
+
+    /// Appends those of the vectors at `positions` of a list to `output` whose sign codes allow a key up to
+    /// `max_key`. The list is not added by that. The positions must be below its vector count.
+    pub fn match_positions(
+        &mut self,
+        scan: ListScan<'q>,
+        positions: impl Iterator<Item = u32>,
+        max_key: f64,
+        output: &mut Vec<FineMatch>,
+    ) {
+        let (threshold, start) = (self.convert_key(max_key), output.len());
+        let (list, scan_index) = (self.create_list_state(scan).1, self.lists.len() as u32);
+        dispatch(
+            #[inline(always)]
+            || {
+                for position in positions {
+                    let ListScan { codes, query, .. } = &list.scan;
+                    let (dot, fields) = codes.multiply_record(position as usize, &query.signs);
+                    if list.sign_formula.compute_bound(fields.folded_offset, fields.scale, dot)
+                        <= threshold
+                    {
+                        output.push(FineMatch::new(&list.scan, scan_index, position));
+                    }
+                }
+            },
+        );
+        if output.len() > start {
+            self.lists.push(list);
+        }
+    }
+
     /// Removes the most promising matches that may still belong in `shortlist`, and returns them in the
     /// order of their parts and addresses. Call it until it returns `None`, and refine each result.
     ///
@@ -246,17 +382,17 @@ impl<'q> Cascade<'q> {
         is_last: bool,
     ) -> Option<Vec<FineMatch>> {
         shortlist.lower_threshold();
-        let threshold = self.convert_threshold(shortlist);
+        let thresholds = self.convert_thresholds(shortlist);
         let takes_seeds = !std::mem::replace(&mut self.has_taken_seeds, true);
         if takes_seeds {
-            self.release_stored_vectors(self.select_seed_bound().min(threshold));
+            self.release_stored_vectors(self.select_seed_bound(self.limit), thresholds);
         } else if !self.stored_groups.is_empty() {
-            self.release_stored_vectors(threshold);
+            self.release_stored_vectors(f32::INFINITY, thresholds);
             self.stored_groups.clear();
         }
-        self.scan_pending_records(threshold);
+        self.scan_pending_records(thresholds);
 
-        let start = select_best_matches(&mut self.queue, threshold, self.take_count);
+        let start = select_best_matches(&mut self.queue, thresholds, self.take_count);
         let deferred_count = if is_last { 0 } else { DEFERRED_MATCH_FACTOR * self.limit };
         if !takes_seeds {
             if self.queue.length <= deferred_count {
@@ -268,16 +404,7 @@ impl<'q> Cascade<'q> {
             self.take_count *= 2;
         }
         let create_fine_match = |&SignMatch { scan_index, position, .. }: &SignMatch| {
-            let ListScan { codes, part_index, .. } = &self.lists[scan_index as usize].scan;
-            let (fields, ordinal) =
-                (codes.get_fields(position as usize), codes.get_ordinal(position as usize));
-            FineMatch {
-                part_index: *part_index,
-                code_address: fields.code_address,
-                ordinal,
-                scan_index,
-                offset: fields.offset,
-            }
+            FineMatch::new(&self.lists[scan_index as usize].scan, scan_index, position)
         };
         let mut matches =
             Vec::from_iter(self.queue.get_elements()[start..].iter().map(create_fine_match));
@@ -320,14 +447,18 @@ impl<'q> Cascade<'q> {
     }
 }
 
-/// Drops the matches above `threshold`, moves the best `count` of the others to the end of `queue`, and
+/// Drops the matches beyond `thresholds`, moves the best `count` of the others to the end of `queue`, and
 /// returns the index at which those start. It takes all if there are at most half as many more.
-fn select_best_matches(queue: &mut FilterBuffer<SignMatch>, threshold: f32, count: usize) -> usize {
+fn select_best_matches(
+    queue: &mut FilterBuffer<SignMatch>,
+    thresholds: Thresholds,
+    count: usize,
+) -> usize {
     let (matches, mut length) = (queue.get_elements(), 0);
     for index in 0..matches.len() {
         let vector = matches[index];
         matches[length] = vector;
-        length += usize::from(vector.lower_bound <= threshold);
+        length += usize::from(vector.lower_bound <= thresholds.get_max_bound(vector.deviation));
     }
     queue.length = length;
     if length <= count.saturating_add(count / 2) {

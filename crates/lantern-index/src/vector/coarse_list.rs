@@ -11,6 +11,8 @@
 //!   dimensions, so they give the same estimate with a larger error, which is enough to reject most
 //!   vectors. A *group* has the folded offsets, the scales and the heads of 32 vectors, with one
 //!   register for each byte of a head.
+//!   The first two *slices* of 64 bits are kept again, without other bytes between the groups, since a
+//!   [`super::Screen`] reads only those.
 //! - Its *record* is the whole code followed by [`RecordFields`]. A scan reads the records of the vectors
 //!   that their heads do not reject, or only those that a selective filter allows.
 
@@ -33,6 +35,9 @@ const RECORD_FIELD_BYTES: usize = 16;
 pub(super) fn get_head_length(length: usize) -> usize {
     length.min(256)
 }
+
+/// 64 bits of the heads of one group.
+pub(super) type HeadSlice = [Register; 8];
 
 /// What follows the code in a record.
 pub(super) struct RecordFields {
@@ -59,9 +64,15 @@ pub struct CoarseList {
     code_bytes: usize,
     /// The number of registers in a group.
     group_length: usize,
+    /// The least and the greatest root of an offset, which is `|r|` unless the metric is the dot product.
+    norm_range: [f32; 2],
+    /// The greatest scale. It is infinite if a scale or an offset has overflowed.
+    max_scale: f32,
     /// Padded to whole groups with `u32::MAX`.
     ordinals: Vec<u32>,
     groups: Vec<Register>,
+    /// The first slice of the heads of each group, and then the second. Empty if a head is the whole code.
+    head_slices: Vec<HeadSlice>,
     /// Padded with one register, since a kernel reads whole registers.
     records: Vec<u8>,
 }
@@ -112,8 +123,11 @@ impl CoarseList {
             vector_count,
             code_bytes,
             group_length,
+            norm_range: [f32::INFINITY, 0.0],
+            max_scale: 0.0,
             ordinals: vec![u32::MAX; group_count * HEAD_GROUP_SIZE],
             groups: vec![[0; REGISTER_BYTES]; group_count * group_length],
+            head_slices: Vec::new(),
             records: vec![0; vector_count * record_bytes + REGISTER_BYTES],
         };
         let mut position = 0;
@@ -139,8 +153,22 @@ impl CoarseList {
                 }
                 list.ordinals[position] = u32::from_le_bytes(ordinal);
                 position += 1;
+                let [offset, scale] = [0, 1].map(|row| f32::from_le_bytes(stored[row][lane]));
+                let [min_offset, max_offset] = list.norm_range;
+                list.norm_range = [min_offset.min(offset), max_offset.max(offset)];
+                let is_finite = (offset + scale).is_finite();
+                list.max_scale = if is_finite { list.max_scale.max(scale) } else { f32::INFINITY };
             }
         }
+        if head_bytes < code_bytes {
+            let mut slices = Vec::with_capacity(2 * group_count);
+            for slice_index in 0..2 {
+                let groups = (0..group_count).map(|group_index| list.get_group(group_index));
+                slices.extend(groups.map(|group| group.heads.as_chunks().0[slice_index]));
+            }
+            list.head_slices = slices;
+        }
+        list.norm_range = list.norm_range.map(|offset| offset.max(0.0).sqrt());
         Ok(list)
     }
 
@@ -203,10 +231,28 @@ impl CoarseList {
         self.vector_count
     }
 
+    pub(super) fn get_norm_range(&self) -> [f32; 2] {
+        self.norm_range
+    }
+
+    pub(super) fn get_max_scale(&self) -> f32 {
+        self.max_scale
+    }
+
+    /// Starts loading the record at `position`, which must be below the vector count.
+    pub fn prefetch_record(&self, position: usize) {
+        crate::prefetch::prefetch(&self.get_record(position)[..self.get_record_bytes()]);
+    }
+
+    pub(super) fn has_finite_norms(&self) -> bool {
+        self.max_scale.is_finite()
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         size_of::<Self>()
             + size_of_val(&*self.ordinals)
             + size_of_val(&*self.groups)
+            + size_of_val(&*self.head_slices)
             + self.records.len()
     }
 
@@ -220,6 +266,12 @@ impl CoarseList {
     #[inline(always)]
     pub(super) fn get_ordinal_address(&self, group_index: usize) -> *const i8 {
         self.ordinals.as_ptr().wrapping_add(group_index * HEAD_GROUP_SIZE).cast()
+    }
+
+    /// Returns the first and the second slice of each group, or none if a head is the whole code.
+    #[inline(always)]
+    pub(super) fn get_head_slices(&self) -> [&[HeadSlice]; 2] {
+        self.head_slices.split_at(self.head_slices.len() / 2).into()
     }
 
     /// Returns the ordinals of each group.

@@ -179,6 +179,67 @@ pub(super) fn multiply_fine_code(
     low_dot.wrapping_add(high_dot)
 }
 
+/// For each half of each byte of a slice of a head, and each of its 16 patterns, the sum of the magnitudes of
+/// the levels whose signs differ from the pattern.
+pub(super) type MismatchTables = [[[u8; 16]; 2]; 8];
+
+/// The magnitudes of `levels` must be below 32.
+#[inline(always)]
+pub(super) fn create_mismatch_tables(
+    instruction_set: InstructionSet,
+    levels: &[i8; 64],
+) -> MismatchTables {
+    #[cfg(target_arch = "x86_64")]
+    if instruction_set >= InstructionSet::Avx2 {
+        // SAFETY: callers get `instruction_set` from `select`, which has detected AVX2.
+        return unsafe { avx2::create_mismatch_tables(levels) };
+    }
+    let _ = instruction_set;
+    let mut tables = MismatchTables::default();
+    for (table, levels) in tables.as_flattened_mut().iter_mut().zip(levels.as_chunks::<4>().0) {
+        for (bit, &level) in levels.iter().enumerate() {
+            for (pattern, entry) in table.iter_mut().enumerate() {
+                *entry += (if pattern >> bit & 1 == 1 { -level } else { level }).max(0) as u8;
+            }
+        }
+    }
+    tables
+}
+
+/// Returns a bit for each of 32 heads whose `slices` have entries in `tables` with a sum, saturated at 255, of
+/// at most `max_weight`.
+#[inline(always)]
+pub(super) fn find_matching_lanes<const SLICE_COUNT: usize>(
+    instruction_set: InstructionSet,
+    slices: [&[Register; 8]; SLICE_COUNT],
+    tables: &[MismatchTables; SLICE_COUNT],
+    max_weight: u8,
+) -> u32 {
+    #[cfg(target_arch = "x86_64")]
+    if instruction_set >= InstructionSet::Avx2 {
+        // SAFETY: callers get `instruction_set` from `select`, which has detected AVX2.
+        return unsafe { avx2::find_matching_lanes(slices, tables, max_weight) };
+    }
+    let _ = instruction_set;
+    let mut sums = [0u8; REGISTER_BYTES];
+    for (bytes, tables) in slices.into_iter().flatten().zip(tables.as_flattened()) {
+        // Masks vectorize where table lookups do not. A set bit changes the entry of the pattern 0.
+        let mut entries = [tables[0][0] + tables[1][0]; REGISTER_BYTES];
+        for bit in 0..8 {
+            let change = tables[bit / 4][1 << (bit % 4)].wrapping_sub(tables[bit / 4][0]);
+            for lane in 0..REGISTER_BYTES {
+                let term = if bytes[lane] >> bit & 1 == 1 { change } else { 0 };
+                entries[lane] = entries[lane].wrapping_add(term);
+            }
+        }
+        for lane in 0..REGISTER_BYTES {
+            sums[lane] = sums[lane].saturating_add(entries[lane]);
+        }
+    }
+    let is_match = |lane: usize| sums[get_head_byte_index(lane)] <= max_weight;
+    (0..REGISTER_BYTES).fold(0, |mask, lane| mask | u32::from(is_match(lane)) << lane)
+}
+
 /// Returns a bit for each of `values` that is at most `threshold`.
 #[inline(always)]
 pub(super) fn find_lanes_within(
@@ -225,7 +286,7 @@ pub(super) mod avx2 {
     use std::arch::x86_64::*;
     use std::mem::transmute;
 
-    use super::{REGISTER_BYTES, Register};
+    use super::{MismatchTables, REGISTER_BYTES, Register};
     use crate::prefetch::prefetch_stream;
 
     #[inline(always)]
@@ -302,6 +363,62 @@ pub(super) mod avx2 {
         let even_sums = _mm256_sub_epi16(all_sums, _mm256_slli_epi16::<8>(odd_sums));
         // SAFETY: both types are 64 bytes without invalid values.
         unsafe { transmute::<[__m256i; 2], [u16; REGISTER_BYTES]>([even_sums, odd_sums]) }
+    }
+
+    #[target_feature(enable = "avx2")]
+    #[inline]
+    pub fn create_mismatch_tables(levels: &[i8; 64]) -> MismatchTables {
+        // For each bit of a pattern: the index of its level, and the sign of a level that it contradicts.
+        const OPERANDS: [[[i8; REGISTER_BYTES]; 2]; 4] = {
+            let (mut operands, mut index) = ([[[0; REGISTER_BYTES]; 2]; 4], 0);
+            while index < 4 * REGISTER_BYTES {
+                let (bit, lane) = (index / REGISTER_BYTES, index % REGISTER_BYTES);
+                operands[bit][0][lane] = (lane / 16 * 4 + bit) as i8;
+                operands[bit][1][lane] = if lane >> bit & 1 == 1 { -1 } else { 1 };
+                index += 1;
+            }
+            operands
+        };
+        let mut tables = MismatchTables::default();
+        for (tables, levels) in tables.iter_mut().zip(levels.as_chunks::<8>().0) {
+            let levels = _mm256_set1_epi64x(i64::from_le_bytes(levels.map(i8::cast_unsigned)));
+            let mut entries = _mm256_setzero_si256();
+            for [indexes, signs] in &OPERANDS {
+                let levels = _mm256_shuffle_epi8(levels, load_signed(indexes));
+                let terms = _mm256_sign_epi8(levels, load_signed(signs));
+                entries = _mm256_add_epi8(entries, _mm256_max_epi8(terms, _mm256_setzero_si256()));
+            }
+            // SAFETY: both types are 32 bytes without invalid values.
+            *tables = unsafe { transmute::<__m256i, [[u8; 16]; 2]>(entries) };
+        }
+        tables
+    }
+
+    #[target_feature(enable = "avx2")]
+    #[inline]
+    pub fn find_matching_lanes<const SLICE_COUNT: usize>(
+        slices: [&[Register; 8]; SLICE_COUNT],
+        tables: &[MismatchTables; SLICE_COUNT],
+        max_weight: u8,
+    ) -> u32 {
+        let (mask, mut sums) = (_mm256_set1_epi8(15), _mm256_setzero_si256());
+        for (index, tables) in tables.as_flattened().iter().enumerate() {
+            // SAFETY: both types are 32 bytes without invalid values.
+            let [low, high] = unsafe { transmute::<[[u8; 16]; 2], [__m128i; 2]>(*tables) };
+            let (low, high) = (_mm256_broadcastsi128_si256(low), _mm256_broadcastsi128_si256(high));
+            let bytes = load_unsigned(&slices[index / 8][index % 8]);
+            let entries = _mm256_add_epi8(
+                _mm256_shuffle_epi8(low, _mm256_and_si256(bytes, mask)),
+                _mm256_shuffle_epi8(high, _mm256_and_si256(_mm256_srli_epi16::<4>(bytes), mask)),
+            );
+            sums = _mm256_adds_epu8(sums, entries);
+        }
+        let excess = _mm256_subs_epu8(sums, _mm256_set1_epi8(max_weight.cast_signed()));
+        let is_match = _mm256_cmpeq_epi8(excess, _mm256_setzero_si256());
+        // The even bytes belong to the first 16 rows, and the odd ones to the others.
+        let even_bytes = _mm256_srai_epi16::<8>(_mm256_slli_epi16::<8>(is_match));
+        let packed = _mm256_packs_epi16(even_bytes, _mm256_srai_epi16::<8>(is_match));
+        _mm256_movemask_epi8(_mm256_permute4x64_epi64::<0b11_01_10_00>(packed)) as u32
     }
 
     #[target_feature(enable = "avx2")]

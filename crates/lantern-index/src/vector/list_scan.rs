@@ -6,7 +6,7 @@ use fixedbitset::FixedBitSet;
 
 use super::coarse_list::{CoarseList, HEAD_GROUP_SIZE};
 use super::kernels::find_lanes_within;
-use super::query::BoundFormula;
+use super::query::{BoundFormula, Thresholds};
 use super::simd::{InstructionSet, dispatch};
 use super::{ListGeometry, RunQuery};
 use crate::prefetch::{prefetch_address, prefetch_stream};
@@ -55,6 +55,8 @@ pub(super) struct PendingRecord {
 pub(super) struct SignMatch {
     /// It is never NaN.
     pub lower_bound: f32,
+    /// The standard error of its estimate.
+    pub deviation: f32,
     pub scan_index: u32,
     pub position: u32,
 }
@@ -208,11 +210,11 @@ impl ListScan<'_> {
     }
 
     /// Appends those of `records[..count]`, which belong to this list, whose sign codes give a bound
-    /// up to `threshold`. It prefetches from the later `records` too.
+    /// within `thresholds`. It prefetches from the later `records` too.
     pub(super) fn scan_records(
         &self,
         formula: BoundFormula,
-        threshold: f32,
+        thresholds: Thresholds,
         records: &[PendingRecord],
         count: usize,
         output: &mut FilterBuffer<SignMatch>,
@@ -232,8 +234,9 @@ impl ListScan<'_> {
                     let (dot, fields) = codes.multiply_record(position as usize, signs);
                     let lower_bound =
                         formula.compute_bound(fields.folded_offset, fields.scale, dot);
-                    space[match_count] = SignMatch { lower_bound, scan_index, position };
-                    match_count += usize::from(lower_bound <= threshold);
+                    let deviation = formula.get_deviation(fields.scale);
+                    space[match_count] = SignMatch { lower_bound, deviation, scan_index, position };
+                    match_count += usize::from(lower_bound <= thresholds.get_max_bound(deviation));
                 }
                 match_count
             },

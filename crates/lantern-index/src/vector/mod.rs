@@ -21,6 +21,9 @@ mod positions;
 mod quantizer;
 mod query;
 mod ranking;
+mod screen;
+#[cfg(test)]
+mod screen_tests;
 mod shortlist;
 mod simd;
 #[cfg(test)]
@@ -40,6 +43,7 @@ pub use positions::{AllowedPositions, RowPositions};
 pub use quantizer::Quantizer;
 pub use query::{ListGeometry, ListQuery, RunQuery};
 pub use ranking::{ListRanking, RankedList};
+pub use screen::Screen;
 pub use shortlist::{Candidate, Shortlist, sort_candidates};
 pub use simd::count_common_rows;
-pub use training::{Trainer, select_sample_indexes};
+pub use training::{MAX_LIST_COUNT, Trainer, select_sample_indexes};

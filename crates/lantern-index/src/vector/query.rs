@@ -15,7 +15,7 @@ use std::sync::OnceLock;
 
 use lantern_api::Metric;
 
-use super::coarse_list::get_head_length;
+use super::coarse_list::{RecordFields, get_head_length};
 use super::codes::{LEVEL_CENTER, RowCode};
 use super::kernels::{MAX_SIGN_LEVEL, SignQuery, multiply_fine_code};
 use super::ranking::rank_lists;
@@ -61,8 +61,12 @@ pub struct RunQuery<'a> {
     /// A sort key is `key_base + key_unit *` the distance in this space.
     pub(super) key_base: f64,
     pub(super) key_unit: f64,
-    confidence: Confidence,
+    pub(super) confidence: Confidence,
+    /// An upper bound on the [`super::NormBounds::max_norm`] of the runs that are scanned with this query.
+    pub max_norm: f64,
     ranked_lists: OnceLock<Vec<RankedList>>,
+    /// By list index.
+    list_ranks: OnceLock<Vec<u32>>,
 }
 
 /// Turns the integer product of [`RunQuery::signs`] and a sign code, or a head, into a lower bound on
@@ -76,6 +80,26 @@ pub(super) struct BoundFormula {
     /// These convert a distance in the space of the run to the unit that all parts share.
     factor: f32,
     shift: f32,
+    /// One standard error for a scale of 1, and twice the other errors, in the shared unit.
+    unit_deviation: f32,
+    fixed_error: f32,
+}
+
+/// The thresholds of a [`Shortlist`], in the unit of the bounds.
+#[derive(Clone, Copy)]
+pub(super) struct Thresholds {
+    pub capacity: f32,
+    pub restricted: f32,
+}
+
+impl Thresholds {
+    /// Returns the greatest bound of a vector that is kept. The rows near a restricted threshold decide the
+    /// result, unlike the last candidates, so they are allowed one more standard error, of `deviation`.
+    #[inline(always)]
+    pub fn get_max_bound(self, deviation: f32) -> f32 {
+        let bound = self.restricted + deviation;
+        if bound < self.capacity { bound } else { self.capacity }
+    }
 }
 
 impl BoundFormula {
@@ -87,6 +111,26 @@ impl BoundFormula {
         // A bound that has overflowed to NaN must reject nothing.
         if bound > f32::NEG_INFINITY { bound } else { f32::NEG_INFINITY }
     }
+
+    /// Returns the standard error of the estimate for a vector with `scale`. It may be NaN.
+    #[inline(always)]
+    pub fn get_deviation(&self, scale: f32) -> f32 {
+        self.unit_deviation * scale
+    }
+
+    /// Returns the upper bound of the vector with `fields`, which is `deviation_count` standard errors above
+    /// its `lower_bound`. It is never NaN.
+    pub fn compute_upper_bound(
+        &self,
+        lower_bound: f32,
+        fields: &RecordFields,
+        deviation_count: f32,
+    ) -> f32 {
+        let offsets = fields.folded_offset.abs() + 2.0 * fields.offset.abs();
+        let error = self.fixed_error + 8.0 * ROUNDING_ERROR * offsets * self.factor;
+        let bound = lower_bound + deviation_count * self.get_deviation(fields.scale) + error;
+        if bound.is_finite() { bound } else { f32::INFINITY }
+    }
 }
 
 /// The position of the query relative to one centroid.
@@ -96,6 +140,12 @@ pub struct ListGeometry {
     /// The value of `|w - c|^2`.
     pub(super) squared_distance: f32,
     pub(super) constant: f32,
+}
+
+impl ListGeometry {
+    pub fn get_squared_distance(&self) -> f32 {
+        self.squared_distance
+    }
 }
 
 impl<'a> RunQuery<'a> {
@@ -132,11 +182,13 @@ impl<'a> RunQuery<'a> {
                     norm: compute_dot(&centred, &centred).sqrt(),
                     centred,
                     ranked_lists: OnceLock::new(),
+                    list_ranks: OnceLock::new(),
                     unit_query,
                     sign_step,
                     key_base,
                     key_unit,
                     confidence: query.confidence,
+                    max_norm: f64::INFINITY,
                 }
             },
         )
@@ -149,6 +201,18 @@ impl<'a> RunQuery<'a> {
     /// Returns all lists, by the ascending distance of their centroids from the query.
     pub fn get_ranked_lists(&self) -> &[RankedList] {
         self.ranked_lists.get_or_init(|| rank_lists(self))
+    }
+
+    /// Returns the index of the list `list_index` in [`Self::get_ranked_lists`].
+    pub fn get_list_rank(&self, list_index: u32) -> usize {
+        let ranks = self.list_ranks.get_or_init(|| {
+            let mut ranks = vec![0; self.quantizer.get_list_count()];
+            for (rank, list) in (0..).zip(self.get_ranked_lists()) {
+                ranks[list.geometry.list_index as usize] = rank;
+            }
+            ranks
+        });
+        ranks[list_index as usize] as usize
     }
 
     /// Measures the query against the centroid of the list `list_index`.
@@ -188,7 +252,7 @@ impl<'a> RunQuery<'a> {
         let unit_ratio = self.key_unit / key_unit;
         let factor = if unit_ratio >= MIN_UNIT_RATIO { unit_ratio as f32 } else { f32::NAN };
         let shift = ((self.key_base - key_base) / key_unit) as f32;
-        let shift = shift - ROUNDING_ERROR * shift.abs() - f32::MIN_POSITIVE;
+        let shift_error = ROUNDING_ERROR * shift.abs() + f32::MIN_POSITIVE;
         let length = self.centred.len();
         let dot_weight = get_dot_weight(self.quantizer.get_metric());
         let error = ROUNDING_ERROR * geometry.constant.abs() + UNDERFLOW_ERROR;
@@ -196,14 +260,18 @@ impl<'a> RunQuery<'a> {
         // distance. Each is at most half a step in each dimension, so this bounds their product.
         let centroid = self.quantizer.centroids.find_centroid(geometry.list_index as usize);
         let step_product = centroid.map_or(0.0, |(_, step)| step * self.sign_step);
-        let constant =
-            geometry.constant - 4.0 * error - dot_weight * length as f32 * step_product / 4.0;
-        [get_head_length(length), length].map(|bit_count| BoundFormula {
-            constant,
-            factor,
-            shift,
-            step: dot_weight * self.sign_step * length as f32 / bit_count as f32,
-            slack: dot_weight * self.compute_sign_error(geometry.squared_distance, bit_count),
+        let error = 4.0 * error + dot_weight * length as f32 * step_product / 4.0;
+        [get_head_length(length), length].map(|bit_count| {
+            let slack = dot_weight * self.compute_sign_error(geometry.squared_distance, bit_count);
+            BoundFormula {
+                constant: geometry.constant - error,
+                factor,
+                shift: shift - shift_error,
+                step: dot_weight * self.sign_step * length as f32 / bit_count as f32,
+                slack,
+                unit_deviation: slack / self.confidence.get_sign_deviation_count() * factor,
+                fixed_error: 2.0 * (error * factor + shift_error),
+            }
         })
     }
 

@@ -38,7 +38,13 @@ pub struct Shortlist {
     candidates: Vec<Candidate>,
     /// The least upper bounds of keys, unordered. Selecting in batches beats a heap.
     upper_bounds: Vec<f64>,
+    /// A key that `capacity` rows are known to reach.
+    capacity_threshold: f64,
+    /// The same, or less after [`Self::restrict_to_targets`].
     threshold: f64,
+    /// These two are the arguments of that call. `targets` loses the rows beyond `capacity_threshold`.
+    leading_count: usize,
+    targets: Vec<Candidate>,
 }
 
 impl Shortlist {
@@ -48,8 +54,19 @@ impl Shortlist {
             capacity,
             candidates: Vec::new(),
             upper_bounds: Vec::new(),
+            capacity_threshold: f64::INFINITY,
             threshold: f64::INFINITY,
+            leading_count: capacity,
+            targets: Vec::new(),
         }
+    }
+
+    /// From now on, keeps only the candidates that may be among the nearest `leading_count`, or that may be
+    /// among the nearest `capacity` and no farther than one of `targets`. That suffices for the ranks of the
+    /// targets. It does not offer them. `leading_count` must be from 1 to the capacity.
+    pub fn restrict_to_targets(&mut self, leading_count: usize, targets: Vec<Candidate>) {
+        (self.leading_count, self.targets) = (leading_count, targets);
+        self.lower_threshold();
     }
 
     pub(super) fn get_capacity(&self) -> usize {
@@ -61,10 +78,15 @@ impl Shortlist {
         &self.candidates
     }
 
-    /// Returns a key that `capacity` rows are known to reach, or infinity.
+    /// Returns a key above which no row is needed, or infinity.
     #[inline]
     pub fn get_threshold(&self) -> f64 {
         self.threshold
+    }
+
+    /// Returns a key that `capacity` rows are known to reach, or infinity.
+    pub(super) fn get_capacity_threshold(&self) -> f64 {
+        self.capacity_threshold
     }
 
     /// Adds `candidate` unless it is too far. Returns whether the threshold may have fallen.
@@ -74,7 +96,7 @@ impl Shortlist {
         if !upper_bound.is_finite() {
             // The estimate overflowed, so only the exact key can tell.
             (candidate.key, candidate.deviation) = (f64::INFINITY, f64::INFINITY);
-        } else if upper_bound < self.threshold {
+        } else if upper_bound < self.capacity_threshold {
             self.upper_bounds.push(upper_bound);
         }
         if candidate.may_reach(self.threshold) {
@@ -92,8 +114,17 @@ impl Shortlist {
         if self.upper_bounds.len() >= self.capacity {
             let (_, last, _) =
                 self.upper_bounds.select_nth_unstable_by(self.capacity - 1, f64::total_cmp);
+            self.capacity_threshold = self.capacity_threshold.min(*last);
             self.threshold = self.threshold.min(*last);
             self.upper_bounds.truncate(self.capacity);
+        }
+        if self.leading_count < self.capacity && self.leading_count <= self.upper_bounds.len() {
+            let (_, &mut leading_key, _) =
+                self.upper_bounds.select_nth_unstable_by(self.leading_count - 1, f64::total_cmp);
+            self.targets.retain(|target| target.may_reach(self.capacity_threshold));
+            let target_keys =
+                self.targets.iter().map(|target| target.get_key_range(MAX_DEVIATION_COUNT)[1]);
+            self.threshold = self.threshold.min(target_keys.fold(leading_key, f64::max));
         }
     }
 

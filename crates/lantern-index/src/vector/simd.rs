@@ -96,12 +96,17 @@ pub(super) fn quantize_symmetrically(values: &[f32], max_level: i8, output: &mut
     let step = find_max_magnitude(values) / max_level;
     let scale = 1.0 / step;
     for (output, value) in output.iter_mut().zip(values) {
-        let level = value * scale;
-        let level = if level > -max_level { level } else { -max_level };
-        let level = if level < max_level { level } else { max_level };
-        *output = (level + 1.5 * ROUNDING_OFFSET).to_bits() as i8;
+        *output = round_to_level(value * scale, max_level);
     }
     step
+}
+
+/// Rounds `value` to an integer within `max_level` of zero.
+#[inline(always)]
+pub(super) fn round_to_level(value: f32, max_level: f32) -> i8 {
+    let level = if value > -max_level { value } else { -max_level };
+    let level = if level < max_level { level } else { max_level };
+    (level + 1.5 * ROUNDING_OFFSET).to_bits() as i8
 }
 
 /// Gathers bit `plane` of each of 32 bytes into a word.

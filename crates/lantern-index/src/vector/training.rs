@@ -13,7 +13,7 @@ const MIN_CLUSTERED_VECTOR_COUNT: Threshold = Threshold::new(8192, 16..=64);
 /// A run with fewer vectors gets half as many lists, because each list that a query opens has
 /// a fixed cost.
 const MIN_FULLY_CLUSTERED_VECTOR_COUNT: usize = 16_384;
-pub(super) const MAX_LIST_COUNT: usize = 4096;
+pub const MAX_LIST_COUNT: usize = 4096;
 const SAMPLE_COUNT_PER_LIST: usize = 48;
 const ITERATION_COUNT: usize = 8;
 /// The mean of this many vectors is within 2% of the best origin, by residual norm.

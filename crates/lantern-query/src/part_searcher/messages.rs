@@ -1,6 +1,6 @@
 //! The inputs and outputs of the phases of a [`PartSearcher`](super::PartSearcher).
 //!
-//! All of them are plain data. They borrow from the client's request, so that a searcher in the
+//! Except for [`PrepareRequest::rerank_selector`], they are plain data. They borrow from the client's request, so that a searcher in the
 //! same process gets no copies, but they hold no handle, lock or callback.
 
 use std::sync::Arc;
@@ -12,7 +12,9 @@ use lantern_run::{CompactString, Row, VectorField};
 use lantern_snapshot::RowLocation;
 use roaring::RoaringBitmap;
 use serde_json::Value;
+use tokio::sync::SetOnce;
 
+use crate::fusion::RerankSelector;
 use crate::hit::Hit;
 use crate::vector_search::ScanMode;
 
@@ -97,6 +99,9 @@ pub(crate) struct PrepareRequest<'a> {
     pub computes_text_statistics: bool,
     /// The number of nearest rows for which candidates are returned.
     pub vector_limit: Option<usize>,
+    /// Lets the candidates lack the rows that do not decide the best fused ones. It is set once the text side
+    /// has its hits, and so serves only a searcher of all parts, in the coordinator's process.
+    pub rerank_selector: Option<&'a SetOnce<RerankSelector>>,
 }
 
 #[derive(Default)]

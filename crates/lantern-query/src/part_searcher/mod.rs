@@ -134,9 +134,10 @@ impl<'a> PartSearcher<'a> {
             reply.passed_rows = Box::pin(self.test_rows(&rows, request)).await?;
         }
         if let Some(((_, mode), limit)) = cache.definition.vector.zip(request.vector_limit) {
-            let _timer = StageTimer::start("vector");
+            let timer = StageTimer::start("vector");
             let search = self.open_vector(cache).await?;
-            reply.vector_candidates = search.find_candidates(mode, &rows, limit).await?;
+            reply.vector_candidates =
+                search.find_candidates(mode, &rows, limit, request.rerank_selector, timer).await?;
         }
         Ok(reply)
     }

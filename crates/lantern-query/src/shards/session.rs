@@ -244,6 +244,7 @@ async fn run_phase<'a>(
                 element_matches.into_iter().map(decode_match).collect();
             let (matches, selection) = (matches?, selection.decode(filters)?);
             let request = PrepareRequest {
+                rerank_selector: None,
                 counts_rows,
                 tested_rows: &decode_locations(tested_rows),
                 element_matches: &Vec::from_iter(

@@ -10,23 +10,33 @@
 use std::cmp::Reverse;
 
 use fixedbitset::FixedBitSet;
-use futures::future::{try_join_all, try_join3};
+use futures::future::{try_join_all, try_join4};
 use lantern_index::vector::{
-    Candidate, Cascade, FineMatch, ListScan, Quantizer, RunQuery, Shortlist,
+    Candidate, Cascade, FineMatch, ListScan, Quantizer, RunQuery, Screen, Shortlist,
 };
-use lantern_run::{PartData, QUERY_READ_OPTIONS, RunError};
-use lantern_scheduler::yield_if_due;
+use lantern_run::{PartData, QUERY_READ_OPTIONS, RunError, VectorField};
+use lantern_scheduler::{StageTimer, yield_if_due};
+use lantern_snapshot::RowLocation;
 use lantern_threshold::Threshold;
+use tokio::sync::SetOnce;
 
 use super::VectorSearch;
 use super::memory::MemoryScan;
 use super::run_scan::RunScan;
+use super::targets::get_location;
+use crate::fusion::RerankSelector;
 
 /// The task may yield after it has scanned this many vectors, in about 50 µs.
 const VECTORS_PER_YIELD: Threshold = Threshold::new(16_384, 1..=16);
 /// A part is scanned sparsely if it has more than this many vectors for each allowed one. Reading the
 /// whole sign codes of those then costs less than reading the heads of all.
 const SPARSE_SCAN_RATIO: usize = 4;
+/// The same, for the bytes that a [`Screen`] reads.
+const UNSCREENED_SCAN_RATIO: usize = 16;
+/// A scan that will be restricted takes this many times fewer vectors before its first threshold.
+const RESTRICTED_POOL_DIVISOR: usize = 4;
+/// The number of lists whose screens are being loaded ahead of the one in use.
+const SCREEN_PREFETCH_DISTANCE: usize = 3;
 
 /// The rows of one part that a search may return.
 #[derive(Clone, Copy)]
@@ -41,6 +51,10 @@ impl AllowedRows<'_> {
     pub fn is_sparse(&self, vector_count: usize) -> bool {
         vector_count > SPARSE_SCAN_RATIO * self.count
     }
+
+    pub fn allows_screens(&self, vector_count: usize) -> bool {
+        vector_count <= UNSCREENED_SCAN_RATIO * self.count
+    }
 }
 
 /// One list of the current step.
@@ -50,21 +64,43 @@ pub(super) struct PendingList<'a> {
     pub min_key: f64,
     /// Whether it has the nearest centroid of a run with several lists.
     pub is_nearest: bool,
+    /// See [`AllowedRows::allows_screens`].
+    pub allows_screen: bool,
+    /// The screen for some earlier threshold.
+    pub screen: Option<Screen>,
 }
 
-struct CodeScan<'a> {
-    runs: Vec<RunScan<'a>>,
-    memory_parts: Vec<MemoryScan<'a>>,
-    cascade: Cascade<'a>,
-    shortlist: Shortlist,
+impl PendingList<'_> {
+    /// Returns whether the list has a screen.
+    pub fn update_screen(&mut self, threshold: f64) -> bool {
+        self.screen = self.allows_screen.then(|| self.scan.create_screen(threshold)).flatten();
+        self.screen.is_some()
+    }
+}
+
+pub(super) struct CodeScan<'a> {
+    pub field: &'a VectorField,
+    pub runs: Vec<RunScan<'a>>,
+    pub memory_parts: Vec<MemoryScan<'a>>,
+    pub cascade: Cascade<'a>,
+    pub shortlist: Shortlist,
+    /// The arguments of [`Self::restrict_shortlist`], until the first lists are in the cascade.
+    pending_restriction: Option<(&'a SetOnce<RerankSelector>, usize)>,
+    /// The result of that call.
+    distant_rows: Vec<RowLocation>,
+    /// It is stopped while the scan waits for the text side.
+    timer: Option<StageTimer>,
 }
 
 /// Returns the rows that may be among the nearest `limit`, by ascending key. They come from the codes of
-/// `parts` and from `exact_scan`, which covers the other parts and runs beside the first round.
+/// `parts` and from `exact_scan`, which covers the other parts and runs beside the first round. With a
+/// `selector`, it may omit the rows that do not decide the best fused rows: see [`super::targets`].
 pub(super) async fn scan_codes(
     search: &VectorSearch<'_>,
     mut parts: Vec<AllowedRows<'_>>,
     limit: usize,
+    selector: Option<&SetOnce<RerankSelector>>,
+    timer: StageTimer,
     exact_scan: impl Future<Output = Result<Vec<Candidate>, RunError>>,
 ) -> Result<Vec<Candidate>, RunError> {
     // The nearest lists of the largest run give the tightest threshold for all the rest.
@@ -90,19 +126,36 @@ pub(super) async fn scan_codes(
         }));
     }
 
+    let mut all_norm_bounds = Vec::with_capacity(indexes.len());
+    queries.iter_mut().for_each(|query| query.max_norm = 0.0);
+    for (&(run, index), &query_index) in indexes.iter().zip(&query_indexes) {
+        let norm_bounds = index.load_norm_bounds(run, field, QUERY_READ_OPTIONS).await?;
+        queries[query_index].max_norm = queries[query_index].max_norm.max(norm_bounds.max_norm);
+        all_norm_bounds.push(norm_bounds);
+    }
+    if let Some(&query_index) = query_indexes.get(indexes.len()) {
+        queries[query_index].max_norm = f64::INFINITY;
+    }
+
     let shortlist = Shortlist::new(limit);
-    let cascade = Cascade::new(&queries, &shortlist);
+    let mut cascade = Cascade::new(&queries, &shortlist);
+    if selector.is_some() {
+        cascade.set_limit(limit.div_ceil(RESTRICTED_POOL_DIVISOR));
+    }
     let mut scan = CodeScan {
+        field,
+        pending_restriction: selector.map(|selector| (selector, limit)),
+        distant_rows: Vec::new(),
+        timer: Some(timer),
         runs: Vec::with_capacity(indexes.len()),
         memory_parts: Vec::new(),
         cascade,
         shortlist,
     };
     let run_row_count: usize = run_parts.iter().map(|part| part.count).sum();
-    for ((&allowed, &(run, index)), &query_index) in
-        run_parts.iter().zip(&indexes).zip(&query_indexes)
+    for (((&allowed, &(run, index)), &query_index), norm_bounds) in
+        run_parts.iter().zip(&indexes).zip(&query_indexes).zip(all_norm_bounds)
     {
-        let norm_bounds = index.load_norm_bounds(run, field, QUERY_READ_OPTIONS).await?;
         let mut run_scan = RunScan::new(run, index, allowed, &queries[query_index], norm_bounds);
         run_scan.plan_first_round(limit, allowed.count as f64 / run_row_count as f64);
         scan.runs.push(run_scan);
@@ -116,55 +169,84 @@ pub(super) async fn scan_codes(
     }
 
     let gap_reads = Vec::from_iter(scan.runs.iter().map(|run| run.read_gaps(field)));
-    let (exact_candidates, (), gaps) =
-        try_join3(exact_scan, scan.scan_round(true), try_join_all(gap_reads)).await?;
+    let map_runs = scan.runs.iter().filter(|_| selector.is_some());
+    let map_reads = Vec::from_iter(map_runs.map(|run| run.preload_row_map(field)));
+    let (exact_candidates, (), gaps, _) =
+        try_join4(exact_scan, scan.load_step(), try_join_all(gap_reads), try_join_all(map_reads))
+            .await?;
     for candidate in exact_candidates {
         scan.shortlist.offer_candidate(candidate);
     }
-    scan.shortlist.lower_threshold();
-    scan.runs.iter_mut().zip(gaps).for_each(|(run, gaps)| run.plan_second_round(gaps));
-    scan.scan_round(false).await?;
-    Ok(std::mem::take(scan.shortlist.sort_candidates()))
+    scan.runs.iter_mut().zip(gaps).for_each(|(run, gaps)| run.set_gaps(gaps));
+    let (mut lists, mut small_part_query) = (scan.take_lists(), None);
+    for part in &scan.memory_parts {
+        lists.extend(part.prepare_scan(&mut small_part_query, &mut scan.shortlist).await);
+    }
+    // The first lists hold most of the nearest rows, and so lower the threshold for the rest.
+    lists.sort_by_key(|list| {
+        (!list.is_nearest, list.scan.geometry.get_squared_distance().to_bits())
+    });
+    scan.scan_lists(lists).await?;
+    scan.scan_round().await?;
+    scan.runs.iter_mut().for_each(RunScan::plan_second_round);
+    scan.scan_round().await?;
+    let mut candidates = std::mem::take(scan.shortlist.sort_candidates());
+    candidates.retain(|row| scan.distant_rows.binary_search(&get_location(row)).is_err());
+    Ok(candidates)
 }
 
 impl<'a> CodeScan<'a> {
     /// Scans the pending lists of all runs.
-    async fn scan_round(&mut self, mut includes_memory_parts: bool) -> Result<(), RunError> {
-        while includes_memory_parts || self.runs.iter().any(RunScan::has_pending_lists) {
-            let threshold = self.shortlist.get_threshold();
-            let (mut loads, mut byte_count) = (Vec::new(), 0);
-            for run in &mut self.runs {
-                if !run.start_step(threshold, &mut byte_count) {
-                    loads.push(Box::pin(run.load_lists()));
-                }
-            }
-            try_join_all(loads).await?;
-            let mut lists = Vec::new();
-            self.runs.iter_mut().for_each(|run| run.take_lists(&mut lists));
-            // The first lists hold most of the nearest rows, and so lower the threshold for the rest.
-            lists.sort_by_key(|list| !list.is_nearest);
-            if std::mem::take(&mut includes_memory_parts) {
-                let mut small_part_query = None;
-                for part in &self.memory_parts {
-                    lists.extend(
-                        part.prepare_scan(&mut small_part_query, &mut self.shortlist).await,
-                    );
-                }
-            }
+    async fn scan_round(&mut self) -> Result<(), RunError> {
+        while self.runs.iter().any(RunScan::has_pending_lists) {
+            self.load_step().await?;
+            let lists = self.take_lists();
             self.scan_lists(lists).await?;
         }
         Ok(())
     }
 
+    /// Starts the next step of each run, and loads its lists.
+    async fn load_step(&mut self) -> Result<(), RunError> {
+        let (threshold, mut loads, mut byte_count) =
+            (self.shortlist.get_threshold(), Vec::new(), 0);
+        for run in &mut self.runs {
+            if !run.start_step(threshold, &mut byte_count) {
+                loads.push(Box::pin(run.load_lists()));
+            }
+        }
+        try_join_all(loads).await.map(drop)
+    }
+
+    fn take_lists(&mut self) -> Vec<PendingList<'a>> {
+        let threshold = self.shortlist.get_threshold();
+        let mut lists = Vec::with_capacity(self.runs.iter().map(RunScan::count_step_lists).sum());
+        self.runs.iter_mut().for_each(|run| run.take_lists(threshold, &mut lists));
+        lists
+    }
+
     async fn scan_lists(&mut self, lists: Vec<PendingList<'a>>) -> Result<(), RunError> {
         let (mut lists, mut vector_count) = (lists.into_iter(), 0);
-        while let Some(list) = lists.next() {
-            if list.min_key > self.shortlist.get_threshold() {
+        while let Some(mut list) = lists.next() {
+            let threshold = self.shortlist.get_threshold();
+            if let Some(upcoming) = lists.as_mut_slice().get_mut(SCREEN_PREFETCH_DISTANCE - 1)
+                && upcoming.update_screen(threshold)
+            {
+                upcoming.screen.inspect(|&screen| upcoming.scan.prefetch_screen(screen));
+            }
+            if list.min_key > threshold {
                 continue;
             }
             vector_count += list.scan.codes.get_vector_count();
-            let next_list = lists.as_slice().first().map(|list| &list.scan);
-            self.cascade.add_list(list.scan, next_list, &self.shortlist);
+            if list.screen.is_none() {
+                list.update_screen(threshold);
+            }
+            if let Some(screen) = list.screen {
+                self.cascade.add_screened_list(list.scan, screen, &self.shortlist);
+            } else {
+                let next_list = lists.as_slice().first().filter(|list| list.screen.is_none());
+                self.cascade.add_list(list.scan, next_list.map(|list| &list.scan), &self.shortlist);
+            }
             if self.cascade.is_full() {
                 self.refine_matches(false).await?;
             }
@@ -178,42 +260,58 @@ impl<'a> CodeScan<'a> {
 
     /// Gives the cascade the fine codes that it asks for. See [`Cascade::take_best_matches`] for `is_last`.
     async fn refine_matches(&mut self, is_last: bool) -> Result<(), RunError> {
-        let Self { runs, memory_parts, cascade, shortlist } = self;
-        while let Some(matches) = cascade.take_best_matches(shortlist, is_last) {
-            let mut refine = |matches: &[FineMatch], codes: &[&[u8]]| {
-                cascade.refine_matches(matches, codes, shortlist)
-            };
-            for part in &*memory_parts {
-                let matches = select_part_matches(&matches, part.allowed.part_index);
-                if !matches.is_empty() {
-                    refine(matches, &part.get_fine_codes(matches));
-                }
+        if let Some((selector, limit)) = self.pending_restriction.take() {
+            self.timer = None;
+            let selector = selector.wait().await;
+            self.timer = Some(StageTimer::start("vector"));
+            self.distant_rows = Box::pin(self.restrict_shortlist(selector, limit)).await?;
+        }
+        while let Some(matches) = self.cascade.take_best_matches(&mut self.shortlist, is_last) {
+            self.refine_into(&matches, None).await?;
+        }
+        Ok(())
+    }
+
+    /// Offers `matches`, which are sorted by part, to `output` or else to the shortlist of the scan.
+    pub(super) async fn refine_into(
+        &mut self,
+        matches: &[FineMatch],
+        output: Option<&mut Shortlist>,
+    ) -> Result<(), RunError> {
+        let Self { runs, memory_parts, cascade, shortlist, .. } = self;
+        let shortlist = output.unwrap_or(shortlist);
+        let mut refine = |matches: &[FineMatch], codes: &[&[u8]]| {
+            cascade.refine_matches(matches, codes, shortlist)
+        };
+        for part in &*memory_parts {
+            let matches = select_part_matches(matches, part.allowed.part_index);
+            if !matches.is_empty() {
+                refine(matches, &part.get_fine_codes(matches));
             }
-            // The shortlist does not depend on the order of these offers.
-            let mut cold_runs = Vec::new();
-            for run in &mut *runs {
-                let matches = select_part_matches(&matches, run.get_part_index());
-                if !matches.is_empty()
-                    && !run.visit_fine_codes(matches, |codes| refine(matches, codes))?
-                {
-                    cold_runs.push((run, matches));
-                }
+        }
+        // The shortlist does not depend on the order of these offers.
+        let mut cold_runs = Vec::new();
+        for run in &mut *runs {
+            let matches = select_part_matches(matches, run.get_part_index());
+            if !matches.is_empty()
+                && !run.visit_fine_codes(matches, |codes| refine(matches, codes))?
+            {
+                cold_runs.push((run, matches));
             }
-            if !cold_runs.is_empty() {
-                let mut loads = Vec::new();
-                for (run, matches) in &mut cold_runs {
-                    loads.push(Box::pin(run.load_fine_codes(matches)));
-                }
-                try_join_all(loads).await?;
-                for (run, matches) in cold_runs {
-                    let is_loaded =
-                        run.visit_fine_codes(matches, |codes| refine(matches, codes))?;
-                    assert!(is_loaded, "a run holds the pages that it has loaded");
-                }
+        }
+        if !cold_runs.is_empty() {
+            let mut loads = Vec::new();
+            for (run, matches) in &mut cold_runs {
+                loads.push(Box::pin(run.load_fine_codes(matches)));
             }
-            if VECTORS_PER_YIELD.is_reached_by(16 * matches.len()) {
-                yield_if_due().await;
+            try_join_all(loads).await?;
+            for (run, matches) in cold_runs {
+                let is_loaded = run.visit_fine_codes(matches, |codes| refine(matches, codes))?;
+                assert!(is_loaded, "a run holds the pages that it has loaded");
             }
+        }
+        if VECTORS_PER_YIELD.is_reached_by(16 * matches.len()) {
+            yield_if_due().await;
         }
         Ok(())
     }

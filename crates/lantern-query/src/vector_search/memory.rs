@@ -32,11 +32,8 @@ impl<'a> MemoryScan<'a> {
         let AllowedRows { part_index, rows: allowed, .. } = self.allowed;
         let (query, row_count) = (self.query, self.part.get_rows().len());
         if !MIN_COARSE_SCAN_ROW_COUNT.is_reached_by(row_count) {
-            let codes = self.find_codes(allowed.ones().map(|ordinal| ordinal as u32).collect());
-            let template = Candidate { part_index, ..Candidate::default() };
-            let fine_query =
-                fine_query.get_or_insert_with(|| query.prepare_list(&query.measure_list(0)));
-            fine_query.scan_row_codes(&codes, template, shortlist);
+            let ordinals = allowed.ones().map(|ordinal| ordinal as u32).collect();
+            self.offer_rows(ordinals, fine_query, shortlist);
             return None;
         }
         let codes = self.part.load_coarse_codes(self.schema, self.field).await;
@@ -44,7 +41,24 @@ impl<'a> MemoryScan<'a> {
             if self.allowed.is_sparse(row_count) { Selection::Ordinals } else { Selection::Heads };
         let geometry = query.measure_list(0);
         let scan = ListScan { query, geometry, codes, allowed, selection, part_index };
-        Some(PendingList { scan, min_key: f64::NEG_INFINITY, is_nearest: false })
+        let (min_key, allows_screen) = (f64::NEG_INFINITY, self.allowed.allows_screens(row_count));
+        Some(PendingList { scan, min_key, is_nearest: false, allows_screen, screen: None })
+    }
+
+    /// Offers each of `ordinals` that has a vector to `shortlist`, with the estimate from its fine code.
+    pub fn offer_rows(
+        &self,
+        ordinals: Vec<u32>,
+        fine_query: &mut Option<ListQuery>,
+        shortlist: &mut Shortlist,
+    ) {
+        if !ordinals.is_empty() {
+            let template =
+                Candidate { part_index: self.allowed.part_index, ..Candidate::default() };
+            let prepare_query = || self.query.prepare_list(&self.query.measure_list(0));
+            let fine_query = fine_query.get_or_insert_with(prepare_query);
+            fine_query.scan_row_codes(&self.find_codes(ordinals), template, shortlist);
+        }
     }
 
     /// Returns the fine code of each of `matches`.

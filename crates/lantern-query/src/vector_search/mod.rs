@@ -7,17 +7,22 @@ mod codes;
 mod exact;
 mod memory;
 mod run_scan;
+mod targets;
 
 use fixedbitset::FixedBitSet;
 use lantern_api::{ApiError, VectorQuery};
 use lantern_index::vector::{Candidate, Confidence};
 use lantern_run::RunError;
 use lantern_run::vector::VectorIndex;
+use lantern_scheduler::StageTimer;
 use lantern_snapshot::Snapshot;
 use lantern_threshold::Threshold;
+use tokio::sync::SetOnce;
 
 use self::codes::{AllowedRows, scan_codes};
 pub(crate) use self::exact::{VectorSearch, get_vector_field, parse_query_vector};
+pub(crate) use self::targets::get_location;
+use crate::fusion::RerankSelector;
 
 /// A search whose allowed vectors are within both of these limits is exact, at next to no cost.
 const MAX_EXACT_SEARCH_BYTES: usize = 512 << 10;
@@ -25,6 +30,9 @@ const MAX_EXACT_SEARCH_ROW_COUNT: Threshold = Threshold::new(4096, 1..=8);
 
 /// Scanning this many lists under a selective filter costs as much as reading one stored vector.
 const LIST_COUNT_PER_EXACT_ROW: usize = 4;
+
+/// With fewer allowed rows for each candidate, even an unrelated text usually has a hit among the candidates.
+const MIN_RESTRICTED_ROW_FACTOR: Threshold = Threshold::new(160, 1..=2);
 
 /// Which rows a search compares with the query.
 #[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -67,12 +75,15 @@ impl<'a> VectorSearch<'a> {
         Ok(search)
     }
 
-    /// Returns the rows in `allowed` that may be among the nearest `limit`, by ascending key.
+    /// Returns the rows in `allowed` that may be among the nearest `limit`, by ascending key. With a
+    /// `selector`, it may omit those that do not decide the best fused rows. `timer` is that of the stage.
     pub async fn find_candidates(
         &self,
         mode: ScanMode,
         allowed: &[FixedBitSet],
         limit: usize,
+        selector: Option<&SetOnce<RerankSelector>>,
+        timer: StageTimer,
     ) -> Result<Vec<Candidate>, RunError> {
         let row_counts: Vec<usize> =
             (0..allowed.len()).map(|i| self.count_rows(i, &allowed[i])).collect();
@@ -80,7 +91,11 @@ impl<'a> VectorSearch<'a> {
         let is_small = !MAX_EXACT_SEARCH_ROW_COUNT.is_exceeded_by(row_count)
             && row_count * self.get_vector_bytes() <= MAX_EXACT_SEARCH_BYTES;
         let mode = if is_small || row_count <= 2 * limit { ScanMode::Exact } else { mode };
-        find_candidates(self, allowed, &row_counts, limit, mode).await
+        let selector = selector.filter(|_| {
+            mode == ScanMode::Approximate
+                && MIN_RESTRICTED_ROW_FACTOR.is_reached_by(row_count / limit)
+        });
+        find_candidates(self, allowed, &row_counts, limit, mode, selector, timer).await
     }
 }
 
@@ -93,7 +108,10 @@ pub(crate) async fn prefetch_lists(
     let search = VectorSearch::open(snapshot, query).await?;
     let parts = snapshot.load_parts().await?.iter().enumerate().filter(|_| !query.exact);
     for (run, index) in parts.filter_map(|(part_index, _)| search.get_index(part_index)) {
-        run_scan::prefetch_nearest_lists(run, index, &search.query, limit);
+        // A warm search also gets here if its filter yields, and must not rank the centroids twice.
+        if !run.is_index_cached() && !index.has_resident_lists() {
+            run_scan::prefetch_nearest_lists(run, index, &search.query, limit);
+        }
     }
     Ok(())
 }
@@ -112,6 +130,8 @@ async fn find_candidates(
     row_counts: &[usize],
     limit: usize,
     mode: ScanMode,
+    selector: Option<&SetOnce<RerankSelector>>,
+    timer: StageTimer,
 ) -> Result<Vec<Candidate>, RunError> {
     let (mut exact_parts, mut coded_parts) = (Vec::new(), Vec::new());
     for (part_index, &count) in row_counts.iter().enumerate().filter(|(_, count)| **count > 0) {
@@ -128,5 +148,6 @@ async fn find_candidates(
             });
         }
     }
-    scan_codes(search, coded_parts, limit, search.scan_exactly(&exact_parts, allowed, limit)).await
+    let exact_scan = search.scan_exactly(&exact_parts, allowed, limit);
+    scan_codes(search, coded_parts, limit, selector, timer, exact_scan).await
 }

@@ -3,11 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use lantern_index::codec::DecodeError;
 use lantern_index::vector::{
     AllowedPositions, CoarseList, FineMatch, GapColumn, ListRanking, ListScan, NormBounds,
     QueryVector, RowPositions, RunQuery, Selection,
 };
-use lantern_run::vector::{LoadedPages, VectorIndex};
+use lantern_run::vector::{CodeLocation, LoadedPages, VectorIndex};
 use lantern_run::{QUERY_READ_OPTIONS, Run, RunError, VectorField};
 use lantern_threshold::Threshold;
 
@@ -51,6 +52,21 @@ struct Step {
     /// The codes of each list, until they are taken.
     lists: Vec<Option<Arc<CoarseList>>>,
     loaded_pages: LoadedPages,
+}
+
+impl Step {
+    async fn load_lists(&mut self, run: &Run, index: &VectorIndex) -> Result<(), RunError> {
+        let mut missing_lists = Vec::from_iter(self.list_indexes.iter().zip(&mut self.lists));
+        missing_lists.retain(|(_, list)| list.is_none());
+        let list_indexes = Vec::from_iter(missing_lists.iter().map(|&(&list_index, _)| list_index));
+        let blocks = index.read_coarse_blocks(run, &list_indexes, &mut self.loaded_pages).await?;
+        for ((_, list), codes) in
+            missing_lists.into_iter().zip(index.decode_lists(run, &list_indexes, &blocks).await?)
+        {
+            *list = Some(codes);
+        }
+        Ok(())
+    }
 }
 
 /// Returns the number of lists to scan first, to find `limit` of a run's `allowed_count` rows.
@@ -127,7 +143,7 @@ impl<'a> RunScan<'a> {
             0..count_first_lists(self.get_list_count(), self.allowed.count, limit, run_share);
     }
 
-    /// Reads the argument of [`Self::plan_second_round`]. The result does not borrow the scan, so that it
+    /// Reads the argument of [`Self::set_gaps`]. The result does not borrow the scan, so that it
     /// shares its round trip with the first round.
     pub fn read_gaps(
         &self,
@@ -137,9 +153,12 @@ impl<'a> RunScan<'a> {
         self.index.read_gaps(self.run, field, list_index, QUERY_READ_OPTIONS)
     }
 
-    /// Makes all lists pending that the first round has not scanned.
-    pub fn plan_second_round(&mut self, gaps: GapColumn) {
+    pub fn set_gaps(&mut self, gaps: GapColumn) {
         self.ranking.gaps = gaps;
+    }
+
+    /// Makes all lists pending that the first round has not scanned.
+    pub fn plan_second_round(&mut self) {
         self.pending_ranks.end = self.get_list_count();
     }
 
@@ -169,67 +188,152 @@ impl<'a> RunScan<'a> {
 
     /// Loads the lists of the step.
     pub async fn load_lists(&mut self) -> Result<(), RunError> {
-        let Self { run, index, step, .. } = self;
-        let mut missing_lists = Vec::from_iter(step.list_indexes.iter().zip(&mut step.lists));
-        missing_lists.retain(|(_, list)| list.is_none());
-        let list_indexes = Vec::from_iter(missing_lists.iter().map(|&(&list_index, _)| list_index));
-        let blocks = index.read_coarse_blocks(run, &list_indexes, &mut step.loaded_pages).await?;
-        for ((_, list), codes) in
-            missing_lists.into_iter().zip(index.decode_lists(run, &list_indexes, &blocks).await?)
-        {
-            *list = Some(codes);
+        self.step.load_lists(self.run, self.index).await
+    }
+
+    /// See [`VectorIndex::preload_row_map`]. The result does not borrow the scan.
+    pub fn preload_row_map(
+        &self,
+        field: &'a VectorField,
+    ) -> impl Future<Output = Result<(), RunError>> + use<'a> {
+        VectorIndex::preload_row_map(self.run, field)
+    }
+
+    /// Returns the sorted locations of the codes of the ascending `ordinals`, except those in lists that have
+    /// no key up to `max_key`. Returns `None` if the run has no row map.
+    pub async fn locate_rows(
+        &self,
+        field: &VectorField,
+        ordinals: Vec<u32>,
+        max_key: f64,
+    ) -> Result<Option<Vec<CodeLocation>>, RunError> {
+        let mut locations = self.index.locate_codes(self.run, field, &ordinals).await?;
+        if let Some(locations) = &mut locations {
+            let is_too_far = |location: &CodeLocation| {
+                self.ranking.compute_min_key(self.query.get_list_rank(location.list_index))
+                    > max_key
+            };
+            locations.retain(|location| !is_too_far(location));
+            locations.sort_unstable();
         }
-        Ok(())
+        Ok(locations)
+    }
+
+    /// Removes the first of the sorted `locations`, and loads their lists. Returns each list with its
+    /// locations. See [`Self::start_step`] for `byte_count`. If it has to load a list, it also loads the later
+    /// lists that may have a key up to `leading_key`, which saves the scan a round trip.
+    pub fn load_row_lists<'s>(
+        &'s self,
+        locations: &mut &'s [CodeLocation],
+        leading_key: f64,
+        byte_count: &mut usize,
+    ) -> impl Future<Output = Result<Vec<(ListScan<'a>, &'s [CodeLocation])>, RunError>> + use<'a, 's>
+    {
+        let (mut step, mut groups) = (Step::default(), Vec::new());
+        while !MAX_STEP_BYTES.is_reached_by(*byte_count)
+            && let Some(group) = locations.chunk_by(|a, b| a.list_index == b.list_index).next()
+        {
+            *locations = &locations[group.len()..];
+            *byte_count += self.index.get_list_bytes(group[0].list_index);
+            step.list_indexes.push(group[0].list_index);
+            groups.push(group);
+        }
+        step.lists = self.index.find_lists(&step.list_indexes);
+        if step.lists.iter().any(Option::is_none) {
+            for rank in self.pending_ranks.start..self.get_list_count() {
+                let list_index = self.query.get_ranked_lists()[rank].geometry.list_index;
+                if !MAX_STEP_BYTES.is_reached_by(*byte_count)
+                    && self.ranking.compute_min_key(rank) <= leading_key
+                    && step.list_indexes[..groups.len()].binary_search(&list_index).is_err()
+                {
+                    *byte_count += self.index.get_list_bytes(list_index);
+                    step.list_indexes.push(list_index);
+                }
+            }
+            step.lists.extend(self.index.find_lists(&step.list_indexes[groups.len()..]));
+        }
+        async move {
+            if step.lists.iter().any(Option::is_none) {
+                Box::pin(step.load_lists(self.run, self.index)).await?;
+            }
+            let mut scans = Vec::with_capacity(groups.len());
+            for (codes, group) in step.lists.into_iter().flatten().zip(groups) {
+                for position in group.iter().map(|location| location.position as usize) {
+                    if position >= codes.get_vector_count() {
+                        let cause = DecodeError("vector row map exceeds the length of a list");
+                        return Err(self.run.report_corruption(cause));
+                    }
+                    codes.prefetch_record(position);
+                }
+                let rank = self.query.get_list_rank(group[0].list_index);
+                scans.push((self.create_scan(rank, codes, Selection::Ordinals), group));
+            }
+            Ok(scans)
+        }
+    }
+
+    fn create_scan(
+        &self,
+        rank: usize,
+        codes: Arc<CoarseList>,
+        selection: Selection,
+    ) -> ListScan<'a> {
+        let AllowedRows { rows: allowed, part_index, .. } = self.allowed;
+        let geometry = self.query.get_ranked_lists()[rank].geometry;
+        ListScan { query: self.query, geometry, codes, allowed, selection, part_index }
+    }
+
+    pub fn count_step_lists(&self) -> usize {
+        self.step.ranks.len()
     }
 
     /// Appends the lists of the step, which must be loaded, to `output`.
-    pub fn take_lists(&mut self, output: &mut Vec<PendingList<'a>>) {
-        let is_sparse = self.allowed.is_sparse(self.index.get_vector_count());
-        let list_count = self.get_list_count();
-        if is_sparse {
-            self.convert_filter();
-        }
-        for (&(rank, min_key), codes) in self.step.ranks.iter().zip(self.step.lists.drain(..)) {
+    pub fn take_lists(&mut self, threshold: f64, output: &mut Vec<PendingList<'a>>) {
+        let (vector_count, start) = (self.index.get_vector_count(), output.len());
+        let (is_sparse, list_count) = (self.allowed.is_sparse(vector_count), self.get_list_count());
+        let allows_screen = self.allowed.allows_screens(vector_count);
+        let lists = std::mem::take(&mut self.step.lists);
+        for (&(rank, min_key), codes) in self.step.ranks.iter().zip(lists) {
             let codes = codes.expect("the lists of the step are loaded");
-            let geometry = self.query.get_ranked_lists()[rank].geometry;
-            let words = self.allowed_positions.as_ref().and_then(|positions| {
-                let start = self.index.get_first_position(geometry.list_index);
-                positions.get_list_words(geometry.list_index, start, &codes)
-            });
-            let scan = ListScan {
-                query: self.query,
-                geometry,
-                codes,
-                allowed: self.allowed.rows,
-                selection: match words {
-                    Some(words) => Selection::Known(words.to_vec()),
-                    None if is_sparse => Selection::Ordinals,
-                    None => Selection::Heads,
-                },
-                part_index: self.allowed.part_index,
-            };
+            let selection = if is_sparse { Selection::Ordinals } else { Selection::Heads };
+            let scan = self.create_scan(rank, codes, selection);
             let is_nearest = rank == 0 && list_count > 1;
-            output.push(PendingList { scan, min_key, is_nearest });
+            output.push(PendingList { scan, min_key, is_nearest, allows_screen, screen: None });
+        }
+        if is_sparse {
+            let lists = output[start..].iter_mut();
+            let scans =
+                lists.filter_map(|list| (!list.update_screen(threshold)).then_some(&mut list.scan));
+            self.convert_filter(scans.collect());
         }
     }
 
     /// Converts the filter to run positions once the tests of ordinals would have cost as much as that.
-    /// From then on, it adds the lists of each step to those positions, for this query or for later ones.
-    fn convert_filter(&mut self) {
-        let lists = self.step.lists.iter().flatten();
+    /// From then on, it adds the lists of `scans` to those positions, for this query or for later ones.
+    fn convert_filter(&mut self, scans: Vec<&mut ListScan>) {
         self.scanned_vector_count +=
-            lists.clone().map(|codes| codes.get_vector_count()).sum::<usize>();
-        if self.step.lists.is_empty()
+            scans.iter().map(|scan| scan.codes.get_vector_count()).sum::<usize>();
+        if scans.is_empty()
             || self.scanned_vector_count < CONVERSION_COST_RATIO * self.allowed.count
         {
             return;
         }
         let positions =
             self.row_positions.get_or_insert_with(|| self.index.get_row_positions(self.run));
-        for (&list_index, codes) in self.step.list_indexes.iter().zip(lists) {
-            positions.add_list(list_index, self.index.get_first_position(list_index), codes);
+        for scan in &scans {
+            let list_index = scan.geometry.list_index;
+            positions.add_list(list_index, self.index.get_first_position(list_index), &scan.codes);
         }
-        self.allowed_positions.get_or_insert_with(|| positions.convert_filter(self.allowed.rows));
+        let allowed_positions = self
+            .allowed_positions
+            .get_or_insert_with(|| positions.convert_filter(self.allowed.rows));
+        for scan in scans {
+            let list_index = scan.geometry.list_index;
+            let start = self.index.get_first_position(list_index);
+            if let Some(words) = allowed_positions.get_list_words(list_index, start, &scan.codes) {
+                scan.selection = Selection::Known(words.to_vec());
+            }
+        }
     }
 
     /// See [`VectorIndex::visit_fine_codes`].

@@ -27,9 +27,10 @@ pub enum SectionId {
     VectorAlignments,
     VectorExtents,
     VectorGaps,
+    VectorRows,
 }
 
-pub(super) const SECTION_COUNT: usize = SectionId::VectorGaps as usize + 1;
+pub(super) const SECTION_COUNT: usize = SectionId::VectorRows as usize + 1;
 
 /// The decoded header of a section, which a run keeps until it is closed.
 pub trait Section: Any + Send + Sync {

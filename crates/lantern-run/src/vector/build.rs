@@ -13,6 +13,7 @@ use super::bounds::{GapDirectory, ListExtents, MaxNorm};
 use super::chunks::{ChunkAddress, ChunkDirectory, select_page_code_count};
 use super::inputs::{borrow_vectors, report_corruption};
 use super::plan::{CopiedInput, FieldPlan};
+use super::row_map::RowMapBuilder;
 use super::{ValueDirectory, VectorIndex};
 use crate::field_section::append_field_index;
 use crate::rows::StoredRow;
@@ -25,7 +26,7 @@ use crate::{
 /// flush adds a separate piece to every list, and so a GET for each list of a cold query.
 const MAX_BUFFERED_CODE_BYTES: Threshold = Threshold::new(512 << 20, 64..=1024);
 
-/// Returns an upper bound on the codes and the gaps that a build holds for `row_count` rows of
+/// Returns an upper bound on the codes, gaps and row maps that a build holds for `row_count` rows of
 /// `row_bytes` in total, if its `max_code_buffer_bytes` has the given value.
 pub fn estimate_vector_buffer_bytes(
     schema: &TenantSchema,
@@ -33,17 +34,19 @@ pub fn estimate_vector_buffer_bytes(
     row_bytes: u64,
     max_code_buffer_bytes: u64,
 ) -> u64 {
-    let (mut code_bytes, mut gap_bytes) = (0, 0);
+    let (mut code_bytes, mut table_bytes) = (0, 0);
     for (name, field) in schema.iterate_vector_fields() {
         // The values of a pending field are JSON.
         let min_element_bytes = if schema.vectors.contains_key(name) { 4 } else { 2 };
         let vector_count = row_count.min(row_bytes / (min_element_bytes * field.dimensions as u64));
         // Five bits for each padded dimension, and an ordinal, an offset and two scales.
         code_bytes += vector_count * (field.dimensions.next_multiple_of(64) as u64 * 5 / 8 + 16);
-        gap_bytes += GapTable::estimate_memory_bytes(vector_count as usize) as u64;
+        // The row map has four bytes for each row.
+        table_bytes +=
+            GapTable::estimate_memory_bytes(vector_count as usize) as u64 + 4 * row_count;
     }
     code_bytes.min(MAX_BUFFERED_CODE_BYTES.get_value() as u64).min(max_code_buffer_bytes)
-        + gap_bytes
+        + table_bytes
 }
 
 /// Encodes the vectors of one field while the row section copies them.
@@ -52,6 +55,7 @@ pub(crate) struct IndexBuilder<'a> {
     plan: &'a FieldPlan,
     encoder: ListEncoder<'a>,
     lists: Vec<Vec<ChunkAddress>>,
+    row_map: RowMapBuilder,
     page_code_count: usize,
     field_count: usize,
 }
@@ -65,6 +69,7 @@ impl<'a> IndexBuilder<'a> {
             plan,
             encoder: ListEncoder::new(quantizer),
             lists: vec![Vec::new(); quantizer.get_list_count()],
+            row_map: RowMapBuilder::new(plan.rows.len(), quantizer.get_list_count()),
             page_code_count: select_page_code_count(quantizer, vector_count, context.write_version),
             field_count,
         }
@@ -119,8 +124,11 @@ impl<'a> IndexBuilder<'a> {
         list_index: usize,
         writer: &mut RunWriter,
     ) -> Result<(), RunError> {
-        let page_bytes = self.page_code_count * self.plan.quantizer.get_fine_code_bytes();
+        let code_bytes = self.plan.quantizer.get_fine_code_bytes();
+        let page_bytes = self.page_code_count * code_bytes;
         for chunk in self.encoder.take_chunks(list_index) {
+            let ordinals = &chunk.coarse.as_chunks().0[..chunk.fine.len() / code_bytes];
+            self.row_map.add_rows(list_index, ordinals);
             let coarse = writer.write_block(&chunk.coarse).await?;
             let mut pages = BlockAddress { offset: coarse.get_end(), length: 0 };
             for page in chunk.fine.chunks(page_bytes) {
@@ -220,9 +228,12 @@ pub(crate) async fn finish_sections(
     builders: Vec<IndexBuilder<'_>>,
     writer: &mut RunWriter,
 ) -> Result<(), RunError> {
-    let [mut header, mut norms, mut extents, mut gaps] = <[Vec<u8>; 4]>::default();
+    let [mut header, mut norms, mut extents, mut gaps, mut row_maps] = <[Vec<u8>; 5]>::default();
     for mut builder in builders {
         builder.finish_lists(writer).await?;
+        if let Some(row_map) = builder.row_map.write_blocks(writer).await? {
+            append_field_index(&mut row_maps, builder.plan.field.id, &row_map);
+        }
         if builder.lists.len() > 1 {
             append_field_index(
                 &mut gaps,
@@ -245,5 +256,6 @@ pub(crate) async fn finish_sections(
     writer.set_section_header(SectionId::Vector, header).await?;
     writer.set_section_header(SectionId::VectorNorms, norms).await?;
     writer.set_section_header(SectionId::VectorGaps, gaps).await?;
+    writer.set_section_header(SectionId::VectorRows, row_maps).await?;
     writer.set_section_header(SectionId::VectorExtents, extents).await
 }

@@ -14,6 +14,7 @@ mod inputs;
 mod plan;
 mod resident;
 mod row_codes;
+mod row_map;
 mod values;
 
 use std::sync::Arc;
@@ -32,6 +33,7 @@ pub(crate) use plan::plan_fields;
 pub use resident::LoadedPages;
 use resident::ResidentCodes;
 pub use row_codes::RowCache;
+pub use row_map::CodeLocation;
 use values::ValueDirectory;
 
 use crate::field_section::{FieldIndex, load_field_index};

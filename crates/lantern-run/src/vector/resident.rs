@@ -105,6 +105,14 @@ impl VectorIndex {
         lists.into_iter().map(Option::<&Arc<_>>::cloned).collect()
     }
 
+    /// Returns whether the coarse codes of most of a few evenly spaced lists are resident.
+    pub fn has_resident_lists(&self) -> bool {
+        const SAMPLE_COUNT: usize = 8;
+        let (lists, list_count) = (self.resident.lists.read(), self.quantizer.get_list_count());
+        let indexes = (0..SAMPLE_COUNT).map(|index| index * list_count / SAMPLE_COUNT);
+        indexes.filter(|&index| lists.contains(index)).count() > SAMPLE_COUNT / 2
+    }
+
     /// Returns the coarse blocks of `list_indexes`, after at most one round trip.
     pub async fn read_coarse_blocks(
         &self,

@@ -10,6 +10,7 @@ mod corruption;
 mod explain;
 mod f16_vectors;
 mod field_updates;
+mod fused_targets;
 mod graph;
 mod heap;
 mod indexing;

@@ -42,6 +42,11 @@ impl Comparison {
         };
         let counts = [rows.len(), allowed_rows.iter().filter(is_returned).count()];
         assert_eq!(counts, [limit.min(allowed_rows.len()); 2], "seed {}: {request}", self.seed);
+        // The first ten rows of a hybrid search are exact.
+        request["queries"][0]["vector"]["candidates"] = (4 * limit).into();
+        request["queries"][0]["text"] = json!({"field": "body", "query": "foxes"});
+        request["queries"][0]["limit"] = 10.into();
+        self.compare_query(&request, &request).await;
     }
 }
 
