@@ -69,7 +69,7 @@ fn get_set(key: u128) -> &'static Set {
 /// Starts loading the entries of `key`, which is about to be looked up.
 #[inline]
 pub(super) fn prefetch_key(key: u128) {
-    crate::prefetch::prefetch(get_set(key));
+    crate::prefetch::prefetch_line(get_set(key));
 }
 
 /// Returns the term of the non-zero `key`, calling `compute` if it is not cached.

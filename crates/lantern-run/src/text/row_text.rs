@@ -1,16 +1,15 @@
 //! The text fields of a row in memory.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
 use std::sync::OnceLock;
 
-use compact_str::CompactString;
-use lantern_api::{Fields, parse_json, visit_text_values};
+use lantern_api::{Fields, parse_json, visit_stored_members, visit_text_values};
 use lantern_index::codec::DecodeError;
 use lantern_index::prefetch::prefetch_prefix;
 use lantern_index::text::AnalyzedText;
 use smallvec::SmallVec;
 
-use crate::row::{INVALID_JSON, split_fields};
+use crate::row::INVALID_JSON;
 use crate::{FieldId, Row, RunError, TenantSchema, TextField};
 
 /// The analyzed text fields of a row, computed on first use.
@@ -111,13 +110,25 @@ impl Row {
 
 /// Reads several text fields of one row, and parses each of its top-level fields at most once.
 pub struct TextReader<'a> {
-    members: BTreeMap<CompactString, &'a str>,
+    /// The top-level names in ascending order, with their unparsed values.
+    members: Vec<(Cow<'a, str>, &'a str)>,
     parsed_fields: Fields,
 }
 
 impl<'a> TextReader<'a> {
     pub fn new(row: &'a Row) -> Result<Self, DecodeError> {
-        Ok(Self { members: split_fields(&row.fields)?, parsed_fields: Fields::new() })
+        let mut members = Vec::with_capacity(16);
+        visit_stored_members(&row.fields, |name, _, value| members.push((name, value)))
+            .ok_or(INVALID_JSON)?;
+        // Stored names are sorted already, which this checks in linear time.
+        members.sort_by(|left, right| left.0.cmp(&right.0));
+        Ok(Self { members, parsed_fields: Fields::new() })
+    }
+
+    /// Returns the last value of `name`.
+    fn find_member(&self, name: &str) -> Option<&'a str> {
+        let end = self.members.partition_point(|(other, _)| &**other <= name);
+        self.members[..end].last().filter(|(other, _)| other == name).map(|(_, value)| *value)
     }
 
     /// Like [`Row::map_texts`]. A top-level string without escapes is not copied.
@@ -128,7 +139,7 @@ impl<'a> TextReader<'a> {
         convert: impl FnOnce(&[&str]) -> T,
     ) -> Result<Option<T>, DecodeError> {
         if !path.contains('.') {
-            let Some(&json) = self.members.get(path) else { return Ok(None) };
+            let Some(json) = self.find_member(path) else { return Ok(None) };
             match json.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
                 Some(text) if !text.contains('\\') => return Ok(Some(convert(&[text]))),
                 None if field.allows_arrays() => {}
@@ -139,7 +150,7 @@ impl<'a> TextReader<'a> {
             }
         }
         for name in path.match_indices('.').map(|(end, _)| &path[..end]).chain([path]) {
-            if let Some(json) = self.members.get(name)
+            if let Some(json) = self.find_member(name)
                 && !self.parsed_fields.contains_key(name)
             {
                 let value = parse_json(json.as_bytes()).map_err(|_| INVALID_JSON)?;

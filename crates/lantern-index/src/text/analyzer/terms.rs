@@ -21,6 +21,28 @@ const ENGLISH_STOP_WORDS: [&str; 33] = [
     "they", "this", "to", "was", "will", "with",
 ];
 
+const MAX_STOP_WORD_BYTES: usize = 5;
+
+/// The endings of all suffixes and exceptions in the English stemmer that an alphanumeric word can have.
+const ENGLISH_SUFFIX_ENDINGS: [&[u8]; 16] = [
+    b"e", b"i", b"s", b"y", b"al", b"ed", b"er", b"ic", b"ll", b"ng", b"nt", b"on", b"or", b"sm",
+    b"st", b"ul",
+];
+
+/// By the last byte of a word, the previous bytes (modulo 32) with which it has one of those endings.
+static ENGLISH_ENDING_MASKS: [u32; 256] = {
+    let (mut masks, mut index) = ([0; _], 0);
+    while index < ENGLISH_SUFFIX_ENDINGS.len() {
+        match *ENGLISH_SUFFIX_ENDINGS[index] {
+            [last] => masks[last as usize] = u32::MAX,
+            [previous, last] => masks[last as usize] |= 1 << (previous % 32),
+            _ => panic!("an ending has one or two bytes"),
+        }
+        index += 1;
+    }
+    masks
+};
+
 /// Longer words are indexed without stemming, because some stemmers take quadratic time.
 const MAX_STEMMED_WORD_BYTES: usize = 255;
 
@@ -45,6 +67,18 @@ impl Analyzer {
         stem_cache::get_or_insert(key, || {
             self.compute_term(&String::from_utf8_lossy(&word.to_le_bytes()[..length]))
         })
+    }
+
+    /// Returns false only if the term of the alphanumeric ASCII `word` is the hash of its lower case.
+    /// A lookup of a rare word misses the CPU cache and the TLB, which costs more than that hash.
+    #[inline]
+    pub(super) fn needs_stem_cache(self, word: &[u8]) -> bool {
+        if self.algorithm != Some(Algorithm::English) {
+            return self.algorithm.is_some();
+        }
+        let (previous, last) = (word[word.len().saturating_sub(2)], word[word.len() - 1] | 0x20);
+        let has_suffix = ENGLISH_ENDING_MASKS[usize::from(last)] >> (previous % 32) & 1 == 1;
+        has_suffix | (word.len() <= MAX_STOP_WORD_BYTES)
     }
 
     /// Returns `None` without a stemmer, since hashing alone is cheaper than a lookup.
@@ -128,4 +162,34 @@ pub(super) fn get_algorithm(language: Language) -> Option<Algorithm> {
         Language::Turkish => Algorithm::Turkish,
         Language::Yiddish => Algorithm::Yiddish,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn words_that_bypass_the_stem_cache_are_their_own_stems() {
+        let analyzer = Analyzer::new(Language::English, AnalyzerVersion::LATEST);
+        assert!(ENGLISH_STOP_WORDS.iter().all(|word| analyzer.needs_stem_cache(word.as_bytes())));
+        // The bases end in the other letters of the suffixes, in both regions of the stemmer.
+        let suffixes = "ational tional alism ization izer ator ogist ical ful ement ant ing eed ll";
+        let bases = suffixes.split(' ').flat_map(|suffix| {
+            (0..suffix.len().min(5)).map(|length| format!("generay{}", &suffix[..length]))
+        });
+        let characters = Vec::from_iter(('a'..='z').chain(['0', '5']));
+        let mut bypass_count = 0;
+        for base in std::collections::BTreeSet::from_iter(bases) {
+            for index in 0..characters.len().pow(3) {
+                let get_character =
+                    |digit| characters[index / characters.len().pow(digit) % characters.len()];
+                let word = String::from_iter(base.chars().chain((0..3).map(get_character)));
+                if !analyzer.needs_stem_cache(word.to_ascii_uppercase().as_bytes()) {
+                    assert_eq!(analyzer.compute_stem(&word), word);
+                    bypass_count += 1;
+                }
+            }
+        }
+        assert!(bypass_count > 100_000);
+    }
 }

@@ -253,6 +253,18 @@ proptest! {
     }
 
     #[test]
+    fn english_terms_equal_those_of_single_words(
+        text in "([a-zA-Z0-9]{1,17}(ing|ed|s|ER|ll|é)?[ ,.]{1,3}|the | {60,70}|[a-z]{60,70} ){0,80}",
+    ) {
+        let analyzer = Analyzer::new(English, V1);
+        let words = text.split([' ', ',', '.']).filter(|word| !word.is_empty());
+        let terms = words.map(|word| analyzer.get_term(&analyzer.normalize_word(word))).zip(0..);
+        let expected = terms.filter(|(term, _)| *term != terms::OMITTED_TERM);
+        let tokens = get_tokens(analyzer, &text);
+        prop_assert!(tokens.iter().map(|token| (token.term, token.position)).eq(expected));
+    }
+
+    #[test]
     fn spans_are_ordered_and_give_the_text_of_their_terms(
         text in MIXED_TEXT,
         algorithm in prop::option::of(prop::sample::select(Algorithm::all())),

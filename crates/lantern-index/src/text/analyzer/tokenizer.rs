@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use lantern_threshold::{Threshold, record_steps};
 
-use super::ascii::load_short_ascii_word;
+use super::ascii::{PaddedWindow, WINDOW_BYTES, find_word_bytes, load_short_ascii_word};
 use super::terms::OMITTED_TERM;
 use super::words::may_continue_word;
 use super::{Analyzer, AnalyzerVersion, Term, Token, TokenKind};
@@ -75,15 +75,15 @@ impl<'a, V: FnMut(Token)> Tokenizer<'a, V> {
     #[inline]
     fn visit_range(&mut self, bytes: Range<usize>) -> usize {
         let (analyzer, text) = (self.analyzer, self.text);
-        let mut words = [const { (0, 0..0) }; WORD_BATCH_SIZE];
+        let mut batch = WordBatch::default();
         let mut offset = bytes.start;
         while offset < bytes.end {
-            let word_count = split_ascii_words(analyzer, text.as_bytes(), &mut offset, &mut words);
-            for (word, span) in &words[..word_count] {
-                let term = analyzer.get_cached_term(*word, span.len());
-                self.visit_word_term(term, span.clone());
+            batch.split_ascii_words(analyzer, text.as_bytes(), &mut offset);
+            batch.compute_terms(analyzer);
+            for word in &batch.words[..batch.word_count] {
+                self.visit_word_term(word.term, word.span.clone());
             }
-            if word_count < WORD_BATCH_SIZE {
+            if batch.word_count < WORD_BATCH_SIZE {
                 offset = self.visit_unicode_tokens(offset);
             }
         }
@@ -121,35 +121,97 @@ impl<'a, V: FnMut(Token)> Tokenizer<'a, V> {
     }
 }
 
-/// Fills `words` with the short ASCII words at `offset`, up to any other kind of word, and
-/// returns their number. Splitting ahead of the lookups lets their cache misses overlap.
-#[inline]
-fn split_ascii_words(
-    analyzer: Analyzer,
-    bytes: &[u8],
-    offset: &mut usize,
-    words: &mut [(u128, Range<usize>)],
-) -> usize {
-    let mut word_count = 0;
-    while let Some(&byte) = bytes.get(*offset).filter(|_| word_count < words.len()) {
-        if byte.is_ascii() && !byte.is_ascii_alphanumeric() {
-            *offset += 1;
-            continue;
+#[derive(Default)]
+struct AsciiWord {
+    /// In lower case, and padded with zeros.
+    bytes: [u8; 16],
+    span: Range<usize>,
+    term: Term,
+}
+
+/// Consecutive short ASCII words. Splitting them ahead of the lookups lets the cache misses overlap.
+#[derive(Default)]
+struct WordBatch {
+    words: [AsciiWord; WORD_BATCH_SIZE],
+    word_count: usize,
+    /// One bit for each word whose term comes from the stem cache.
+    cached_mask: u64,
+}
+
+impl WordBatch {
+    /// Replaces the words with those at `offset`, up to any other kind of word.
+    #[inline]
+    fn split_ascii_words(&mut self, analyzer: Analyzer, bytes: &[u8], offset: &mut usize) {
+        let (mut word_count, mut cached_mask, mut next_offset) = (0, 0, *offset);
+        'windows: while let Some(&byte) = bytes.get(next_offset).filter(|byte| byte.is_ascii()) {
+            if !byte.is_ascii_alphanumeric() {
+                next_offset += 1;
+                continue;
+            }
+            let (window_start, rest) = (next_offset, &bytes[next_offset..]);
+            let mut last_window: PaddedWindow;
+            let window = match rest.first_chunk() {
+                Some(window) => window,
+                None => {
+                    last_window = [0; _];
+                    last_window[..rest.len()].copy_from_slice(rest);
+                    &last_window
+                }
+            };
+            let mut word_bytes = find_word_bytes(window);
+            while word_bytes != 0 {
+                // The carry clears the bits of the first word, and sets the one after them.
+                let carried_bits = word_bytes.wrapping_add(word_bytes & word_bytes.wrapping_neg());
+                let [start, end] = [word_bytes, carried_bits].map(|b| b.trailing_zeros() as usize);
+                let span = window_start + start..window_start + end;
+                next_offset = span.start;
+                if end == WINDOW_BYTES && start > 0 {
+                    continue 'windows;
+                }
+                let Some(word) = load_short_ascii_word(window, start, end - start) else {
+                    break 'windows;
+                };
+                if word_count == WORD_BATCH_SIZE
+                    || may_continue_word(bytes, span.end)
+                    || (analyzer.has_dotless_i() && window[start..end].contains(&b'I'))
+                {
+                    break 'windows;
+                }
+                let is_cached = analyzer.needs_stem_cache(&window[start..end]);
+                self.words[word_count] = AsciiWord { bytes: word.to_le_bytes(), span, term: 0 };
+                cached_mask |= u64::from(is_cached) << word_count;
+                word_count += 1;
+                word_bytes &= carried_bits;
+            }
+            next_offset = bytes.len().min(window_start + WINDOW_BYTES);
         }
-        let Some((word, length)) = load_short_ascii_word(&bytes[*offset..]) else { break };
-        let end = *offset + length;
-        if may_continue_word(bytes, end)
-            || (analyzer.has_dotless_i() && bytes[*offset..end].contains(&b'I'))
-        {
-            break;
-        }
-        if let Some(key) = analyzer.create_cache_key(word) {
-            stem_cache::prefetch_key(key);
-        }
-        words[word_count] = (word, *offset..end);
-        word_count += 1;
-        // The byte after the word is an ASCII separator.
-        *offset = bytes.len().min(end + 1);
+        (self.word_count, self.cached_mask, *offset) = (word_count, cached_mask, next_offset);
     }
-    word_count
+
+    /// Hashes the words that are their own stems first, while the entries of the others are loaded.
+    #[inline]
+    fn compute_terms(&mut self, analyzer: Analyzer) {
+        for index in iterate_bits(self.cached_mask) {
+            let key = analyzer.create_cache_key(u128::from_le_bytes(self.words[index].bytes));
+            key.into_iter().for_each(stem_cache::prefetch_key);
+        }
+        for index in iterate_bits(!self.cached_mask & ((1 << self.word_count) - 1)) {
+            let word = &mut self.words[index];
+            word.term = analyzer.hash_term(&word.bytes[..word.span.len()]);
+        }
+        for index in iterate_bits(self.cached_mask) {
+            let word = &mut self.words[index];
+            word.term = analyzer.get_cached_term(u128::from_le_bytes(word.bytes), word.span.len());
+        }
+    }
+}
+
+/// Yields the index of each set bit of `mask`.
+#[inline]
+fn iterate_bits(mut mask: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = (mask != 0).then_some(mask.trailing_zeros() as usize);
+        mask &= mask.wrapping_sub(1);
+        index
+    })
 }
