@@ -4,17 +4,22 @@
 //! each posting, numbers its term in a hash table, and counts the postings of each term. The sorted terms
 //! then divide one array among themselves, and the second pass moves each posting to its slot.
 
+use std::hash::BuildHasher;
+use std::hint::select_unpredictable;
 use std::ops::{Range, RangeInclusive};
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
 
 use super::analyzed::sort_by_term;
 use super::posting_buffer::{Posting, PostingBuffer};
 use super::{AnalyzedText, Term};
 use crate::codec::{encode_short_varint, write_varint};
+use crate::prefetch::{prefetch, prefetch_line};
 
 /// The postings of one step, which take about 0.2 ms.
 const STEP_POSTING_COUNT: usize = 16 << 10;
+/// The second pass loads the slot of a posting this many postings ahead.
+const MOVE_PREFETCH_DISTANCE: usize = 24;
 /// The hash table starts with room for a typical vocabulary at most, and grows for a larger one.
 const MAX_RESERVED_TERM_COUNT: usize = 28 << 10;
 
@@ -89,11 +94,78 @@ impl InvertedRows {
     }
 }
 
+/// Numbers terms from 1, in the order of their first occurrence. Unlike a `HashMap`, it prefetches the
+/// slots of a row, and has no branch on whether a term is new, which a third of them are in a small run.
+#[derive(Default)]
+struct TermNumbers {
+    /// Text can be crafted so that its terms share their bits, so they are hashed again with a seed.
+    hasher: RandomState,
+    /// A linearly probed table of numbers, in which 0 is an empty slot.
+    slots: Vec<u32>,
+    /// By number. The entries after `term_count` are spare.
+    terms: Vec<Term>,
+    term_count: usize,
+}
+
+impl TermNumbers {
+    const MIN_SLOTS_PER_TERM: usize = 3;
+
+    /// Makes room for `new_count` more terms.
+    fn reserve_terms(&mut self, new_count: usize) {
+        let max_count = self.term_count + new_count + 1;
+        self.terms.resize(max_count.max(self.terms.len()), 0);
+        if self.slots.len() < Self::MIN_SLOTS_PER_TERM * max_count {
+            self.slots = vec![0; (Self::MIN_SLOTS_PER_TERM * max_count).next_power_of_two()];
+            for number in 1..=self.term_count {
+                let slot_index = self.find_slot(self.terms[number]);
+                self.slots[slot_index] = number as u32;
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn get_first_slot(&self, term: Term) -> usize {
+        self.hasher.hash_one(term) as usize & (self.slots.len() - 1)
+    }
+
+    /// Returns the index of the slot that has the number of `term`, or else is empty.
+    #[inline(always)]
+    fn find_slot(&self, term: Term) -> usize {
+        let mut slot_index = self.get_first_slot(term);
+        loop {
+            let number = self.slots[slot_index] as usize;
+            if select_unpredictable(number == 0, term, self.terms[number]) == term {
+                return slot_index;
+            }
+            slot_index = (slot_index + 1) & (self.slots.len() - 1);
+        }
+    }
+
+    /// Appends the number of each of `terms` to `numbers`.
+    fn insert_terms(&mut self, terms: &[Term], numbers: &mut Vec<u32>) {
+        self.reserve_terms(terms.len());
+        terms.iter().for_each(|&term| prefetch_line(&self.slots[self.get_first_slot(term)]));
+        for &term in terms {
+            prefetch_line(&self.terms[self.slots[self.get_first_slot(term)] as usize]);
+        }
+        let mut term_count = self.term_count;
+        numbers.extend(terms.iter().map(|&term| {
+            let slot_index = self.find_slot(term);
+            let slot = &mut self.slots[slot_index];
+            self.terms[term_count + 1] = term;
+            term_count += usize::from(*slot == 0);
+            *slot = select_unpredictable(*slot == 0, term_count as u32, *slot);
+            *slot
+        }));
+        self.term_count = term_count;
+    }
+}
+
 /// Call [`Self::run_step`] until it returns false, and then [`Self::finish`].
 pub struct Inverter<'a> {
     /// The rows that the first pass has not reached.
     rows: &'a [(u32, &'a AnalyzedText)],
-    term_numbers: HashMap<Term, u32>,
+    term_numbers: TermNumbers,
     /// By term number: the posting count in the first pass, and the next slot in the second.
     counters: Vec<u32>,
     /// The postings in the order of their rows, and the term number of each.
@@ -109,9 +181,11 @@ impl<'a> Inverter<'a> {
     pub fn new(rows: &'a [(u32, &'a AnalyzedText)]) -> Self {
         let max_posting_count: usize = rows.iter().map(|(_, text)| text.terms.len()).sum();
         let term_count = (max_posting_count / 2).min(MAX_RESERVED_TERM_COUNT);
+        let mut term_numbers = TermNumbers::default();
+        term_numbers.reserve_terms(term_count);
         Self {
             rows,
-            term_numbers: HashMap::with_capacity_and_hasher(term_count, Default::default()),
+            term_numbers,
             counters: Vec::with_capacity(term_count),
             unsorted_postings: Vec::with_capacity(max_posting_count),
             posting_terms: Vec::with_capacity(max_posting_count),
@@ -122,7 +196,7 @@ impl<'a> Inverter<'a> {
 
     /// Returns whether any work is left.
     pub fn run_step(&mut self) -> bool {
-        match (self.rows.is_empty(), self.term_numbers.is_empty()) {
+        match (self.rows.is_empty(), self.term_numbers.term_count == 0) {
             (false, _) => self.count_postings(),
             (true, false) => self.sort_terms(),
             (true, true) => self.move_postings(),
@@ -135,6 +209,7 @@ impl<'a> Inverter<'a> {
         while self.unsorted_postings.len() < end
             && let Some(&(ordinal, text)) = self.rows.split_off_first()
         {
+            self.rows.get(3).inspect(|(_, text)| prefetch(*text));
             self.rows.first().inspect(|(_, text)| text.prefetch_occurrences());
             let first_index = self.unsorted_postings.len();
             terms.clear();
@@ -142,14 +217,8 @@ impl<'a> Inverter<'a> {
                 terms.push(term);
                 self.unsorted_postings.push(self.output.create_posting(ordinal, positions));
             }
-            // The cache misses of the lookups overlap better in a loop without other branches.
-            for &term in &terms {
-                let number = *self.term_numbers.entry(term).or_insert(self.counters.len() as u32);
-                if number as usize == self.counters.len() {
-                    self.counters.push(0);
-                }
-                self.posting_terms.push(number);
-            }
+            self.term_numbers.insert_terms(&terms, &mut self.posting_terms);
+            self.counters.resize(self.term_numbers.term_count + 1, 0);
             for &number in &self.posting_terms[first_index..] {
                 self.counters[number as usize] += 1;
             }
@@ -157,7 +226,8 @@ impl<'a> Inverter<'a> {
     }
 
     fn sort_terms(&mut self) {
-        let terms = Vec::from_iter(std::mem::take(&mut self.term_numbers));
+        let TermNumbers { terms, term_count, .. } = std::mem::take(&mut self.term_numbers);
+        let terms = Vec::from_iter(terms[1..=term_count].iter().copied().zip(1..));
         self.output.terms = sort_by_term(terms, |&(term, _)| term);
         let mut end = 0;
         for (_, value) in &mut self.output.terms {
@@ -170,7 +240,11 @@ impl<'a> Inverter<'a> {
     fn move_postings(&mut self) {
         let end = self.unsorted_postings.len().min(self.moved_count + 4 * STEP_POSTING_COUNT);
         let numbers = &self.posting_terms[self.moved_count..end];
-        for (&posting, &number) in self.unsorted_postings[self.moved_count..].iter().zip(numbers) {
+        let postings = self.unsorted_postings[self.moved_count..].iter().zip(numbers);
+        for (index, (&posting, &number)) in postings.enumerate() {
+            if let Some(&later_number) = numbers.get(index + MOVE_PREFETCH_DISTANCE) {
+                prefetch_line(&self.output.postings[self.counters[later_number as usize] as usize]);
+            }
             let slot = &mut self.counters[number as usize];
             self.output.postings[*slot as usize] = posting;
             *slot += 1;
@@ -180,5 +254,32 @@ impl<'a> Inverter<'a> {
 
     pub fn finish(self) -> InvertedRows {
         self.output
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn term_numbers_equal_those_of_a_map(
+            rows in vec(vec(prop_oneof![any::<Term>(), 0..50u64], 0..100), 0..20),
+        ) {
+            let (mut table, mut numbers) = (TermNumbers::default(), Vec::new());
+            rows.iter().for_each(|terms| table.insert_terms(terms, &mut numbers));
+            let mut map = BTreeMap::new();
+            for (term, number) in rows.concat().into_iter().zip(numbers) {
+                let next_number = map.len() as u32 + 1;
+                prop_assert_eq!(number, *map.entry(term).or_insert(next_number));
+                prop_assert_eq!(table.terms[number as usize], term);
+            }
+            prop_assert_eq!(table.term_count, map.len());
+        }
     }
 }
