@@ -26,8 +26,28 @@ pub fn encode_components(components: &[&str]) -> Vec<u8> {
 /// Returns the prefix of `key` that holds its first `component_count` components.
 #[inline]
 pub fn get_prefix(key: &[u8], component_count: usize) -> &[u8] {
-    let components = key.split_inclusive(|&byte| byte == 0).take(component_count);
-    &key[..components.map(<[u8]>::len).sum()]
+    let mut length = 0;
+    for _ in 0..component_count {
+        length += measure_component(&key[length..]);
+    }
+    &key[..length]
+}
+
+/// Returns the length of the first component of `key` with its terminator, or of `key` if it has none.
+#[inline]
+fn measure_component(key: &[u8]) -> usize {
+    const ONES: u128 = u128::MAX / 255;
+    let mut length = 0;
+    for &chunk in key.as_chunks().0 {
+        let lanes = u128::from_le_bytes(chunk);
+        // Only lanes above the first zero can be false positives.
+        let zero_lanes = lanes.wrapping_sub(ONES) & !lanes & ONES << 7;
+        if zero_lanes != 0 {
+            return length + zero_lanes.trailing_zeros() as usize / 8 + 1;
+        }
+        length += chunk.len();
+    }
+    key[length..].iter().position(|&byte| byte == 0).map_or(key.len(), |index| length + index + 1)
 }
 
 /// Decodes the three components of `key` into `buffer`.
@@ -49,7 +69,7 @@ mod tests {
     use proptest::prelude::*;
 
     fn generate_triple() -> impl Strategy<Value = [String; 3]> {
-        proptest::array::uniform3("[\\x00\\x01a\u{10ffff}]{0,2}")
+        proptest::array::uniform3("[\\x00\\x01a\u{10ffff}]{0,2}|[\\x00a]{0,40}")
     }
 
     proptest! {

@@ -8,11 +8,29 @@
 //! entry = shared_length:varint suffix:bytes value:bytes
 //! ```
 
+use std::hint::select_unpredictable;
+
 use crate::codec::{DecodeError, Reader, write_bytes, write_varint};
 use crate::prefetch::prefetch_line;
 
 const RESTART_INTERVAL: usize = 16;
 const PREFETCHED_STEP_COUNT: usize = 3;
+/// A key suffix of at most this length is copied as a chunk of exactly this length.
+const SUFFIX_CHUNK_BYTES: usize = 32;
+
+/// Appends the first `length` bytes of `source`. The length of a key suffix varies at random, so the
+/// branches of `memcpy` on it would be mispredicted.
+#[inline(always)]
+fn append_suffix(output: &mut Vec<u8>, source: &[u8], length: usize) {
+    match source.first_chunk::<SUFFIX_CHUNK_BYTES>().filter(|chunk| length <= chunk.len()) {
+        Some(chunk) => {
+            let end = output.len() + length;
+            output.extend_from_slice(chunk);
+            output.truncate(end);
+        }
+        None => output.extend_from_slice(&source[..length]),
+    }
+}
 
 /// Accumulates entries, which must be added in ascending key order.
 #[derive(Default)]
@@ -24,6 +42,11 @@ pub struct BlockBuilder {
 }
 
 impl BlockBuilder {
+    pub fn with_capacity(byte_count: usize) -> Self {
+        Self { bytes: Vec::with_capacity(byte_count), ..Self::default() }
+    }
+
+    #[inline]
     pub fn add_entry(&mut self, key: &[u8], value: &[u8]) {
         let shared_length = if self.entry_count.is_multiple_of(RESTART_INTERVAL) {
             self.restart_offsets.push(self.bytes.len() as u32);
@@ -31,11 +54,16 @@ impl BlockBuilder {
         } else {
             measure_common_prefix(key, &self.last_key)
         };
+        self.last_key.clear();
+        self.last_key.reserve(key.len() + SUFFIX_CHUNK_BYTES);
+        self.last_key.extend_from_slice(key);
+        self.last_key.extend_from_slice(&[0; SUFFIX_CHUNK_BYTES]);
+        let suffix_length = key.len() - shared_length;
         write_varint(&mut self.bytes, shared_length as u64);
-        write_bytes(&mut self.bytes, &key[shared_length..]);
+        write_varint(&mut self.bytes, suffix_length as u64);
+        append_suffix(&mut self.bytes, &self.last_key[shared_length..], suffix_length);
         write_bytes(&mut self.bytes, value);
-        self.last_key.truncate(shared_length);
-        self.last_key.extend_from_slice(&key[shared_length..]);
+        self.last_key.truncate(key.len());
         self.entry_count += 1;
     }
 
@@ -70,16 +98,36 @@ impl BlockBuilder {
 /// Returns the number of leading bytes that `left` and `right` share.
 #[inline]
 pub fn measure_common_prefix(left: &[u8], right: &[u8]) -> usize {
+    let max_length = left.len().min(right.len());
+    let (mut left, mut right) = (&left[..max_length], &right[..max_length]);
     let mut length = 0;
-    for (left, right) in left.as_chunks().0.iter().zip(right.as_chunks().0) {
-        let difference = u64::from_le_bytes(*left) ^ u64::from_le_bytes(*right);
-        if difference != 0 {
-            return length + difference.trailing_zeros() as usize / 8;
-        }
-        length += 8;
+    while left.len() > 32 && left[..16] == right[..16] {
+        (left, right, length) = (&left[16..], &right[16..], length + 16);
     }
-    let rest = left[length..].iter().zip(&right[length..]);
-    length + rest.take_while(|(left, right)| left == right).count()
+    // Two overlapping loads cover the rest, so no branch depends on where the keys differ.
+    let count_equal_bytes = |left: &[u8; 8], right: &[u8; 8]| {
+        (u64::from_le_bytes(*left) ^ u64::from_le_bytes(*right)).trailing_zeros() as usize / 8
+    };
+    let count_equal_wide_bytes = |left: &[u8; 16], right: &[u8; 16]| {
+        (u128::from_le_bytes(*left) ^ u128::from_le_bytes(*right)).trailing_zeros() as usize / 8
+    };
+    let rest_length = measure_with_two_chunks(left, right, count_equal_wide_bytes)
+        .or_else(|| measure_with_two_chunks(left, right, count_equal_bytes))
+        .unwrap_or_else(|| left.iter().zip(right).take_while(|(a, b)| a == b).count());
+    length + rest_length
+}
+
+/// Returns the common prefix length of two slices of equal length, or `None` if that is below `N`. Slices
+/// of more than `2 * N` bytes must differ in their first `N`.
+#[inline(always)]
+fn measure_with_two_chunks<const N: usize>(
+    left: &[u8],
+    right: &[u8],
+    count_equal_bytes: impl Fn(&[u8; N], &[u8; N]) -> usize,
+) -> Option<usize> {
+    let head_length = count_equal_bytes(left.first_chunk()?, right.first_chunk()?);
+    let tail_length = count_equal_bytes(left.last_chunk()?, right.last_chunk()?);
+    Some(select_unpredictable(head_length < N, head_length, left.len() - N + tail_length))
 }
 
 /// Compares like `left.cmp(right)`. For keys of a few words this is faster than calling `memcmp`.
@@ -142,6 +190,7 @@ impl<B: AsRef<[u8]>> BlockCursor<B> {
     }
 
     /// Moves to the next entry or to the end.
+    #[inline]
     pub fn advance(&mut self) -> Result<(), DecodeError> {
         self.index = (self.index + 1).min(self.entry_count);
         if self.is_at_end() { Ok(()) } else { self.decode_entry(self.value_range.end) }
@@ -200,7 +249,7 @@ impl<B: AsRef<[u8]>> BlockCursor<B> {
                 let end = self.restarts_offset - reader.get_remaining().len();
                 (self.index, self.value_range) = (index, end - value.len()..end);
                 self.key.clear();
-                self.key.reserve(previous_length);
+                self.key.reserve(previous_length + SUFFIX_CHUNK_BYTES);
                 self.key.extend_from_slice(&key[..shared_length]);
                 self.key.extend_from_slice(suffix);
                 return Ok(());
@@ -231,6 +280,7 @@ impl<B: AsRef<[u8]>> BlockCursor<B> {
     fn seek_restart(&mut self, restart_index: usize) -> Result<(), DecodeError> {
         self.index = restart_index * RESTART_INTERVAL;
         self.key.clear();
+        self.key.reserve(2 * SUFFIX_CHUNK_BYTES);
         self.decode_entry(self.get_restart_offset(restart_index))
     }
 
@@ -238,11 +288,14 @@ impl<B: AsRef<[u8]>> BlockCursor<B> {
         slice_entries(self.block.as_ref(), offset, self.restarts_offset)
     }
 
+    #[inline]
     fn decode_entry(&mut self, offset: usize) -> Result<(), DecodeError> {
-        let mut reader = slice_entries(self.block.as_ref(), offset, self.restarts_offset)?;
+        let block = self.block.as_ref();
+        let mut reader = slice_entries(block, offset, self.restarts_offset)?;
         let (shared_length, suffix, value) = read_entry(&mut reader, self.key.len())?;
         self.key.truncate(shared_length);
-        self.key.extend_from_slice(suffix);
+        let suffix_offset = suffix.as_ptr().addr() - block.as_ptr().addr();
+        append_suffix(&mut self.key, &block[suffix_offset..], suffix.len());
         let end = self.restarts_offset - reader.get_remaining().len();
         self.value_range = end - value.len()..end;
         Ok(())
@@ -275,7 +328,10 @@ mod tests {
     use std::collections::BTreeMap;
 
     fn generate_key() -> impl Strategy<Value = Vec<u8>> {
-        vec(prop_oneof![9 => Just(1), 1 => 0..3u8], 0..20)
+        prop_oneof![
+            vec(prop_oneof![9 => Just(1), 1 => 0..3u8], 0..20),
+            vec(prop_oneof![40 => Just(1), 1 => 0..3u8], 0..80),
+        ]
     }
 
     fn generate_entries() -> impl Strategy<Value = BTreeMap<Vec<u8>, Vec<u8>>> {
@@ -289,6 +345,13 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn common_prefix_equals_a_bytewise_comparison(left in generate_key(), right in generate_key()) {
+            let expected = left.iter().zip(&right).take_while(|(left, right)| left == right).count();
+            prop_assert_eq!(measure_common_prefix(&left, &right), expected);
+            prop_assert_eq!(compare_keys(&left, &right), left.cmp(&right));
+        }
+
         #[test]
         fn seeks_match_an_ordered_map(
             entries in generate_entries(),

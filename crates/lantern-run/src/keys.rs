@@ -31,8 +31,21 @@ impl<'a> IdBatch<'a> {
 
 impl PartData {
     /// Returns (index in `ids`, ordinal) for each id that this part holds, dead or live.
-    #[lantern_runtime::boxed_future]
     pub async fn find_ordinals(
+        &self,
+        ids: &IdBatch<'_>,
+        filter_use: FilterUse,
+        options: ReadOptions,
+    ) -> Result<Vec<(usize, u32)>, RunError> {
+        match self {
+            Self::Memory(part) => (part.get_table(SectionId::Keys).find_keys(&ids.0))
+                .map_err(RunError::from_memory_corruption),
+            Self::Run(_) => self.find_run_ordinals(ids, filter_use, options).await,
+        }
+    }
+
+    #[lantern_runtime::boxed_future]
+    async fn find_run_ordinals(
         &self,
         ids: &IdBatch<'_>,
         filter_use: FilterUse,

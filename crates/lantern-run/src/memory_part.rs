@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use lantern_index::codec::DecodeError;
-use lantern_index::table::BlockBuilder;
+use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch_address};
 use lantern_index::text::TextColumns;
 
 use crate::field_cache::FieldCache;
-use crate::table::{MemoryTable, TableWriter};
+use crate::table::{MemoryTable, TableEncoder, TableWriter};
 use crate::{
     BuildInput, BuildOptions, Destination, Direction, Edge, OrdinalMaps, PartData, PartSummary,
-    RequestRecord, Row, RunError, SectionId, TenantSchema, edges, keys, requests,
+    RequestRecord, Row, RowSource, RunError, SectionId, TenantSchema, edges, keys, requests,
 };
+
+/// The lengths of a key table's entry, and its share of the block's trailer.
+const KEY_OVERHEAD_BYTES: usize = 8;
 
 /// Recent rows, which queries scan. Keys, edges and request ids are in the same sorted tables as
 /// in a run, one block each, so they are read by the same code.
@@ -41,26 +43,26 @@ impl MemoryPart {
     /// Creates a part from distinct `rows`, `edges` and `records`, each in any order.
     pub fn new(mut rows: Vec<Arc<Row>>, edges: &[&Edge], records: &[&RequestRecord]) -> Self {
         rows.sort_unstable_by(|left, right| left.id.cmp(&right.id));
-        let mut block = BlockBuilder::default();
-        rows.iter().for_each(|row| block.add_entry(row.id.as_bytes(), &[]));
-        let keys = Bytes::copy_from_slice(block.finish_block());
+        let key_bytes = rows.iter().map(|row| row.id.len() + KEY_OVERHEAD_BYTES).sum();
+        let mut table = TableEncoder::new(SectionId::Keys, rows.len(), key_bytes);
+        rows.iter().for_each(|row| table.add_entry(row.id.as_bytes(), &[]));
+        let keys = table.finish_table();
         let mut summary = PartSummary::default();
         edges.iter().for_each(|edge| summary.add_edge(&edge.fields));
         summary.logical_size.edge_bytes = edges.iter().map(|edge| edge.get_logical_bytes()).sum();
         let [outgoing_edges, incoming_edges] = edges::encode_tables(edges);
         let requests = requests::encode_table(records, &mut summary);
-        Self::from_blocks(rows, [keys, outgoing_edges, incoming_edges, requests], summary)
+        Self::from_tables(rows, [keys, outgoing_edges, incoming_edges, requests], summary)
     }
 
-    fn from_blocks(rows: Vec<Arc<Row>>, blocks: [Bytes; 4], summary: PartSummary) -> Self {
-        let [keys, outgoing_edges, incoming_edges, requests] = blocks;
+    fn from_tables(rows: Vec<Arc<Row>>, tables: [MemoryTable; 4], summary: PartSummary) -> Self {
+        let [keys, outgoing_edges, incoming_edges, requests] = tables;
         Self {
             rows,
-            keys: MemoryTable::new(SectionId::Keys, keys),
-            outgoing_edges: MemoryTable::new(SectionId::OutgoingEdges, outgoing_edges),
-            incoming_edges: MemoryTable::new(SectionId::IncomingEdges, incoming_edges),
-            // The time range in `summary` rules out most request ids.
-            requests: MemoryTable::without_filter(requests),
+            keys,
+            outgoing_edges,
+            incoming_edges,
+            requests,
             summary,
             attribute_cache: Default::default(),
             field_caches: Arc::default(),
@@ -72,32 +74,50 @@ impl MemoryPart {
     /// with what has been derived from them.
     pub async fn merge(inputs: &[BuildInput]) -> Result<Self, RunError> {
         let options = Destination::Memory.get_read_options();
-        let mut table = TableWriter::new(SectionId::Keys, None);
-        let (_, sources) = keys::merge_keys(inputs, &mut table, options).await?;
-        let keys = table.finish_block();
-        let mut rows = Vec::with_capacity(sources.len());
-        for source in sources {
-            let PartData::Memory(part) = &inputs[source.input_index as usize].data else {
+        let mut parts = Vec::with_capacity(inputs.len());
+        for input in inputs {
+            let PartData::Memory(part) = &input.data else {
                 return Err(RunError::InvalidArgument("inputs of MemoryPart::merge has a run"));
             };
-            rows.push(part.get_row(source.ordinal)?.clone());
+            parts.push(&**part);
+        }
+        let create_writer = |section_id| {
+            let tables = parts.iter().map(|part| part.get_table(section_id));
+            TableWriter::for_memory_tables(section_id, tables)
+        };
+        let mut table = create_writer(SectionId::Keys);
+        let (row_maps, sources) = keys::merge_keys(inputs, &mut table, options).await?;
+        let keys = table.finish_table();
+        let get_row =
+            |source: &RowSource| parts[source.input_index as usize].get_row(source.ordinal);
+        let mut rows = Vec::with_capacity(sources.len());
+        for batch in sources.chunks(ROW_PREFETCH_DISTANCE) {
+            // The cache misses of atomic increments do not overlap.
+            batch.iter().flat_map(get_row).for_each(prefetch_reference_count);
+            for source in batch {
+                rows.push(get_row(source)?.clone());
+            }
         }
 
         let (maps, mut summary) = (&mut OrdinalMaps::default(), PartSummary::default());
-        let mut table = TableWriter::new(SectionId::OutgoingEdges, None);
+        let mut table = create_writer(SectionId::OutgoingEdges);
         edges::merge_edges(inputs, Direction::Outgoing, maps, &mut summary, &mut table, options)
             .await?;
-        let outgoing_edges = table.finish_block();
-        let mut table = TableWriter::new(SectionId::IncomingEdges, None);
+        let outgoing_edges = table.finish_table();
+        let mut table = create_writer(SectionId::IncomingEdges);
         edges::merge_edges(inputs, Direction::Incoming, maps, &mut summary, &mut table, options)
             .await?;
-        let incoming_edges = table.finish_block();
+        let incoming_edges = table.finish_table();
 
-        let mut table = TableWriter::new(SectionId::Requests, None);
+        let mut table = create_writer(SectionId::Requests);
         let build_options = BuildOptions::new(Destination::Memory, 0);
         requests::merge_requests(inputs, &build_options, &mut summary, &mut table, options).await?;
-        let requests = table.finish_block();
-        Ok(Self::from_blocks(rows, [keys, outgoing_edges, incoming_edges, requests], summary))
+        let requests = table.finish_table();
+        let part =
+            Self::from_tables(rows, [keys, outgoing_edges, incoming_edges, requests], summary);
+        let input_caches = parts.iter().map(|part| &part.attribute_cache);
+        part.attribute_cache.inherit_dictionaries(input_caches.zip(row_maps));
+        Ok(part)
     }
 
     /// Returns a copy after [`Row::remove_fields`] of each row. Ordinals do not change.
@@ -151,4 +171,9 @@ impl MemoryPart {
             (row_bytes + tables.map(MemoryTable::get_byte_count).iter().sum::<usize>()) as u64;
         self
     }
+}
+
+/// Starts loading the counts of the `Arc`, which precede its value.
+fn prefetch_reference_count(row: &Arc<Row>) {
+    prefetch_address(Arc::as_ptr(row).cast::<i8>().wrapping_sub(2 * size_of::<usize>()));
 }

@@ -14,15 +14,16 @@ use lantern_api::{Position, get_request_id_timestamp};
 use lantern_cache::ReadOptions;
 use lantern_index::bloom::hash_key;
 use lantern_index::codec::{DecodeError, Reader, write_varint};
-use lantern_index::table::BlockBuilder;
 use smallvec::SmallVec;
 use uuid::Uuid;
 
-use crate::table::{Probe, TableMerger, TableScan, TableWriter};
+use crate::table::{MemoryTable, Probe, TableEncoder, TableMerger, TableScan, TableWriter};
 use crate::{BuildInput, BuildOptions, FilterUse, PartData, PartSummary, RunError, SectionId};
 
 const TIMESTAMPED_TAG: u8 = 0;
 const PERMANENT_TAG: u8 = 1;
+/// The entry of a UUIDv7 with an empty outcome.
+const TYPICAL_ENTRY_BYTES: usize = 40;
 
 /// What the log decided about one request id.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -145,21 +146,22 @@ fn decode_record(id: &str, value: &[u8]) -> Result<RequestRecord, DecodeError> {
 }
 
 /// Returns the table of a memory part with these distinct `records`, and adds them to `summary`.
-pub(crate) fn encode_table(records: &[&RequestRecord], summary: &mut PartSummary) -> Bytes {
+pub(crate) fn encode_table(records: &[&RequestRecord], summary: &mut PartSummary) -> MemoryTable {
     let mut entries: Vec<_> =
         records.iter().map(|record| (RequestKey::new(&record.id), record)).collect();
     entries.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-    let mut block = BlockBuilder::default();
-    let mut value = Vec::new();
+    let byte_count = (records.len() + 1) * TYPICAL_ENTRY_BYTES;
+    let mut table = TableEncoder::new(SectionId::Requests, records.len(), byte_count);
+    let mut value = Vec::with_capacity(TYPICAL_ENTRY_BYTES);
     for (key, record) in entries {
         value.clear();
         value.extend_from_slice(&record.fingerprint);
         write_varint(&mut value, record.position.0);
         value.extend_from_slice(&record.outcome);
-        block.add_entry(&key.0, &value);
+        table.add_entry(&key.0, &value);
         summary.add_request(&key.0);
     }
-    Bytes::copy_from_slice(block.finish_block())
+    table.finish_table()
 }
 
 /// Writes the requests of `inputs` that `options` keep, and adds them to `summary`. Returns the

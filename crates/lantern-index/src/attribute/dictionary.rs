@@ -12,6 +12,7 @@ use lantern_threshold::Threshold;
 use super::postings::encode_postings;
 use super::{KeyRange, Postings};
 use crate::codec::{DecodeError, Reader, write_varint};
+use crate::table::measure_common_prefix;
 
 /// The block size of a dictionary of few rows.
 const MIN_BLOCK_BYTES: Threshold = Threshold::new(2 << 10, 8..=512);
@@ -53,7 +54,7 @@ impl BlockWriter {
         debug_assert!(self.previous_key.as_slice() < key && key.len() <= usize::from(u8::MAX));
         self.postings.clear();
         let is_bitmap = encode_postings(ordinals, &mut self.postings);
-        let common_length = key.iter().zip(&self.previous_key).take_while(|(a, b)| a == b).count();
+        let common_length = measure_common_prefix(key, &self.previous_key);
         let is_full = |block: &Block| {
             let byte_count = block.bytes.len() + self.postings.len();
             byte_count > self.target_bytes && MIN_BLOCK_BYTES.is_exceeded_by(byte_count)

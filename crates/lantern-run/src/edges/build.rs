@@ -1,13 +1,12 @@
 //! Writes the two edge tables.
 
-use bytes::Bytes;
 use lantern_cache::ReadOptions;
 use lantern_index::codec::write_varint;
 use lantern_index::edge::append_components;
-use lantern_index::table::{BlockBuilder, compare_keys};
+use lantern_index::table::compare_keys;
 
 use super::{Direction, EMPTY_FIELDS, Edge, decode_value, encode_incoming_value};
-use crate::table::{Entry, TableMerger, TableWriter};
+use crate::table::{Entry, MemoryTable, TableEncoder, TableMerger, TableWriter};
 use crate::{BuildInput, DEAD_ORDINAL, OrdinalMaps, PartSummary, RunError};
 
 impl PartSummary {
@@ -19,6 +18,11 @@ impl PartSummary {
 
 /// The bytes that terminate the three components of an encoded key.
 const KEY_TERMINATOR_BYTES: usize = 3;
+/// Those terminators, the lengths and the edge number of an entry.
+const TYPICAL_ENTRY_OVERHEAD_BYTES: usize = 8;
+
+/// Bounds the allocation that a corrupt edge count can cause.
+const MAX_RESERVED_COUNT: usize = 1 << 16;
 
 /// Returns the logical size of an `entry` of the outgoing table.
 pub(crate) fn count_logical_bytes(entry: &Entry) -> u64 {
@@ -33,10 +37,12 @@ impl Edge {
 }
 
 /// Returns the outgoing and incoming tables of a memory part with these distinct `edges`.
-pub(crate) fn encode_tables(edges: &[&Edge]) -> [Bytes; 2] {
+pub(crate) fn encode_tables(edges: &[&Edge]) -> [MemoryTable; 2] {
     let mut numbers = vec![0; edges.len()];
-    let (mut keys, mut key_ends, mut value) = (Vec::new(), vec![0; edges.len() + 1], Vec::new());
-    let mut block = BlockBuilder::default();
+    let byte_count = edges.iter().map(|edge| edge.get_logical_bytes() as usize).sum::<usize>()
+        + (edges.len() + 4) * TYPICAL_ENTRY_OVERHEAD_BYTES;
+    let mut keys = Vec::with_capacity(byte_count);
+    let (mut key_ends, mut value) = (vec![0; edges.len() + 1], Vec::new());
     [Direction::Outgoing, Direction::Incoming].map(|direction| {
         // Sorting encoded keys that lie side by side is faster than comparing the edges.
         keys.clear();
@@ -47,19 +53,19 @@ pub(crate) fn encode_tables(edges: &[&Edge]) -> [Bytes; 2] {
         let mut entries: Vec<(&[u8], usize)> =
             key_ends.array_windows().map(|&[start, end]| &keys[start..end]).zip(0..).collect();
         entries.sort_unstable_by(|left, right| compare_keys(left.0, right.0));
-        block.clear();
+        let mut table = TableEncoder::new(direction.get_section_id(), edges.len(), byte_count);
         for (ordinal, (key, index)) in (0..).zip(entries) {
             let fields =
                 if edges[index].fields == EMPTY_FIELDS { &[][..] } else { &edges[index].fields };
             if direction == Direction::Outgoing {
                 numbers[index] = ordinal;
-                block.add_entry(key, fields);
+                table.add_entry(key, fields);
             } else {
                 encode_incoming_value(&mut value, numbers[index], fields);
-                block.add_entry(key, &value);
+                table.add_entry(key, &value);
             }
         }
-        Bytes::copy_from_slice(block.finish_block())
+        table.finish_table()
     })
 }
 
@@ -76,7 +82,10 @@ pub(crate) async fn merge_edges(
     options: ReadOptions,
 ) -> Result<Vec<u8>, RunError> {
     let mut merger = TableMerger::open(inputs, direction.get_section_id(), options).await?;
-    let mut new_ordinals = vec![Vec::new(); inputs.len()];
+    let count_edges = |input: &BuildInput| input.data.get_summary().edge_count as usize;
+    let mut new_ordinals = Vec::from_iter(
+        inputs.iter().map(|input| Vec::with_capacity(count_edges(input).min(MAX_RESERVED_COUNT))),
+    );
     let (mut value, mut entry_sizes) = (Vec::new(), Vec::new());
     while let Some((input_index, entry)) = merger.get_entry() {
         let new_ordinal = if direction == Direction::Incoming {

@@ -38,9 +38,12 @@ impl<'a> TableMerger<'a> {
         Some((input_index, self.scans[input_index].get_entry()?))
     }
 
+    #[inline]
     pub async fn advance(&mut self) -> Result<(), RunError> {
         if let Some(input_index) = self.order.pop() {
-            self.scans[input_index].advance().await?;
+            if !self.scans[input_index].advance_within_block()? {
+                Box::pin(self.scans[input_index].advance()).await?;
+            }
             self.insert_scan(input_index);
         }
         Ok(())

@@ -10,7 +10,7 @@ mod reader;
 mod scan;
 mod writer;
 
-pub(crate) use memory::MemoryTable;
+pub(crate) use memory::{MemoryTable, TableEncoder};
 pub(crate) use merge::TableMerger;
 pub use reader::FilterUse;
 pub(crate) use reader::{Entry, MIN_TRACKED_READ_BYTES, Probe, TableReader};

@@ -80,6 +80,18 @@ impl<'a> TableScan<'a> {
         self.window.front().map(BlockCursor::get_key)
     }
 
+    /// Moves to the next entry and returns true, if that is in the current block.
+    #[inline]
+    pub fn advance_within_block(&mut self) -> Result<bool, RunError> {
+        match self.window.front_mut() {
+            Some(cursor) if cursor.get_index() + 1 < cursor.get_entry_count() => {
+                cursor.advance().map_err(|cause| self.table.report_corruption(cause))?;
+                Ok(true)
+            }
+            _ => Ok(false),
+        }
+    }
+
     pub async fn advance(&mut self) -> Result<(), RunError> {
         let Some(cursor) = self.window.front_mut() else { return Ok(()) };
         cursor.advance().map_err(|cause| self.table.report_corruption(cause))?;

@@ -1,12 +1,12 @@
 //! Writes a table to a run, or to a single block for a memory part.
 
-use bytes::Bytes;
-use lantern_index::bloom::{build_filter, hash_key};
+use lantern_index::bloom::build_filter;
 use lantern_index::edge;
-use lantern_index::table::{BlockBuilder, measure_common_prefix};
+use lantern_index::table::measure_common_prefix;
 use lantern_threshold::Threshold;
 
 use super::directory::TableDirectory;
+use super::{MemoryTable, TableEncoder};
 use crate::{RunError, RunWriter, SectionId};
 
 /// A filter covers about this many keys, which bounds what one lookup has to load.
@@ -42,46 +42,55 @@ pub(super) fn get_filter_key(section_id: SectionId, key: &[u8]) -> &[u8] {
 }
 
 pub(crate) struct TableWriter<'a> {
-    section_id: SectionId,
     run_writer: Option<&'a mut RunWriter>,
-    block: BlockBuilder,
+    encoder: TableEncoder,
     entry_count: u32,
     /// The separator of the block being built.
     separator: Vec<u8>,
     directory: TableDirectory,
-    filter_hashes: Vec<u64>,
     buffered_filters: Vec<Vec<u8>>,
 }
 
 impl<'a> TableWriter<'a> {
-    /// Without a `run_writer` the table is one block, which [`Self::finish_block`] returns.
+    /// Without a `run_writer` the table is one block, which [`Self::finish_table`] returns.
     pub fn new(section_id: SectionId, run_writer: Option<&'a mut RunWriter>) -> Self {
         Self {
-            section_id,
             run_writer,
-            block: BlockBuilder::default(),
+            encoder: TableEncoder::new(section_id, 0, 0),
             entry_count: 0,
             separator: Vec::new(),
             directory: TableDirectory::new(),
-            filter_hashes: Vec::new(),
             buffered_filters: Vec::new(),
         }
     }
 
-    /// Adds an entry whose `key` is above all earlier ones, and returns its ordinal.
-    pub async fn add_entry(&mut self, key: &[u8], value: &[u8]) -> Result<u32, RunError> {
-        if self.run_writer.is_some() {
-            if get_block_bytes(self.section_id).is_reached_by(self.block.get_byte_count()) {
-                self.write_block(false).await?;
-                let length = measure_common_prefix(key, self.block.get_last_key()) + 1;
-                self.separator = key[..length.min(key.len())].to_vec();
-            }
-            let hash = hash_key(get_filter_key(self.section_id, key));
-            if Some(&hash) != self.filter_hashes.last() {
-                self.filter_hashes.push(hash);
-            }
+    /// Returns the writer of a memory part's table, with room for the entries of `inputs`.
+    pub fn for_memory_tables<'b>(
+        section_id: SectionId,
+        inputs: impl Iterator<Item = &'b MemoryTable>,
+    ) -> Self {
+        let (mut byte_count, mut filter_bytes) = (0, 0);
+        for table in inputs {
+            byte_count += table.block.len();
+            filter_bytes += table.filter.len();
         }
-        self.block.add_entry(key, value);
+        let hash_count = filter_bytes * 8 / get_filter_bits_per_key(section_id);
+        let encoder = TableEncoder::new(section_id, hash_count, byte_count + byte_count / 8);
+        Self { encoder, ..Self::new(section_id, None) }
+    }
+
+    /// Adds an entry whose `key` is above all earlier ones, and returns its ordinal.
+    #[inline]
+    pub async fn add_entry(&mut self, key: &[u8], value: &[u8]) -> Result<u32, RunError> {
+        let TableEncoder { section_id, block, .. } = &self.encoder;
+        if self.run_writer.is_some()
+            && get_block_bytes(*section_id).is_reached_by(block.get_byte_count())
+        {
+            Box::pin(self.write_block(false)).await?;
+            let length = measure_common_prefix(key, self.encoder.block.get_last_key()) + 1;
+            self.separator = key[..length.min(key.len())].to_vec();
+        }
+        self.encoder.add_entry(key, value);
         let ordinal = self.entry_count;
         self.entry_count = ordinal.saturating_add(1);
         Ok(ordinal)
@@ -92,23 +101,26 @@ impl<'a> TableWriter<'a> {
         let Some(run_writer) = &mut self.run_writer else { return Ok(()) };
         let directory = &mut self.directory;
         directory
-            .add_block(&self.separator, self.block.get_entry_count() as u32)
+            .add_block(&self.separator, self.encoder.block.get_entry_count() as u32)
             .map_err(RunError::TooLarge)?;
-        let block = self.block.finish_block();
-        directory.blocks.0.push(match self.section_id {
+        let block = self.encoder.block.finish_block();
+        directory.blocks.0.push(match self.encoder.section_id {
             // Only a retry, or a false positive of the filter, reads a request.
             SectionId::Requests => run_writer.write_payload_block(block).await?,
             _ => run_writer.write_block(block).await?,
         });
-        self.block.clear();
+        self.encoder.block.clear();
 
-        if self.filter_hashes.is_empty()
-            || !(is_last || KEYS_PER_FILTER.is_reached_by(self.filter_hashes.len()))
+        if self.encoder.filter_hashes.is_empty()
+            || !(is_last || KEYS_PER_FILTER.is_reached_by(self.encoder.filter_hashes.len()))
         {
             return Ok(());
         }
-        let filter = build_filter(&self.filter_hashes, get_filter_bits_per_key(self.section_id));
-        self.filter_hashes.clear();
+        let filter = build_filter(
+            &self.encoder.filter_hashes,
+            get_filter_bits_per_key(self.encoder.section_id),
+        );
+        self.encoder.filter_hashes.clear();
         if is_last
             && directory.filter_ends.is_empty()
             && !MAX_INLINE_FILTER_BYTES.is_exceeded_by(filter.len())
@@ -133,13 +145,13 @@ impl<'a> TableWriter<'a> {
             self.write_block(true).await?;
         }
         if let Some(run_writer) = self.run_writer {
-            run_writer.set_section_header(self.section_id, self.directory.encode()).await?;
+            run_writer.set_section_header(self.encoder.section_id, self.directory.encode()).await?;
         }
         Ok(self.entry_count)
     }
 
     /// Returns the table of a memory part.
-    pub fn finish_block(mut self) -> Bytes {
-        Bytes::copy_from_slice(self.block.finish_block())
+    pub fn finish_table(self) -> MemoryTable {
+        self.encoder.finish_table()
     }
 }
