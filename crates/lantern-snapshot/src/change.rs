@@ -87,13 +87,21 @@ pub(crate) struct NetChanges<'a> {
 impl<'a> NetChanges<'a> {
     /// `generation` is the drop generation before `changes`.
     pub fn new(changes: &'a [Change], generation: u64) -> Self {
-        let mut net = Self::default();
+        let effect_count = changes.iter().map(|change| change.effects.len()).sum();
+        let mut net = Self {
+            written_ids: Vec::with_capacity(changes.len()),
+            rows: Vec::with_capacity(changes.len()),
+            edges: Vec::with_capacity(effect_count),
+            requests: Vec::with_capacity(changes.len()),
+            ..Self::default()
+        };
         let mut drops = list_last_drops(changes, generation);
         let mut later_patches = HashMap::<&str, PatchIndexes>::default();
         let mut written_ids = HashSet::with_capacity(changes.len());
         let mut later_edge_writes = EdgeSelectors::default();
-        later_edge_writes.edges.reserve(changes.iter().map(|change| change.effects.len()).sum());
-        let mut edge_positions = Vec::new();
+        later_edge_writes.edges.reserve(effect_count);
+        later_edge_writes.deletions.reserve(changes.len());
+        let mut edge_positions = Vec::with_capacity(effect_count);
         // In reverse, an effect survives exactly if nothing seen so far covers it.
         for (change_index, change) in changes.iter().enumerate().rev() {
             while let Some((_, name)) = drops.pop_if(|(index, _)| *index == change_index) {

@@ -32,6 +32,9 @@ const MAX_POINT_READ_ROW_COUNT: usize = 100;
 const MIN_PREPARED_RECORD_COUNT: u64 = 64;
 const MIN_PREPARED_RECORD_BYTES: usize = 256 << 10;
 
+/// An apply of fewer record bytes adds few marks, and measuring all headers would be a large share of it.
+const MIN_CHARGED_APPLY_BYTES: u64 = 1 << 20;
+
 pub(crate) fn classify_query(request: &QueryRequest) -> TaskSize {
     let count_ids =
         |query: &Query| if let Query::Get(get) = query { Some(get.ids.len()) } else { None };
@@ -173,20 +176,29 @@ impl Replica {
             return Ok((guard, view));
         }
         let records = self.source.get_confirmed_records(view.get_position());
+        let old_record_bytes = view.record_bytes;
         let apply = view.apply_records_with(&records, |position, record| {
             self.source.decode_record(position, record)
         });
         // An apply needs a few blocks of each key table, which is how the class of commits downloads.
         let view =
             WorkContext::new(Class::Commit, self.scope.get_tenant_key()).attach_to(apply).await?;
-        self.replace_view(view.clone());
+        match view.record_bytes - old_record_bytes >= MIN_CHARGED_APPLY_BYTES {
+            true => self.replace_view(view.clone()),
+            false => self.store_view(view.clone()),
+        }
         Ok((guard, view))
     }
 
     /// The caller holds `view_lock`.
     fn replace_view(&self, view: View) {
-        let position = view.get_position();
         self.charge_indexes(&view);
+        self.store_view(view);
+    }
+
+    /// Like [`Self::replace_view`], but leaves the ledger to the node's next sample of the indexes.
+    fn store_view(&self, view: View) {
+        let position = view.get_position();
         // Freeing a memtable takes milliseconds, so the old view outlives the lock.
         let _old_view = std::mem::replace(&mut self.state.lock().view, view);
         self.source.set_applied_position(position);

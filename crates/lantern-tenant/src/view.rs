@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use lantern_api::{ApiError, ErrorCode, Position};
+use lantern_index::prefetch::prefetch;
 use lantern_run::RunStore;
 use lantern_snapshot::{Change, MergeOutput, PartId, Reservation, Snapshot};
 
@@ -10,6 +11,18 @@ use crate::{
     objects::{ObjectRegistry, ObjectSet},
     record::{RequestOutcome, decode_record, measure_expanded_record},
 };
+
+/// Another thread has written the records, usually long ago, so decoding loads this many ahead.
+const RECORD_PREFETCH_DISTANCE: usize = 2;
+/// The request id and the start of the first effect.
+const RECORD_HEAD_BYTES: usize = 128;
+/// Decoding skips the vectors of a row, and reads its fields and edges, which follow them.
+const RECORD_TAIL_BYTES: usize = 1536;
+
+fn prefetch_record((_, record): &(Position, Bytes)) {
+    prefetch(&record[..record.len().min(RECORD_HEAD_BYTES)]);
+    prefetch(&record[record.len().saturating_sub(RECORD_TAIL_BYTES)..]);
+}
 
 /// A snapshot whose objects are not deleted while it is in use.
 #[derive(Clone)]
@@ -92,7 +105,9 @@ impl View {
         decode_record: impl Fn(Position, &Bytes) -> Result<Change>,
     ) -> Result<Vec<Change>> {
         let mut changes = Vec::with_capacity(records.len());
-        for (position, record) in records {
+        records.iter().take(RECORD_PREFETCH_DISTANCE).for_each(prefetch_record);
+        for (index, (position, record)) in records.iter().enumerate() {
+            records.get(index + RECORD_PREFETCH_DISTANCE).into_iter().for_each(prefetch_record);
             let change = decode_record(*position, record)?;
             if !change.effects.is_empty() {
                 self.last_write_position = *position;
