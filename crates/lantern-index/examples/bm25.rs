@@ -14,7 +14,7 @@ use fixedbitset::FixedBitSet;
 use lantern_api::{Language, MatchMode};
 use lantern_index::text::{
     Analyzer, AnalyzerVersion, Bm25Scorer, ClausePostings, EncodedTermBlock, InvertedRows,
-    ParsedQuery, RowLengths, RunSearch, ScoredRow, Term, TermBlock, TermMerger, TermRange,
+    ParsedQuery, QuerySearch, RowLengths, ScoredRow, Term, TermBlock, TermMerger, TermRange,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -71,17 +71,11 @@ impl Index {
         postings: &[Option<ClausePostings>],
         limit: usize,
     ) -> Vec<ScoredRow> {
-        let mut hits = Vec::<ScoredRow>::new();
-        for pass in scorer.get_passes() {
-            let min_score = hits.get(limit - 1).map_or(0.0, |hit| hit.score);
-            let mut search =
-                RunSearch::new(scorer, pass, postings, &self.live_rows, limit, min_score).unwrap();
-            search.exclude_rows(hits.iter().map(|hit| hit.ordinal).collect());
-            while pass.get_max_score() >= min_score && search.search_window().unwrap() {}
-            hits.extend(search.finish());
-            hits.sort_by(|a, b| b.score.total_cmp(&a.score).then(a.ordinal.cmp(&b.ordinal)));
-            hits.truncate(limit);
-        }
+        let mut search = QuerySearch::new(scorer, limit);
+        search.start_run(postings.iter().copied().map(Ok), &self.live_rows, 0.0).unwrap();
+        while search.search_window().unwrap() {}
+        let mut hits = search.finish_run().to_vec();
+        hits.sort_by(|a, b| b.score.total_cmp(&a.score).then(a.ordinal.cmp(&b.ordinal)));
         hits
     }
 

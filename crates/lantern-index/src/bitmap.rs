@@ -8,9 +8,13 @@ use fixedbitset::FixedBitSet;
 use crate::dispatch::dispatch;
 
 pub fn count_members(rows: &FixedBitSet) -> usize {
+    count_word_members(rows.as_slice())
+}
+
+pub(crate) fn count_word_members(words: &[usize]) -> usize {
     dispatch(
         #[inline(always)]
-        || rows.as_slice().iter().map(|word| word.count_ones() as usize).sum(),
+        || words.iter().map(|word| word.count_ones() as usize).sum(),
     )
 }
 

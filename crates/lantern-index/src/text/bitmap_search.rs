@@ -1,186 +1,221 @@
-//! Finds the candidates of a disjunction by combining bitmaps of its clauses.
+//! The best rows of a disjunction, found by combining bitmaps of its clauses.
 //!
 //! MaxScore scores every posting of the clauses that drive, and then looks each of those rows up in
-//! the other lists. But once the threshold is above the bound of any single clause, only rows with
-//! several clauses can reach it, and they are few. So this sets one bit for each posting in a window,
-//! which takes a tenth of the time of scoring and probing it. It then visits the sets of clauses
-//! whose bounds sum to the threshold, and intersects their bitmaps, hundreds of rows in an instruction.
-//! Only the rows in those intersections are scored.
+//! the other lists. But once there is a threshold, few rows can reach it: those with several clauses,
+//! and those with a high frequency of one. So this sets one bit for each posting in a window, which
+//! takes a tenth of the time of scoring and probing it, and finds those rows as candidates.
+//!
+//! A candidate starts with the sum of the bounds of its clauses. Clause by clause, a bound is replaced
+//! with the score, and the candidate is dropped once the sum is below the threshold. Bounds and scores
+//! are multiples of the same power of two, so the last sum is the exact score.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use fixedbitset::FixedBitSet;
+use lantern_threshold::Threshold;
 
-use super::ScoredRow;
-use super::clause_bitmap::{ClauseBitmap, WINDOW_WORD_COUNT, WindowBitmap};
-use super::posting_batch::PostingBatch;
-use super::search::retain_rows;
+use super::best_rows::BestRows;
+use super::bound_sums::find_reaching_rows;
+use super::clause_bitmap::{
+    Candidates, ClauseBitmap, LINE_WORD_COUNT, MAX_CANDIDATE_COUNT, WINDOW_WORD_COUNT, WindowBitmap,
+};
+use super::{Bm25Scorer, ClausePostings, ScoredRow};
 use crate::codec::DecodeError;
 use crate::dispatch::dispatch;
 
-pub(super) const WINDOW_ROW_COUNT: u32 = 64 * WINDOW_WORD_COUNT as u32;
-/// After this many intersections in a window, each further set counts as reaching the threshold.
-const MAX_INTERSECTION_COUNT: usize = 256;
+const WINDOW_ROW_COUNT: u32 = 64 * WINDOW_WORD_COUNT as u32;
+/// Without a threshold the first window is small, so that one exists early. Later windows double.
+const FIRST_WINDOW_ROW_COUNT: Threshold = Threshold::new(1024, 1..=16);
+/// A bitmap costs time for each row of the run, which sparser postings do not repay.
+const MAX_ROWS_PER_POSTING: Threshold = Threshold::new(512, 1..=16);
+/// Creating the cursor of a clause costs as much as this many postings.
+const CURSOR_POSTING_COUNT: usize = 8;
+/// A single clause has nothing to combine. Each candidate is tested for every clause.
+const CLAUSE_COUNTS: RangeInclusive<usize> = 2..=64;
 
+/// Searches one run after another with the same buffers.
 pub(super) struct BitmapSearch<'a> {
-    /// Boxed because they are sorted in every window.
+    /// Those from `clause_count` on belong to earlier runs. They are boxed because they are sorted.
     #[allow(clippy::vec_box)]
     clauses: Vec<Box<ClauseBitmap<'a>>>,
-    /// Entry `i` has the allowed rows with the first `i` clauses of the set that is being visited.
-    intersections: Vec<WindowBitmap>,
-    /// For each index into `clauses`, the sum of the bounds from there on.
-    remaining_bounds: Vec<f64>,
-    /// The set that is being visited: the index of each clause, and the sum of the bounds before it.
-    visited_set: Vec<(usize, f64)>,
+    clause_count: usize,
+    next_window: Range<u32>,
+    matches: WindowBitmap,
+    candidates: Candidates,
 }
 
 impl<'a> BitmapSearch<'a> {
-    #[allow(clippy::vec_box)]
-    pub fn new(clauses: Vec<Box<ClauseBitmap<'a>>>) -> Self {
-        let intersections = Vec::with_capacity(clauses.len());
-        Self { clauses, intersections, remaining_bounds: Vec::new(), visited_set: Vec::new() }
+    /// Returns the memory that the search of a query with `clause_count` clauses takes at most.
+    pub fn estimate_bytes(clause_count: usize) -> usize {
+        match CLAUSE_COUNTS.contains(&clause_count) {
+            true => size_of::<Self>() + clause_count * ClauseBitmap::MAX_BYTES,
+            false => 0,
+        }
     }
 
-    /// Replaces `candidates` with the `allowed` rows of `window` that have a driving clause and may
-    /// reach `threshold`, with their full scores. See [`ClauseBitmap::load_window`] for `window`.
+    pub fn new() -> Box<Self> {
+        Box::new(Self {
+            clauses: Vec::new(),
+            clause_count: 0,
+            next_window: 0..0,
+            matches: WindowBitmap::new(),
+            candidates: Candidates::new(),
+        })
+    }
+
+    /// Returns whether the query is a disjunction for which cursors are slower on a run of `row_count` rows.
+    pub fn is_preferred(
+        scorer: &Bm25Scorer,
+        postings: &[Option<ClausePostings>],
+        row_count: usize,
+    ) -> bool {
+        let lists = postings.iter().flatten().map(|postings| postings.list);
+        let posting_count: usize = lists.map(|list| list.get_posting_count() as usize).sum();
+        CLAUSE_COUNTS.contains(&postings.len())
+            && scorer.query.is_disjunction()
+            && !MAX_ROWS_PER_POSTING
+                .is_exceeded_by(row_count / (posting_count + CURSOR_POSTING_COUNT * postings.len()))
+    }
+
+    /// Moves to the start of a run. `postings` has an entry for each clause.
+    pub fn start_run(
+        &mut self,
+        scorer: &Bm25Scorer,
+        postings: &[Option<ClausePostings<'a>>],
+        row_count: usize,
+        has_threshold: bool,
+    ) -> Result<(), DecodeError> {
+        self.clause_count = 0;
+        for (postings, &scorer) in postings.iter().zip(&scorer.clauses) {
+            let Some(postings) = *postings else { continue };
+            if self.clause_count == self.clauses.len() {
+                self.clauses.push(ClauseBitmap::new(postings, scorer));
+            }
+            self.clauses[self.clause_count].start_run(postings, scorer)?;
+            self.clause_count += 1;
+        }
+        let first_row_count =
+            FIRST_WINDOW_ROW_COUNT.get_limit_for(row_count).next_multiple_of(64) as u32;
+        self.next_window = 0..if has_threshold { WINDOW_ROW_COUNT } else { first_row_count };
+        Ok(())
+    }
+
+    pub fn get_next_ordinal(&self) -> u32 {
+        self.next_window.start
+    }
+
+    /// Adds the `allowed` rows of the next window to `best_rows`. Returns whether another window follows.
     pub fn search_window(
         &mut self,
-        window: Range<u32>,
         allowed: &FixedBitSet,
-        threshold: f64,
-        candidates: &mut Vec<ScoredRow>,
-        batch: &mut PostingBatch,
-    ) -> Result<(), DecodeError> {
-        candidates.clear();
+        best_rows: &mut BestRows,
+    ) -> Result<bool, DecodeError> {
+        let window = self.next_window.start..self.next_window.end.min(allowed.len() as u32);
+        if window.is_empty() {
+            return Ok(false);
+        }
+        self.next_window = window.end..window.end.saturating_add(window.end.min(WINDOW_ROW_COUNT));
+        let Self { clauses, clause_count, matches, candidates, .. } = self;
+        let allowed_words = &allowed.as_slice()[window.start as usize / 64..];
+        let allowed_words = &allowed_words[..window.len().div_ceil(64)];
         dispatch(
             #[inline(always)]
             || {
-                let clause_count = self.start_window(&window);
-                if !self.clauses[0].can_drive
-                    || clause_count == 0
-                    || self.remaining_bounds[0] < threshold
-                {
+                if allowed_words.iter().all(|&word| word == 0) {
                     return Ok(());
                 }
-                for clause in &mut self.clauses[..clause_count] {
+                let clauses = start_window(&mut clauses[..*clause_count], &window);
+                let threshold = best_rows.get_threshold();
+                if clauses.iter().map(|clause| clause.get_bound()).sum::<f64>() < threshold {
+                    return Ok(());
+                }
+                for clause in clauses.iter_mut() {
                     clause.load_window(&window)?;
                 }
-                let matches = self.combine_clauses(clause_count, &window, allowed, threshold);
-                append_rows(&matches, window.start, candidates);
-                self.clauses[0].prefetch_lengths(candidates);
-                let clauses = self.clauses[..clause_count].iter_mut();
-                for (clause, &remaining_bound) in clauses.zip(&self.remaining_bounds[1..]) {
-                    if candidates.is_empty() {
-                        break;
-                    }
-                    let (indexes, scores) = clause.score_rows(candidates, window.start, batch);
-                    for (&index, score) in indexes.iter().zip(scores) {
-                        candidates[index as usize].score += score;
-                    }
-                    retain_rows(candidates, |_, score| score + remaining_bound >= threshold);
+                let line_count = allowed_words.len().div_ceil(LINE_WORD_COUNT);
+                find_reaching_rows(clauses, threshold, &mut matches.0[..line_count]);
+                for clause in clauses.iter().take_while(|clause| clause.get_bound() >= threshold) {
+                    clause.add_reaching_postings(&window, threshold, matches)?;
                 }
+                let words = &mut matches.get_words_mut()[..allowed_words.len()];
+                score_matches(clauses, words, allowed_words, window.start, candidates, best_rows);
                 Ok(())
             },
-        )
+        )?;
+        Ok((window.end as usize) < allowed.len())
     }
+}
 
-    /// Puts first the clauses with postings in `window`, and among them those that drive, by
-    /// descending bound. Returns the number of clauses with postings.
-    #[inline(always)]
-    fn start_window(&mut self, window: &Range<u32>) -> usize {
-        for clause in &mut self.clauses {
-            clause.start_window(window);
-        }
-        self.clauses.sort_unstable_by_key(|clause| {
-            let key = (clause.bound.is_some(), clause.can_drive, clause.get_bound().to_bits());
-            std::cmp::Reverse(key)
-        });
-        self.remaining_bounds.resize(self.clauses.len() + 1, 0.0);
-        for (index, clause) in self.clauses.iter().enumerate().rev() {
-            self.remaining_bounds[index] = self.remaining_bounds[index + 1] + clause.get_bound();
-        }
-        self.clauses.partition_point(|clause| clause.bound.is_some())
+/// Returns the `clauses` with postings in `window`, by descending bound.
+#[inline(always)]
+fn start_window<'a, 'b>(
+    clauses: &'b mut [Box<ClauseBitmap<'a>>],
+    window: &Range<u32>,
+) -> &'b mut [Box<ClauseBitmap<'a>>] {
+    for clause in clauses.iter_mut() {
+        clause.start_window(window);
     }
+    clauses.sort_unstable_by_key(|clause| std::cmp::Reverse(clause.bound.map(f64::to_bits)));
+    let count = clauses.partition_point(|clause| clause.bound.is_some());
+    &mut clauses[..count]
+}
 
-    /// Returns the `allowed` rows that have a driving clause, and clauses whose bounds reach
-    /// `threshold`. It visits the sets depth first, so each takes one intersection.
-    #[inline(always)]
-    fn combine_clauses(
-        &mut self,
-        clause_count: usize,
-        window: &Range<u32>,
-        allowed: &FixedBitSet,
-        threshold: f64,
-    ) -> WindowBitmap {
-        let mut matches = [0; WINDOW_WORD_COUNT];
-        self.intersections.resize(self.intersections.len().max(1), matches);
-        let allowed_words = &allowed.as_slice()[window.start as usize / 64..];
-        let (words, padding) = self.intersections[0].split_at_mut(window.len().div_ceil(64));
-        words.iter_mut().zip(allowed_words).for_each(|(word, &allowed)| *word = allowed as u64);
-        padding.fill(0);
-        let (mut index, mut bound_sum, mut intersection_count) = (0, 0.0, 0);
-        loop {
-            let depth = self.visited_set.len();
-            let may_reach = index < clause_count
-                && bound_sum + self.remaining_bounds[index] >= threshold
-                && (depth > 0 || self.clauses[index].can_drive);
-            if !may_reach {
-                let Some((last_index, previous_sum)) = self.visited_set.pop() else {
-                    return matches;
-                };
-                (index, bound_sum) = (last_index + 1, previous_sum);
+/// Scores the rows that are in both `words` and `allowed_words`, which start at `window_start`.
+#[inline(always)]
+fn score_matches(
+    clauses: &mut [Box<ClauseBitmap>],
+    words: &mut [u64],
+    allowed_words: &[usize],
+    window_start: u32,
+    candidates: &mut Candidates,
+    best_rows: &mut BestRows,
+) {
+    // Most words are zero, and a branch for each would often be mispredicted.
+    let mut nonzero_words = [0u64; WINDOW_WORD_COUNT / 64];
+    let groups = words.chunks_mut(64).zip(allowed_words.chunks(64));
+    for ((words, allowed_words), mask) in groups.zip(&mut nonzero_words) {
+        for (index, (word, &allowed)) in words.iter_mut().zip(allowed_words).enumerate() {
+            *word &= allowed as u64;
+            *mask |= u64::from(*word != 0) << index;
+        }
+    }
+    let mut group_index = 0;
+    while group_index < nonzero_words.len() {
+        let mut count = 0;
+        while group_index < nonzero_words.len() && count <= MAX_CANDIDATE_COUNT - 64 {
+            let mask = &mut nonzero_words[group_index];
+            if *mask == 0 {
+                group_index += 1;
                 continue;
             }
-            let clause = &self.clauses[index];
-            intersection_count += 1;
-            if bound_sum + clause.get_bound() >= threshold
-                || intersection_count > MAX_INTERSECTION_COUNT
-            {
-                let rows = self.intersections[depth].iter().zip(&clause.words);
-                matches
-                    .iter_mut()
-                    .zip(rows)
-                    .for_each(|(word, (left, right))| *word |= left & right);
-            } else {
-                if self.intersections.len() == depth + 1 {
-                    self.intersections.push([0; WINDOW_WORD_COUNT]);
-                }
-                let (previous, next) = self.intersections.split_at_mut(depth + 1);
-                let mut all_bits = 0;
-                for (word, (left, right)) in
-                    next[0].iter_mut().zip(previous[depth].iter().zip(&clause.words))
-                {
-                    *word = left & right;
-                    all_bits |= *word;
-                }
-                if all_bits != 0 {
-                    self.visited_set.push((index, bound_sum));
-                    bound_sum += clause.get_bound();
-                }
-            }
-            index += 1;
+            let word_index = group_index * 64 + mask.trailing_zeros() as usize;
+            *mask &= *mask - 1;
+            count += candidates.write_word(count, word_index, words[word_index]);
+        }
+        if count > 0 {
+            candidates.start_batch(count);
+            score_candidates(clauses, window_start, candidates, best_rows);
         }
     }
 }
 
-/// Appends the rows of `bitmap`, whose first bit is `first_ordinal`, with a score of zero.
 #[inline(always)]
-fn append_rows(bitmap: &WindowBitmap, first_ordinal: u32, rows: &mut Vec<ScoredRow>) {
-    // Most words are zero, and a branch for each would often be mispredicted.
-    for (group_index, words) in bitmap.as_chunks::<64>().0.iter().enumerate() {
-        let mut nonzero_words = 0;
-        for (index, &word) in words.iter().enumerate() {
-            nonzero_words |= u64::from(word != 0) << index;
-        }
-        while nonzero_words != 0 {
-            let index = nonzero_words.trailing_zeros();
-            let word_ordinal = first_ordinal + (group_index as u32 * 64 + index) * 64;
-            let mut word = words[index as usize % 64];
-            while word != 0 {
-                rows.push(ScoredRow { ordinal: word_ordinal + word.trailing_zeros(), score: 0.0 });
-                word &= word - 1;
-            }
-            nonzero_words &= nonzero_words - 1;
+fn score_candidates(
+    clauses: &mut [Box<ClauseBitmap>],
+    window_start: u32,
+    candidates: &mut Candidates,
+    best_rows: &mut BestRows,
+) {
+    clauses[0].prefetch_lengths(window_start, candidates);
+    for clause in clauses.iter() {
+        clause.add_bounds(candidates);
+    }
+    for clause in clauses {
+        clause.replace_bounds(window_start, best_rows.get_threshold(), candidates);
+    }
+    for (offset, score) in candidates.iterate_rows() {
+        if score >= best_rows.get_threshold() {
+            best_rows.add_row(ScoredRow { ordinal: window_start + offset, score });
         }
     }
 }

@@ -2,7 +2,6 @@
 
 use fixedbitset::FixedBitSet;
 
-use super::passes::{SearchPass, plan_passes};
 use super::search::sum_scores_by_row;
 use super::skip_entry::BlockBound;
 use super::{AnalyzedText, FieldStatistics, ParsedQuery, ScoredRow};
@@ -73,6 +72,12 @@ impl ClauseScorer {
             self.max_score / (1.0 + K1 * (1.0 - B) / frequency + self.length_factor * ratio);
         score + self.get_margin()
     }
+
+    /// Like [`Self::compute_bound`], but rounded like a score, so that sums of both are exact.
+    #[inline]
+    pub(super) fn compute_rounded_bound(&self, bound: BlockBound) -> f64 {
+        (self.compute_bound(bound) + self.rounding_offset) - self.rounding_offset
+    }
 }
 
 /// The occurrences of one clause in a row that is in no run.
@@ -89,7 +94,6 @@ pub struct RowPosting {
 pub struct Bm25Scorer<'a> {
     pub(super) query: &'a ParsedQuery,
     pub(super) clauses: Vec<ClauseScorer>,
-    passes: Vec<SearchPass>,
 }
 
 impl<'a> Bm25Scorer<'a> {
@@ -107,13 +111,7 @@ impl<'a> Bm25Scorer<'a> {
         let max_total: f64 = clauses.iter().map(|clause| clause.max_score).sum();
         let rounding_offset = f64::from_bits(((max_total.to_bits() >> 52) + 1) << 52);
         clauses.iter_mut().for_each(|clause| clause.rounding_offset = rounding_offset);
-        let passes = plan_passes(query, &clauses, document_frequencies);
-        Self { query, clauses, passes }
-    }
-
-    /// Returns the passes that together find every matching row of a run, in their order.
-    pub fn get_passes(&self) -> &[SearchPass] {
-        &self.passes
+        Self { query, clauses }
     }
 
     /// Returns, by ordinal, the `allowed` rows of `postings` whose total score reaches `min_score`.

@@ -6,31 +6,139 @@
 use std::ops::Range;
 
 use super::bm25::ClauseScorer;
-use super::posting_batch::PostingBatch;
+use super::cursor::select_postings;
 use super::postings::{BLOCK_LENGTH, PackedFrequencies, PostingList};
 use super::skip_entry::BlockBound;
-use super::{ClausePostings, RowLengths, ScoredRow};
+use super::{ClausePostings, RowLengths};
 use crate::codec::DecodeError;
 
-/// The bitmaps of four clauses and their combinations fit in the first-level cache.
+/// The bitmaps of a dozen clauses fit in the first-level cache.
 pub(super) const WINDOW_WORD_COUNT: usize = 256;
+pub(super) const LINE_WORD_COUNT: usize = 8;
+/// The candidates that are scored together, so that the cache misses for their lengths overlap.
+pub(super) const MAX_CANDIDATE_COUNT: usize = 256;
 
-pub(super) type WindowBitmap = [u64; WINDOW_WORD_COUNT];
+/// The words of one cache line.
+pub(super) type Line = [u64; LINE_WORD_COUNT];
+
+#[repr(align(64))]
+pub(super) struct WindowBitmap(pub [Line; WINDOW_WORD_COUNT / LINE_WORD_COUNT]);
+
+impl WindowBitmap {
+    pub fn new() -> Self {
+        Self([[0; LINE_WORD_COUNT]; _])
+    }
+
+    #[inline(always)]
+    pub fn get_words_mut(&mut self) -> &mut [u64] {
+        self.0.as_flattened_mut()
+    }
+
+    /// Returns the word of the row `offset` of the window.
+    #[inline(always)]
+    fn get_word(&self, offset: u32) -> u64 {
+        self.0.as_flattened()[offset as usize / 64 % WINDOW_WORD_COUNT]
+    }
+
+    #[inline(always)]
+    fn insert_row(&mut self, offset: u32) {
+        self.get_words_mut()[offset as usize / 64 % WINDOW_WORD_COUNT] |= 1 << (offset % 64);
+    }
+}
+
+/// A batch of rows of one window that may reach the threshold.
+pub(super) struct Candidates {
+    count: usize,
+    /// The ascending ordinals minus the start of the window.
+    offsets: [u32; MAX_CANDIDATE_COUNT],
+    /// The scores of the clauses that have been scored, plus the bounds of the row's other clauses.
+    sums: [f64; MAX_CANDIDATE_COUNT],
+    /// For the postings of one clause: the index of the candidate, and the inputs and the result of its score.
+    indexes: [u8; MAX_CANDIDATE_COUNT],
+    frequencies: [u32; MAX_CANDIDATE_COUNT],
+    lengths: [u32; MAX_CANDIDATE_COUNT],
+    scores: [f64; MAX_CANDIDATE_COUNT],
+}
+
+impl Candidates {
+    pub fn new() -> Self {
+        Self {
+            count: 0,
+            offsets: [0; _],
+            sums: [0.0; _],
+            indexes: [0; _],
+            frequencies: [0; _],
+            lengths: [0; _],
+            scores: [0.0; _],
+        }
+    }
+
+    /// Writes the rows of the word `word_index` from `start` on, and returns their number. There must be
+    /// room for 64.
+    #[inline(always)]
+    pub fn write_word(&mut self, start: usize, word_index: usize, mut word: u64) -> usize {
+        let count = word.count_ones() as usize;
+        // Writing four rows without a test avoids a mispredicted branch in most words.
+        for offsets in self.offsets[start..start + 64].chunks_mut(4) {
+            for offset in offsets {
+                *offset = word_index as u32 * 64 + word.trailing_zeros();
+                word &= word.wrapping_sub(1);
+            }
+            if word == 0 {
+                break;
+            }
+        }
+        count
+    }
+
+    /// Makes the first `count` written rows the candidates, with a sum of zero.
+    #[inline(always)]
+    pub fn start_batch(&mut self, count: usize) {
+        self.count = count;
+        self.sums[..count].fill(0.0);
+    }
+
+    /// Drops the candidates whose sum is below `threshold`. Writes the indexes of the others that are
+    /// in `rows` to [`Self::indexes`], and returns their number.
+    #[inline(always)]
+    fn retain_reaching(&mut self, threshold: f64, rows: &WindowBitmap) -> usize {
+        let (mut count, mut member_count) = (0, 0);
+        for index in 0..self.count.min(MAX_CANDIDATE_COUNT) {
+            let (offset, sum) = (self.offsets[index], self.sums[index]);
+            self.offsets[count % MAX_CANDIDATE_COUNT] = offset;
+            self.sums[count % MAX_CANDIDATE_COUNT] = sum;
+            self.indexes[member_count % MAX_CANDIDATE_COUNT] = count as u8;
+            let is_kept = usize::from(sum >= threshold);
+            member_count += is_kept & (rows.get_word(offset) >> (offset % 64)) as usize;
+            count += is_kept;
+        }
+        self.count = count;
+        member_count
+    }
+
+    /// Yields the offset and the sum of each candidate.
+    #[inline(always)]
+    pub fn iterate_rows(&self) -> impl Iterator<Item = (u32, f64)> {
+        self.offsets[..self.count].iter().copied().zip(self.sums.iter().copied())
+    }
+}
 
 pub(super) struct ClauseBitmap<'a> {
     /// It is positioned at the first block that does not end before the window.
     list: PostingList<'a>,
+    /// It is positioned at the last block of the window that was loaded last, or after it.
+    next_list: PostingList<'a>,
     scorer: ClauseScorer,
     lengths: &'a RowLengths,
-    /// Whether the pass finds the rows of this clause.
-    pub can_drive: bool,
     /// At least the score of every posting in the window; `None` if there is none.
     pub bound: Option<f64>,
-    pub words: WindowBitmap,
-    /// For each word, the index of its first posting, counted from the start of `list`.
-    ranks: [u32; WINDOW_WORD_COUNT],
-    /// The postings of the first block that precede the window.
-    skipped_count: u32,
+    words: WindowBitmap,
+    /// For each word, the little-endian index of its first posting, counted from the start of `list`.
+    ranks: [[u8; 2]; WINDOW_WORD_COUNT],
+    /// The number of words whose entry in `ranks` is computed.
+    ranked_word_count: usize,
+    /// The index of the first posting after those words.
+    next_rank: u32,
     /// The frequencies of the full blocks that overlap the window.
     blocks: Vec<PackedFrequencies<'a>>,
     /// The last block with packed ordinals that was decoded, by its last ordinal.
@@ -64,44 +172,56 @@ fn find_indexes(ordinals: &[u32], window: &Range<u32>) -> Range<usize> {
 #[inline(always)]
 fn insert_ordinals(words: &mut WindowBitmap, ordinals: &[u32], window_start: u32) {
     for ordinal in ordinals {
-        let offset = ordinal.wrapping_sub(window_start) as usize;
-        words[offset / 64 % WINDOW_WORD_COUNT] |= 1 << (offset % 64);
+        words.insert_row(ordinal.wrapping_sub(window_start));
     }
 }
 
 impl<'a> ClauseBitmap<'a> {
-    pub fn new(
-        postings: ClausePostings<'a>,
-        scorer: ClauseScorer,
-        can_drive: bool,
-    ) -> Result<Box<Self>, DecodeError> {
-        let mut clause = Box::new(Self {
+    /// The memory of one clause, with the blocks of a window in which every row has it.
+    pub const MAX_BYTES: usize = size_of::<Self>()
+        + 2 * (64 * WINDOW_WORD_COUNT / BLOCK_LENGTH) * size_of::<PackedFrequencies>();
+
+    /// Call [`Self::start_run`] next.
+    pub fn new(postings: ClausePostings<'a>, scorer: ClauseScorer) -> Box<Self> {
+        Box::new(Self {
             list: postings.list,
+            next_list: postings.list,
             scorer,
             lengths: postings.lengths,
-            can_drive,
             bound: None,
-            words: [0; WINDOW_WORD_COUNT],
-            ranks: [0; WINDOW_WORD_COUNT],
-            skipped_count: 0,
+            words: WindowBitmap::new(),
+            ranks: [[0; 2]; WINDOW_WORD_COUNT],
+            ranked_word_count: 0,
+            next_rank: 0,
             blocks: Vec::new(),
             decoded_block: (None, [0; BLOCK_LENGTH]),
             tail: Tail { length: 0, ordinals: [0; BLOCK_LENGTH], frequencies: [0; BLOCK_LENGTH] },
-        });
-        let (mut list, tail) = (postings.list, &mut clause.tail);
+        })
+    }
+
+    /// Moves to the start of `postings`, which may be of another clause and another run than before.
+    pub fn start_run(
+        &mut self,
+        postings: ClausePostings<'a>,
+        scorer: ClauseScorer,
+    ) -> Result<(), DecodeError> {
+        (self.next_list, self.lengths, self.scorer) = (postings.list, postings.lengths, scorer);
+        self.decoded_block.0 = None;
+        let (mut list, tail) = (postings.list, &mut self.tail);
         while !list.is_at_tail() {
             list.skip_block();
         }
         tail.length = list.decode_block(&mut tail.ordinals, &mut tail.frequencies)?;
-        Ok(clause)
+        Ok(())
     }
 
     /// Moves to `window`, and sets [`Self::bound`] from the skip entries.
     #[inline(always)]
     pub fn start_window(&mut self, window: &Range<u32>) {
-        while self.list.get_block_summary().is_some_and(|(last, _)| last < window.start) {
-            self.list.skip_block();
+        while self.next_list.get_block_summary().is_some_and(|(last, _)| last < window.start) {
+            self.next_list.skip_block();
         }
+        self.list = self.next_list;
         let (mut bound, mut reaches_tail) = (None::<BlockBound>, true);
         for (last_ordinal, block) in self.list.iterate_block_summaries() {
             bound = Some(bound.map_or(block, |bound| bound.widen(block)));
@@ -118,101 +238,190 @@ impl<'a> ClauseBitmap<'a> {
             let block = BlockBound { max_frequency, ..BlockBound::UNLIMITED };
             bound = Some(bound.map_or(block, |bound| bound.widen(block)));
         }
-        self.bound = bound.map(|bound| self.scorer.compute_bound(bound));
+        self.bound = bound.map(|bound| self.scorer.compute_rounded_bound(bound));
     }
 
+    #[inline(always)]
     pub fn get_bound(&self) -> f64 {
         self.bound.unwrap_or(0.0)
+    }
+
+    #[inline(always)]
+    pub fn get_lines(&self) -> &[Line] {
+        &self.words.0
     }
 
     /// Sets [`Self::words`] to the rows of `window` that have the clause. `window` starts at a
     /// multiple of 64, and only the last one of a run may end elsewhere.
     #[inline(always)]
     pub fn load_window(&mut self, window: &Range<u32>) -> Result<(), DecodeError> {
-        self.words.fill(0);
+        let word_count = window.len().div_ceil(64);
+        self.words.0[..word_count.div_ceil(LINE_WORD_COUNT)].fill([0; LINE_WORD_COUNT]);
         self.blocks.clear();
-        let mut list = self.list;
+        (self.ranked_word_count, self.next_rank) = (0, 0);
+        let (mut list, first_word_index) = (self.list, window.start as usize / 64);
         loop {
-            let last_ordinal = list.get_block_summary().map(|summary| summary.0);
-            let skipped_count = if last_ordinal.is_none() {
+            let current_list = list;
+            let Some(block) = list.take_full_block()? else {
                 let indexes = self.tail.find_indexes(window);
                 insert_ordinals(
                     &mut self.words,
                     &self.tail.ordinals[indexes.clone()],
                     window.start,
                 );
-                indexes.start as u32
-            } else if let Some(block) = list.get_dense_block()? {
-                let word_count = window.len().div_ceil(64);
-                block
-                    .ordinals
-                    .insert_into(&mut self.words[..word_count], window.start as usize / 64)
+                (self.next_list, self.next_rank) = (list, self.next_rank + indexes.start as u32);
+                return Ok(());
+            };
+            let last_ordinal = block.get_last_ordinal();
+            // Only the first block can have postings before the window.
+            if let Some(bitmap) = block.get_bitmap() {
+                let words = &mut self.words.get_words_mut()[..word_count];
+                self.next_rank += bitmap.insert_into(words, first_word_index);
             } else {
                 let (decoded_ordinal, ordinals) = &mut self.decoded_block;
-                if std::mem::replace(decoded_ordinal, last_ordinal) != last_ordinal {
-                    list.decode_ordinals(ordinals)?;
+                if decoded_ordinal.replace(last_ordinal) != Some(last_ordinal) {
+                    block.unpack_ordinals(ordinals);
                 }
-                let indexes = find_indexes(ordinals, window);
-                insert_ordinals(&mut self.words, &ordinals[indexes.clone()], window.start);
-                indexes.start as u32
-            };
-            if self.blocks.is_empty() {
-                self.skipped_count = skipped_count;
+                let is_within_window = last_ordinal < window.end
+                    && block.previous.map_or(0, |ordinal| ordinal.wrapping_add(1)) >= window.start;
+                let indexes =
+                    if is_within_window { 0..BLOCK_LENGTH } else { find_indexes(ordinals, window) };
+                self.next_rank += indexes.start as u32;
+                insert_ordinals(&mut self.words, &ordinals[indexes], window.start);
             }
-            let Some(last_ordinal) = last_ordinal else { return Ok(()) };
-            self.blocks.push(list.get_packed_frequencies()?);
+            self.blocks.push(block.get_frequencies());
             if last_ordinal >= window.end - 1 {
+                self.next_list = current_list;
                 return Ok(());
             }
+        }
+    }
+
+    /// Adds to `matches` a superset of the rows of the loaded `window` in which this clause alone
+    /// reaches `threshold`. Each of those rows has the clause.
+    #[inline(always)]
+    pub fn add_reaching_postings(
+        &self,
+        window: &Range<u32>,
+        threshold: f64,
+        matches: &mut WindowBitmap,
+    ) -> Result<(), DecodeError> {
+        let (mut list, mut start) = (self.list, window.start);
+        let (mut ordinals, mut frequencies) = ([0; BLOCK_LENGTH], [0; BLOCK_LENGTH]);
+        while start < window.end {
+            let summary = list.get_block_summary();
+            let (last_ordinal, bound) = summary.unwrap_or((u32::MAX, BlockBound::UNLIMITED));
+            let end = last_ordinal.saturating_add(1).clamp(start, window.end);
+            match self.scorer.compute_min_frequency(bound, threshold) {
+                None => {}
+                Some(..=1) => {
+                    let [start, end] =
+                        [start, end].map(|ordinal| (ordinal - window.start) as usize);
+                    let indexes = start / 64..end.div_ceil(64);
+                    let words = &self.words.0.as_flattened()[indexes.clone()];
+                    for (target, word) in matches.get_words_mut()[indexes].iter_mut().zip(words) {
+                        *target |= word;
+                    }
+                }
+                Some(min_frequency) => {
+                    let (length, ordinals, frequencies) = match summary {
+                        None => (self.tail.length, &self.tail.ordinals, &self.tail.frequencies),
+                        _ => (
+                            list.decode_block(&mut ordinals, &mut frequencies)?,
+                            &ordinals,
+                            &frequencies,
+                        ),
+                    };
+                    let masks = select_postings(ordinals, frequencies, start..end, min_frequency);
+                    let mut mask = (u128::from(masks[1]) << 64 | u128::from(masks[0]))
+                        & u128::MAX.unbounded_shr((BLOCK_LENGTH - length) as u32);
+                    while mask != 0 {
+                        matches.insert_row(ordinals[mask.trailing_zeros() as usize] - window.start);
+                        mask &= mask - 1;
+                    }
+                }
+            }
+            start = end;
             list.skip_block();
         }
+        Ok(())
     }
 
     #[inline(always)]
-    pub fn prefetch_lengths(&self, rows: &[ScoredRow]) {
-        rows.iter().for_each(|row| self.lengths.prefetch_lengths(&[row.ordinal]));
+    pub fn prefetch_lengths(&self, window_start: u32, candidates: &Candidates) {
+        for offset in &candidates.offsets[..candidates.count] {
+            self.lengths.prefetch_lengths(&[window_start + offset]);
+        }
     }
 
-    /// Returns the indexes of the `rows` that have the clause, and its scores in them. `rows` are
-    /// ascending, and in the loaded window, which starts at `window_start`.
+    /// Adds the bound of the loaded window to the sums of the `candidates` that have the clause.
     #[inline(always)]
-    pub fn score_rows<'b>(
+    pub fn add_bounds(&self, candidates: &mut Candidates) {
+        let addends = [0.0, self.get_bound()];
+        for (sum, &offset) in
+            candidates.sums.iter_mut().zip(&candidates.offsets[..candidates.count])
+        {
+            *sum += addends[(self.words.get_word(offset) >> (offset % 64) & 1) as usize];
+        }
+    }
+
+    /// Drops the `candidates` whose sum is below `threshold`. In the others, it replaces what
+    /// [`Self::add_bounds`] has added with the score of the clause.
+    #[inline(always)]
+    pub fn replace_bounds(
         &mut self,
-        rows: &[ScoredRow],
         window_start: u32,
-        batch: &'b mut PostingBatch,
-    ) -> (&'b [u32], &'b [f64]) {
-        let get_offset = |row: &ScoredRow| (row.ordinal - window_start) as usize;
-        let word_count = rows.last().map_or(0, |row| get_offset(row) / 64 + 1);
-        let mut rank = self.skipped_count;
-        for (first_rank, word) in self.ranks.iter_mut().zip(&self.words).take(word_count) {
-            *first_rank = rank;
-            rank += word.count_ones();
+        threshold: f64,
+        candidates: &mut Candidates,
+    ) {
+        let posting_count = candidates.retain_reaching(threshold, &self.words);
+        let Candidates { offsets, sums, indexes, frequencies, lengths, scores, .. } = candidates;
+        let indexes = &indexes[..posting_count];
+        let Some(&last_index) = indexes.last() else { return };
+        self.rank_words(offsets[usize::from(last_index)] as usize / 64 + 1);
+        for (&index, frequency) in indexes.iter().zip(frequencies.iter_mut()) {
+            *frequency = self.get_frequency(offsets[usize::from(index)]);
         }
-        for (first_index, rows) in (0..).step_by(BLOCK_LENGTH).zip(rows.chunks(BLOCK_LENGTH)) {
-            batch.append_block(
-                #[inline(always)]
-                |keys, frequencies| {
-                    let mut count = 0;
-                    for (index, offset) in (first_index..).zip(rows.iter().map(get_offset)) {
-                        let word_index = offset / 64 % WINDOW_WORD_COUNT;
-                        // The row's own bit becomes the highest one.
-                        let bits = self.words[word_index] << (63 - offset % 64);
-                        keys[count] = index;
-                        frequencies[count] = self.ranks[word_index] + (bits << 1).count_ones();
-                        count += (bits >> 63) as usize;
-                    }
-                    for value in &mut frequencies[..count] {
-                        let index = *value as usize % BLOCK_LENGTH;
-                        *value = match self.blocks.get(*value as usize / BLOCK_LENGTH) {
-                            Some(block) => block.get_frequency(index),
-                            None => self.tail.frequencies[index],
-                        };
-                    }
-                    count
-                },
-            );
+        let ordinals = indexes.iter().map(|&index| window_start + offsets[usize::from(index)]);
+        self.lengths.get_lengths(ordinals, lengths);
+        let (scorer, bound) = (self.scorer, self.get_bound());
+        for index in 0..posting_count {
+            scores[index] = scorer.compute_score(frequencies[index], lengths[index]) - bound;
         }
-        batch.take_scores(self.scorer, self.lengths, |index| rows[index as usize].ordinal)
+        for (&index, score) in indexes.iter().zip(scores) {
+            sums[usize::from(index)] += *score;
+        }
+    }
+
+    /// Computes at least the first `word_count` entries of [`Self::ranks`].
+    #[inline(always)]
+    fn rank_words(&mut self, word_count: usize) {
+        let indexes =
+            self.ranked_word_count..word_count.next_multiple_of(4).max(self.ranked_word_count);
+        let ranks = &mut self.ranks[indexes.clone()];
+        for (rank, word) in ranks.iter_mut().zip(&self.words.0.as_flattened()[indexes.clone()]) {
+            *rank = (word.count_ones() as u16).to_le_bytes();
+        }
+        // One multiplication sums four counts of 16 bits.
+        const LANES: u64 = 0x0001_0001_0001_0001;
+        let mut first_rank = u64::from(self.next_rank);
+        for group in ranks.as_flattened_mut().as_chunks_mut().0 {
+            let sums = u64::from_le_bytes(*group).wrapping_mul(LANES);
+            *group = first_rank.wrapping_mul(LANES).wrapping_add(sums << 16).to_le_bytes();
+            first_rank += sums >> 48;
+        }
+        (self.ranked_word_count, self.next_rank) = (indexes.end, first_rank as u32);
+    }
+
+    /// The row `offset` of the window must have the clause, and its word a rank.
+    #[inline(always)]
+    fn get_frequency(&self, offset: u32) -> u32 {
+        let lower_bits = self.words.get_word(offset) & ((1 << (offset % 64)) - 1);
+        let first_rank = self.ranks[offset as usize / 64 % WINDOW_WORD_COUNT];
+        let rank = usize::from(u16::from_le_bytes(first_rank)) + lower_bits.count_ones() as usize;
+        match self.blocks.get(rank / BLOCK_LENGTH) {
+            Some(block) => block.get_frequency(rank % BLOCK_LENGTH),
+            None => self.tail.frequencies[rank % BLOCK_LENGTH],
+        }
     }
 }

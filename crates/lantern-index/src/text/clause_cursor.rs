@@ -17,8 +17,6 @@ pub(super) struct ClauseCursor<'a> {
     scorer: ClauseScorer,
     lengths: &'a RowLengths,
     pub group_index: usize,
-    /// Whether the pass finds the rows of this clause.
-    pub can_drive: bool,
     pub posting_count: u32,
     /// The allowed ordinals that the varint tail of the list spans, and their best score.
     tail: (Range<u32>, f64),
@@ -31,7 +29,6 @@ impl<'a> ClauseCursor<'a> {
         postings: ClausePostings<'a>,
         scorer: ClauseScorer,
         group_index: usize,
-        can_drive: bool,
         allowed: &FixedBitSet,
         batch: &mut PostingBatch,
     ) -> Result<Self, DecodeError> {
@@ -41,7 +38,6 @@ impl<'a> ClauseCursor<'a> {
             scorer,
             lengths,
             group_index,
-            can_drive,
             posting_count: list.get_posting_count(),
             tail: (0..0, 0.0),
             bound: None,

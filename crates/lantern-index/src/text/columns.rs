@@ -98,7 +98,7 @@ impl TextColumns {
         &self.filter_words[get_filter_bits(term).0 * length..][..length]
     }
 
-    /// Starts loading what [`Self::visit_candidates`] or [`Self::find_indexed_postings`] will read.
+    /// Starts loading what [`Self::visit_candidates`] or [`Self::append_indexed_postings`] will read.
     pub fn prefetch_term(&self, term: Term) {
         match &self.index {
             Some(index) => index.prefetch_term(term),
@@ -106,17 +106,33 @@ impl TextColumns {
         }
     }
 
-    /// With an index, yields the postings of `term` by ascending ordinal.
-    pub fn find_indexed_postings(
+    /// With an index, appends the postings of `term` in `counted_rows` to `postings` by ascending ordinal.
+    pub fn append_indexed_postings(
         &self,
         term: Term,
         clause_index: usize,
-    ) -> impl Iterator<Item = RowPosting> {
-        let rows = self.index.iter().flat_map(move |index| index.find_rows(term));
-        rows.map(move |(row_index, frequency)| {
-            let RowTerms { ordinal, length, .. } = self.rows[row_index];
-            RowPosting { clause_index, ordinal, frequency, length }
-        })
+        counted_rows: CountedRows,
+        postings: &mut Vec<RowPosting>,
+    ) {
+        let Some(index) = &self.index else { return };
+        let start = postings.len();
+        // The rows are read in a second loop, so that their cache misses overlap.
+        for (row_index, frequency) in index.find_rows(term) {
+            prefetch_line(&self.rows[row_index].ordinal);
+            postings.push(RowPosting {
+                clause_index,
+                ordinal: row_index as u32,
+                frequency,
+                length: 0,
+            });
+        }
+        let mut end = start;
+        for index in start..postings.len() {
+            let RowTerms { ordinal, length, .. } = self.rows[postings[index].ordinal as usize];
+            postings[end] = RowPosting { ordinal, length, ..postings[index] };
+            end += usize::from(counted_rows.contains_row(ordinal));
+        }
+        postings.truncate(end);
     }
 
     /// Without an index, calls `visit` with all rows that have `term`, and a few others, by
@@ -124,6 +140,9 @@ impl TextColumns {
     #[inline]
     pub fn visit_candidates<'a>(&'a self, term: Term, mut visit: impl FnMut(&'a RowTerms)) {
         let (column, bits) = (self.get_column(term), get_filter_bits(term).1);
+        if column.is_empty() {
+            return;
+        }
         dispatch(
             #[inline(always)]
             || {

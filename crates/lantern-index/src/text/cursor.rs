@@ -132,7 +132,12 @@ impl<'a> PostingCursor<'a> {
                 self.list.get_block_summary().unwrap_or((u32::MAX, BlockBound::UNLIMITED));
             if let Some(min_frequency) = get_min_frequency(bound) {
                 self.decode_block()?;
-                let masks = self.select_postings(start..window.end, min_frequency);
+                let masks = select_postings(
+                    &self.ordinals,
+                    &self.frequencies,
+                    start..window.end,
+                    min_frequency,
+                );
                 batch.append_block(
                     #[inline(always)]
                     |keys, frequencies| {
@@ -156,24 +161,6 @@ impl<'a> PostingCursor<'a> {
             start = last_ordinal.saturating_add(1);
         }
         Ok(())
-    }
-
-    /// Returns a bit for each posting of the decoded block that is in `range` and reaches `min_frequency`.
-    #[inline(always)]
-    fn select_postings(&self, range: Range<u32>, min_frequency: u32) -> [u64; 2] {
-        let mut masks = [0; 2];
-        let groups =
-            self.ordinals.as_chunks::<32>().0.iter().zip(self.frequencies.as_chunks::<32>().0);
-        for (index, (ordinals, frequencies)) in groups.enumerate() {
-            let mut mask = 0;
-            for lane in 0..32 {
-                let is_in_range =
-                    ordinals[lane].wrapping_sub(range.start) < range.end - range.start;
-                mask |= u32::from(is_in_range & (frequencies[lane] >= min_frequency)) << lane;
-            }
-            masks[index / 2] |= u64::from(mask) << (index % 2 * 32);
-        }
-        masks
     }
 
     /// Replaces `output` with the positions of the term in the row `ordinal`, given the term's
@@ -200,6 +187,27 @@ impl<'a> PostingCursor<'a> {
         }
         Ok(())
     }
+}
+
+/// Returns a bit for each posting of a decoded block that is in `range` and reaches `min_frequency`.
+#[inline(always)]
+pub(super) fn select_postings(
+    ordinals: &[u32; BLOCK_LENGTH],
+    frequencies: &[u32; BLOCK_LENGTH],
+    range: Range<u32>,
+    min_frequency: u32,
+) -> [u64; 2] {
+    let mut masks = [0; 2];
+    let groups = ordinals.as_chunks::<32>().0.iter().zip(frequencies.as_chunks::<32>().0);
+    for (index, (ordinals, frequencies)) in groups.enumerate() {
+        let mut mask = 0;
+        for lane in 0..32 {
+            let is_in_range = ordinals[lane].wrapping_sub(range.start) < range.end - range.start;
+            mask |= u32::from(is_in_range & (frequencies[lane] >= min_frequency)) << lane;
+        }
+        masks[index / 2] |= u64::from(mask) << (index % 2 * 32);
+    }
+    masks
 }
 
 #[cfg(test)]

@@ -2,14 +2,16 @@
 //!
 //! An [`Analyzer`] turns text into terms. A [`TermMerger`] writes term blocks from analyzed rows
 //! and from older blocks. A query is parsed into clauses ([`ParsedQuery`]), combined with the
-//! statistics of the live rows ([`Bm25Scorer`]) and evaluated on each run ([`RunSearch`]).
+//! statistics of the live rows ([`Bm25Scorer`]) and evaluated on each run ([`QuerySearch`]).
 
 mod adjacency;
 mod analyzed;
 mod analyzer;
+mod best_rows;
 mod bitmap_block;
 mod bitmap_search;
 mod bm25;
+mod bound_sums;
 mod clause_bitmap;
 mod clause_cursor;
 mod columns;
@@ -18,13 +20,13 @@ mod inversion;
 mod lengths;
 mod merge;
 mod occurrences;
-mod passes;
 mod pattern;
 mod phrase;
 mod posting_batch;
 mod posting_buffer;
 mod postings;
 mod query;
+mod query_search;
 mod search;
 mod skip_entry;
 mod spans;
@@ -47,12 +49,12 @@ pub use inversion::{InvertedRows, Inverter};
 pub use lengths::{CountedRows, FieldStatistics, RowLengths};
 pub use merge::{MergeError, MergeInput, TermMerger, TermRange};
 pub use occurrences::{OccurrenceIndex, OccurrenceIndexBuilder};
-pub use passes::SearchPass;
 pub use pattern::{PatternPhraseMatcher, PatternQuery};
 pub use phrase::PhraseMatcher;
 pub use postings::PostingList;
 pub use query::{Clause, ParsedQuery};
-pub use search::{ClausePostings, RunSearch, ScoredRow};
+pub use query_search::QuerySearch;
+pub use search::{ClausePostings, ScoredRow};
 pub use spans::{SpanCollector, SpanFinder};
 pub use term_block::{EncodedTermBlock, TermBlock};
 pub use word_pattern::WordPattern;

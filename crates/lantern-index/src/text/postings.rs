@@ -16,8 +16,10 @@ use super::posting_buffer::{Posting, PostingBuffer};
 use super::skip_entry::{BITMAP_FLAG, BlockBound, SKIP_ENTRY_BYTES, SkipEntry, get_packed_bytes};
 use crate::codec::{DecodeError, Reader, append_prefix, encode_short_varint, write_varint};
 use crate::dispatch::dispatch;
+use crate::prefetch::prefetch_line;
 
 pub(super) const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
+const PREFETCH_DISTANCE_BYTES: usize = 1024;
 const MALFORMED_BLOCK: DecodeError = DecodeError("posting block is malformed");
 
 /// Splits the encoded positions of one posting off the front of `bytes`.
@@ -122,13 +124,17 @@ fn append_zeros(list: &mut Vec<u8>, bits: u8) -> &mut [u8] {
 /// bit streams. `bits` must be at most 32.
 #[inline(always)]
 fn unpack_value(packed: &[u8], bits: u8, index: usize) -> u32 {
-    let (words, bit_offset) = (packed.as_chunks().0, index / 4 * usize::from(bits));
-    let load_word = |stream_index: usize| {
-        words
-            .get(stream_index * 4 + index % 4)
-            .map_or(0, |&word| u64::from(u32::from_le_bytes(word)))
+    let bit_offset = index / 4 * usize::from(bits);
+    let start = (bit_offset / 32 * 4 + index % 4) * 4;
+    let load_word = |bytes: &[u8], start: usize| {
+        let word = bytes.get(start..start + 4).and_then(<[u8]>::first_chunk);
+        word.map_or(0, |&word| u64::from(u32::from_le_bytes(word)))
     };
-    let pair = load_word(bit_offset / 32) | load_word(bit_offset / 32 + 1) << 32;
+    // Other data follows most blocks, and then one bounds check covers both words.
+    let pair = match packed.get(start..start + 20) {
+        Some(bytes) => load_word(bytes, 0) | load_word(bytes, 16) << 32,
+        None => load_word(packed, start),
+    };
     (pair >> (bit_offset % 32) & ((1 << bits) - 1)) as u32
 }
 
@@ -161,6 +167,43 @@ impl DenseBlock<'_> {
         for value in ordinals {
             *value = self.frequencies.get_frequency(*value as usize);
         }
+    }
+}
+
+/// A full block whose sizes have been checked.
+#[derive(Clone, Copy)]
+pub(super) struct FullBlock<'a> {
+    entry: SkipEntry,
+    /// This block and the rest of its list.
+    data: &'a [u8],
+    /// The last ordinal of the previous block.
+    pub previous: Option<u32>,
+}
+
+impl<'a> FullBlock<'a> {
+    #[inline(always)]
+    pub fn get_last_ordinal(self) -> u32 {
+        self.entry.last_ordinal
+    }
+
+    /// Returns `None` if the ordinals are packed.
+    #[inline(always)]
+    pub fn get_bitmap(self) -> Option<BitmapBlock<'a>> {
+        let bytes = &self.data[..self.entry.get_ordinal_bytes()];
+        (self.entry.is_bitmap()).then(|| BitmapBlock::new(bytes, self.entry.last_ordinal))
+    }
+
+    #[inline(always)]
+    pub fn get_frequencies(self) -> PackedFrequencies<'a> {
+        let bytes = &self.data[self.entry.get_ordinal_bytes()..];
+        PackedFrequencies { bytes, bits: self.entry.frequency_bits }
+    }
+
+    /// Requires packed ordinals.
+    #[inline(always)]
+    pub fn unpack_ordinals(self, ordinals: &mut [u32; BLOCK_LENGTH]) {
+        let (bytes, bits) = (self.data, self.entry.ordinal_encoding);
+        BitPacker4x::new().decompress_strictly_sorted(self.previous, bytes, ordinals, bits);
     }
 }
 
@@ -204,15 +247,19 @@ impl<'a> PostingList<'a> {
             #[inline(always)]
             || {
                 let mut count = 0;
-                while !self.is_at_tail() {
-                    count += u64::from(match self.get_dense_block()? {
-                        Some(block) => block.ordinals.count_in(rows),
+                while let Some(block) = self.take_full_block()? {
+                    // The hardware prefetcher stops at the end of each page.
+                    let next_bytes = self.data.get(PREFETCH_DISTANCE_BYTES..);
+                    for line in next_bytes.unwrap_or_default().as_chunks::<64>().0.iter().take(4) {
+                        prefetch_line(line);
+                    }
+                    count += u64::from(match block.get_bitmap() {
+                        Some(bitmap) => bitmap.count_in(rows),
                         None => {
-                            self.decode_ordinals(&mut ordinals)?;
+                            block.unpack_ordinals(&mut ordinals);
                             count_members(&ordinals, rows)
                         }
                     });
-                    self.skip_block();
                 }
                 let length = self.decode_tail(&mut ordinals, &mut frequencies)?;
                 count += u64::from(count_members(&ordinals[..length], rows));
@@ -266,23 +313,28 @@ impl<'a> PostingList<'a> {
         if !self.entries.first().map(SkipEntry::decode).is_some_and(SkipEntry::is_bitmap) {
             return Ok(None);
         }
-        let entry = self.get_checked_entry()?;
-        let (bitmap, bytes) = self.data.split_at(entry.get_ordinal_bytes());
-        let ordinals = BitmapBlock::new(bitmap, entry.last_ordinal);
-        Ok(Some(DenseBlock {
-            ordinals,
-            frequencies: PackedFrequencies { bytes, bits: entry.frequency_bits },
-        }))
+        let block = self.get_full_block()?;
+        let frequencies = block.get_frequencies();
+        Ok(block.get_bitmap().map(|ordinals| DenseBlock { ordinals, frequencies }))
+    }
+
+    /// Returns the current block and moves to the next, or returns `None` at the tail.
+    #[inline(always)]
+    pub(super) fn take_full_block(&mut self) -> Result<Option<FullBlock<'a>>, DecodeError> {
+        if self.is_at_tail() {
+            return Ok(None);
+        }
+        let block = self.get_full_block()?;
+        self.entries = &self.entries[1..];
+        self.data = &self.data[block.entry.get_block_bytes()..];
+        self.previous = Some(block.entry.last_ordinal);
+        Ok(Some(block))
     }
 
     /// Requires a full block.
     #[inline(always)]
-    pub(super) fn get_packed_frequencies(&self) -> Result<PackedFrequencies<'a>, DecodeError> {
-        let entry = self.get_checked_entry()?;
-        Ok(PackedFrequencies {
-            bytes: &self.data[entry.get_ordinal_bytes()..],
-            bits: entry.frequency_bits,
-        })
+    fn get_full_block(&self) -> Result<FullBlock<'a>, DecodeError> {
+        Ok(FullBlock { entry: self.get_checked_entry()?, data: self.data, previous: self.previous })
     }
 
     /// Requires a full block.
@@ -370,17 +422,16 @@ impl<'a> PostingList<'a> {
         &self,
         ordinals: &mut [u32; BLOCK_LENGTH],
     ) -> Result<SkipEntry, DecodeError> {
-        let entry = self.get_checked_entry()?;
-        let (bytes, bits) = (&self.data[..entry.get_ordinal_bytes()], entry.ordinal_encoding);
-        if !entry.is_bitmap() {
-            BitPacker4x::new().decompress_strictly_sorted(self.previous, bytes, ordinals, bits);
-        } else if !dispatch(
+        let block = self.get_full_block()?;
+        let Some(bitmap) = block.get_bitmap() else {
+            block.unpack_ordinals(ordinals);
+            return Ok(block.entry);
+        };
+        let is_valid = dispatch(
             #[inline(always)]
-            || BitmapBlock::new(bytes, entry.last_ordinal).decode_ordinals(ordinals),
-        ) {
-            return Err(MALFORMED_BLOCK);
-        }
-        Ok(entry)
+            || bitmap.decode_ordinals(ordinals),
+        );
+        is_valid.then_some(block.entry).ok_or(MALFORMED_BLOCK)
     }
 
     #[inline]

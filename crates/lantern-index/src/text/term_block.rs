@@ -4,6 +4,8 @@
 //! A postings block is a 16-bit term count, the terms, a 16-bit start offset for each list, and
 //! the lists. A positions block has the start offsets and the positions of the same terms.
 
+use std::ops::RangeInclusive;
+
 use lantern_threshold::Threshold;
 
 use super::analyzed::find_first_term;
@@ -11,6 +13,7 @@ use super::posting_buffer::PostingBuffer;
 use super::postings::encode_postings;
 use super::{PostingList, RowLengths, Term};
 use crate::codec::DecodeError;
+use crate::prefetch::{prefetch, prefetch_line};
 
 /// A block ends once its terms and lists reach this size. A query reads one from the disk cache for
 /// each rare term and run.
@@ -107,6 +110,7 @@ pub struct TermBlock<'a> {
 }
 
 impl<'a> TermBlock<'a> {
+    #[inline]
     pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let mut reader = crate::codec::Reader::new(bytes);
         let count = usize::from(u16::from_le_bytes(reader.read_array()?));
@@ -128,9 +132,28 @@ impl<'a> TermBlock<'a> {
         (get_term(index) == term).then_some(index)
     }
 
+    /// Starts loading what [`Self::find_term`] and [`Self::get_list_bytes`] will read for `term`, if the
+    /// terms of this block are spread over `terms`.
+    #[inline]
+    pub fn prefetch_term(&self, term: Term, terms: RangeInclusive<Term>) {
+        let width = terms.end().saturating_sub(*terms.start());
+        let fraction = term.saturating_sub(*terms.start()) as f64 / width as f64;
+        let index = ((fraction * self.terms.len() as f64) as usize).min(self.terms.len());
+        let indexes = index.saturating_sub(12)..self.terms.len().min(index + 12);
+        prefetch(&self.terms[indexes.clone()]);
+        self.terms.last().inspect(|&term| prefetch_line(term));
+        self.lists.get(2 * indexes.start..2 * indexes.end).inspect(|&starts| prefetch(starts));
+    }
+
+    /// Returns the bytes that [`Self::get_list`] decodes, without reading them.
+    #[inline]
+    pub fn get_list_bytes(&self, index: usize) -> Result<&'a [u8], DecodeError> {
+        Ok(find_value(self.lists, self.terms.len(), index)?.0)
+    }
+
     #[inline]
     pub fn get_list(&self, index: usize) -> Result<PostingList<'a>, DecodeError> {
-        PostingList::decode(find_value(self.lists, self.terms.len(), index)?.0)
+        PostingList::decode(self.get_list_bytes(index)?)
     }
 
     /// Returns the encoded positions of term `index` from the matching positions block.

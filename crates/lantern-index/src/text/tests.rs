@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::codec::DecodeError;
+use crate::dispatch::{InstructionSet, MAX_INSTRUCTION_SET};
 
 fn get_analyzer() -> Analyzer {
     Analyzer::new(Language::English, AnalyzerVersion::LATEST)
@@ -84,16 +85,10 @@ fn search_blocks(
             }
         }
     }
-    let mut rows = Vec::<ScoredRow>::new();
-    for pass in scorer.get_passes() {
-        let min_score = rows.get(limit - 1).map_or(0.0, |row| row.score);
-        let mut search = RunSearch::new(scorer, pass, &postings, allowed, limit, min_score)?;
-        search.exclude_rows(rows.iter().map(|row| row.ordinal).collect());
-        while pass.get_max_score() >= min_score && search.search_window()? {}
-        rows = sort_rows([rows, search.finish()].concat());
-        rows.truncate(limit);
-    }
-    Ok(rows)
+    let mut search = QuerySearch::new(scorer, limit);
+    search.start_run(postings.into_iter().map(Ok), allowed, 0.0)?;
+    while search.search_window()? {}
+    Ok(sort_rows(search.finish_run().to_vec()))
 }
 
 fn sort_rows(mut rows: Vec<ScoredRow>) -> Vec<ScoredRow> {
@@ -146,7 +141,12 @@ fn columns_find_every_row_with_a_term_and_count_only_live_rows() {
         candidates.retain(has_term);
         assert_eq!(candidates, expected);
 
-        let postings = Vec::from_iter(indexed_columns.find_indexed_postings(term, 0));
+        let find_postings = |term| {
+            let mut postings = Vec::new();
+            indexed_columns.append_indexed_postings(term, 0, CountedRows::All, &mut postings);
+            postings
+        };
+        let postings = find_postings(term);
         assert_eq!(Vec::from_iter(postings.iter().map(|posting| posting.ordinal)), expected);
         for RowPosting { ordinal, frequency, length, .. } in postings {
             let text = &rows[ordinal as usize];
@@ -156,7 +156,7 @@ fn columns_find_every_row_with_a_term_and_count_only_live_rows() {
             );
         }
         for other_term in [term ^ 1, term ^ 1 << 63] {
-            assert_eq!(indexed_columns.find_indexed_postings(other_term, 0).count(), 0);
+            assert!(find_postings(other_term).is_empty());
         }
     }
 }
@@ -185,6 +185,39 @@ fn pruned_search_equals_scoring_every_row() {
         expected.truncate(limit);
         let actual = search_blocks(&scorer, &blocks, &lengths, &allowed, limit).unwrap();
         assert_eq!(actual, expected, "{mode:?} query {text:?}");
+    }
+}
+
+/// The best rows come first, last or in the middle, so that predictions of the threshold fail too.
+#[test]
+fn disjunctions_equal_scoring_every_row_in_any_order_of_rows_and_instruction_set() {
+    let mut random = StdRng::seed_from_u64(3);
+    let mut rows = generate_rows(&mut random, 40_000);
+    let instruction_sets =
+        [InstructionSet::Baseline, InstructionSet::Avx2, InstructionSet::select()];
+    for rotation in [0, 3000, 25_000] {
+        rows.sort_by_key(|row| std::cmp::Reverse(row.get_length()));
+        rows.rotate_right(rotation);
+        let (blocks, lengths) = (index_rows(&rows), get_lengths(&rows));
+        for index in 0..60 {
+            MAX_INSTRUCTION_SET.set(Some(instruction_sets[index % 3]));
+            let text = generate_text(&mut random, [1, 2, 3, 4, 5, 9, 40, 200][index % 8]);
+            let weight = if index % 7 == 0 { 0.0 } else { 1.0 };
+            let query = ParsedQuery::new(&text, &[(get_analyzer(), weight)], MatchMode::Any);
+            let scorer = create_scorer(&query, &rows);
+            let mut allowed = FixedBitSet::with_capacity(rows.len());
+            let start = [0, 20_000][random.random_range(0..2)];
+            allowed.extend((start..rows.len()).filter(|_| random.random_bool(0.8)));
+            let score_row = |ordinal: usize| {
+                let score = scorer.score_terms(&[Some(&rows[ordinal])])?;
+                Some(ScoredRow { ordinal: ordinal as u32, score })
+            };
+            let limit = [10, 100, 1000][random.random_range(0..3)];
+            let mut expected = sort_rows(allowed.ones().filter_map(score_row).collect());
+            expected.truncate(limit);
+            let actual = search_blocks(&scorer, &blocks, &lengths, &allowed, limit).unwrap();
+            assert_eq!(actual, expected, "query {text:?} with rotation {rotation}");
+        }
     }
 }
 

@@ -87,7 +87,7 @@ impl<'a> SearchCache<'a> {
 }
 
 enum TextSearch<'a> {
-    Terms(TermSearch<'a>),
+    Terms(Box<TermSearch<'a>>),
     Patterns(Box<PatternSearch<'a>>),
 }
 
@@ -221,7 +221,9 @@ impl<'a> PartSearcher<'a> {
                 true => TextSearch::Patterns(
                     Box::pin(PatternSearch::open(self, query, permission_filter)).await?.into(),
                 ),
-                false => TextSearch::Terms(TermSearch::open(self, query, permission_filter).await?),
+                false => TextSearch::Terms(
+                    TermSearch::open(self, query, permission_filter).await?.into(),
+                ),
             })
         };
         cache.text.get_or_try_init(open_search).await

@@ -4,14 +4,16 @@
 //! visible rows. [`TermSearch::find_hits`] scores the allowed rows under the statistics of the whole
 //! snapshot, and carries the score to beat from part to part.
 
+use std::ops::Range;
+
 use fixedbitset::FixedBitSet;
 use futures::future::{try_join, try_join_all};
 use lantern_api::{ApiError, TextQuery, check_limit, limits};
 use lantern_index::text::{
     Bm25Scorer, ClausePostings, CountedRows, FieldStatistics, ParsedQuery, PhraseMatcher,
-    RowPosting, RunSearch, ScoredRow,
+    QuerySearch, RowPosting, ScoredRow, Term,
 };
-use lantern_run::text::TextBlocks;
+use lantern_run::text::{TextBlocks, UnsearchedBlocks};
 use lantern_run::{
     DecodeError, FieldId, MemoryPart, PartData, QUERY_READ_OPTIONS, Run, RunError, TenantSchema,
     TextField,
@@ -21,6 +23,9 @@ use lantern_snapshot::Part;
 
 use super::{PartSearcher, ResolvedFilter, TextStatistics};
 use crate::hit::{Hit, keep_best_hits};
+
+/// With more clauses, the prefetched lines of the first runs could be evicted before they are read.
+const MAX_PREFETCHED_CLAUSE_COUNT: usize = 64;
 
 pub(crate) fn get_text_field<'a>(
     schema: &'a TenantSchema,
@@ -48,6 +53,8 @@ pub(super) struct TermSearch<'a> {
     /// The index and the postings of each part with a live row, largest part first. That part most
     /// likely has the best rows, which lets the others prune the most.
     parts: Vec<(usize, PartPostings<'a>)>,
+    /// The result of [`QueryTerms::read_blocks`].
+    blocks: Vec<Option<TextBlocks>>,
     statistics: TextStatistics,
     _clause_memory: crate::budget::Reservation<'a>,
     /// This depends on when the last checkpoint was, so it is outside the limit of a query.
@@ -55,8 +62,8 @@ pub(super) struct TermSearch<'a> {
 }
 
 enum PartPostings<'a> {
-    /// The blocks of each field.
-    Run(&'a Run, Vec<Option<TextBlocks>>),
+    /// The indexes in [`TermSearch::blocks`] of the blocks of each field.
+    Run(&'a Run, Range<usize>),
     /// The postings of the counted rows.
     Memory(&'a MemoryPart, Vec<RowPosting>),
 }
@@ -71,19 +78,21 @@ impl<'a> TermSearch<'a> {
         let terms = QueryTerms::new(searcher.snapshot.get_schema(), query)?;
         let clause_count = terms.query.get_clauses().len();
         let parts = if clause_count > 0 { searcher.parts } else { &[] };
-        let clause_bytes = RunSearch::CLAUSE_BYTES + parts.len() * size_of::<ClausePostings>();
-        let clause_memory = searcher.budget.reserve(clause_count * clause_bytes)?;
+        let clause_memory = searcher.budget.reserve(
+            QuerySearch::estimate_bytes(clause_count)
+                + clause_count * parts.len() * size_of::<ClausePostings>(),
+        )?;
         let mut posting_memory = MemoryAccount::get_current().record_bytes(0);
-        let read_blocks =
-            async { Ok(try_join_all(parts.iter().map(|part| terms.read_blocks(part))).await?) };
+        let read_blocks = async { Ok(terms.read_blocks(parts).await?) };
         let (blocks, visible_rows) =
             try_join(read_blocks, searcher.get_visible_rows(permission_filter)).await?;
         let mut statistics = TextStatistics {
             fields: vec![FieldStatistics::default(); terms.field_ids.len()],
             document_frequencies: vec![0; clause_count],
         };
-        let mut found = Vec::with_capacity(parts.len());
-        for (part_index, (part, blocks)) in parts.iter().zip(blocks).enumerate() {
+        let (mut found, field_count) = (Vec::with_capacity(parts.len()), terms.field_ids.len());
+        let mut next_index = 0;
+        for (part_index, part) in parts.iter().enumerate() {
             let counted_rows = get_counted_rows(part, visible_rows.map(|rows| &rows[part_index]));
             let postings = match part.get_data() {
                 _ if part.get_live_row_count() == 0 => continue,
@@ -92,9 +101,12 @@ impl<'a> TermSearch<'a> {
                     terms.scan_rows(counted_rows, rows, &mut statistics, memory).await?
                 }
                 PartData::Run(run) => {
-                    (terms.add_statistics(counted_rows, &blocks, &mut statistics).await)
+                    let indexes = next_index..next_index + field_count;
+                    next_index = indexes.end;
+                    let blocks = &blocks[indexes.clone()];
+                    (terms.add_statistics(counted_rows, blocks, &mut statistics).await)
                         .map_err(|cause| run.report_corruption(cause))?;
-                    PartPostings::Run(run, blocks)
+                    PartPostings::Run(run, indexes)
                 }
             };
             found.push((part_index, postings));
@@ -103,6 +115,7 @@ impl<'a> TermSearch<'a> {
         Ok(Self {
             terms,
             parts: found,
+            blocks,
             statistics,
             _clause_memory: clause_memory,
             _posting_memory: posting_memory,
@@ -124,37 +137,36 @@ impl<'a> TermSearch<'a> {
         let scorer =
             Bm25Scorer::new(&terms.query, &statistics.fields, &statistics.document_frequencies);
         let (mut hits, mut min_score) = (Vec::<Hit>::new(), 0.0);
-        for (pass_index, pass) in scorer.get_passes().iter().enumerate() {
-            for &(part_index, ref postings) in &self.parts {
-                let allowed = &allowed[part_index];
-                let rows = match postings {
-                    PartPostings::Run(run, blocks) if pass.get_max_score() >= min_score => {
-                        let report = |cause| run.report_corruption(cause);
-                        let postings: Result<Vec<_>, _> = terms.find_postings(blocks).collect();
-                        let postings = postings.map_err(report)?;
-                        let mut search =
-                            RunSearch::new(&scorer, pass, &postings, allowed, limit, min_score)
-                                .map_err(report)?;
-                        let earlier_hits = hits.iter().filter(|hit| hit.part_index == part_index);
-                        search.exclude_rows(earlier_hits.map(|hit| hit.ordinal).collect());
-                        while search.search_window().map_err(report)? {
-                            yield_if_due().await;
-                        }
-                        search.finish()
+        let mut next_selection_length = limit;
+        let mut search = QuerySearch::new(&scorer, limit);
+        for &(part_index, ref postings) in &self.parts {
+            let allowed = &allowed[part_index];
+            let memory_rows;
+            let rows = match postings {
+                PartPostings::Run(run, indexes) => {
+                    let report = |cause| run.report_corruption(cause);
+                    let postings = terms.find_postings(&self.blocks[indexes.clone()]);
+                    search.start_run(postings, allowed, min_score).map_err(report)?;
+                    while search.search_window().map_err(report)? {
+                        yield_if_due().await;
                     }
-                    PartPostings::Memory(part, postings) if pass_index == 0 => {
-                        terms.score_rows(part, postings, &scorer, allowed, min_score).await?
-                    }
-                    _ => continue,
-                };
-                if !rows.is_empty() {
-                    hits.extend(
-                        rows.iter().map(|row| Hit::new(part_index, row.ordinal, row.score)),
-                    );
-                    min_score = keep_best_hits(&mut hits, limit).unwrap_or(min_score);
+                    yield_if_due().await;
+                    search.finish_run()
                 }
+                PartPostings::Memory(part, postings) => {
+                    memory_rows =
+                        terms.score_rows(part, postings, &scorer, allowed, min_score).await?;
+                    &memory_rows
+                }
+            };
+            hits.extend(rows.iter().map(|row| Hit::new(part_index, row.ordinal, row.score)));
+            // A few more hits barely raise `min_score`.
+            if hits.len() >= next_selection_length {
+                min_score = keep_best_hits(&mut hits, limit).unwrap_or(min_score);
+                next_selection_length = hits.len() + 1 + limit / 4;
             }
         }
+        keep_best_hits(&mut hits, limit);
         Ok(hits)
     }
 }
@@ -165,13 +177,15 @@ pub(super) async fn prefetch_postings(
     query: &TextQuery,
 ) -> Result<(), ApiError> {
     let terms = QueryTerms::new(searcher.snapshot.get_schema(), query)?;
-    try_join_all(searcher.parts.iter().map(|part| terms.read_blocks(part))).await?;
+    terms.read_blocks(searcher.parts).await?;
     Ok(())
 }
 
 struct QueryTerms<'a> {
     schema: &'a TenantSchema,
     field_ids: Vec<FieldId>,
+    /// The ascending, distinct terms of each field.
+    field_terms: Vec<Vec<Term>>,
     query: ParsedQuery,
 }
 
@@ -189,27 +203,44 @@ impl<'a> QueryTerms<'a> {
             query.get_phrase_length(),
             limits::MAX_PHRASE_TOKEN_COUNT,
         )?;
-        Ok(Self { schema, field_ids, query })
+        let mut field_terms = vec![Vec::new(); field_ids.len()];
+        for clause in query.get_clauses() {
+            field_terms[clause.field_index].push(clause.term);
+        }
+        for terms in &mut field_terms {
+            terms.sort_unstable();
+            terms.dedup();
+        }
+        Ok(Self { schema, field_ids, field_terms, query })
     }
 
-    /// Returns the blocks of each field, or nothing for a part in memory.
-    async fn read_blocks(&self, part: &Part) -> Result<Vec<Option<TextBlocks>>, RunError> {
-        let Some(run) = part.get_data().get_run().filter(|_| part.get_live_row_count() > 0) else {
-            return Ok(Vec::new());
-        };
-        let mut reads = Vec::new();
-        for (field_index, &field_id) in self.field_ids.iter().enumerate() {
-            let clauses = self.query.get_clauses().iter().filter(|c| c.field_index == field_index);
-            let terms = clauses.map(|clause| clause.term).collect();
-            reads.push(TextBlocks::read(
-                run,
-                field_id,
-                terms,
-                self.query.needs_positions(),
-                QUERY_READ_OPTIONS,
-            ));
+    /// Returns the blocks of each field, for each run with a live row among `parts`.
+    async fn read_blocks(&self, parts: &[Part]) -> Result<Vec<Option<TextBlocks>>, RunError> {
+        let mut runs = Vec::with_capacity(parts.len() * self.field_ids.len());
+        for part in parts.iter().filter(|part| part.get_live_row_count() > 0) {
+            let Some(run) = part.get_data().get_run() else { continue };
+            runs.extend((0..self.field_ids.len()).map(|field_index| (run, field_index)));
         }
-        try_join_all(reads).await
+        let read_field = |index: usize| {
+            let (run, field_index) = runs[index];
+            let (field_id, terms) = (self.field_ids[field_index], &self.field_terms[field_index]);
+            let needs_positions = self.query.needs_positions();
+            UnsearchedBlocks::read(run, field_id, terms, needs_positions, QUERY_READ_OPTIONS)
+        };
+        let unsearched_blocks = try_join_all((0..runs.len()).map(read_field)).await?;
+        let has_few_clauses = self.query.get_clauses().len() <= MAX_PREFETCHED_CLAUSE_COUNT;
+        if has_few_clauses {
+            unsearched_blocks.iter().flatten().for_each(UnsearchedBlocks::prefetch_terms);
+        }
+        let mut all_blocks = Vec::with_capacity(runs.len());
+        for (blocks, (run, _)) in unsearched_blocks.into_iter().zip(runs) {
+            let blocks = blocks.map(UnsearchedBlocks::find_terms).transpose();
+            all_blocks.push(blocks.map_err(|cause| run.report_corruption(cause))?);
+            if !has_few_clauses {
+                yield_if_due().await;
+            }
+        }
+        Ok(all_blocks)
     }
 
     /// Yields the postings of each clause, given a run's `blocks` of each field.

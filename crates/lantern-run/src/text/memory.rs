@@ -21,6 +21,9 @@ const POSTING_BYTES: usize = 2 * size_of::<RowPosting>();
 /// Fewer postings of one part are not worth a reservation.
 const MAX_UNRESERVED_POSTING_COUNT: usize = 1024;
 
+/// This many postings take 3 KiB.
+const MAX_INITIAL_CAPACITY: usize = 128;
+
 impl MemoryPart {
     /// Returns the columns of a text field. The first call analyzes the rows and builds them.
     pub async fn load_text_columns(
@@ -67,8 +70,9 @@ impl MemoryPart {
         counted_rows: CountedRows<'_>,
         memory: &mut Reservation,
     ) -> Result<Vec<RowPosting>, RunError> {
+        let capacity = self.get_rows().len().min(MAX_INITIAL_CAPACITY);
         let (mut postings, mut candidates) =
-            (Vec::new(), Vec::with_capacity(self.get_rows().len()));
+            (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
         let initial_bytes = memory.get_bytes() as usize;
         let batch_size = CLAUSE_BATCH_SIZE.get_limit_for(clauses.len());
         for start in (0..clauses.len()).step_by(batch_size) {
@@ -77,10 +81,14 @@ impl MemoryPart {
                 fields[clause.field_index].prefetch_term(clause.term);
             }
             for (clause_index, clause) in batch {
-                (fields[clause.field_index].find_indexed_postings(clause.term, clause_index))
-                    .filter(|posting| counted_rows.contains_row(posting.ordinal))
-                    .for_each(|posting| postings.push(posting));
-                fields[clause.field_index].visit_candidates(clause.term, |row| {
+                let columns = &fields[clause.field_index];
+                columns.append_indexed_postings(
+                    clause.term,
+                    clause_index,
+                    counted_rows,
+                    &mut postings,
+                );
+                columns.visit_candidates(clause.term, |row| {
                     prefetch_line(row);
                     candidates.push((clause_index, row));
                 });

@@ -20,12 +20,13 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use lantern_cache::{ReadOptions, ResidentTable, Retention};
 use lantern_index::codec::{DecodeError, Reader, write_varint};
-use lantern_index::prefetch::prefetch_line;
+use lantern_index::prefetch::{prefetch, prefetch_line};
 use lantern_index::text::{
     ClausePostings, CountedRows, FieldStatistics, RowLengths, Term, TermBlock,
 };
 use lantern_threshold::Threshold;
 use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
 
 pub(crate) use build::build_section;
 pub use part_terms::PartTerms;
@@ -38,6 +39,8 @@ use crate::{BlockAddress, BlockList, FieldId, PartData, Run, RunError, SectionId
 /// Counting a shorter list takes about as long as caching its document frequency.
 const MIN_CACHED_POSTING_COUNT: Threshold = Threshold::new(1024, 1..=8);
 const MAX_CACHED_FREQUENCY_COUNT: usize = 896;
+/// The skip entries and the first blocks of a long list, or all of a short one.
+const PREFETCHED_LIST_BYTES: usize = 384;
 
 /// Locates the blocks of one text field.
 #[derive(Default)]
@@ -112,7 +115,7 @@ impl FieldIndex for TextIndex {
 pub struct TextBlocks {
     index: Arc<TextIndex>,
     /// The requested terms that the run has, in ascending order.
-    terms: Vec<FoundTerm>,
+    terms: SmallVec<[FoundTerm; 4]>,
     /// The postings blocks of the requested terms, and then their positions blocks if those were requested.
     blocks: Vec<Bytes>,
     postings_block_count: usize,
@@ -124,29 +127,36 @@ struct FoundTerm {
     /// An index into [`TextBlocks::blocks`].
     block_index: usize,
     index_in_block: usize,
+    /// The first term of the block, and that of the next one.
+    block_terms: [Term; 2],
 }
 
-impl TextBlocks {
-    /// Reads the blocks of `terms` in one round trip. Returns `None` if no row has the field.
+/// The blocks of [`TextBlocks`], before their terms are searched. That takes three dependent cache
+/// misses for each term, which overlap if a query takes each step in all runs before the next step.
+pub struct UnsearchedBlocks(TextBlocks);
+
+impl UnsearchedBlocks {
+    /// Like [`TextBlocks::read`], but `terms` must ascend strictly.
     pub async fn read(
         run: &Run,
         field_id: FieldId,
-        mut terms: Vec<Term>,
+        terms: &[Term],
         needs_positions: bool,
         options: ReadOptions,
     ) -> Result<Option<Self>, RunError> {
         let Some(index) = load_field_index::<TextIndex>(run, field_id, options).await? else {
             return Ok(None);
         };
-        terms.sort_unstable();
-        terms.dedup();
-        let (mut slots, mut found_terms) = (Vec::with_capacity(terms.len() + 1), Vec::new());
-        for term in terms {
+        let (mut slots, mut found_terms) = (SmallVec::<[_; 8]>::new(), SmallVec::new());
+        for &term in terms {
             let count = index.first_terms.partition_point(|&first| first <= term);
             let Some(term_block_index) = count.checked_sub(1) else { continue };
             let slot = (1 + 2 * term_block_index, index.postings[term_block_index]);
             slots.extend((slots.last() != Some(&slot)).then_some(slot));
-            found_terms.push(FoundTerm { term, block_index: slots.len() - 1, index_in_block: 0 });
+            let block_terms =
+                [term_block_index, count].map(|i| *index.first_terms.get(i).unwrap_or(&Term::MAX));
+            let block_index = slots.len() - 1;
+            found_terms.push(FoundTerm { term, block_index, index_in_block: 0, block_terms });
         }
         let postings_block_count = slots.len();
         for block_index in (0..postings_block_count).filter(|_| needs_positions) {
@@ -161,14 +171,54 @@ impl TextBlocks {
         let report = |cause| run.report_corruption(cause);
         let lengths = RowLengths::decode(blocks.pop().unwrap_or_default(), run.get_row_count())
             .map_err(report)?;
-        let mut terms = Vec::with_capacity(found_terms.len());
-        for found in found_terms {
-            let block = TermBlock::decode(&blocks[found.block_index]).map_err(report)?;
-            let index_in_block = block.find_term(found.term);
-            terms
-                .extend(index_in_block.map(|index_in_block| FoundTerm { index_in_block, ..found }));
+        Ok(Some(Self(TextBlocks {
+            index,
+            terms: found_terms,
+            blocks,
+            postings_block_count,
+            lengths,
+        })))
+    }
+
+    /// Starts loading what [`Self::find_terms`] will read.
+    pub fn prefetch_terms(&self) {
+        for &FoundTerm { term, block_index, block_terms: [first, end], .. } in &self.0.terms {
+            if let Ok(block) = TermBlock::decode(&self.0.blocks[block_index]) {
+                block.prefetch_term(term, first..=end);
+            }
         }
-        Ok(Some(Self { index, terms, blocks, postings_block_count, lengths }))
+    }
+
+    /// Also starts loading the lists of the terms.
+    pub fn find_terms(self) -> Result<TextBlocks, DecodeError> {
+        let Self(mut blocks) = self;
+        for found in std::mem::take(&mut blocks.terms) {
+            let block = TermBlock::decode(&blocks.blocks[found.block_index])?;
+            if let Some(index_in_block) = block.find_term(found.term) {
+                let list = block.get_list_bytes(index_in_block)?;
+                prefetch(&list[..list.len().min(PREFETCHED_LIST_BYTES)]);
+                blocks.terms.push(FoundTerm { index_in_block, ..found });
+            }
+        }
+        Ok(blocks)
+    }
+}
+
+impl TextBlocks {
+    /// Reads the blocks of `terms` in one round trip. Returns `None` if no row has the field.
+    pub async fn read(
+        run: &Run,
+        field_id: FieldId,
+        mut terms: Vec<Term>,
+        needs_positions: bool,
+        options: ReadOptions,
+    ) -> Result<Option<Self>, RunError> {
+        terms.sort_unstable();
+        terms.dedup();
+        let blocks =
+            UnsearchedBlocks::read(run, field_id, &terms, needs_positions, options).await?;
+        let blocks = blocks.map(UnsearchedBlocks::find_terms).transpose();
+        blocks.map_err(|cause| run.report_corruption(cause))
     }
 
     /// Returns the postings of one of the terms that were read, or `None` if no row has it.
