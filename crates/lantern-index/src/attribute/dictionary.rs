@@ -12,7 +12,7 @@ use lantern_threshold::Threshold;
 use super::postings::encode_postings;
 use super::{KeyRange, Postings};
 use crate::codec::{DecodeError, Reader, write_varint};
-use crate::table::measure_common_prefix;
+use crate::table::{compare_keys, measure_common_prefix};
 
 /// The block size of a dictionary of few rows.
 const MIN_BLOCK_BYTES: Threshold = Threshold::new(2 << 10, 8..=512);
@@ -28,8 +28,15 @@ pub struct Block {
 
 /// The indexes of the blocks that can hold keys of `range`, given each block's separator.
 pub fn find_blocks(separators: &[Vec<u8>], range: &KeyRange) -> Range<usize> {
-    let first = separators.partition_point(|separator| *separator <= range.start).saturating_sub(1);
-    first..separators.partition_point(|separator| *separator < range.end).max(first)
+    let is_at_most_start = |separator: &Vec<u8>| compare_keys(separator, &range.start).is_le();
+    let first = separators.partition_point(is_at_most_start).saturating_sub(1);
+    // Most ranges end in their first block.
+    let is_below_end = |separator: &Vec<u8>| compare_keys(separator, &range.end).is_lt();
+    let near_count = separators[first..].iter().take(2).take_while(|key| is_below_end(key)).count();
+    match near_count {
+        2 => first..first + separators[first..].partition_point(is_below_end),
+        _ => first..first + near_count,
+    }
 }
 
 /// Encodes ascending keys into blocks.
@@ -160,12 +167,12 @@ impl BlockCursor {
     ) -> Result<(), DecodeError> {
         while self.advance()? {
             let key = self.get_key();
-            while ranges.first().is_some_and(|range| range.end.as_slice() <= key) {
+            while ranges.first().is_some_and(|range| compare_keys(&range.end, key).is_le()) {
                 ranges = &ranges[1..];
             }
             match ranges.first() {
                 None => break,
-                Some(range) if range.start.as_slice() <= key => {
+                Some(range) if compare_keys(&range.start, key).is_le() => {
                     self.get_postings().insert_into(rows)?
                 }
                 Some(_) => {}

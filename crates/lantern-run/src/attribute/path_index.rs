@@ -26,6 +26,8 @@ use crate::{PartData, ReadOptions, Row, Run, RunError, SectionId, TenantSchema};
 
 /// The blocks of one read: up to about 8 MiB.
 const MAX_WINDOW_BLOCKS: Threshold = Threshold::new(256, 1..=3);
+/// The blocks and key ranges that are searched without a yield, in at most about 10 microseconds.
+const MAX_DIRECT_SEARCH_BYTES: Threshold = Threshold::new(8 << 10, 64..=512);
 /// A key range of a short value, without its paths.
 const RANGE_BYTES: usize = 96;
 /// The fixed reservation of a request covers a smaller allocation.
@@ -176,6 +178,9 @@ impl<'a> PathIndex<'a> {
 
     /// Returns the rows that have a value in one of the sorted, disjoint `value_ranges`.
     pub async fn find_rows(&self, value_ranges: &[KeyRange]) -> Result<FixedBitSet, RunError> {
+        if let Some(rows) = self.search_temporary_blocks(value_ranges) {
+            return rows.map_err(RunError::from_memory_corruption);
+        }
         let run = match self.blocks {
             Blocks::Stored(run, _) if MIN_CACHED_ROW_COUNT.is_reached_by(self.row_count) => run,
             _ => return Ok(self.search_blocks(value_ranges).await?.0),
@@ -190,6 +195,29 @@ impl<'a> PathIndex<'a> {
             cache.offer_rows(run.get_cache(), key, &rows);
         }
         Ok(rows)
+    }
+
+    /// Like [`Self::find_rows`], but allocates only its result. Returns `None` unless the dictionary is
+    /// temporary, and the search too short to need a yield.
+    fn search_temporary_blocks(
+        &self,
+        value_ranges: &[KeyRange],
+    ) -> Option<Result<FixedBitSet, DecodeError>> {
+        let Blocks::Temporary(blocks) = &self.blocks else { return None };
+        let find_range_blocks = |range| find_blocks(&self.directory.separators, range);
+        let mut indexes = find_range_blocks(value_ranges.first()?);
+        if let [_, .., last_range] = value_ranges {
+            indexes.end = find_range_blocks(last_range).end;
+        }
+        let byte_count: usize = blocks[indexes.clone()].iter().map(Bytes::len).sum();
+        if MAX_DIRECT_SEARCH_BYTES.is_exceeded_by(byte_count + value_ranges.len() * RANGE_BYTES) {
+            return None;
+        }
+        record_steps(byte_count / 8);
+        let mut rows = FixedBitSet::with_capacity(self.row_count);
+        let insert_block =
+            |block: &Bytes| BlockCursor::new(block.clone()).insert_ranges(value_ranges, &mut rows);
+        Some(blocks[indexes].iter().try_for_each(insert_block).map(|()| rows))
     }
 
     /// Like [`Self::find_rows`], without the cache. Also returns the size of the blocks and
