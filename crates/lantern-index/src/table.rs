@@ -259,6 +259,21 @@ impl<B: AsRef<[u8]>> BlockCursor<B> {
         Ok(())
     }
 
+    /// Starts loading what the first steps of [`Self::seek_key`] will read.
+    pub fn prefetch_restarts(&self) {
+        let restart_count = self.entry_count.div_ceil(RESTART_INTERVAL);
+        self.prefetch_midpoints(0, restart_count, PREFETCHED_STEP_COUNT);
+    }
+
+    /// Starts loading the restart that [`Self::seek_index`] will read for `index`.
+    pub fn prefetch_index(&self, index: usize) {
+        if index < self.entry_count {
+            let offset = self.get_restart_offset(index / RESTART_INTERVAL);
+            let entries = self.block.as_ref().get(offset..).unwrap_or_default();
+            entries.iter().step_by(64).take(2).for_each(prefetch_line);
+        }
+    }
+
     /// Starts loading every restart that the next `step_count` steps of a binary search may read.
     fn prefetch_midpoints(&self, low: usize, high: usize, step_count: usize) {
         if step_count > 0 && high - low > 1 {

@@ -30,6 +30,12 @@ impl<'a> IdBatch<'a> {
 }
 
 impl PartData {
+    /// Returns false only if [`Self::find_ordinals`] would find nothing. It reads nothing.
+    #[inline]
+    pub fn may_contain_ids(&self, ids: &IdBatch<'_>) -> bool {
+        self.may_contain_hashes(SectionId::Keys, ids.0.iter().map(|probe| probe.hash))
+    }
+
     /// Returns (index in `ids`, ordinal) for each id that this part holds, dead or live.
     pub async fn find_ordinals(
         &self,

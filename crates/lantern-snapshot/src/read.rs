@@ -115,12 +115,14 @@ async fn locate_rows(
     filter_use: FilterUse,
 ) -> Result<Vec<Option<RowLocation>>, RunError> {
     let batch = IdBatch::new(ids.iter().copied());
-    let mut lookups = Vec::with_capacity(parts.len());
-    for part in parts {
-        lookups.push(part.find_live_ordinals(&batch, filter_use));
+    let may_contain_ids = |&index: &usize| parts[index].data.may_contain_ids(&batch);
+    let part_indexes = Vec::from_iter((0..parts.len()).filter(may_contain_ids));
+    let mut lookups = Vec::with_capacity(part_indexes.len());
+    for &part_index in &part_indexes {
+        lookups.push(parts[part_index].find_live_ordinals(&batch, filter_use));
     }
     let mut locations = vec![None; ids.len()];
-    for (part_index, matches) in try_join_all(lookups).await?.into_iter().enumerate() {
+    for (part_index, matches) in part_indexes.into_iter().zip(try_join_all(lookups).await?) {
         for (id_index, ordinal) in matches {
             locations[id_index] = Some(RowLocation { part_index, ordinal });
         }

@@ -46,6 +46,11 @@ impl EdgeListBatch {
 }
 
 impl PartData {
+    /// Returns false only if [`Self::find_edge_lists`] would find nothing. It reads nothing.
+    pub fn may_contain_edge_lists(&self, direction: Direction, batch: &EdgeListBatch) -> bool {
+        self.may_contain_hashes(direction.get_section_id(), batch.lists.iter().map(|list| list.1))
+    }
+
     /// Returns (index in `batch`, entry ordinals) for each list that has entries, dead or live.
     #[lantern_runtime::boxed_future]
     pub async fn find_edge_lists(

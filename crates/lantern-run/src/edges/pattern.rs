@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use foldhash::HashSet;
 use lantern_index::bloom::{build_filter, hash_key, may_contain};
 use lantern_index::edge::{append_components, encode_components, get_prefix};
 use smallvec::SmallVec;
@@ -50,6 +49,15 @@ impl EdgePattern {
         Self { direction, prefix, required_target: None, node_hash }
     }
 
+    /// Returns one bit of [`EdgePatternSet::kinds`].
+    fn get_kind(&self) -> u8 {
+        let component_count = self.prefix.iter().filter(|&&byte| byte == 0).count();
+        let has_both_ends = component_count == 3 || self.required_target.is_some();
+        let ends =
+            if has_both_ends { 2 } else { usize::from(self.direction == Direction::Incoming) };
+        1 << (2 * ends + usize::from(component_count > 1))
+    }
+
     fn compute_filter_hash(&self) -> u64 {
         hash_key(&self.prefix) ^ self.required_target.as_deref().map_or(0, hash_key).rotate_left(1)
     }
@@ -68,9 +76,11 @@ pub(super) fn matches_any_pattern(patterns: &[&EdgePattern], key: &[u8]) -> bool
 /// that it finds against them.
 #[derive(Debug, Default)]
 pub struct EdgePatternSet {
-    patterns: HashSet<EdgePattern>,
-    /// The filter hash of each of `patterns`.
-    hashes: Vec<u64>,
+    /// With their filter hashes, in ascending order.
+    patterns: Vec<(u64, EdgePattern)>,
+    /// Which kinds of pattern occur, also in `subsets`. The bits stand for those with only a source, only
+    /// a target and both, each without and then with a label.
+    kinds: u8,
     /// The sets that hold the other patterns, and a Bloom filter of those patterns.
     subsets: Vec<Arc<Self>>,
     subset_filter: Vec<u8>,
@@ -78,9 +88,12 @@ pub struct EdgePatternSet {
 
 impl FromIterator<EdgePattern> for EdgePatternSet {
     fn from_iter<T: IntoIterator<Item = EdgePattern>>(patterns: T) -> Self {
-        let patterns: HashSet<_> = patterns.into_iter().collect();
-        let hashes = patterns.iter().map(EdgePattern::compute_filter_hash).collect();
-        Self { patterns, hashes, ..Self::default() }
+        let add_hash = |pattern: EdgePattern| (pattern.compute_filter_hash(), pattern);
+        let mut patterns = Vec::from_iter(patterns.into_iter().map(add_hash));
+        patterns.sort_unstable();
+        patterns.dedup();
+        let kinds = patterns.iter().fold(0, |kinds, (_, pattern)| kinds | pattern.get_kind());
+        Self { patterns, kinds, ..Self::default() }
     }
 }
 
@@ -90,19 +103,26 @@ impl EdgePatternSet {
         let mut hashes = Vec::new();
         subsets.iter().for_each(|set| set.append_hashes(&mut hashes));
         let subset_filter = build_filter(&hashes, FILTER_BITS_PER_PATTERN);
-        Self { subsets, subset_filter, ..Self::default() }
+        let kinds = collect_kinds(subsets.iter().map(|set| &**set));
+        Self { subsets, subset_filter, kinds, ..Self::default() }
     }
 
     fn append_hashes(&self, hashes: &mut Vec<u64>) {
-        hashes.extend(&self.hashes);
+        hashes.extend(self.patterns.iter().map(|(hash, _)| hash));
         self.subsets.iter().for_each(|set| set.append_hashes(hashes));
     }
 
     fn contains_pattern(&self, pattern: &EdgePattern, filter_hash: u64) -> bool {
-        self.patterns.contains(pattern)
+        let compare =
+            |(hash, other): &(u64, EdgePattern)| (*hash, other).cmp(&(filter_hash, pattern));
+        self.patterns.binary_search_by(compare).is_ok()
             || may_contain(&self.subset_filter, filter_hash)
                 && self.subsets.iter().any(|set| set.contains_pattern(pattern, filter_hash))
     }
+}
+
+fn collect_kinds<'a>(sets: impl Iterator<Item = &'a EdgePatternSet>) -> u8 {
+    sets.fold(0, |kinds, set| kinds | set.kinds)
 }
 
 /// Returns whether any pattern in `sets` matches the edge with this `sort_key`.
@@ -115,8 +135,10 @@ pub(super) fn is_edge_deleted(
     let [source, label, target] = direction.to_triple(sort_key).map(Some);
     let ends = [(source, None), (None, target), (source, target)];
     let selectors = ends.into_iter().flat_map(|ends| [(ends, None), (ends, label)]);
-    let patterns =
-        selectors.filter_map(|((source, target), label)| EdgePattern::new(source, label, target));
+    let kinds = collect_kinds(sets.iter().copied());
+    let patterns = (selectors.enumerate())
+        .filter(|(bit_index, _)| kinds >> bit_index & 1 == 1)
+        .filter_map(|(_, ((source, target), label))| EdgePattern::new(source, label, target));
     contains_any(sets, patterns)
 }
 
@@ -138,4 +160,30 @@ fn contains_any(sets: &[&EdgePatternSet], mut patterns: impl Iterator<Item = Edg
             let filter_hash = pattern.compute_filter_hash();
             sets.iter().any(|set| set.contains_pattern(&pattern, filter_hash))
         })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_kind_of_pattern_deletes_exactly_the_edges_that_it_matches() {
+        let options = [None, Some("a"), Some("\0"), Some("")];
+        for index in 0..options.len().pow(3) {
+            let selector = [index % 4, index / 4 % 4, index / 16].map(|index| options[index]);
+            let Some(pattern) = EdgePattern::new(selector[0], selector[1], selector[2]) else {
+                continue;
+            };
+            let subset = Arc::new(EdgePatternSet::from_iter([pattern]));
+            let set = EdgePatternSet::from_subsets(vec![Arc::default(), subset]);
+            for index in 0..27 {
+                let triple = [index % 3, index / 3 % 3, index / 9].map(|i| ["a", "\0", ""][i]);
+                let expected = (0..3).all(|i| selector[i].is_none_or(|text| text == triple[i]));
+                for direction in [Direction::Outgoing, Direction::Incoming] {
+                    let actual = is_edge_deleted(&[&set], direction, direction.to_triple(triple));
+                    assert_eq!(actual, expected, "{selector:?} on {triple:?}");
+                }
+            }
+        }
+    }
 }

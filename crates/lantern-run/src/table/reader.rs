@@ -7,20 +7,24 @@ use bytes::Bytes;
 use lantern_cache::ReadOptions;
 use lantern_index::bloom::{may_contain, prefetch_hash};
 use lantern_index::codec::DecodeError;
-use lantern_index::prefetch::ROW_PREFETCH_DISTANCE;
+use lantern_index::prefetch::{ROW_PREFETCH_DISTANCE, prefetch};
 use lantern_index::table::{BlockCursor, compare_keys};
 use lantern_scheduler::{Reservation, attach_guard};
 use lantern_threshold::Threshold;
 
 use super::MemoryTable;
 use super::directory::TableDirectory;
-use crate::{BlockAddress, BlockList, Run, RunError, SectionId};
+use crate::{BlockAddress, BlockList, PartData, Run, RunError, SectionId};
 
 /// A batch holds at most this many blocks at once: 32 MiB of keys or 64 MiB of edges.
 const MAX_BLOCKS_PER_READ: Threshold = Threshold::new(8192, 1..=4);
 
 /// A smaller read is not worth an allocation for each block to track its memory.
 pub(crate) const MIN_TRACKED_READ_BYTES: Threshold = Threshold::new(256 << 10, 1..=1024);
+
+const PREFETCHED_TRAILER_BYTES: usize = 96;
+/// How many blocks ahead a batch of lookups prefetches.
+const BLOCK_PREFETCH_DISTANCE: usize = 3;
 
 /// Which Bloom filters a lookup consults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +48,21 @@ impl Run {
     pub async fn has_request_table(&self, options: ReadOptions) -> Result<bool, RunError> {
         let directory = self.get_section::<TableDirectory>(SectionId::Requests, options).await?;
         Ok(directory.get_entry_count() > 0)
+    }
+}
+
+impl PartData {
+    /// Returns false only if the table `section_id` has no entry with one of the filter `hashes`. It
+    /// consults only the filters of memory parts, so a caller can skip most of those without a future.
+    #[inline]
+    pub(crate) fn may_contain_hashes(
+        &self,
+        section_id: SectionId,
+        mut hashes: impl Iterator<Item = u64>,
+    ) -> bool {
+        let Self::Memory(part) = self else { return true };
+        let filter = &part.get_table(section_id).filter;
+        hashes.any(|hash| may_contain(filter, hash))
     }
 }
 
@@ -180,6 +199,10 @@ impl<'a> TableReader<'a> {
                 attach_reservation(blocks, reservation)
             }
         };
+        // A cursor starts with the trailer, and then reads the restart offsets before it.
+        for block in blocks.iter().skip(1) {
+            prefetch(&block[block.len().saturating_sub(PREFETCHED_TRAILER_BYTES)..]);
+        }
         let open_block = |(block, &block_index)| {
             let cursor = BlockCursor::new(block)?;
             match cursor.get_entry_count() == self.get_ordinals(block_index).len() {
@@ -202,7 +225,10 @@ impl<'a> TableReader<'a> {
         }
         let locate = |(index, &ordinal)| (self.find_block_by_ordinal(ordinal), index);
         let visits = ordinals.iter().enumerate().map(locate).collect();
-        self.visit_blocks(visits, |index, cursor, first_ordinal| {
+        let prefetch = |index: usize, cursor: &BlockCursor<Bytes>, first_ordinal: u32| {
+            cursor.prefetch_index((ordinals[index] - first_ordinal) as usize)
+        };
+        self.visit_blocks(visits, prefetch, |index, cursor, first_ordinal| {
             cursor.seek_index((ordinals[index] - first_ordinal) as usize)?;
             visit(index, Entry::new(cursor, first_ordinal))
         })
@@ -221,7 +247,7 @@ impl<'a> TableReader<'a> {
         let visits = candidates
             .into_iter()
             .flat_map(|(index, blocks)| blocks.map(move |block_index| (block_index, index)));
-        self.visit_blocks(visits.collect(), |index, cursor, first_ordinal| {
+        self.visit_blocks(visits.collect(), prefetch_restarts, |index, cursor, first_ordinal| {
             let Probe { key, is_prefix, .. } = probes[index];
             cursor.seek_key(key)?;
             while !cursor.is_at_end() && cursor.get_key().starts_with(key) {
@@ -253,7 +279,7 @@ impl<'a> TableReader<'a> {
         }
         let mut previous_visit = None;
         let (mut ranges, mut end_key) = (vec![None; candidates.len()], Vec::new());
-        self.visit_blocks(visits, |index, cursor, first_ordinal| {
+        self.visit_blocks(visits, prefetch_restarts, |index, cursor, first_ordinal| {
             let prefix = probes[candidates[index].0].key;
             // The cursor is on the first key after those of the previous prefix.
             let is_positioned = previous_visit.replace((first_ordinal, prefix)).is_some_and(
@@ -359,27 +385,38 @@ impl<'a> TableReader<'a> {
     }
 
     /// Reads each block in `visits` (block index, item index) once, and calls `visit` with the
-    /// item index, a cursor on the block and the block's first ordinal.
+    /// item index, a cursor on the block and the block's first ordinal. `prefetch` gets the same for
+    /// the first item of a block, a few blocks earlier.
     async fn visit_blocks(
         &self,
         mut visits: Vec<(usize, usize)>,
+        prefetch: impl Fn(usize, &BlockCursor<Bytes>, u32),
         mut visit: impl FnMut(usize, &mut BlockCursor<Bytes>, u32) -> Result<(), DecodeError>,
     ) -> Result<(), RunError> {
         visits.sort_unstable();
         let groups: Vec<_> = visits.chunk_by(|left, right| left.0 == right.0).collect();
         for window in groups.chunks(MAX_BLOCKS_PER_READ.get_limit_for(groups.len())) {
             let block_indexes: Vec<usize> = window.iter().map(|group| group[0].0).collect();
-            for (mut cursor, group) in
-                self.read_blocks(&block_indexes).await?.into_iter().zip(window)
-            {
+            let (mut cursors, mut prefetched_count) = (self.read_blocks(&block_indexes).await?, 1);
+            for (index, group) in window.iter().enumerate() {
+                while prefetched_count < window.len().min(index + 1 + BLOCK_PREFETCH_DISTANCE) {
+                    let (block_index, item_index) = window[prefetched_count][0];
+                    let first_ordinal = self.get_ordinals(block_index).start;
+                    prefetch(item_index, &cursors[prefetched_count], first_ordinal);
+                    prefetched_count += 1;
+                }
                 for &(block_index, item_index) in *group {
-                    visit(item_index, &mut cursor, self.get_ordinals(block_index).start)
+                    visit(item_index, &mut cursors[index], self.get_ordinals(block_index).start)
                         .map_err(|cause| self.report_corruption(cause))?;
                 }
             }
         }
         Ok(())
     }
+}
+
+fn prefetch_restarts(_item_index: usize, cursor: &BlockCursor<Bytes>, _first_ordinal: u32) {
+    cursor.prefetch_restarts();
 }
 
 /// Rows are slices of their blocks, so the reservation of a large read must last as long as those.

@@ -109,7 +109,10 @@ impl Snapshot {
         let (filter_use, cache) = (select_filter_use(nodes.len()), &self.get_store().cache);
         let mut lookups = Vec::new();
         for (part_index, part) in parts.iter().enumerate() {
-            for &direction in directions.iter().filter(|_| part.may_have_live_edges()) {
+            let may_have_lists = |direction: &&Direction| {
+                part.data.may_contain_edge_lists(**direction, batch) && part.may_have_live_edges()
+            };
+            for &direction in directions.iter().filter(may_have_lists) {
                 lookups.push(async move {
                     let lists = part
                         .data
