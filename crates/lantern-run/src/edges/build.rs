@@ -50,11 +50,16 @@ pub(crate) fn encode_tables(edges: &[&Edge]) -> [MemoryTable; 2] {
             append_components(&mut keys, &edge.get_sort_key(direction));
             *key_end = keys.len();
         }
-        let mut entries: Vec<(&[u8], usize)> =
-            key_ends.array_windows().map(|&[start, end]| &keys[start..end]).zip(0..).collect();
-        entries.sort_unstable_by(|left, right| compare_keys(left.0, right.0));
+        let get_key = |index: usize| &keys[key_ends[index]..key_ends[index + 1]];
+        let mut entries =
+            Vec::from_iter((0..edges.len()).map(|index| (load_key_head(get_key(index)), index)));
+        entries.sort_unstable_by_key(|(head, _)| *head);
+        for group in entries.chunk_by_mut(|left, right| left.0 == right.0) {
+            group.sort_unstable_by(|left, right| compare_keys(get_key(left.1), get_key(right.1)));
+        }
         let mut table = TableEncoder::new(direction.get_section_id(), edges.len(), byte_count);
-        for (ordinal, (key, index)) in (0..).zip(entries) {
+        for (ordinal, (_, index)) in (0..).zip(entries) {
+            let key = get_key(index);
             let fields =
                 if edges[index].fields == EMPTY_FIELDS { &[][..] } else { &edges[index].fields };
             if direction == Direction::Outgoing {
@@ -67,6 +72,15 @@ pub(crate) fn encode_tables(edges: &[&Edge]) -> [MemoryTable; 2] {
         }
         table.finish_table()
     })
+}
+
+/// Returns the leading bytes of `key` as an integer, which never orders two keys the wrong way round.
+fn load_key_head(key: &[u8]) -> u128 {
+    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; _];
+        padded[..key.len()].copy_from_slice(key);
+        padded
+    }))
 }
 
 /// Writes the live edges of `inputs` in one direction and records them in `maps` and `summary`.

@@ -2,11 +2,12 @@
 
 use futures::future::try_join;
 use lantern_cache::ReadOptions;
+use lantern_index::edge::get_prefix;
 use roaring::RoaringBitmap;
 
 use super::pattern::matches_any_pattern;
 use super::{Direction, EdgePattern, decode_value};
-use crate::table::Probe;
+use crate::table::{Probe, TableReader};
 use crate::{FilterUse, PartData, RunError};
 
 /// The dead edges of one part.
@@ -65,6 +66,9 @@ impl PartData {
                 pattern.direction == direction && table.may_contain(pattern.node_hash)
             })
             .collect();
+        if table.has_filter_blocks() {
+            patterns = Box::pin(remove_absent_nodes(&table, &patterns)).await?;
+        }
         // One probe for each prefix, so that a hub is not scanned once for each of its deletions.
         patterns.sort_unstable_by_key(|pattern| (pattern.node_hash, *pattern));
         let groups = Vec::from_iter(patterns.chunk_by(|left, right| left.prefix == right.prefix));
@@ -86,4 +90,23 @@ impl PartData {
         numbers.sort_unstable();
         Ok((numbers.into_iter().collect(), incoming_ordinals.into_iter().collect()))
     }
+}
+
+/// Returns `patterns` without those whose node the filter blocks of `table` rule out. Every written edge
+/// deletes its older copy, so a load has several successive patterns for each node, and no run has that node.
+async fn remove_absent_nodes<'a>(
+    table: &TableReader<'_>,
+    patterns: &[&'a EdgePattern],
+) -> Result<Vec<&'a EdgePattern>, RunError> {
+    let get_node = |pattern: &'a EdgePattern| get_prefix(&pattern.prefix, 1);
+    let groups = Vec::from_iter(patterns.chunk_by(|left, right| {
+        left.node_hash == right.node_hash && right.prefix.starts_with(get_node(left))
+    }));
+    let probes = Vec::from_iter(groups.iter().map(|group| Probe {
+        key: get_node(group[0]),
+        is_prefix: true,
+        hash: group[0].node_hash,
+    }));
+    let indexes = table.select_probes(&probes).await?;
+    Ok(indexes.into_iter().flat_map(|index| groups[index]).copied().collect())
 }

@@ -310,6 +310,20 @@ impl<'a> TableReader<'a> {
         Ok(candidates.into_iter().zip(ranges).filter_map(pair_range).collect())
     }
 
+    /// Returns whether the table has filters that [`Self::may_contain`] does not consult.
+    pub fn has_filter_blocks(&self) -> bool {
+        self.get_directory().is_some_and(|directory| !directory.filter_blocks.is_empty())
+    }
+
+    /// Returns the ascending indexes of the `probes` that no filter block rules out.
+    pub async fn select_probes(&self, probes: &[Probe<'_>]) -> Result<Vec<usize>, RunError> {
+        let mut candidates = Vec::from_iter((0..probes.len()).map(|index| (index, 0..0)));
+        if self.has_filter_blocks() {
+            self.apply_filter_blocks(probes, FilterUse::All, &mut candidates).await?;
+        }
+        Ok(candidates.into_iter().map(|(index, _)| index).collect())
+    }
+
     /// Returns (probe index, block range) for each of `probes` that no filter rules out.
     async fn find_candidates(
         &self,
