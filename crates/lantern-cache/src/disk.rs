@@ -16,8 +16,8 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        Arc, OnceLock, Weak,
+        atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -28,7 +28,7 @@ use parking_lot::{Mutex, RwLock};
 use self::{
     files::{
         COMPLETE_EXTENSION, PARTIAL_EXTENSION, configure_reads, erase_suffix, is_in_memory,
-        parse_file_name, read_from_page_cache, recover_prefix,
+        parse_file_name, preallocate_range, read_range, recover_prefix,
     },
     removals::PendingRemovals,
 };
@@ -40,6 +40,9 @@ pub(crate) const PAGE_SIZE: u64 = 16 << 10;
 /// The size of one write call. For larger ones Linux allocates 2 MiB folios of the page cache. A virtual
 /// machine returns free blocks of that size to its host, and using one again triples the CPU time.
 const MAX_WRITE_BYTES: usize = 256 << 10;
+
+/// A smaller write is left to delayed allocation, which never allocates the blocks of a short-lived file.
+const MIN_PREALLOCATED_BYTES: u64 = 1 << 20;
 
 /// File sizes are rounded up to the usual file system block for the disk limit.
 const ALLOCATION_UNIT: u64 = 4096;
@@ -54,6 +57,9 @@ const BUILT_INDEX_RETENTION: Duration = Duration::from_secs(5);
 /// The tier takes this share of the space that the file system has for it. The rest covers the
 /// writes in progress, which are charged before they are allocated.
 const MAX_FILE_SYSTEM_PERCENT: u64 = 97;
+
+/// Only one in this many reads of a file looks up its descriptor, which keeps that from being evicted.
+const DESCRIPTOR_LOOKUP_INTERVAL: u8 = 32;
 
 /// Returns the free space of the file system of a directory, if it is known.
 pub(crate) type FreeBytesReader = fn(&Path) -> Option<u64>;
@@ -71,7 +77,7 @@ pub(crate) struct DiskTier {
     /// `max_limit`, or less if the file system had less space at the latest write.
     limit: AtomicU64,
     read_free_bytes: FreeBytesReader,
-    files: RwLock<foldhash::HashMap<u128, Arc<CachedFile>>>,
+    files: RwLock<foldhash::HashMap<u128, FileEntry>>,
     /// Serializes every insertion and removal. Acquired before `files`. It is held while a file is
     /// created or renamed, which a busy device can stall, so no read and no metric takes it.
     usage: Mutex<Usage>,
@@ -107,6 +113,13 @@ fn compute_file_charge(object: &ObjectHandle, byte_count: u64) -> u64 {
     (byte_count + ALLOCATION_UNIT).min(object.size).next_multiple_of(ALLOCATION_UNIT)
 }
 
+/// A read needs both fields, so the CPU cache misses of their targets overlap.
+struct FileEntry {
+    file: Arc<CachedFile>,
+    /// The result of the last lookup in [`DiskTier::descriptors`], which takes four dependent misses.
+    descriptor: Weak<File>,
+}
+
 struct CachedFile {
     object: ObjectHandle,
     /// Distinguishes successive files of one object, so a late write never lands in a newer one.
@@ -115,6 +128,8 @@ struct CachedFile {
     charge: AtomicU64,
     is_complete: AtomicBool,
     is_referenced: AtomicBool,
+    /// Wraps around, and misses concurrent reads.
+    read_count: AtomicU8,
     /// When this process built the object, if it did.
     build_time: OnceLock<Duration>,
     /// One bit for each page that has been written.
@@ -237,12 +252,12 @@ impl DiskTier {
     }
 
     pub(crate) fn contains(&self, object: &ObjectHandle, range: &Range<u64>) -> bool {
-        self.files.read().get(&object.id).is_some_and(|file| file.contains(range))
+        self.files.read().get(&object.id).is_some_and(|entry| entry.file.contains(range))
     }
 
     /// Returns the file of `object` if it is open.
     pub(crate) fn find_descriptor(&self, object: &ObjectHandle) -> Option<Arc<File>> {
-        let file_number = self.files.read().get(&object.id)?.number;
+        let file_number = self.files.read().get(&object.id)?.file.number;
         self.descriptors.get(&file_number)
     }
 
@@ -254,20 +269,47 @@ impl DiskTier {
         range: Range<u64>,
         may_block: bool,
     ) -> io::Result<Option<Bytes>> {
-        let file = self.files.read().get(&object.id).filter(|file| file.contains(&range)).cloned();
-        let Some(file) = file else { return Ok(None) };
+        let files = self.files.read();
+        let Some(entry) = files.get(&object.id) else { return Ok(None) };
+        let (file, descriptor) = (&entry.file, entry.descriptor.upgrade());
+        if !file.contains(&range) {
+            // Closing a removed file can block, which must not happen under the lock.
+            drop(files);
+            return Ok(None);
+        }
         file.is_referenced.store(true, Ordering::Relaxed);
+        let read_count = file.read_count.load(Ordering::Relaxed);
+        file.read_count.store(read_count.wrapping_add(1), Ordering::Relaxed);
+        let needs_lookup = read_count.is_multiple_of(DESCRIPTOR_LOOKUP_INTERVAL);
+        let file = (needs_lookup || descriptor.is_none()).then(|| file.clone());
+        drop(files);
+        let descriptor = match file {
+            Some(file) => self.refresh_descriptor(&file, descriptor, may_block)?,
+            None => descriptor.expect("a file without a descriptor is looked up"),
+        };
+        let may_block = may_block || self.is_in_memory.load(Ordering::Relaxed);
+        let buffer = read_range(&descriptor, range.clone(), may_block)?;
+        Ok(Some(object.apply_disk_mask(range.start, buffer.into())))
+    }
+
+    /// Looks up the descriptor of `file`, and stores it in the file's entry unless it is `previous`.
+    fn refresh_descriptor(
+        &self,
+        file: &CachedFile,
+        previous: Option<Arc<File>>,
+        may_block: bool,
+    ) -> io::Result<Arc<File>> {
         let descriptor = match may_block {
-            true => self.open_descriptor(&file)?,
+            true => self.open_descriptor(file)?,
             false => self.descriptors.get(&file.number).ok_or(io::ErrorKind::WouldBlock)?,
         };
-        let mut buffer = vec![0; (range.end - range.start) as usize];
-        if may_block || self.is_in_memory.load(Ordering::Relaxed) {
-            descriptor.read_exact_at(&mut buffer, range.start)?;
-        } else {
-            read_from_page_cache(&descriptor, &mut buffer, range.start)?;
+        if !previous.is_some_and(|previous| Arc::ptr_eq(&previous, &descriptor))
+            && let Some(entry) = self.files.write().get_mut(&file.object.id)
+            && entry.file.number == file.number
+        {
+            entry.descriptor = Arc::downgrade(&descriptor);
         }
-        Ok(Some(object.apply_disk_mask(range.start, buffer.into())))
+        Ok(descriptor)
     }
 
     /// Stores `chunks` at `offset`. They must cover whole pages, or end where the object ends.
@@ -287,6 +329,9 @@ impl DiskTier {
         };
         if source == WriteSource::Build {
             file.build_time.get_or_init(|| now);
+        }
+        if size >= MIN_PREALLOCATED_BYTES && !self.is_in_memory.load(Ordering::Relaxed) {
+            preallocate_range(&descriptor, &range);
         }
         let mut position = offset;
         for chunk in chunks {
@@ -336,7 +381,7 @@ impl DiskTier {
     /// Includes the objects whose files could not be removed yet.
     pub(crate) fn list_keys(&self) -> Vec<Arc<str>> {
         let mut keys = self.pending_removals.list_keys();
-        keys.extend(self.files.read().values().map(|file| file.object.key.clone()));
+        keys.extend(self.files.read().values().map(|entry| entry.file.object.key.clone()));
         keys
     }
 
@@ -357,7 +402,7 @@ impl DiskTier {
         now: Duration,
     ) -> io::Result<Option<(Arc<CachedFile>, Arc<File>)>> {
         let cached_bytes =
-            self.files.read().get(&object.id).map(|file| file.count_cached_bytes(range));
+            self.files.read().get(&object.id).map(|entry| entry.file.count_cached_bytes(range));
         let charge = match cached_bytes {
             Some(bytes) => (range.end - range.start - bytes).next_multiple_of(ALLOCATION_UNIT),
             None => compute_file_charge(object, range.end - range.start),
@@ -472,6 +517,7 @@ impl DiskTier {
             charge: AtomicU64::new(charge),
             is_complete: AtomicBool::new(false),
             is_referenced: AtomicBool::new(false),
+            read_count: AtomicU8::new(0),
             build_time: OnceLock::new(),
             pages: (0..word_count).map(|_| AtomicU64::new(0)).collect(),
         });
@@ -484,7 +530,8 @@ impl DiskTier {
         eviction_queue.push_back((object.key.clone(), number));
         files_by_key.insert(object.key.clone(), file.clone());
         self.size.fetch_add(charge, Ordering::Relaxed);
-        self.files.write().insert(object.id, file.clone());
+        let entry = FileEntry { file: file.clone(), descriptor: Weak::new() };
+        self.files.write().insert(object.id, entry);
         file
     }
 

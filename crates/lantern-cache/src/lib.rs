@@ -25,4 +25,5 @@ pub use block::{
 pub use cache::{Cache, CacheMetrics, CacheOptions, ReadOptions};
 pub use homes::CacheHomes;
 pub use object::{CacheError, ObjectHandle, StoredObject};
+pub use read::BlockSlot;
 pub use resident::{ResidentGuard, ResidentTable, Retention};

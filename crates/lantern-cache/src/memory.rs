@@ -65,7 +65,10 @@ impl MemoryTier {
     pub(crate) fn record_read(&self, object: &ObjectHandle, range: BlockRange) -> bool {
         let hash = BlockId::new(object.id, range).compute_hash();
         let slot = &self.recent_reads[(hash >> 32) as usize % self.recent_reads.len()];
-        slot.swap(hash as u32, Ordering::Relaxed) == hash as u32
+        // Unlike a swap, this lets the CPU continue during the miss. A race loses only a hint.
+        let previous_hash = slot.load(Ordering::Relaxed);
+        slot.store(hash as u32, Ordering::Relaxed);
+        previous_hash == hash as u32
     }
 
     /// Divides what the resident tables leave of the limit among the shards. A margin of up to two

@@ -3,6 +3,7 @@
 use std::{io, ops::Range, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use lantern_bucket::Priority;
 use lantern_scheduler::Counter;
 use lantern_threshold::Threshold;
@@ -21,7 +22,7 @@ const MAX_SPAN_SIZE: Threshold = Threshold::new(1 << 20, 64..=1024);
 /// Nearby blocks that are read from the disk together.
 struct Span {
     bytes: Range<u64>,
-    /// A range of [`BlockRead::absent_indexes`].
+    /// A range of [`BlockRead::slots`].
     blocks: Range<usize>,
 }
 
@@ -32,15 +33,30 @@ enum BlockSource {
     Other,
 }
 
-/// The progress of one call of [`Cache::read_blocks`].
-struct BlockRead<'a> {
+/// One block of a batched read, and its verified payload once that has been found or loaded.
+pub struct BlockSlot<'a> {
+    pub object: &'a ObjectHandle,
+    pub range: BlockRange,
+    pub payload: Option<Bytes>,
+    /// Its index in the batch, while [`Cache::load_blocks`] has reordered that.
+    batch_index: usize,
+}
+
+impl<'a> BlockSlot<'a> {
+    pub fn new(object: &'a ObjectHandle, range: BlockRange) -> Self {
+        Self { object, range, payload: None, batch_index: 0 }
+    }
+}
+
+/// The progress of one call of [`Cache::load_blocks`] in one object.
+struct BlockRead<'a, 'b> {
     cache: &'a Cache,
     object: &'a ObjectHandle,
-    ranges: &'a [BlockRange],
     options: ReadOptions,
-    payloads: Vec<Bytes>,
-    /// The indexes of the blocks that are not in memory, sorted by offset.
-    absent_indexes: Vec<usize>,
+    /// The blocks that are not in memory, sorted by offset.
+    slots: &'a mut [BlockSlot<'b>],
+    /// The spans that have to wait for the device.
+    blocked_spans: Vec<Span>,
     /// The indexes of the blocks that must come from a home or the bucket.
     missing_indexes: Vec<usize>,
 }
@@ -53,44 +69,64 @@ impl Cache {
         ranges: &[BlockRange],
         options: ReadOptions,
     ) -> Result<Vec<Bytes>, CacheError> {
-        Counter::Blocks.add_count(ranges.len());
-        let mut payloads = Vec::with_capacity(ranges.len());
-        let mut absent_indexes = Vec::new();
-        for (index, &range) in ranges.iter().enumerate() {
-            let payload = self.0.memory.get_block(object, range);
-            if payload.is_none() {
-                let is_too_short = (range.length as usize) < BLOCK_TRAILER_SIZE;
-                if is_too_short || range.to_byte_range().end > object.size {
-                    return Err(object.report_corruption(range));
-                }
-                absent_indexes.push(index);
+        let mut slots = Vec::from_iter(ranges.iter().map(|&range| BlockSlot::new(object, range)));
+        self.find_resident_blocks(&mut slots);
+        self.load_blocks(&mut slots, options).await?;
+        Ok(slots.into_iter().filter_map(|slot| slot.payload).collect())
+    }
+
+    /// Fills those of `slots` whose blocks are in memory.
+    pub fn find_resident_blocks(&self, slots: &mut [BlockSlot]) {
+        let mut hit_count = 0;
+        for slot in slots {
+            slot.payload = self.0.memory.get_block(slot.object, slot.range);
+            hit_count += usize::from(slot.payload.is_some());
+        }
+        if hit_count > 0 {
+            self.0.memory.hit_count.fetch_add(hit_count as u64, Relaxed);
+            Counter::Blocks.add_count(hit_count);
+        }
+    }
+
+    /// Fills all empty `slots` from the disk, a home or the bucket, after at most one round trip.
+    pub async fn load_blocks(
+        &self,
+        slots: &mut [BlockSlot<'_>],
+        options: ReadOptions,
+    ) -> Result<(), CacheError> {
+        let mut empty_count = 0;
+        for (index, slot) in slots.iter_mut().enumerate() {
+            let BlockSlot { object, range, .. } = *slot;
+            if (range.length as usize) < BLOCK_TRAILER_SIZE
+                || range.to_byte_range().end > object.size
+            {
+                return Err(object.report_corruption(range));
             }
-            payloads.push(payload.unwrap_or_default());
+            slot.batch_index = index;
+            empty_count += usize::from(slot.payload.is_none());
         }
-        self.0.memory.hit_count.fetch_add((ranges.len() - absent_indexes.len()) as u64, Relaxed);
-        if absent_indexes.is_empty() {
-            return Ok(payloads);
+        Counter::Blocks.add_count(empty_count);
+        slots.sort_unstable_by_key(|slot| (slot.payload.is_some(), slot.object.id, slot.range));
+        let mut unfinished_reads = Vec::new();
+        for slots in slots[..empty_count].chunk_by_mut(|a, b| a.object.id == b.object.id) {
+            let (object, (blocked_spans, missing_indexes)) = (slots[0].object, Default::default());
+            let mut read =
+                BlockRead { cache: self, object, options, slots, blocked_spans, missing_indexes };
+            read.read_without_blocking();
+            if !read.blocked_spans.is_empty() || !read.missing_indexes.is_empty() {
+                unfinished_reads.push(read);
+            }
         }
-        absent_indexes.sort_by_key(|&index| ranges[index]);
-        let missing_indexes = Vec::new();
-        let mut read = BlockRead {
-            cache: self,
-            object,
-            ranges,
-            options,
-            payloads,
-            absent_indexes,
-            missing_indexes,
-        };
-        let blocked_spans = read.read_without_blocking();
         // Boxing the slow paths keeps the future of a hit small.
-        if !blocked_spans.is_empty() {
-            Box::pin(read.read_from_device(blocked_spans)).await;
+        if !unfinished_reads.is_empty() {
+            let mut futures = Vec::with_capacity(unfinished_reads.len());
+            for read in unfinished_reads {
+                futures.push(read.finish_read());
+            }
+            Box::pin(try_join_all(futures)).await?;
         }
-        if !read.missing_indexes.is_empty() {
-            Box::pin(read.fetch_missing_blocks()).await?;
-        }
-        Ok(read.payloads)
+        slots.sort_unstable_by_key(|slot| slot.batch_index);
+        Ok(())
     }
 
     /// Returns the verified payloads of the sorted `ranges` from the bucket.
@@ -146,30 +182,41 @@ impl Cache {
     }
 }
 
-impl BlockRead<'_> {
-    /// Reads what the page cache holds, and returns the spans that have to wait for the device.
-    fn read_without_blocking(&mut self) -> Vec<Span> {
-        let mut blocked_spans = Vec::new();
+impl BlockRead<'_, '_> {
+    /// Reads what the page cache holds, and records the spans that have to wait for the device.
+    fn read_without_blocking(&mut self) {
         let mut start = 0;
-        while start < self.absent_indexes.len() {
+        while start < self.slots.len() {
             let span = self.find_span(start);
             start = span.blocks.end;
             match self.cache.read_local_range(self.object, span.bytes.clone(), false) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => blocked_spans.push(span),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.blocked_spans.push(span)
+                }
                 result => self.accept_span(&span, result, BlockSource::PageCache),
             }
         }
-        blocked_spans
     }
 
-    /// Returns the longest span that starts at `absent_indexes[start]`. A span is either on disk
+    /// Reads the blocks that [`Self::read_without_blocking`] has left.
+    async fn finish_read(mut self) -> Result<(), CacheError> {
+        let blocked_spans = std::mem::take(&mut self.blocked_spans);
+        if !blocked_spans.is_empty() {
+            Box::pin(self.read_from_device(blocked_spans)).await;
+        }
+        if !self.missing_indexes.is_empty() {
+            Box::pin(self.fetch_missing_blocks()).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the longest span that starts at `slots[start]`. A span is either on disk
     /// as a whole or a single block, so a missing block never hides its cached neighbours.
     fn find_span(&self, start: usize) -> Span {
-        let get_bytes = |&index: &usize| self.ranges[index].to_byte_range();
-        let mut span =
-            Span { bytes: get_bytes(&self.absent_indexes[start]), blocks: start..start + 1 };
+        let get_bytes = |slot: &BlockSlot| slot.range.to_byte_range();
+        let mut span = Span { bytes: get_bytes(&self.slots[start]), blocks: start..start + 1 };
         let Some(disk) = &self.cache.0.disk else { return span };
-        for next in self.absent_indexes[start + 1..].iter().map(get_bytes) {
+        for next in self.slots[start + 1..].iter().map(get_bytes) {
             let bytes = span.bytes.start..span.bytes.end.max(next.end);
             if MAX_SPAN_GAP.is_exceeded_by(next.start.saturating_sub(span.bytes.end) as usize)
                 || MAX_SPAN_SIZE.is_exceeded_by((bytes.end - bytes.start) as usize)
@@ -200,8 +247,7 @@ impl BlockRead<'_> {
             }
             Err(error) => {
                 self.cache.report_disk_error(self.object, &error);
-                self.missing_indexes
-                    .extend(blocks.into_iter().flat_map(|range| &self.absent_indexes[range]));
+                self.missing_indexes.extend(blocks.into_iter().flatten());
             }
         }
     }
@@ -220,7 +266,7 @@ impl BlockRead<'_> {
             Ok(None) => {}
             Err(error) => self.cache.discard_local_copy(self.object, &error),
         }
-        self.missing_indexes.extend(&self.absent_indexes[span.blocks.clone()]);
+        self.missing_indexes.extend(span.blocks.clone());
     }
 
     fn deliver_span(
@@ -229,16 +275,16 @@ impl BlockRead<'_> {
         mut bytes: Bytes,
         source: BlockSource,
     ) -> io::Result<()> {
-        for position in span.blocks.clone() {
-            let index = self.absent_indexes[position];
-            let start = (self.ranges[index].offset - span.bytes.start) as usize;
+        for index in span.blocks.clone() {
+            let range = self.slots[index].range;
+            let start = (range.offset - span.bytes.start) as usize;
             let block = match span.blocks.len() {
                 1 => std::mem::take(&mut bytes),
-                _ => bytes.slice(start..start + self.ranges[index].length as usize),
+                _ => bytes.slice(start..start + range.length as usize),
             };
             let payload = self
                 .object
-                .verify_block(self.ranges[index].offset, block)
+                .verify_block(range.offset, block)
                 .ok_or_else(|| io::Error::other("checksum mismatch"))?;
             self.deliver_block(index, payload, source);
         }
@@ -247,8 +293,8 @@ impl BlockRead<'_> {
 
     async fn fetch_missing_blocks(&mut self) -> Result<(), CacheError> {
         let mut indexes = std::mem::take(&mut self.missing_indexes);
-        indexes.sort_by_key(|&index| self.ranges[index]);
-        let ranges: Vec<_> = indexes.iter().map(|&index| self.ranges[index]).collect();
+        indexes.sort_unstable();
+        let ranges: Vec<_> = indexes.iter().map(|&index| self.slots[index].range).collect();
         let payloads = self.cache.fetch_blocks(self.object, &ranges, self.options.priority).await?;
         for (index, payload) in indexes.into_iter().zip(&payloads) {
             // A clone is never unique, so the memory tier gets a copy and not the whole reply.
@@ -258,7 +304,7 @@ impl BlockRead<'_> {
     }
 
     fn deliver_block(&mut self, index: usize, mut payload: Bytes, source: BlockSource) {
-        let (object, range) = (self.object, self.ranges[index]);
+        let (object, range) = (self.object, self.slots[index].range);
         let needs_second_read = source == BlockSource::PageCache
             && object.payload_offset.is_some_and(|offset| range.offset >= offset);
         if self.options.retain_in_memory
@@ -270,6 +316,6 @@ impl BlockRead<'_> {
             }
             self.cache.0.memory.insert_block(object, range, payload.clone());
         }
-        self.payloads[index] = payload;
+        self.slots[index].payload = Some(payload);
     }
 }

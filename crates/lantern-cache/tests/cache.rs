@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lantern_bucket::{FaultProfile, MemoryBucket, Priority};
 use lantern_cache::{
-    BlockRange, Cache, CacheError, CacheOptions, ObjectHandle, ReadOptions, append_block,
+    BlockRange, BlockSlot, Cache, CacheError, CacheOptions, ObjectHandle, ReadOptions, append_block,
 };
 use lantern_runtime::Runtime;
 use tempfile::TempDir;
@@ -396,6 +396,29 @@ async fn payload_from_the_page_cache_enters_memory_on_its_second_read() {
     assert_eq!([1, 2].map(is_resident), [true, false]);
     object.assert_blocks(&cache, &[2, 3], RETAINED).await;
     assert_eq!([2, 3].map(is_resident), [true, false]);
+}
+
+#[lantern_virtual_time::test]
+async fn batch_keeps_its_order_across_objects_and_tiers() {
+    let fixture = Fixture::new();
+    let cache = fixture.open_cache(1 << 30);
+    let objects = ["memory", "disk", "bucket"].map(|key| fixture.store_object(key, 100));
+    objects[0].assert_blocks(&cache, &Vec::from_iter((0..100).step_by(2)), RETAINED).await;
+    cache.prefetch_object(&objects[1].handle, Priority::Query).await.unwrap();
+    let select_block = |_| {
+        let object = &objects[fixture.runtime.random_u64() as usize % objects.len()];
+        (object, object.ranges[fixture.runtime.random_u64() as usize % 100])
+    };
+    let blocks = Vec::from_iter((0..200).map(select_block));
+    let mut slots =
+        Vec::from_iter(blocks.iter().map(|(object, range)| BlockSlot::new(&object.handle, *range)));
+    cache.find_resident_blocks(&mut slots);
+    assert!((1..100).contains(&slots.iter().filter(|slot| slot.payload.is_some()).count()));
+    cache.load_blocks(&mut slots, TRANSIENT).await.unwrap();
+    for ((object, range), slot) in blocks.into_iter().zip(slots) {
+        let expected = &object.content[range.offset as usize..][..PAYLOAD_SIZE];
+        assert!(slot.payload.as_deref() == Some(expected), "{range:?}");
+    }
 }
 
 /// Not even root can remove a directory as a file, so it stands for a file on a read-only disk.

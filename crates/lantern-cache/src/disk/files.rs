@@ -1,6 +1,6 @@
 //! The names and the layout of cache files, and the system calls that read them.
 
-use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, path::Path, sync::Arc};
 
 use super::PAGE_SIZE;
 use crate::ObjectHandle;
@@ -53,6 +53,17 @@ pub(super) fn configure_reads(file: File) -> Arc<File> {
     Arc::new(file)
 }
 
+/// Allocates the blocks of `range` with one call. Otherwise ext4 reserves each block on its own, which is
+/// 30% of the CPU time of a write. A failure is left to that write.
+#[cfg(target_os = "linux")]
+pub(super) fn preallocate_range(file: &File, range: &Range<u64>) {
+    let flags = rustix::fs::FallocateFlags::KEEP_SIZE;
+    let _ = rustix::fs::fallocate(file, flags, range.start, range.end - range.start);
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn preallocate_range(_: &File, _: &Range<u64>) {}
+
 /// Returns whether `directory` is on tmpfs, whose reads never wait for a device.
 #[cfg(target_os = "linux")]
 pub(super) fn is_in_memory(directory: &Path) -> bool {
@@ -64,19 +75,68 @@ pub(super) fn is_in_memory(_: &Path) -> bool {
     false
 }
 
-/// Fails with `WouldBlock` unless the kernel can return all bytes without waiting.
+/// Returns `range` of `file`. Unless `may_block` is set, it fails with `WouldBlock` unless the kernel can return
+/// all bytes without waiting.
+pub(super) fn read_range(file: &File, range: Range<u64>, may_block: bool) -> io::Result<Vec<u8>> {
+    let length = (range.end - range.start) as usize;
+    let mut buffer = Vec::with_capacity(length);
+    if !may_block {
+        read_from_page_cache(file, &mut buffer, length, range.start)?;
+    }
+    while buffer.len() < length {
+        let offset = range.start + buffer.len() as u64;
+        let read = || rustix::io::pread(file, rustix::buffer::spare_capacity(&mut buffer), offset);
+        if rustix::io::retry_on_intr(read)? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    buffer.truncate(length);
+    Ok(buffer)
+}
+
+/// Reads `length` bytes into the capacity of the empty `buffer`. The safe `preadv2` takes only initialized
+/// memory, and zeroing that took a tenth of the CPU time of a read.
 #[cfg(target_os = "linux")]
-pub(super) fn read_from_page_cache(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-    use rustix::io::{Errno, ReadWriteFlags, preadv2};
-    match preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
-        Ok(length) if length == buffer.len() => Ok(()),
+fn read_from_page_cache(
+    file: &File,
+    buffer: &mut Vec<u8>,
+    length: usize,
+    offset: u64,
+) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+    assert!(buffer.is_empty(), "buffer has {} bytes", buffer.len());
+    let target = &mut buffer.spare_capacity_mut()[..length];
+    let vector = libc::iovec { iov_base: target.as_mut_ptr().cast(), iov_len: length };
+    // The kernel takes the offset as two words, and ignores the second if the first has 64 bits.
+    let [descriptor, count, low_offset, high_offset, flags]: [libc::c_long; 5] =
+        [file.as_raw_fd() as _, 1, offset as _, (offset >> 32) as _, libc::RWF_NOWAIT as _];
+    // SAFETY: `vector` describes `length` writable bytes, and `file` keeps the descriptor open.
+    let result = unsafe {
+        libc::syscall(
+            libc::SYS_preadv2,
+            descriptor,
+            &raw const vector,
+            count,
+            low_offset,
+            high_offset,
+            flags,
+        )
+    };
+    match usize::try_from(result).map_err(|_| io::Error::last_os_error()) {
+        Ok(read_length) if read_length == length => {
+            // SAFETY: the kernel has initialized the first `length` bytes.
+            unsafe { buffer.set_len(length) };
+            Ok(())
+        }
         // Overlayfs and FUSE do not implement the flag, and any of their reads can wait for the device.
-        Ok(_) | Err(Errno::OPNOTSUPP | Errno::NOSYS) => Err(io::ErrorKind::WouldBlock.into()),
-        Err(errno) => Err(errno.into()),
+        Err(error) if !matches!(error.raw_os_error(), Some(libc::EOPNOTSUPP | libc::ENOSYS)) => {
+            Err(error)
+        }
+        _ => Err(io::ErrorKind::WouldBlock.into()),
     }
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(super) fn read_from_page_cache(_: &File, _: &mut [u8], _: u64) -> io::Result<()> {
+fn read_from_page_cache(_: &File, _: &mut Vec<u8>, _: usize, _: u64) -> io::Result<()> {
     Err(io::ErrorKind::WouldBlock.into())
 }

@@ -197,6 +197,27 @@ fn small_and_partial_files_take_no_more_blocks_than_the_limit() {
     }
 }
 
+#[test]
+fn reads_return_the_written_bytes_while_descriptors_are_evicted() {
+    let fixture = Fixture::new();
+    let content =
+        Bytes::from_iter((0..2 * MIN_PREALLOCATED_BYTES).map(|index| (index % 251) as u8));
+    let object = ObjectHandle::new("large", content.len() as u64);
+    fixture.run_with_timeout(fixture.cache.insert_object(&object, content.clone()));
+    let disk = fixture.get_disk();
+    for index in 0..3 * usize::from(DESCRIPTOR_LOOKUP_INTERVAL) {
+        let range = index * 10_007..index * 11_003 + 1;
+        let read = |may_block| disk.read(&object, range.start as u64..range.end as u64, may_block);
+        if index % 40 == 39 {
+            disk.descriptors.remove(&0).unwrap();
+        }
+        let bytes = read(false).or_else(|_would_block| read(true)).unwrap();
+        assert!(bytes == Some(content.slice(range)), "read {index}");
+    }
+    disk.open_descriptor(&disk.files.read()[&object.id].file).unwrap().set_len(10).unwrap();
+    assert!(disk.read(&object, 0..11, false).is_err() && disk.read(&object, 0..11, true).is_err());
+}
+
 /// Like overlayfs and FUSE, procfs does not implement `RWF_NOWAIT`.
 #[cfg(target_os = "linux")]
 #[test]

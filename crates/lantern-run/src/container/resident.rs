@@ -30,8 +30,7 @@ impl Run {
             return Ok(payloads);
         }
         let addresses = Vec::from_iter(missing_indexes.iter().map(|&index| blocks[index].1));
-        let transient_options = ReadOptions { retain_in_memory: false, ..options };
-        let loaded = Box::pin(self.read_blocks(&addresses, transient_options)).await?;
+        let loaded = Box::pin(self.load_blocks(&addresses, options)).await?;
         for (index, payload) in missing_indexes.into_iter().zip(loaded) {
             payloads[index] = match options.retain_in_memory {
                 true => self.insert_resident_block(table, blocks[index].0, payload),

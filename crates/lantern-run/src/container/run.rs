@@ -5,11 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use lantern_bucket::Priority;
-use lantern_cache::{BlockRange, Cache, ObjectHandle, ReadOptions};
+use lantern_cache::{BlockRange, BlockSlot, Cache, ObjectHandle, ReadOptions};
 use lantern_index::codec::DecodeError;
-use lantern_index::prefetch::prefetch_address;
+use lantern_index::prefetch::{prefetch, prefetch_address};
 use lantern_runtime::Runtime;
 use lantern_scheduler::{MemoryAccount, Reservation};
 use parking_lot::RwLock;
@@ -55,6 +54,8 @@ struct RunState {
     cache: Cache,
     /// In the order of their addresses.
     extents: Vec<Extent>,
+    /// The first address of each of `extents`. A search of these touches a quarter of the cache lines.
+    extent_starts: Vec<u64>,
     header: RwLock<Option<Arc<RunHeader>>>,
 }
 
@@ -108,7 +109,15 @@ impl Run {
         }
         extents.sort_unstable_by_key(|extent| extent.addresses.start);
         let cache = store.cache.clone();
-        let state = RunState { reference, objects, cache, extents, header: RwLock::default() };
+        let extent_starts = extents.iter().map(|extent| extent.addresses.start).collect();
+        let state = RunState {
+            reference,
+            objects,
+            cache,
+            extents,
+            extent_starts,
+            header: RwLock::default(),
+        };
         Self(Arc::new(state), Arc::default())
     }
 
@@ -262,42 +271,59 @@ impl Run {
         addresses: &[BlockAddress],
         options: ReadOptions,
     ) -> Result<(Vec<Bytes>, Reservation), RunError> {
-        self.prefetch_slots(addresses);
-        let mut reservation = Reservation::default();
-        let mut payloads = Vec::with_capacity(addresses.len());
-        let mut misses = Vec::new();
-        for (payload_index, &address) in addresses.iter().enumerate() {
-            let (object_index, range) = self.locate_block(address)?;
-            let payload = match &self.0.objects {
-                Objects::Memory(objects) => Some(slice_payload(&objects[object_index], range)),
-                Objects::Bucket { cache, handles } => {
-                    cache.get_resident_block(&handles[object_index], range)
-                }
-            };
-            if payload.is_none() {
-                misses.push(Miss { object_index, range, payload_index });
-            }
-            payloads.push(payload.unwrap_or_default());
-        }
-        if let Objects::Bucket { cache, handles } = &self.0.objects
-            && !misses.is_empty()
-        {
-            let miss_bytes = misses.iter().map(|miss| miss.range.length as usize).sum();
-            reservation = (MemoryAccount::get_current().reserve_bytes(miss_bytes))
-                .map_err(|error| RunError::MemoryRefused(error.into()))?;
-            Box::pin(read_misses(cache, handles, misses, &mut payloads, options)).await?;
-        }
-        Ok((payloads, reservation))
+        self.read_batch(addresses, options, true).await
     }
 
-    /// Lets the CPU cache misses of the lookups of `addresses` overlap with that of the first.
-    fn prefetch_slots(&self, addresses: &[BlockAddress]) {
-        let Objects::Bucket { cache, handles } = &self.0.objects else { return };
-        for (index, range) in
-            addresses.iter().skip(1).flat_map(|&address| self.locate_block(address))
-        {
-            prefetch_address(cache.get_slot_address(&handles[index], range));
+    /// Like [`Self::read_blocks`], for blocks that only a [`lantern_cache::ResidentTable`] keeps in memory.
+    /// It neither looks them up in the block cache nor inserts them.
+    pub(crate) async fn load_blocks(
+        &self,
+        addresses: &[BlockAddress],
+        options: ReadOptions,
+    ) -> Result<Vec<Bytes>, RunError> {
+        Ok(self.read_batch(addresses, read_once(options), false).await?.0)
+    }
+
+    async fn read_batch(
+        &self,
+        addresses: &[BlockAddress],
+        options: ReadOptions,
+        uses_block_cache: bool,
+    ) -> Result<(Vec<Bytes>, Reservation), RunError> {
+        let mut reservation = Reservation::default();
+        let mut payloads = Vec::with_capacity(addresses.len());
+        let (cache, handles) = match &self.0.objects {
+            Objects::Bucket { cache, handles } => (cache, handles),
+            Objects::Memory(objects) => {
+                for &address in addresses {
+                    let (object_index, range) = self.locate_block(address)?;
+                    payloads.push(slice_payload(&objects[object_index], range));
+                }
+                return Ok((payloads, reservation));
+            }
+        };
+        // Each step is done for all blocks before the next, so that its CPU cache misses overlap.
+        let mut slots = Vec::with_capacity(addresses.len());
+        for &address in addresses {
+            let (object_index, range) = self.locate_block(address)?;
+            prefetch(&handles[object_index]);
+            slots.push(BlockSlot::new(&handles[object_index], range));
         }
+        if uses_block_cache {
+            for slot in slots.iter().skip(1) {
+                prefetch_address(cache.get_slot_address(slot.object, slot.range));
+            }
+            cache.find_resident_blocks(&mut slots);
+        }
+        let misses = slots.iter().filter(|slot| slot.payload.is_none());
+        let miss_bytes: usize = misses.map(|slot| slot.range.length as usize).sum();
+        if miss_bytes > 0 {
+            reservation = (MemoryAccount::get_current().reserve_bytes(miss_bytes))
+                .map_err(|error| RunError::MemoryRefused(error.into()))?;
+            cache.load_blocks(&mut slots, options).await?;
+        }
+        payloads.extend(slots.into_iter().filter_map(|slot| slot.payload));
+        Ok((payloads, reservation))
     }
 
     /// Downloads every object of the run into the cache.
@@ -313,7 +339,7 @@ impl Run {
     /// Returns the index of the object that holds a block, and the block's range in it.
     fn locate_block(&self, address: BlockAddress) -> Result<(usize, BlockRange), RunError> {
         let extents = &self.0.extents;
-        let index = extents.partition_point(|extent| extent.addresses.start <= address.offset);
+        let index = self.0.extent_starts.partition_point(|&start| start <= address.offset);
         let is_valid = |extent: &&Extent| {
             address.get_end() <= extent.addresses.end && address.length >= BLOCK_OVERHEAD_BYTES
         };
@@ -323,34 +349,6 @@ impl Run {
         let offset = address.offset - extent.addresses.start + extent.object_offset;
         Ok((extent.object_index, BlockRange { offset, length: address.length }))
     }
-}
-
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Miss {
-    object_index: usize,
-    range: BlockRange,
-    payload_index: usize,
-}
-
-/// Reads the blocks that are not in memory, from all objects at once.
-async fn read_misses(
-    cache: &Cache,
-    handles: &[ObjectHandle],
-    mut misses: Vec<Miss>,
-    payloads: &mut [Bytes],
-    options: ReadOptions,
-) -> Result<(), RunError> {
-    misses.sort_unstable();
-    let mut reads = Vec::new();
-    for group in misses.chunk_by(|left, right| left.object_index == right.object_index) {
-        let ranges: Vec<BlockRange> = group.iter().map(|miss| miss.range).collect();
-        let handle = &handles[group[0].object_index];
-        reads.push(async move { cache.read_blocks(handle, &ranges, options).await });
-    }
-    for (payload, miss) in try_join_all(reads).await?.into_iter().flatten().zip(&misses) {
-        payloads[miss.payload_index] = payload;
-    }
-    Ok(())
 }
 
 /// A header is kept in decoded form, so a copy in the memory cache would be wasted.

@@ -324,7 +324,7 @@ impl VectorIndex {
     ) -> Result<Vec<Bytes>, RunError> {
         let block_count = addresses.len();
         addresses.extend(pages.iter().map(|&(_, address)| address));
-        let mut blocks = run.read_blocks(&addresses, READ_OPTIONS).await?;
+        let mut blocks = run.load_blocks(&addresses, READ_OPTIONS).await?;
         for (&(index, _), page) in pages.iter().zip(blocks.drain(block_count..)) {
             loaded_pages
                 .pages
