@@ -240,8 +240,7 @@ impl<'a> Execution<'a> {
     /// to wait, so a wait does not show that the rows are cold, and nothing is read.
     pub async fn prefetch_rows(&self, locations: &[RowLocation], vector_fields: &[VectorField]) {
         if self.shards.is_empty() && !MAX_PREFETCHED_ROW_COUNT.is_exceeded_by(locations.len()) {
-            let columns = FetchedColumns::Rows(vector_fields);
-            let _ = self.fetch(locations, columns, |reply| reply.rows).await;
+            self.get_phase_searcher().prefetch_rows(locations, vector_fields).await;
         }
     }
 

@@ -58,7 +58,7 @@ pub use part_data::{LogicalSize, PartData, PartSummary};
 pub use patch::{BulkPatch, RowPatch};
 pub use requests::{RequestKey, RequestRecord};
 pub use row::{Row, RowVectors, limit_fields_depth, split_fields};
-pub use rows::estimate_extra_batch_bytes;
+pub use rows::{LazyRow, estimate_extra_batch_bytes};
 pub use schema::{DeclaredField, FieldId, TenantSchema, TenantSchemaV1, TextField, VectorField};
 pub use sizes::SizePrecision;
 pub use table::FilterUse;

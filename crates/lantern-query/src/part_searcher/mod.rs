@@ -35,7 +35,7 @@ use fixedbitset::FixedBitSet;
 use futures::future::{OptionFuture, join, try_join_all};
 use lantern_api::{ApiError, TextQuery};
 use lantern_index::bitmap::count_members;
-use lantern_run::CompactString;
+use lantern_run::{CompactString, VectorField};
 use lantern_scheduler::StageTimer;
 use lantern_snapshot::{Part, RowLocation, Snapshot};
 use lantern_threshold::Threshold;
@@ -171,9 +171,8 @@ impl<'a> PartSearcher<'a> {
             reply.vector_keys = if request.caches_fields
                 && RecentRows::can_keep_rows(locations.len(), self.estimate_row_bytes())
             {
-                let fields = std::slice::from_ref(search.field);
-                search.compute_row_keys(
-                    &self.recent_rows.read_rows(self.snapshot, locations, fields).await?,
+                search.compute_vector_keys(
+                    &self.recent_rows.read_vectors(self.snapshot, locations, search.field).await?,
                 )?
             } else {
                 search.compute_keys(locations, request.caches_fields).await?
@@ -197,6 +196,11 @@ impl<'a> PartSearcher<'a> {
             }
         }
         Ok(reply)
+    }
+
+    /// Reads `locations` for a later [`Self::fetch`], to which errors are left.
+    pub async fn prefetch_rows(&self, locations: &[RowLocation], vector_fields: &[VectorField]) {
+        let _ = self.recent_rows.load_rows(self.snapshot, locations, vector_fields).await;
     }
 
     /// Downloads the postings and the lists of the nearest `limit` rows, which most filters leave

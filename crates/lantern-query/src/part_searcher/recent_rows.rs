@@ -1,11 +1,15 @@
 //! The first rows that a request has read, which it is likely to read again.
 //!
 //! A search reads a row for its exact distance or ahead of time, and later for the result. Keeping the row
-//! saves the second lookup, disk read and decompression, and the block cache need not hold its blocks.
+//! saves the second lookup and disk read, and the block cache need not hold its blocks. A row is decompressed
+//! only for the result.
 
 use std::sync::{Arc, Mutex};
 
-use lantern_run::{Row, RunError, VectorField};
+use bytes::Bytes;
+use futures::future::try_join_all;
+use lantern_run::{LazyRow, QUERY_READ_OPTIONS, Row, RunError, VectorField};
+use lantern_scheduler::yield_after_steps;
 use lantern_snapshot::{RowLocation, Snapshot};
 use lantern_threshold::Threshold;
 
@@ -19,7 +23,7 @@ pub(super) struct RecentRows(Mutex<KeptRows>);
 
 #[derive(Default)]
 struct KeptRows {
-    rows: Vec<(RowLocation, Arc<Row>)>,
+    rows: Vec<(RowLocation, LazyRow)>,
     byte_count: usize,
 }
 
@@ -36,35 +40,83 @@ impl RecentRows {
         locations: &[RowLocation],
         vector_fields: &[VectorField],
     ) -> Result<Vec<Arc<Row>>, RunError> {
-        let found_rows = {
+        let parts = snapshot.load_parts().await?;
+        let lazy_rows = self.load_rows(snapshot, locations, vector_fields).await?;
+        let mut rows = Vec::with_capacity(locations.len());
+        for (location, row) in locations.iter().zip(lazy_rows) {
+            rows.push(parts[location.part_index].get_data().decode_lazy_row(row, vector_fields)?);
+            yield_after_steps().await;
+        }
+        Ok(rows)
+    }
+
+    /// Returns the vector of `field` of the row at each of `locations`, and keeps the whole rows.
+    pub async fn read_vectors(
+        &self,
+        snapshot: &Snapshot,
+        locations: &[RowLocation],
+        field: &VectorField,
+    ) -> Result<Vec<Option<Bytes>>, RunError> {
+        let parts = snapshot.load_parts().await?;
+        let rows = self.load_rows(snapshot, locations, std::slice::from_ref(field)).await?;
+        let decode_vector = |(location, row): (&RowLocation, _)| {
+            parts[location.part_index].get_data().decode_lazy_vector(row, field)
+        };
+        locations.iter().zip(&rows).map(decode_vector).collect()
+    }
+
+    /// Returns the row at each of `locations`. Those that are not kept yet are read in one round trip.
+    pub async fn load_rows(
+        &self,
+        snapshot: &Snapshot,
+        locations: &[RowLocation],
+        vector_fields: &[VectorField],
+    ) -> Result<Vec<LazyRow>, RunError> {
+        let mut rows = {
             let kept = self.0.lock().expect("no holder of the lock panics");
             Vec::from_iter(locations.iter().map(|&location| kept.find_row(location, vector_fields)))
         };
-        let missing = locations.iter().zip(&found_rows).filter(|(_, row)| row.is_none());
-        let missing_locations = Vec::from_iter(missing.map(|(&location, _)| location));
-        let mut new_rows = Vec::new();
-        if !missing_locations.is_empty() {
-            new_rows = snapshot.read_rows(&missing_locations, vector_fields).await?;
+        let mut indexes = Vec::from_iter((0..rows.len()).filter(|&index| rows[index].is_none()));
+        if !indexes.is_empty() {
+            indexes.sort_unstable_by_key(|&index| locations[index]);
+            let ordinals = Vec::from_iter(indexes.iter().map(|&index| locations[index].ordinal));
+            let (parts, schema) = (snapshot.load_parts().await?, snapshot.get_schema());
+            let (mut reads, mut remaining_ordinals) = (Vec::new(), &ordinals[..]);
+            for group in
+                indexes.chunk_by(|&a, &b| locations[a].part_index == locations[b].part_index)
+            {
+                let part = (parts.get(locations[group[0]].part_index))
+                    .ok_or(RunError::InvalidArgument("part_index exceeds the part count"))?;
+                let ordinals;
+                (ordinals, remaining_ordinals) = remaining_ordinals.split_at(group.len());
+                reads.push(part.get_data().get_lazy_rows(
+                    schema,
+                    ordinals,
+                    vector_fields,
+                    QUERY_READ_OPTIONS,
+                ));
+            }
+            let new_rows = try_join_all(reads).await?.into_iter().flatten();
+            indexes.iter().zip(new_rows).for_each(|(&index, row)| rows[index] = Some(row));
+            // The first locations are the most likely to be read again.
+            indexes.sort_unstable();
             let mut kept = self.0.lock().expect("no holder of the lock panics");
-            missing_locations
-                .iter()
-                .zip(&new_rows)
-                .for_each(|(&location, row)| kept.offer_row(location, row));
+            for index in indexes {
+                rows[index].iter().for_each(|row| kept.offer_row(locations[index], row));
+            }
         }
-        let mut new_rows = new_rows.into_iter();
-        Ok(found_rows.into_iter().filter_map(|row| row.or_else(|| new_rows.next())).collect())
+        Ok(rows.into_iter().flatten().collect())
     }
 }
 
 impl KeptRows {
-    fn find_row(&self, location: RowLocation, vector_fields: &[VectorField]) -> Option<Arc<Row>> {
-        let has_vectors =
-            |row: &Row| vector_fields.iter().all(|field| row.get_vector(field.id).is_some());
+    fn find_row(&self, location: RowLocation, vector_fields: &[VectorField]) -> Option<LazyRow> {
+        let has_vectors = |row: &LazyRow| vector_fields.iter().all(|field| row.has_vector(field));
         let entry = self.rows.iter().find(|(other, row)| *other == location && has_vectors(row));
         entry.map(|(_, row)| row.clone())
     }
 
-    fn offer_row(&mut self, location: RowLocation, row: &Arc<Row>) {
+    fn offer_row(&mut self, location: RowLocation, row: &LazyRow) {
         let byte_count = self.byte_count + row.get_byte_count().max(MIN_ROW_BYTES);
         if !MAX_KEPT_BYTES.is_exceeded_by(byte_count) {
             self.rows.push((location, row.clone()));

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use lantern_api::{ApiError, VectorQuery};
 use lantern_index::vector::{Candidate, QueryVector, Shortlist};
 use lantern_run::vector::VectorIndex;
-use lantern_run::{PartData, QUERY_READ_OPTIONS, ReadOptions, Row, Run, RunError, VectorField};
+use lantern_run::{PartData, QUERY_READ_OPTIONS, ReadOptions, Run, RunError, VectorField};
 use lantern_scheduler::yield_if_due;
 use lantern_snapshot::{Part, RowLocation, Snapshot};
 use lantern_threshold::Threshold;
@@ -159,10 +159,12 @@ impl<'a> VectorSearch<'a> {
         Ok(keys)
     }
 
-    /// Returns the exact key of each of `rows`, which were read with their vectors.
-    pub fn compute_row_keys(&self, rows: &[Arc<Row>]) -> Result<Vec<f64>, RunError> {
-        let vectors = Vec::from_iter(rows.iter().map(|row| row.get_vector(self.field.id)));
-        let keys: Option<_> = self.query.compute_keys(&vectors).into_iter().collect();
+    /// Returns the exact key of each of `vectors`, which are those of rows with a code.
+    pub fn compute_vector_keys(
+        &self,
+        vectors: &[Option<impl AsRef<[u8]>>],
+    ) -> Result<Vec<f64>, RunError> {
+        let keys: Option<_> = self.query.compute_keys(vectors).into_iter().collect();
         keys.ok_or(MISSING_VECTOR)
     }
 

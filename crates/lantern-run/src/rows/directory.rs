@@ -14,6 +14,7 @@
 
 use bytes::Bytes;
 use lantern_index::codec::{DecodeError, Reader, write_bytes, write_varint};
+use lantern_index::prefetch::prefetch_line;
 
 use super::groups::{GroupCursor, GroupList, RowGroup};
 use crate::Section;
@@ -58,6 +59,19 @@ impl RowDirectory {
         let slot = self.slots.get(ordinal as usize).copied().unwrap_or(ordinal);
         let file_number = self.first_slots.partition_point(|&first_slot| first_slot <= slot) - 1;
         FileRow { file_number, row_index: slot - self.first_slots[file_number] }
+    }
+
+    /// Overlaps the three dependent CPU cache misses of each of `ordinals` with those of the others.
+    pub(super) fn prefetch_entries(&self, ordinals: &[u32]) {
+        let ordinals = ordinals.iter().copied().filter(|&ordinal| ordinal < self.row_count);
+        ordinals
+            .clone()
+            .filter_map(|ordinal| self.slots.get(ordinal as usize))
+            .for_each(prefetch_line);
+        let rows = ordinals.map(|ordinal| self.find_file_row(ordinal));
+        rows.clone()
+            .for_each(|row| self.files[row.file_number].prefetch_restart_point(row.row_index));
+        rows.for_each(|row| self.files[row.file_number].prefetch_groups(row.row_index));
     }
 
     pub(super) fn create_cursor(&self) -> EntryCursor<'_> {

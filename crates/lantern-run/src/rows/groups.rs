@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use lantern_index::codec::{DecodeError, Reader, write_varint};
+use lantern_index::prefetch::prefetch;
 use lantern_threshold::Threshold;
 
 use crate::BlockAddress;
@@ -76,17 +77,32 @@ pub(super) struct GroupList {
     pub header: Bytes,
     /// Decoded groups, each with the offset of its successor in `header`.
     restart_points: Vec<(RowGroup, usize)>,
+    /// The first ordinal of the second restart point, or 1.
+    restart_stride: u32,
     pub row_count: u32,
 }
 
 impl GroupList {
+    /// Starts to load the restart points that [`Self::find_restart_point`] reads first.
+    pub fn prefetch_restart_point(&self, ordinal: u32) {
+        let points = self.restart_points.get((ordinal / self.restart_stride) as usize..);
+        points.inspect(|points| prefetch(&points[..points.len().min(2)]));
+    }
+
+    /// Starts to load the encoded groups between the restart point of `ordinal` and the next one.
+    pub fn prefetch_groups(&self, ordinal: u32) {
+        let groups = self.find_restart_point(ordinal).map(|(_, offset)| &self.header[*offset..]);
+        groups.inspect(|groups| {
+            prefetch(&groups[..groups.len().min(2 * RESTART_INTERVAL.get_value())])
+        });
+    }
+
     /// Returns the last restart point at or before `ordinal`. Groups usually have equal row counts,
     /// which gives its index without the CPU cache misses of a binary search.
     fn find_restart_point(&self, ordinal: u32) -> Option<&(RowGroup, usize)> {
         let points = &self.restart_points;
         let is_before = |(group, _): &(RowGroup, usize)| group.first_ordinal <= ordinal;
-        let stride = points.get(1).map_or(1, |(group, _)| group.first_ordinal.max(1));
-        let index = (ordinal / stride) as usize;
+        let index = (ordinal / self.restart_stride) as usize;
         if points.get(index).is_some_and(is_before) && !points.get(index + 1).is_some_and(is_before)
         {
             return points.get(index);
@@ -113,7 +129,9 @@ impl GroupList {
             group_count += 1;
         }
         restart_points.shrink_to_fit();
-        Ok(Self { header, restart_points, row_count: group.get_ordinals().end })
+        let restart_stride =
+            restart_points.get(1).map_or(1, |(group, _)| group.first_ordinal.max(1));
+        Ok(Self { header, restart_points, restart_stride, row_count: group.get_ordinals().end })
     }
 
     pub fn get_memory_bytes(&self) -> usize {

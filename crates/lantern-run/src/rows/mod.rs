@@ -18,4 +18,5 @@ mod version_1;
 pub(crate) use build::build_section;
 pub use build::estimate_extra_batch_bytes;
 pub(crate) use encoding::StoredRow;
+pub use read::LazyRow;
 pub(crate) use read::{load_directory, read_stored_rows, read_vectors};

@@ -22,6 +22,8 @@ const MAX_VECTOR_READ_BYTES: Threshold = Threshold::new(16 << 20, 1..=128);
 /// About 0.3 ms of decompression for typical rows.
 const ROWS_PER_YIELD: usize = 64;
 const MAX_PREFETCHED_BLOCK_COUNT: usize = 16;
+/// A larger batch is usually a scan, whose entries are adjacent.
+const MAX_PREFETCHED_ENTRY_COUNT: usize = 128;
 
 impl PartData {
     /// Returns each row in `ordinals`, which may be in any order, without its dropped fields.
@@ -44,34 +46,116 @@ impl PartData {
         };
         let (stored_rows, block_reservation) =
             read_stored_rows(run, ordinals, vector_fields, options).await?;
-        let count_decompressed_bytes = |row: &StoredRow| -> usize {
-            let values = row.vectors.iter().map(|(_, vector)| vector).chain([&row.fields]);
-            values.filter(|value| value.is_compressed()).map(|value| value.length).sum()
-        };
-        let byte_count: usize = stored_rows.iter().map(count_decompressed_bytes).sum();
-        let mut reservations = None;
-        if MIN_TRACKED_READ_BYTES.is_reached_by(block_reservation.get_bytes() as usize + byte_count)
-        {
-            let reservation = (MemoryAccount::get_current().reserve_bytes(byte_count))
-                .map_err(|error| RunError::MemoryRefused(error.into()))?;
-            reservations = Some(Arc::new([reservation, block_reservation]));
-        }
         let decoder = RowDecoder::new(self, run, schema, vector_fields);
-        let mut rows = Vec::with_capacity(ordinals.len());
-        for (stored_row, &ordinal) in stored_rows.into_iter().zip(ordinals) {
-            let mut row = decoder.decode_row(ordinal, stored_row)?;
-            if let Some(reservations) = &reservations {
-                row.fields = attach_guard(row.fields, reservations.clone());
+        decoder.decode_rows(ordinals, stored_rows, block_reservation).await
+    }
+
+    /// Like [`Self::get_rows`], but leaves the rows compressed if they are small and unchanged.
+    #[lantern_runtime::boxed_future]
+    pub async fn get_lazy_rows(
+        &self,
+        schema: &TenantSchema,
+        ordinals: &[u32],
+        vector_fields: &[VectorField],
+        options: ReadOptions,
+    ) -> Result<Vec<LazyRow>, RunError> {
+        Counter::Rows.add_count(ordinals.len());
+        let wrap_row = |row| LazyRow(RowForm::Decoded(row));
+        let run = match self {
+            Self::Memory(part) => {
+                let get_row = |&ordinal: &u32| part.get_row(ordinal).cloned().map(wrap_row);
+                return ordinals.iter().map(get_row).collect();
             }
-            lantern_threshold::record_steps(row.fields.len() / 64);
-            rows.push(Arc::new(row));
-            match rows.len() % ROWS_PER_YIELD {
-                0 => yield_if_due().await,
-                _ => yield_after_steps().await,
+            Self::Run(run) => run,
+        };
+        let (stored_rows, block_reservation) =
+            read_stored_rows(run, ordinals, vector_fields, options).await?;
+        let decoder = RowDecoder::new(self, run, schema, vector_fields);
+        let byte_count =
+            block_reservation.get_bytes() as usize + count_decompressed_bytes(&stored_rows);
+        if MIN_TRACKED_READ_BYTES.is_reached_by(byte_count)
+            || ordinals.iter().any(|&ordinal| decoder.changes_row(ordinal))
+        {
+            let rows = decoder.decode_rows(ordinals, stored_rows, block_reservation).await?;
+            return Ok(rows.into_iter().map(wrap_row).collect());
+        }
+        Ok(stored_rows.into_iter().map(|row| LazyRow(RowForm::Stored(row.into()))).collect())
+    }
+
+    /// Returns `row`, which is from this part, with at least its vectors of `vector_fields`.
+    pub fn decode_lazy_row(
+        &self,
+        row: LazyRow,
+        vector_fields: &[VectorField],
+    ) -> Result<Arc<Row>, RunError> {
+        match row.0 {
+            RowForm::Decoded(row) => Ok(row),
+            RowForm::Stored(row) => {
+                lantern_threshold::record_steps(row.fields.length / 64);
+                let row = Arc::unwrap_or_clone(row).decompress_row(&[], vector_fields);
+                row.map(Arc::new).map_err(|cause| self.report_row_corruption(cause))
             }
         }
-        Ok(rows)
     }
+
+    /// Returns the vector of `row`, which is from this part and was read with `field`.
+    pub fn decode_lazy_vector(
+        &self,
+        row: &LazyRow,
+        field: &VectorField,
+    ) -> Result<Option<Bytes>, RunError> {
+        match &row.0 {
+            RowForm::Decoded(row) => Ok(row.get_vector(field.id).cloned()),
+            RowForm::Stored(row) => {
+                row.decompress_vector(field).map_err(|cause| self.report_row_corruption(cause))
+            }
+        }
+    }
+
+    fn report_row_corruption(&self, cause: DecodeError) -> RunError {
+        match self {
+            Self::Memory(_) => RunError::from_memory_corruption(cause),
+            Self::Run(run) => run.report_corruption(cause),
+        }
+    }
+}
+
+/// A row that has been read, but perhaps not decompressed. A search returns about half of the rows that
+/// it reads, and needs only the vectors of the others. Clones are cheap.
+#[derive(Clone)]
+pub struct LazyRow(RowForm);
+
+#[derive(Clone)]
+enum RowForm {
+    Decoded(Arc<Row>),
+    /// Nothing has changed the row since its run was built.
+    Stored(Arc<StoredRow>),
+}
+
+impl LazyRow {
+    /// Returns whether the row has a vector of `field`, and that has been read.
+    pub fn has_vector(&self, field: &VectorField) -> bool {
+        match &self.0 {
+            RowForm::Decoded(row) => row.get_vector(field.id).is_some(),
+            RowForm::Stored(row) => row.vectors.iter().any(|(id, _)| *id == field.id),
+        }
+    }
+
+    /// Returns the size of the id, the fields and the vectors without compression.
+    pub fn get_byte_count(&self) -> usize {
+        match &self.0 {
+            RowForm::Decoded(row) => row.get_byte_count(),
+            RowForm::Stored(row) => row.count_logical_bytes(),
+        }
+    }
+}
+
+fn count_decompressed_bytes(rows: &[StoredRow]) -> usize {
+    let count_row_bytes = |row: &StoredRow| -> usize {
+        let values = row.vectors.iter().map(|(_, vector)| vector).chain([&row.fields]);
+        values.filter(|value| value.is_compressed()).map(|value| value.length).sum()
+    };
+    rows.iter().map(count_row_bytes).sum()
 }
 
 /// Applies to the stored rows of a run what has changed since it was built.
@@ -107,6 +191,37 @@ impl<'a> RowDecoder<'a> {
         !self.dropped_names.is_empty()
             || self.converts_vectors()
             || self.run.get_overlay().contains_row(ordinal)
+    }
+
+    /// Decodes the `stored_rows` at `ordinals`. `block_reservation` covers their blocks.
+    async fn decode_rows(
+        &self,
+        ordinals: &[u32],
+        stored_rows: Vec<StoredRow>,
+        block_reservation: Reservation,
+    ) -> Result<Vec<Arc<Row>>, RunError> {
+        let byte_count = count_decompressed_bytes(&stored_rows);
+        let mut reservations = None;
+        if MIN_TRACKED_READ_BYTES.is_reached_by(block_reservation.get_bytes() as usize + byte_count)
+        {
+            let reservation = (MemoryAccount::get_current().reserve_bytes(byte_count))
+                .map_err(|error| RunError::MemoryRefused(error.into()))?;
+            reservations = Some(Arc::new([reservation, block_reservation]));
+        }
+        let mut rows = Vec::with_capacity(ordinals.len());
+        for (stored_row, &ordinal) in stored_rows.into_iter().zip(ordinals) {
+            let mut row = self.decode_row(ordinal, stored_row)?;
+            if let Some(reservations) = &reservations {
+                row.fields = attach_guard(row.fields, reservations.clone());
+            }
+            lantern_threshold::record_steps(row.fields.len() / 64);
+            rows.push(Arc::new(row));
+            match rows.len() % ROWS_PER_YIELD {
+                0 => yield_if_due().await,
+                _ => yield_after_steps().await,
+            }
+        }
+        Ok(rows)
     }
 
     pub fn decode_row(&self, ordinal: u32, stored_row: StoredRow) -> Result<Row, RunError> {
@@ -189,6 +304,9 @@ pub(super) async fn find_entries(
     options: ReadOptions,
 ) -> Result<Vec<RowEntry>, RunError> {
     let directory = load_directory(run, options).await?;
+    if (2..=MAX_PREFETCHED_ENTRY_COUNT).contains(&ordinals.len()) {
+        directory.prefetch_entries(ordinals);
+    }
     let mut cursor = directory.create_cursor();
     let entries: Result<_, _> =
         ordinals.iter().map(|&ordinal| cursor.find_entry(ordinal)).collect();

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_api::Position;
 use lantern_run::{
-    BuildOptions, BulkPatch, Destination, Direction, Edge, EdgeScan, RequestKey, RequestRecord,
-    Row, RowPatch, RowVectors, TenantSchema,
+    BuildOptions, BulkPatch, Destination, Direction, Edge, EdgeScan, QUERY_READ_OPTIONS,
+    RequestKey, RequestRecord, Row, RowPatch, RowVectors, TenantSchema,
 };
 use lantern_snapshot::{Change, Effect, MergeOutput, Reservation, Snapshot};
 use lantern_threshold::{Shrinking, ShrunkThresholds};
@@ -237,6 +237,22 @@ impl Model {
         let vector_fields: Vec<_> = self.schema.vectors.values().copied().collect();
         for (id, row) in ids.iter().zip(snapshot.get_rows(&ids, &vector_fields).await.unwrap()) {
             assert_eq!(row.as_deref(), self.create_row(id).as_ref());
+        }
+        for (id, location) in ids.iter().zip(snapshot.locate_rows(&ids).await.unwrap()) {
+            let (Some(location), Some(expected)) = (location, self.create_row(id)) else {
+                continue;
+            };
+            let part = snapshot.load_parts().await.unwrap()[location.part_index].get_data();
+            let ordinals = [location.ordinal];
+            let rows =
+                part.get_lazy_rows(&self.schema, &ordinals, &vector_fields, QUERY_READ_OPTIONS);
+            let row = rows.await.unwrap().remove(0);
+            for field in &vector_fields {
+                let vector = part.decode_lazy_vector(&row, field).unwrap();
+                assert_eq!(vector.as_ref(), expected.get_vector(field.id));
+                assert_eq!(row.has_vector(field), vector.is_some());
+            }
+            assert_eq!(*part.decode_lazy_row(row, &vector_fields).unwrap(), expected);
         }
     }
 
