@@ -129,7 +129,7 @@ impl Cache {
             disk_writes: DiskQueue::new(&runtime),
             runtime,
             downloads: Mutex::default(),
-            memory: MemoryTier::new(options.memory_limit).into(),
+            memory: MemoryTier::new(options.memory_limit, disk.is_some()).into(),
             disk,
             homes: OnceLock::new(),
             remote_objects: Mutex::default(),
@@ -186,7 +186,8 @@ impl Cache {
         }
     }
 
-    fn accepts_disk_writes(&self) -> bool {
+    /// Returns whether a downloaded block is kept on disk.
+    pub fn accepts_disk_writes(&self) -> bool {
         self.0.disk.is_some() && self.0.failed_write_count.load(Relaxed) < MAX_FAILED_WRITE_COUNT
     }
 

@@ -3,7 +3,8 @@
 //!
 //! Most rows that a query reads are not read again for a long time, and the kernel's page cache has them
 //! anyway. Inserting and later evicting such a block costs as much as reading it. So a payload block from the
-//! page cache enters the tier only on its second read, which a small table of recent hashes detects.
+//! page cache enters the tier only on its second read, which a small table of recent hashes detects. While the
+//! resident tables are full it does not enter at all, because their values are read far more often.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
@@ -44,7 +45,7 @@ pub(crate) struct MemoryTier {
 }
 
 impl MemoryTier {
-    pub(crate) fn new(limit: u64) -> Self {
+    pub(crate) fn new(limit: u64, has_disk: bool) -> Self {
         let shard_count = 1 << (limit / MIN_SHARD_SIZE).clamp(1, 64).ilog2();
         let shards = (0..shard_count).map(|_| Shard::new(limit / shard_count).into()).collect();
         let recent_read_count =
@@ -53,7 +54,7 @@ impl MemoryTier {
             shards,
             min_limit: limit,
             limit: limit.into(),
-            resident: ResidentPool::new(limit),
+            resident: ResidentPool::new(limit, has_disk),
             reserved_size: Mutex::new(0),
             hit_count: AtomicU64::new(0),
             next_derived_namespace: AtomicU64::new(0),

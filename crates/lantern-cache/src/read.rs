@@ -307,14 +307,16 @@ impl BlockRead<'_, '_> {
         let (object, range) = (self.object, self.slots[index].range);
         let needs_second_read = source == BlockSource::PageCache
             && object.payload_offset.is_some_and(|offset| range.offset >= offset);
+        let memory = &self.cache.0.memory;
         if self.options.retain_in_memory
-            && (!needs_second_read || self.cache.0.memory.record_read(object, range))
+            && (!needs_second_read
+                || !memory.resident.is_full() && memory.record_read(object, range))
         {
             // A slice would keep its whole buffer alive without being charged for it.
             if !payload.is_unique() {
                 payload = Bytes::copy_from_slice(&payload);
             }
-            self.cache.0.memory.insert_block(object, range, payload.clone());
+            memory.insert_block(object, range, payload.clone());
         }
         self.slots[index].payload = Some(payload);
     }

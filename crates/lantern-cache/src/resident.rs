@@ -8,9 +8,13 @@
 //! A table is filled slot by slot, and allocates nothing before its first value. It is freed with
 //! its owner, so a replaced or erased run leaves nothing behind.
 //!
-//! All tables of a cache share its memory limit with the blocks, and may take five sixths of it.
-//! Beyond that they are evicted slot by slot with the CLOCK algorithm: a hand visits the slots of all
-//! tables in turn, and frees a value once it has passed it [`Retention`] times without a read.
+//! All tables of a cache share its memory limit with the blocks, and may take eleven twelfths of it, or five
+//! sixths if there is no disk tier. Beyond that they are evicted slot by slot with the CLOCK algorithm: a hand
+//! visits the slots of all tables in turn, and frees a value once it has passed it [`Retention`] times without
+//! a read.
+//!
+//! If queries read more values than fit, each miss would insert one value and evict another, which costs a
+//! third as much as the miss. [`ResidentTable::record_miss`] tells which values are read often enough.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -52,12 +56,13 @@ struct TableState<T> {
 struct Slot<T> {
     value: OnceLock<T>,
     byte_count: AtomicU32,
+    /// In an empty slot, 1 means that the slot is new or has had a miss since the hand last passed it.
     remaining_pass_count: AtomicU8,
 }
 
 impl<T> Default for Slot<T> {
     fn default() -> Self {
-        Self { value: OnceLock::new(), byte_count: 0.into(), remaining_pass_count: 0.into() }
+        Self { value: OnceLock::new(), byte_count: 0.into(), remaining_pass_count: 1.into() }
     }
 }
 
@@ -114,6 +119,17 @@ impl<T: Send + Sync + 'static> ResidentTable<T> {
         T: Clone,
     {
         self.read().get(index).cloned()
+    }
+
+    /// Records a miss of the slot `index`, and returns whether its value should be inserted. That is false only
+    /// for [`Retention::Short`] while the tables are full, for the first miss since the hand has passed the slot.
+    pub fn record_miss(&self, index: usize) -> bool {
+        let is_full = self.0.memory.get().is_some_and(|memory| memory.resident.is_full());
+        if !is_full || matches!(self.0.retention, Retention::Long) {
+            return true;
+        }
+        let slots = self.0.slots.read();
+        slots.get(index).is_none_or(|slot| slot.remaining_pass_count.swap(1, Relaxed) > 0)
     }
 
     /// Fills the slot `index` with a `value` that owns `byte_count` bytes, unless the slot has a value
@@ -225,21 +241,29 @@ impl Clock {
 
 /// The memory of all tables of one cache.
 pub(crate) struct ResidentPool {
+    /// The blocks keep the memory limit divided by this number.
+    block_share_divisor: u64,
     limit: AtomicU64,
     size: AtomicU64,
     clock: Mutex<Clock>,
 }
 
 impl ResidentPool {
-    pub fn new(memory_limit: u64) -> Self {
-        let pool = Self { limit: 0.into(), size: 0.into(), clock: Mutex::default() };
+    /// Without a disk tier, the blocks need a larger share, for rows and whole objects.
+    pub fn new(memory_limit: u64, has_disk: bool) -> Self {
+        let block_share_divisor = if has_disk { 12 } else { 6 };
+        let pool =
+            Self { block_share_divisor, limit: 0.into(), size: 0.into(), clock: Mutex::default() };
         pool.set_memory_limit(memory_limit);
         pool
     }
 
     /// Gives the tables their share of `memory_limit`, and evicts what exceeds that.
     pub fn set_memory_limit(&self, memory_limit: u64) {
-        self.limit.store(memory_limit / 6 * 5, Relaxed);
+        self.limit.store(
+            memory_limit / self.block_share_divisor * (self.block_share_divisor - 1),
+            Relaxed,
+        );
         self.evict_values();
     }
 
@@ -253,6 +277,11 @@ impl ResidentPool {
 
     pub fn get_step_size(&self) -> u64 {
         self.get_limit().div_ceil(STEP_COUNT).max(1)
+    }
+
+    /// An eviction frees one step, and a little more, so the size of full tables stays within two steps.
+    pub fn is_full(&self) -> bool {
+        self.get_size() + 2 * self.get_step_size() > self.get_limit()
     }
 
     /// Evicts values until the tables are within the limit.

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lantern_bucket::{FaultProfile, MemoryBucket, Priority};
 use lantern_cache::{
-    BlockRange, BlockSlot, Cache, CacheError, CacheOptions, ObjectHandle, ReadOptions, append_block,
+    BlockRange, BlockSlot, Cache, CacheError, CacheOptions, ObjectHandle, ReadOptions,
+    ResidentTable, Retention, append_block,
 };
 use lantern_runtime::Runtime;
 use tempfile::TempDir;
@@ -396,6 +397,26 @@ async fn payload_from_the_page_cache_enters_memory_on_its_second_read() {
     assert_eq!([1, 2].map(is_resident), [true, false]);
     object.assert_blocks(&cache, &[2, 3], RETAINED).await;
     assert_eq!([2, 3].map(is_resident), [true, false]);
+}
+
+#[lantern_virtual_time::test]
+async fn payload_from_the_page_cache_leaves_the_memory_to_full_tables() {
+    let fixture = Fixture::new();
+    let (cache, mut object) = (fixture.open_cache(1 << 30), fixture.store_object("run", 2));
+    object.handle = object.handle.with_payload_offset(object.ranges[1].offset);
+    cache.prefetch_object(&object.handle, Priority::Query).await.unwrap();
+    let table = ResidentTable::new(5000, Retention::Short);
+    (0..5000).for_each(|index| table.insert(&cache, index, (), 1000));
+    let percent = 100 * cache.get_metrics().memory_bytes / cache.get_memory_limit();
+    assert_eq!(percent, 91);
+    let read_twice = async || {
+        object.assert_blocks(&cache, &[0, 1], RETAINED).await;
+        object.assert_blocks(&cache, &[0, 1], RETAINED).await;
+        [0, 1].map(|index| cache.get_resident_block(&object.handle, object.ranges[index]).is_some())
+    };
+    assert_eq!(read_twice().await, [true, false]);
+    drop(table);
+    assert_eq!(read_twice().await, [true, true]);
 }
 
 #[lantern_virtual_time::test]

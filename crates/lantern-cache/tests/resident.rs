@@ -67,6 +67,21 @@ async fn values_with_long_retention_outlast_others_and_yield_once_they_are_unuse
 }
 
 #[lantern_virtual_time::test]
+async fn full_tables_admit_few_rarely_read_values_and_a_new_working_set() {
+    let (cache, table) = (create_cache(), ResidentTable::new(20_000, Retention::Short));
+    let count_insertions = |indexes: Range<usize>| {
+        let is_admitted =
+            |&index: &usize| table.get_cloned(index).is_none() && table.record_miss(index);
+        indexes.filter(is_admitted).map(|index| table.insert(&cache, index, index, 1000)).count()
+    };
+    assert_eq!(count_insertions(0..20_000), 20_000);
+    assert!(count_insertions(0..15_000) < 100);
+    let insertion_counts = [(); 6].map(|()| count_insertions(15_000..16_000));
+    assert!(insertion_counts[0] < 100, "{insertion_counts:?}");
+    assert!((15_000..16_000).all(|index| table.read().contains(index)), "{insertion_counts:?}");
+}
+
+#[lantern_virtual_time::test]
 async fn extra_memory_holds_more_values_and_blocks_until_it_is_taken_back() {
     let cache = create_cache();
     cache.set_extra_memory(MEMORY_LIMIT);

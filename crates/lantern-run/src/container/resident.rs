@@ -40,13 +40,20 @@ impl Run {
         Ok(payloads)
     }
 
-    /// Inserts the `payload` of one of this run's blocks into `table`, and returns the inserted copy.
+    /// Inserts the `payload` of one of this run's blocks into `table`, and returns the inserted copy. A block that
+    /// is rarely read stays only on disk.
     pub(crate) fn insert_resident_block(
         &self,
         table: &ResidentTable<Bytes>,
         slot_index: usize,
         mut payload: Bytes,
     ) -> Bytes {
+        if !self.is_in_memory()
+            && self.get_cache().accepts_disk_writes()
+            && !table.record_miss(slot_index)
+        {
+            return payload;
+        }
         // A frozen run owns its bytes. Any other slice would keep an uncharged buffer alive.
         let byte_count = if self.is_in_memory() { 0 } else { payload.len() };
         if !self.is_in_memory() && !payload.is_unique() {
