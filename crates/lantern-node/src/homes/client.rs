@@ -2,10 +2,20 @@
 //!
 //! A home downloads a new run about a second after its checkpoint. The owner keeps what it has just
 //! built, so a reader asks the owner for the blocks that it or a home lacks, before it asks the bucket.
+//!
+//! A query waits for all homes that it has asked in one poll. So one task sends those messages, and holds the
+//! replies until the last has arrived. The query is then woken once instead of once for each home.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    pin::pin,
+    sync::Arc,
+    thread::ThreadId,
+    time::Duration,
+};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use lantern_api::TenantName;
 use lantern_bucket::Priority;
 use lantern_cache::{BlockRange, CacheHomes, ObjectHandle};
@@ -20,6 +30,9 @@ use crate::message::Message;
 /// Bounds the messages in flight to a home that has stopped. Reads use the bucket much sooner.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A slow home delays the replies of the others by at most this long, so their reads are not hedged.
+const MAX_DELIVERY_DELAY: Duration = Duration::from_millis(10);
+
 /// A query's larger read of one object is a scan, which must not delay the rows of searches.
 const MAX_QUERY_READ_BYTES: usize = 1 << 20;
 
@@ -31,13 +44,34 @@ struct Home {
 
 type Batch = Vec<(BlockRequest, oneshot::Sender<Bytes>)>;
 
+/// Passes replies to their reads, or holds them until [`Self::release_replies`].
+struct ReplyBuffer(Mutex<Option<Vec<(oneshot::Sender<Bytes>, Bytes)>>>);
+
+impl ReplyBuffer {
+    fn deliver_reply(&self, sender: oneshot::Sender<Bytes>, blocks: Bytes) {
+        match &mut *self.0.lock() {
+            Some(replies) => replies.push((sender, blocks)),
+            // The read may have been cancelled, or answered by the bucket.
+            None => drop(sender.send(blocks)),
+        }
+    }
+
+    fn release_replies(&self) {
+        let replies = self.0.lock().take();
+        replies
+            .into_iter()
+            .flatten()
+            .for_each(|(sender, blocks)| self.deliver_reply(sender, blocks));
+    }
+}
+
 /// The cache holds this, so it cannot hold the `NodeContext`, which holds the cache.
 #[derive(Clone)]
 pub(crate) struct HomeClient {
     cluster: Cluster,
     runtime: Runtime,
-    /// The requests of queries that are about to be sent.
-    batches: Arc<Mutex<BTreeMap<Home, Batch>>>,
+    /// The requests of queries that are about to be sent, by the thread whose poll has made them.
+    batches: Arc<Mutex<HashMap<ThreadId, BTreeMap<Home, Batch>>>>,
 }
 
 impl HomeClient {
@@ -71,18 +105,39 @@ impl HomeClient {
             .then(|| Home { tenant: tenant.clone(), address: owner.address.clone() })
     }
 
-    async fn send_batch(self, home: Home, channel: Channel, batch: Batch) {
-        let misses = self.request_batch(&home, channel, batch).await;
+    async fn send_batches(self, channel: Channel, batches: BTreeMap<Home, Batch>) {
+        let holds_replies = batches.len() > 1;
+        let (replies, mut requests) =
+            (ReplyBuffer(holds_replies.then(Vec::new).into()), Vec::new());
+        for (home, batch) in batches {
+            requests.push(self.send_batch(home, channel, batch, &replies));
+        }
+        let mut requests = pin!(join_all(requests));
+        let is_finished = holds_replies && timeout(MAX_DELIVERY_DELAY, &mut requests).await.is_ok();
+        replies.release_replies();
+        if !is_finished {
+            requests.await;
+        }
+    }
+
+    async fn send_batch(&self, home: Home, channel: Channel, batch: Batch, replies: &ReplyBuffer) {
+        let misses = self.request_batch(&home, channel, batch, replies).await;
         if !misses.is_empty()
             && let Some(owner) = self.find_remote_owner(&home.tenant).filter(|owner| *owner != home)
         {
-            self.request_batch(&owner, channel, misses).await;
+            self.request_batch(&owner, channel, misses, replies).await;
         }
     }
 
     /// Completes the requests of `batch` that `home` has cached, and returns those that it has not.
     /// Drops all of them if it does not reply.
-    async fn request_batch(&self, home: &Home, channel: Channel, batch: Batch) -> Batch {
+    async fn request_batch(
+        &self,
+        home: &Home,
+        channel: Channel,
+        batch: Batch,
+        replies: &ReplyBuffer,
+    ) -> Batch {
         let requests = batch.iter().map(|(request, _)| request.clone()).collect();
         let message = Message::ReadBlocks { tenant: home.tenant.clone(), requests };
         let reply = self.cluster.send_message::<Vec<bool>>(&home.address, channel, &message, &[]);
@@ -90,16 +145,16 @@ impl HomeClient {
         let Ok(Ok((hits, mut body))) = timeout(REPLY_TIMEOUT, reply).await else { return misses };
         for ((request, sender), is_hit) in batch.into_iter().zip(hits) {
             match is_hit {
-                // The read may have been cancelled, or answered by the bucket.
-                true => drop(sender.send(body.split_to(request.count_bytes().min(body.len())))),
+                true => replies
+                    .deliver_reply(sender, body.split_to(request.count_bytes().min(body.len()))),
                 false => misses.push((request, sender)),
             }
         }
         misses
     }
 
-    fn spawn_batch(&self, home: Home, channel: Channel, batch: Batch) {
-        self.runtime.spawn_on(Pool::Io, self.clone().send_batch(home, channel, batch));
+    fn spawn_batches(&self, channel: Channel, batches: BTreeMap<Home, Batch>) {
+        self.runtime.spawn_on(Pool::Io, self.clone().send_batches(channel, batches));
     }
 }
 
@@ -127,19 +182,20 @@ impl CacheHomes for HomeClient {
         let Some(home) = home else { return receiver };
         let request = BlockRequest::new(object, ranges);
         if priority > Priority::Query || request.count_bytes() > MAX_QUERY_READ_BYTES {
-            self.spawn_batch(home, Channel::BulkBlocks, vec![(request, sender)]);
+            self.spawn_batches(Channel::BulkBlocks, [(home, vec![(request, sender)])].into());
             return receiver;
         }
-        let mut batches = self.batches.lock();
-        let batch = batches.entry(home.clone()).or_default();
-        batch.push((request, sender));
-        if batch.len() == 1 {
-            drop(batches);
-            // A query starts all its reads in one poll, so the batch is complete without a timer.
+        let (thread_id, mut all_batches) = (std::thread::current().id(), self.batches.lock());
+        let batches = all_batches.entry(thread_id).or_default();
+        let is_first_request = batches.is_empty();
+        batches.entry(home).or_default().push((request, sender));
+        drop(all_batches);
+        if is_first_request {
+            // A query starts all its reads in one poll, so the batches are complete without a timer.
             let client = self.clone();
             self.runtime.call_after_poll(move || {
-                let batch = client.batches.lock().remove(&home).unwrap_or_default();
-                client.spawn_batch(home, Channel::QueryBlocks, batch);
+                let batches = client.batches.lock().remove(&thread_id).unwrap_or_default();
+                client.spawn_batches(Channel::QueryBlocks, batches);
             });
         }
         receiver

@@ -199,6 +199,15 @@ async fn lagging_home_fails_no_query() {
 }
 
 #[lantern_virtual_time::test]
+async fn paused_home_does_not_hold_the_replies_of_the_others() {
+    let tenant = LargeTenant::start(16, 10_000_000).await;
+    tenant.cluster.get_node(tenant.find_largest_home()).process.pause();
+    assert!(tenant.count_query_misses(3).await > 0);
+    let hit_count = tenant.cluster.get_metrics(OWNER).cache.home_hit_count;
+    assert_eq!(tenant.cluster.sum_metric(|metrics| metrics.cache.served_block_count), hit_count);
+}
+
+#[lantern_virtual_time::test]
 async fn partitioned_home_fails_no_query() {
     check_home_fault(|tenant, home| {
         tenant.cluster.network.block_link(&get_address(home), &get_address(OWNER));
